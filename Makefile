@@ -1,0 +1,37 @@
+CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
+
+.PHONY: all up test test-plain test-sanitized lint format clean
+
+all:
+	@tools/install build
+	@test -f build/build.ninja || $(CONFIGURE) -B build -DTIDELOCK_TESTS=OFF
+	@cmake --build build --target tidelock
+
+up: all
+	@exec build/tidelock up
+
+test: test-plain test-sanitized lint
+
+test-plain:
+	@tools/install build test
+	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
+	@cmake --build build
+	@$(CTEST) --test-dir build
+
+test-sanitized:
+	@tools/install build test
+	@$(CONFIGURE) -B build-sanitized -DTIDELOCK_SANITIZE=ON
+	@cmake --build build-sanitized
+	@$(CTEST) --test-dir build-sanitized
+
+lint: all
+	@tools/install lint
+	@tools/lint
+
+format:
+	@tools/install lint
+	@tools/lint --format
+
+clean:
+	rm -rf build build-*

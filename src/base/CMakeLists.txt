@@ -1,0 +1,1 @@
+tidelock_library(base fmt::fmt)

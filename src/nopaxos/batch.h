@@ -1,0 +1,48 @@
+// What goes into the state machine from one slot, and what comes out.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/strong.h"
+#include "base/time.h"
+
+namespace tidelock::nopaxos {
+
+// Chosen so that one of each, with its headers, fits a datagram.
+inline constexpr std::size_t kMaxRequestBody = 1200;
+inline constexpr std::size_t kMaxOutputBody = 1100;
+inline constexpr std::size_t kMaxBatch = 1320;
+
+using ConnectionId = Opaque<struct ConnectionIdTag>;  // One client socket, and its key.
+using Credential = Ordinal<struct CredentialTag>;     // The principal's key that opened it.
+using CallId = Ordinal<struct CallIdTag>;  // Pairs a reply with a request. A retry repeats it.
+
+// Who sent a request, as the sequencer authenticated it.
+struct Caller {
+  ConnectionId connection;
+  Credential credential;
+
+  friend bool operator==(Caller, Caller) = default;
+};
+
+struct Request {
+  Caller caller;
+  CallId call;
+  ByteView body;
+};
+
+// A batch is this header and then any number of Requests. One with no request is a tick.
+struct BatchHeader {
+  Duration clock{};  // The sequencer's, since its session began; read after the requests came.
+};
+
+// Something for a client: the reply to `call`, or a notice if `call` is zero.
+struct Output {
+  ConnectionId connection;
+  CallId call;
+  ByteView body;
+};
+
+}  // namespace tidelock::nopaxos

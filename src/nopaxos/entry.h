@@ -1,0 +1,62 @@
+// What a log holds, and how a place in a log is named.
+#pragma once
+
+#include <cstdint>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/strong.h"
+
+namespace tidelock::nopaxos {
+
+// A position in the log, from 1. A sequencer counts on from the slot that opened its session, so
+// a stamp's counter and its slot are the same number.
+using Slot = Ordinal<struct SlotTag>;
+using SessionNumber = Ordinal<struct SessionNumberTag>;
+using SequencerId = Opaque<struct SequencerIdTag>;  // Drawn afresh for every session it asks for.
+using Digest = Opaque<struct DigestTag>;            // Of a whole log up to some slot.
+
+// The right of one sequencer to stamp the slots after `opened_at`. As an entry, it ends the
+// session before it.
+struct Session {
+  SessionNumber number;
+  Slot opened_at;
+  SequencerId sequencer;
+  std::uint8_t sequencer_index = 0;
+
+  friend bool operator==(const Session&, const Session&) = default;
+};
+
+// What the sequencer stamped: see batch.h.
+struct Stamped {
+  Bytes batch;
+
+  friend bool operator==(const Stamped&, const Stamped&) = default;
+};
+
+// The leader's decision to skip a slot.
+struct NoOp {
+  friend bool operator==(NoOp, NoOp) = default;
+};
+
+using Entry = std::variant<NoOp, Stamped, Session>;
+
+// Names a log prefix: two logs with the same mark are equal up to it.
+struct Mark {
+  Slot slot;
+  Digest digest;
+
+  friend bool operator==(Mark, Mark) = default;
+};
+
+// All that must be known about a prefix to continue the log without it.
+struct Prefix {
+  Mark mark;
+  Slot last_noop;
+  Session session;
+
+  [[nodiscard]] Prefix extended_by(const Entry& entry) const;
+  friend bool operator==(const Prefix&, const Prefix&) = default;
+};
+
+}  // namespace tidelock::nopaxos

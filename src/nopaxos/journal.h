@@ -1,0 +1,62 @@
+// What a replica keeps on disk besides its snapshot.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/strong.h"
+#include "nopaxos/entry.h"
+#include "nopaxos/view.h"
+
+namespace tidelock::nopaxos {
+
+// Whether a replica remembers every vote and promise that it ever gave.
+enum class Trust : std::uint8_t {
+  kLost,      // It does not: its disk was found empty, corrupt or rolled back.
+  kUnproven,  // Probably, but its machine restarted, and an old copy of a disk looks the same.
+  kVerified,  // It does, or a view that began after it forgot has made up for that.
+  kLast = kVerified,
+};
+
+struct Standing {
+  View promised;     // The replica takes no part in any lower view.
+  View last_normal;  // The last view whose starting log it installed.
+  Slot sync_point;   // The log is saved, and so final, up to here.
+  Trust trust = Trust::kLost;
+
+  friend bool operator==(const Standing&, const Standing&) = default;
+};
+
+struct LoggedEntry {
+  Prefix prefix;  // Of the log up to and including this entry. Only the mark is kept on disk.
+  Entry entry;
+};
+
+// What a restarting replica finds: the state after some write, less what was trimmed.
+struct Recovered {
+  Standing standing;
+  std::vector<LoggedEntry> entries;  // Consecutive slots.
+};
+
+using WriteNumber = Ordinal<struct WriteNumberTag>;
+
+// Writes reach the disk in order, each whole or not at all. No call waits for the disk. If a write
+// fails, synced() never reaches it.
+class Journal {
+ public:
+  virtual ~Journal() = default;
+
+  // Whether to write now. Changes that wait share the next sync.
+  [[nodiscard]] virtual bool ready() const = 0;
+  // Replaces the standing, drops every entry after `keep`, and appends `entries`, which follow
+  // `keep`. If `keep` is beyond the last entry, a snapshot covers it, and all older entries go.
+  virtual WriteNumber write(const Standing& standing, Slot keep,
+                            std::span<const LoggedEntry* const> entries) = 0;
+  // The latest write that has reached the disk; lower than any that write() will return.
+  [[nodiscard]] virtual WriteNumber synced() const = 0;
+  // A published snapshot covers every slot up to `slot`, so their space may be reused.
+  virtual void trim(Slot slot) = 0;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,203 @@
+// What replicas and sequencers say to each other. Each message is one datagram, and any of them
+// may be lost, repeated, reordered or replayed much later. docs/replication.md tells the story.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "nopaxos/entry.h"
+#include "nopaxos/journal.h"
+#include "nopaxos/view.h"
+
+namespace tidelock::nopaxos {
+
+// `count` consecutive slots or chunks.
+struct Run {
+  std::uint64_t first = 0;
+  std::uint16_t count = 0;
+};
+using Runs = std::vector<Run>;
+
+// ---- The normal path
+
+// Sequencer to replicas. Replicas also send it to repair each other's gaps.
+struct Stamp {
+  SessionNumber session;
+  Slot slot;
+  Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
+  ByteView batch;
+};
+
+// Sequencer to replicas, so that a lost last stamp or vote is noticed.
+struct Heartbeat {
+  SessionNumber session;
+  Slot stamped;
+  Slot saved;
+  Duration clock{};
+};
+
+// Replica to sequencer: one vote for each of the slots from `first` on.
+struct Votes {
+  View view;
+  SessionNumber session;
+  Slot first;
+  std::vector<Digest> digests;
+};
+
+// Leader to sequencer: one part of what a slot's execution gave, as concatenated Outputs.
+struct Results {
+  View view;
+  SessionNumber session;
+  Slot slot;
+  std::uint16_t part = 0;
+  std::uint16_t parts = 0;
+  ByteView outputs;
+};
+
+struct ResultsRequest {
+  SessionNumber session;
+  Runs slots;
+};
+
+// ---- Gaps
+
+// To the sequencer or to a replica, which answers with the Stamps that it has.
+struct GapRequest {
+  SessionNumber session;
+  Runs slots;
+};
+
+// Leader to follower: the no-ops that come next after the one at `after`, none left out.
+struct GapCommit {
+  View view;
+  Slot after;
+  std::vector<Slot> noops;
+};
+
+// ---- Sync
+
+// Leader to follower. It is also the leader's heartbeat.
+struct Sync {
+  View view;
+  Mark saved;    // The sync point, or as much of it as this follower can have.
+  Slot trimmed;  // The leader has no entry up to here.
+  Slot durable;
+  Slot end;
+  Instant sent_at;
+};
+
+struct SyncReply {
+  View promised;
+  Incarnation incarnation;
+  Trust trust = Trust::kLost;
+  bool normal = false;  // It has installed the log of the view that it promised.
+  std::optional<Mark> vote;
+  Slot end;
+  Slot last_noop;  // It knows of every no-op up to this one.
+  bool doubts_sequencer_clock = false;
+  Instant sync_sent_at;  // Echoed, so that a leader that was paused can tell old replies.
+};
+
+// ---- View change
+
+// "I have no working leader." It binds nobody; a replica stands only once a quorum says so.
+struct Suspicion {
+  View promised;
+  Incarnation incarnation;
+  Trust trust = Trust::kLost;
+  Slot executed;
+};
+
+using Round = Ordinal<struct RoundTag>;
+
+// A candidate asks for promises, and in a later round whether they still stand.
+struct StartViewChange {
+  View view;
+  Round round;
+};
+
+// The promise. The log that it describes no longer grows.
+struct DoViewChange {
+  View view;
+  Round round;
+  Incarnation incarnation;
+  Trust trust = Trust::kLost;
+  View last_normal;
+  Prefix log;
+  Slot trimmed;
+};
+
+// For each replica, an incarnation that was running before the view's deciding round began.
+using Roster = std::array<Incarnation, kMaxReplicas>;
+
+struct StartView {
+  View view;
+  Mark log;
+  Roster roster{};  // Installing the view verifies these.
+};
+
+// Asks for LogEntries, no-ops included. They count only as part of a log with a known digest.
+struct LogRequest {
+  Runs slots;
+};
+
+struct LogEntry {
+  Mark mark;
+  bool saved = false;
+  Entry entry;
+};
+
+// ---- Session change
+
+// A standby sequencer offers itself. Naming the session to replace makes a late copy harmless.
+struct SessionRequest {
+  SessionNumber replaces;
+  SequencerId sequencer;
+  bool urgent = false;  // Do not wait for the present sequencer to fail.
+};
+
+// The latest saved session: a grant to its owner, and news to every other sequencer.
+struct SessionSaved {
+  Session session;
+};
+
+// ---- Catch-up
+
+struct SnapshotRequest {
+  Slot at_least;  // An older snapshot is of no use.
+  Slot wish;      // With one this new, the stamps that the laggard has buffered are enough.
+};
+
+// Names one file: two snapshots of the same slot need not have the same bytes.
+using SnapshotId = Opaque<struct SnapshotIdTag>;
+
+struct SnapshotOffer {
+  SnapshotId id;
+  Prefix prefix;
+  std::uint64_t size = 0;
+};
+
+struct SnapshotPending {};  // The donor is taking a snapshot; ask again.
+
+struct ChunkRequest {
+  SnapshotId id;
+  Runs chunks;
+};
+
+struct Chunk {
+  SnapshotId id;
+  std::uint64_t index = 0;
+  ByteView bytes;
+};
+
+using Message = std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest,
+                             GapCommit, Sync, SyncReply, Suspicion, StartViewChange, DoViewChange,
+                             StartView, LogRequest, LogEntry, SessionRequest, SessionSaved,
+                             SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk>;
+
+}  // namespace tidelock::nopaxos

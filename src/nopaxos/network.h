@@ -1,0 +1,19 @@
+#pragma once
+
+#include "nopaxos/group.h"
+#include "nopaxos/messages.h"
+
+namespace tidelock::nopaxos {
+
+// Carries messages between servers, unreliably. It encodes a message before it returns, and never
+// calls back into the sender.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual void send(Node to, const Message& message) = 0;
+  // From a sequencer to every replica: IP multicast where there is any, otherwise a copy each.
+  virtual void multicast(const Message& message) = 0;
+};
+
+}  // namespace tidelock::nopaxos

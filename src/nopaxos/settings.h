@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+#include "nopaxos/group.h"
+
+namespace tidelock::nopaxos {
+
+// Timeouts and bounds. None of them affects safety, so the simulator draws them from its seed.
+struct Settings {
+  Group group;
+
+  Duration heartbeat_interval = 10ms;
+  Duration failure_timeout = 80ms;  // At least; it grows for a while after each false alarm.
+  Duration min_retry = 300us;       // At least; retries follow the measured round trip.
+  unsigned asks_before_noop = 6;
+
+  Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
+  Duration linger = 80us;         // Under load, the least time between two rounds of stamps.
+  // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
+  Duration max_stamp_wait = 500ms;
+  std::size_t max_unanswered_slots = 4096;
+  std::size_t max_queued_bytes = 4 << 20;  // Requests that wait for a stamp.
+  std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
+
+  std::size_t fetch_window = 256;                // Slots or chunks asked for at once.
+  std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
+  std::size_t snapshot_after_bytes = 256 << 20;  // Of log since the last snapshot.
+  std::size_t log_tail_bytes = 64 << 20;         // Kept behind a snapshot, for short absences.
+  std::uint64_t catch_up_bytes_per_second = 80 << 20;
+
+  // A sequencer is replaced if its clock gains or loses this much, over this long, on a majority.
+  double max_clock_disagreement = 0.005;
+  Duration clock_check_interval = 4s;
+};
+
+}  // namespace tidelock::nopaxos

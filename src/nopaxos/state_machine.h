@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "nopaxos/batch.h"
+
+namespace tidelock::nopaxos {
+
+class OutputSink {
+ public:
+  virtual ~OutputSink() = default;
+  virtual void emit(const Output& output) = 0;  // Copies it.
+};
+
+// The replicated application. The same calls must give the same outputs on every replica, whether
+// or not it came by its state through a snapshot. No call may take long: the request path waits.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // A new sequencer takes over. Its clock has nothing to do with the last one's.
+  virtual void begin_session() = 0;
+  // Moves time to `clock`, then runs the requests. Their bodies are untrusted.
+  virtual void execute(Duration clock, std::span<const Request> requests, OutputSink& out) = 0;
+
+  // Starts a snapshot of the state as it is now, dropping any unfinished one. Execution goes on.
+  virtual void begin_snapshot() = 0;
+  // Appends the next piece (some tens of microseconds of work). Returns true after the last.
+  virtual bool continue_snapshot(Bytes& out) = 0;
+  virtual void abandon_snapshot() = 0;
+
+  // Returns to the initial state, ready to execute from slot 1 or to restore.
+  virtual void reset() = 0;
+  // Takes a snapshot's bytes in order, split anywhere. False means that they are malformed.
+  [[nodiscard]] virtual bool restore(ByteView piece) = 0;
+  [[nodiscard]] virtual bool finish_restore() = 0;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,45 @@
+// What a server says about itself to operators and tests.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "nopaxos/entry.h"
+#include "nopaxos/events.h"
+#include "nopaxos/journal.h"
+
+namespace tidelock::nopaxos {
+
+struct ReplicaStatus {
+  enum class Phase : std::uint8_t {
+    kLeaderless,  // It knows of no working leader.
+    kChangingView,
+    kCatchingUp,  // It is fetching a snapshot.
+    kFollowing,
+    kLeading,
+    kLast = kLeading,
+  };
+
+  Phase phase = Phase::kLeaderless;
+  Incarnation incarnation;
+  Standing standing;
+  bool voting = false;  // Verified, in a view, and close behind its leader.
+  Session session;
+  Slot trimmed;
+  Slot executed;
+  Slot durable;
+  Slot end;
+  std::vector<ReplicaIndex> waiting_for;  // If leaderless: who has not joined the call for a view.
+  Events events;
+};
+
+struct SequencerStatus {
+  bool active = false;
+  Session session;  // Its own if it is active, otherwise the latest that it has heard of.
+  Slot stamped;
+  Slot saved;
+  std::uint64_t requests_in_flight = 0;  // Queued or stamped, and not yet answered.
+  Events events;
+};
+
+}  // namespace tidelock::nopaxos

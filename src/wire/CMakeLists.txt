@@ -1,0 +1,1 @@
+tidelock_library(wire tidelock_base Boost::headers)

@@ -1,0 +1,1 @@
+tidelock_test(wire tidelock_wire tidelock_nopaxos)

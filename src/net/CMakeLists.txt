@@ -1,0 +1,1 @@
+tidelock_library(net tidelock_wire absl::strings Threads::Threads)

@@ -1,0 +1,76 @@
+#include "net/address.h"
+
+#include <absl/strings/numbers.h>
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <array>
+#include <cstring>
+#include <limits>
+
+#include "base/error.h"
+
+namespace tidelock::net {
+
+Address Address::resolve(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  unsigned port = 0;
+  if (colon == 0 || colon == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) ||
+      port > std::numeric_limits<std::uint16_t>::max()) {
+    throw Error("\"{}\" is not an address: use HOST:PORT, with a port up to 65535", text);
+  }
+  std::string host(text.substr(0, colon));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int failure = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
+    throw Error("cannot resolve the host \"{}\": {}", host, ::gai_strerror(failure));
+  }
+  // The resolver's order differs between machines, and all must arrive at the same address.
+  const addrinfo* chosen = found;
+  for (const addrinfo* each = found; each && chosen->ai_family != AF_INET; each = each->ai_next) {
+    if (each->ai_family == AF_INET) chosen = each;
+  }
+  Address address;
+  std::memcpy(&address.storage_, chosen->ai_addr, chosen->ai_addrlen);
+  ::freeaddrinfo(found);
+  return address.with_port(port);
+}
+
+Address Address::any() const {
+  Address wildcard;
+  wildcard.storage_.any.sa_family = storage_.any.sa_family;
+  return wildcard;
+}
+
+Address Address::with_port(std::uint16_t port) const {
+  Address moved = *this;
+  moved.storage_.v4.sin_port = htons(port);  // Both families keep it in the same place.
+  return moved;
+}
+
+bool Address::is_multicast() const {
+  return is_ipv6() ? IN6_IS_ADDR_MULTICAST(&storage_.v6.sin6_addr)
+                   : IN_MULTICAST(ntohl(ipv4_host().s_addr));
+}
+
+std::string Address::text() const {
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  if (is_ipv6()) {
+    ::inet_ntop(AF_INET6, &storage_.v6.sin6_addr, host.data(), host.size());
+    return fmt::format("[{}]:{}", host.data(), port());
+  }
+  ::inet_ntop(AF_INET, &storage_.v4.sin_addr, host.data(), host.size());
+  return fmt::format("{}:{}", host.data(), port());
+}
+
+bool operator==(const Address& left, const Address& right) {
+  if (left.is_ipv6() != right.is_ipv6() || left.port() != right.port()) return false;
+  return left.is_ipv6()
+             ? IN6_ARE_ADDR_EQUAL(&left.storage_.v6.sin6_addr, &right.storage_.v6.sin6_addr)
+             : left.ipv4_host().s_addr == right.ipv4_host().s_addr;
+}
+
+}  // namespace tidelock::net

@@ -1,0 +1,68 @@
+#include "net/poller.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "net/clock.h"
+
+namespace tidelock::net {
+namespace {
+
+constexpr Duration kLongestWait = 1h;
+
+// By default the kernel may let a thread's timers run 50 us late.
+void sharpen_timers() {
+  [[maybe_unused]] thread_local const int once = ::prctl(PR_SET_TIMERSLACK, Duration(1us).count());
+}
+
+int wait_on(int epoll, std::span<epoll_event> events, Duration timeout) {
+  const timespec time{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int room = static_cast<int>(events.size());
+  const int count = ::epoll_pwait2(epoll, events.data(), room, &time, nullptr);
+  if (count >= 0 || errno == EINTR) return count;
+
+  // Kernels before 5.11, and some sandboxes, lack that call.
+  pollfd readable{.fd = epoll, .events = POLLIN};
+  ::ppoll(&readable, 1, &time, nullptr);
+  return ::epoll_wait(epoll, events.data(), room, 0);
+}
+
+}  // namespace
+
+Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller") {}
+
+void Poller::watch(int fd, std::uint64_t token) {
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
+  require(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
+}
+
+void Poller::forget(int fd) {
+  require(::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr), "stop watching a descriptor");
+}
+
+std::span<const Ready> Poller::wait_for(Duration timeout) {
+  sharpen_timers();
+  const std::size_t count =
+      std::max(0, wait_on(epoll_.get(), events_, std::clamp(timeout, 0ns, kLongestWait)));
+  for (std::size_t i = 0; i < count; ++i) {
+    ready_[i] = {.token = events_[i].data.u64, .error = (events_[i].events & EPOLLERR) != 0};
+  }
+  return {ready_.data(), count};
+}
+
+std::span<const Ready> Poller::wait_until(Instant deadline) { return wait_for(deadline - now()); }
+
+Waker::Waker() : event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create a waker") {}
+
+void Waker::wake() const { ::eventfd_write(fd(), 1); }
+
+void Waker::clear() const {
+  eventfd_t wakes = 0;
+  ::eventfd_read(fd(), &wakes);
+}
+
+}  // namespace tidelock::net

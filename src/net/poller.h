@@ -1,0 +1,54 @@
+// Waiting for descriptors, for a time, or for another thread.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/time.h"
+#include "net/descriptor.h"
+
+namespace tidelock::net {
+
+struct Ready {
+  std::uint64_t token = 0;
+  bool error = false;  // For a UDP socket: take_unreachable() has something.
+};
+
+// Waits to the microsecond. One thread waits at a time.
+class Poller {
+ public:
+  Poller();
+
+  // Reports `token` for as long as `fd` is readable, until it is closed or forgotten.
+  void watch(int fd, std::uint64_t token = 0);
+  void forget(int fd);
+
+  // What is ready, valid until the next wait. It may be nothing, even before the time is up.
+  std::span<const Ready> wait_for(Duration timeout);
+  std::span<const Ready> wait_until(Instant deadline);  // On the clock of now(), or kNever.
+
+ private:
+  static constexpr std::size_t kMaxReady = 256;
+
+  Descriptor epoll_;
+  std::array<epoll_event, kMaxReady> events_{};
+  std::array<Ready, kMaxReady> ready_{};
+};
+
+// Lets any thread end a Poller's wait.
+class Waker {
+ public:
+  Waker();
+
+  void wake() const;
+  void clear() const;  // Call it before looking for the work that the wake-up announced.
+  [[nodiscard]] int fd() const { return event_.get(); }
+
+ private:
+  Descriptor event_;
+};
+
+}  // namespace tidelock::net

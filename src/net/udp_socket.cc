@@ -1,0 +1,124 @@
+#include "net/udp_socket.h"
+
+#include <ctime>  // linux/errqueue.h needs it first.
+
+#include <linux/errqueue.h>
+#include <linux/filter.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace tidelock::net {
+namespace {
+
+constexpr int kLargeBuffer = 16 << 20;
+
+template <class T>
+int set_option(int fd, int level, int name, const T& value) {
+  return ::setsockopt(fd, level, name, &value, sizeof value);
+}
+
+[[noreturn]] void explain_bind_failure(const Address& local) {
+  const char* advice = "";
+  if (errno == EADDRINUSE) advice = "; stop the process that has it, or configure another port";
+  if (errno == EADDRNOTAVAIL) advice = "; it is not an address of this machine";
+  const std::string reason = last_error();
+  throw Error("cannot listen on {}: {}{}", local.text(), reason, advice);
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(const Address& local) : UdpSocket(local, Sharing::kAlone) {}
+
+UdpSocket::UdpSocket(const Address& local, Sharing sharing)
+    : socket_(::socket(local.raw()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+              "open a UDP socket") {
+  if (sharing != Sharing::kAlone) {
+    const int option = sharing == Sharing::kSteered ? SO_REUSEPORT : SO_REUSEADDR;
+    require(set_option(fd(), SOL_SOCKET, option, 1), "share a port");
+  }
+  if (::bind(fd(), local.raw(), local.size()) < 0) explain_bind_failure(local);
+}
+
+std::vector<UdpSocket> UdpSocket::steered(const Address& local, std::size_t count,
+                                          std::size_t steering_offset) {
+  // Sockets that share a port would quietly join another process's. One that does not share fails.
+  const Address address = UdpSocket(local).address();
+  std::vector<UdpSocket> sockets;
+  while (sockets.size() < count) sockets.push_back({address, Sharing::kSteered});
+
+  std::array<sock_filter, 3> steps{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<std::uint32_t>(steering_offset)),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(count)),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  const sock_fprog program{steps.size(), steps.data()};
+  if (count > 1) {
+    require(set_option(sockets.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program),
+            "steer datagrams among sockets");
+  }
+  return sockets;
+}
+
+UdpSocket UdpSocket::member_of(const Address& group, const Address& local) {
+  UdpSocket socket(group, Sharing::kMulticast);
+  const ip_mreq membership{.imr_multiaddr = group.ipv4_host(), .imr_interface = local.ipv4_host()};
+  require(set_option(socket.fd(), IPPROTO_IP, IP_ADD_MEMBERSHIP, membership),
+          "join the multicast group " + group.text());
+  return socket;
+}
+
+void UdpSocket::enlarge_buffers() {
+  // Only a privileged process may exceed the system's limit. Others get as much as that allows.
+  for (const auto& [forced, plain] :
+       {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
+    if (set_option(fd(), SOL_SOCKET, forced, kLargeBuffer) == 0) continue;
+    require(set_option(fd(), SOL_SOCKET, plain, kLargeBuffer), "enlarge a socket's buffer");
+  }
+}
+
+void UdpSocket::multicast_from_own_interface() {
+  require(set_option(fd(), IPPROTO_IP, IP_MULTICAST_IF, address().ipv4_host()),
+          "choose an interface for multicast");
+}
+
+void UdpSocket::report_unreachable() {
+  require(address().is_ipv6() ? set_option(fd(), IPPROTO_IPV6, IPV6_RECVERR, 1)
+                              : set_option(fd(), IPPROTO_IP, IP_RECVERR, 1),
+          "ask for ICMP errors");
+}
+
+void UdpSocket::send(const Address& to, ByteView datagram) const {
+  // A failure may be news of an earlier datagram, which is no reason to lose this one.
+  for (int tries = 0; tries < 2; ++tries) {
+    if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return;
+  }
+}
+
+std::optional<Address> UdpSocket::take_unreachable() const {
+  while (true) {
+    Address destination;
+    alignas(cmsghdr) std::array<char, 256> control{};
+    msghdr message{.msg_name = destination.raw(),
+                   .msg_namelen = sizeof destination,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    if (::recvmsg(fd(), &message, MSG_ERRQUEUE) < 0) return std::nullopt;
+    const cmsghdr* header = CMSG_FIRSTHDR(&message);
+    sock_extended_err error{};
+    if (header) std::memcpy(&error, CMSG_DATA(header), sizeof error);
+    if (error.ee_errno == ECONNREFUSED) return destination;
+  }
+}
+
+Address UdpSocket::address() const {
+  Address local;
+  socklen_t size = sizeof local;
+  require(::getsockname(fd(), local.raw(), &size), "read a socket's address");
+  return local;
+}
+
+}  // namespace tidelock::net

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "net/address.h"
+#include "net/descriptor.h"
+
+namespace tidelock::net {
+
+// A UDP socket that never blocks. Read it with an Inbox; write it with send() or an Outbox. Setting
+// one up throws Error, but a datagram that cannot be sent is lost like any other.
+class UdpSocket {
+ public:
+  explicit UdpSocket(const Address& local);  // Port zero takes any free port.
+
+  // `count` sockets on one address. A datagram goes to the one whose position is its byte at
+  // `steering_offset`, modulo `count`.
+  static std::vector<UdpSocket> steered(const Address& local, std::size_t count,
+                                        std::size_t steering_offset);
+  // Receives what is sent to the IPv4 multicast `group`, on the interface that has `local`.
+  static UdpSocket member_of(const Address& group, const Address& local);
+
+  void enlarge_buffers();  // For servers: room for a pause of a good part of a second.
+  void multicast_from_own_interface();
+  void report_unreachable();  // Keep ICMP errors. The owner must then take them.
+
+  void send(const Address& to, ByteView datagram) const;
+  // The next address that answered one of our datagrams with "nothing listens here".
+  [[nodiscard]] std::optional<Address> take_unreachable() const;
+
+  [[nodiscard]] Address address() const;
+  [[nodiscard]] int fd() const { return socket_.get(); }
+
+ private:
+  enum class Sharing { kAlone, kSteered, kMulticast };
+  UdpSocket(const Address& local, Sharing sharing);
+
+  Descriptor socket_;
+};
+
+}  // namespace tidelock::net

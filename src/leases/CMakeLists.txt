@@ -1,0 +1,1 @@
+tidelock_library(leases tidelock_nopaxos absl::btree absl::flat_hash_map absl::inlined_vector)

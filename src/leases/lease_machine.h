@@ -1,0 +1,55 @@
+// The replicated application: leases, lines of waiters, and the clients' stored results.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "leases/limits.h"
+#include "nopaxos/state_machine.h"
+
+namespace tidelock::leases {
+
+// Lease time advances by at most this much for each batch, so an outage expires nothing.
+inline constexpr Duration kMaxTimeStep = 100ms;
+
+struct Census {
+  Duration lease_time{};
+  std::uint64_t revision = 0;
+  std::size_t names = 0;
+  std::size_t leases = 0;  // With tickets, and expired ones that the sweep has yet to reach.
+  std::size_t waiters = 0;
+  std::size_t clients = 0;
+  std::size_t results = 0;
+};
+
+class LeaseMachine final : public nopaxos::StateMachine {
+ public:
+  explicit LeaseMachine(const Limits& limits = {});
+  ~LeaseMachine() override;
+
+  void begin_session() override;
+  void execute(Duration clock, std::span<const nopaxos::Request> requests,
+               nopaxos::OutputSink& out) override;
+
+  void begin_snapshot() override;
+  bool continue_snapshot(Bytes& out) override;
+  void abandon_snapshot() override;
+
+  void reset() override;
+  [[nodiscard]] bool restore(ByteView piece) override;
+  [[nodiscard]] bool finish_restore() override;
+
+  [[nodiscard]] Census census() const;
+  // Equal on machines in the same state, however they came by it. Reads the whole state.
+  [[nodiscard]] std::uint64_t fingerprint() const;
+
+ private:
+  struct State;
+
+  Limits limits_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tidelock::leases

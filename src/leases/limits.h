@@ -1,0 +1,41 @@
+// The bounds on requests and on the lease machine's tables.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidelock::leases {
+
+using Millis = std::chrono::milliseconds;
+
+// These make every request and result fit one datagram.
+inline constexpr std::size_t kMaxName = 255;
+inline constexpr std::size_t kMaxValue = 256;
+inline constexpr std::size_t kMaxMembers = 16;       // Names in one AcquireAll,
+inline constexpr std::size_t kMaxMemberBytes = 700;  // and their total length.
+
+inline constexpr Millis kMinTtl = 100ms;
+inline constexpr std::uint64_t kMaxInFlight = 256;  // One client's unacknowledged writes.
+
+// The extremes of Terms::limit.
+inline constexpr std::uint16_t kExclusive = 1;
+inline constexpr std::uint16_t kShared = 1000;
+
+// These affect results, so every replica must have the same.
+struct Limits {
+  Millis max_ttl = 24h;
+  Millis max_wait = 24h;
+  Millis confirm_within = 500ms;         // How long a waiter's turn lasts.
+  Millis client_idle = 5min;             // A client that makes no write for this long is evicted.
+  std::uint32_t max_leases = 3'000'000;  // Waiters and tickets count too.
+  std::uint32_t max_waiters = 200'000;
+  std::uint32_t max_clients = 1'000'000;
+  std::uint32_t max_results = 1'000'000;  // Beyond it, each client runs one write at a time.
+
+  friend bool operator==(const Limits&, const Limits&) = default;
+};
+
+}  // namespace tidelock::leases

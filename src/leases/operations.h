@@ -1,0 +1,244 @@
+// What clients ask of the lease machine, and what it answers. A request's body is one encoded
+// Request, a reply's is one Result, and a notice's is one Notice. See docs/leases.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/strong.h"
+#include "leases/limits.h"
+
+namespace tidelock::leases {
+
+using ClientId = Ordinal<struct ClientIdTag>;            // Never reused.
+using RequestNumber = Ordinal<struct RequestNumberTag>;  // Each client counts its writes from 1.
+using Token = Ordinal<struct TokenTag>;                  // From the one global, growing revision.
+using Secret = Opaque<struct SecretTag>;                 // Drawn by the client; in no result.
+using Nonce = Opaque<struct NonceTag>;
+
+// Controls a lease, a place in line or a transfer ticket, from whichever client presents it.
+struct Handle {
+  Token token;
+  Secret secret;
+
+  friend bool operator==(Handle, Handle) = default;
+};
+
+struct Terms {
+  Millis ttl{};
+  // The most holders, itself included, that this one will share the name with. Every holder's
+  // limit is respected. Between kExclusive and kShared it makes a semaphore.
+  std::uint16_t limit = kExclusive;
+  Bytes value;  // For others to read, such as the holder's address.
+};
+
+// Operations. Each names its results; any may also end in Failed.
+
+// Granted, or else Busy if `wait` is zero and Queued if it is not. It never passes a waiter.
+struct Acquire {
+  Bytes name;
+  Secret secret;
+  Terms terms;
+  Millis wait{};
+};
+
+// GrantedAll, or Busy for the first name that cannot be had at once. The leases are independent.
+struct AcquireAll {
+  struct Member {
+    Bytes name;
+    Secret secret;
+  };
+  std::vector<Member> members;
+  Terms terms;
+};
+
+// A waiter asks whether its turn has come: Queued if not, or Granted for a full TTL from now, with
+// a new token and the same secret. That uses up the place, so keep just one Confirm in flight.
+struct Confirm {
+  Handle place;
+};
+
+// Renewed: the lease lasts at least `ttl` from now. Zero means the TTL that it was granted with.
+struct Renew {
+  Handle lease;
+  Millis ttl{};
+};
+
+// Released. Gives up a lease, a place in line or a ticket.
+struct Release {
+  Handle handle;
+};
+
+// Transferred: the lease ends, and the name is kept for one TTL for whoever redeems the ticket.
+struct Transfer {
+  Handle lease;
+  Secret ticket_secret;
+};
+
+// Granted, with a new token and the limit that the lease had. That uses up the ticket.
+struct Redeem {
+  Handle ticket;
+  Secret secret;
+  Millis ttl{};
+  Bytes value;
+};
+
+// Revoked: the name's present holders, or the one with `token`, can no longer renew or transfer.
+struct Revoke {
+  Bytes name;
+  std::optional<Token> token;
+};
+
+// Sent under the number of the write in doubt. Returns that write's result if it was executed, and
+// otherwise NotExecuted, which is from then on the answer to every copy of it.
+struct Resolve {};
+
+using Operation =
+    std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, Resolve>;
+
+// Requests.
+
+// Takes effect at most once: every copy gets the first one's result, until that is acknowledged.
+struct Write {
+  ClientId client;
+  RequestNumber number;        // Above `acknowledged`, by at most kMaxInFlight.
+  RequestNumber acknowledged;  // The client is finished with every write up to this one.
+  Operation operation;
+};
+
+// Registered, for this connection only. Copies with the same nonce get the same identity.
+struct Register {
+  Nonce nonce;
+};
+
+// Farewell: the client and its results are forgotten. Its leases stay.
+struct Goodbye {
+  ClientId client;
+};
+
+// Reads change nothing, so they need no client, number or stored result: just send them again.
+
+struct Get {  // Lease, with no holders if the name is free.
+  Bytes name;
+};
+
+struct List {  // Page, of the names in use that start with `prefix` and sort after `after`.
+  Bytes prefix;
+  Bytes after;
+};
+
+struct Validate {  // Validity.
+  Bytes name;
+  Token token;
+};
+
+using Request = std::variant<Write, Register, Goodbye, Get, List, Validate>;
+
+// Results.
+
+struct Registered {
+  ClientId client;
+  Millis idle_limit{};  // It is evicted after this long without a write, and no sooner.
+};
+
+struct Farewell {};
+
+struct Granted {
+  Token token;
+  Millis ttl{};
+};
+
+struct GrantedAll {
+  std::vector<Token> tokens;  // In the order of the members.
+  Millis ttl{};
+};
+
+struct Queued {
+  Token place;  // With the Acquire's secret, the handle for Confirm and Release. It fences nothing.
+};
+
+struct Renewed {
+  Millis ttl{};
+};
+
+struct Released {};
+
+struct Transferred {
+  Token ticket;  // With `ticket_secret`, the handle for Redeem and Release. It fences nothing.
+};
+
+struct Revoked {
+  std::uint32_t holders = 0;
+  Millis remaining{};  // Until the last of them has expired.
+};
+
+struct NotExecuted {};
+
+struct Holder {
+  Token token;
+  Millis remaining{};  // Rounded up. For information: belief never rests on it.
+  std::uint16_t limit = kExclusive;
+  bool in_transfer = false;  // Then `token` is the ticket's.
+  bool revoked = false;
+  Bytes value;
+};
+
+struct Lease {
+  Bytes name;
+  std::uint32_t holder_count = 0;
+  std::uint32_t waiter_count =
+      0;                        // Including those whose turn has come but who have not confirmed.
+  std::vector<Holder> holders;  // Oldest first. Get gives as many as fit; Busy and Page give one.
+};
+
+struct Busy {
+  Lease lease;
+};
+
+struct Page {
+  std::vector<Lease> leases;   // In byte order. It may be empty and yet not be the last page.
+  std::optional<Bytes> after;  // For the next page, unless this is the last.
+};
+
+struct Validity {
+  bool current = false;  // The token holds the name now. A revoked one does until its deadline.
+  Millis remaining{};
+};
+
+struct Failed {
+  enum class Reason : std::uint8_t {
+    // Final: no copy of the request has changed or will change a lease.
+    kInvalid,  // Malformed, or outside the limits.
+    kGone,     // The handle is wrong, or its lease, place or ticket has ended.
+    kRevoked,  // The lease runs to its deadline and no further.
+    kFull,     // A table is at its limit.
+    // This copy was not executed, but another may be. Send it again later.
+    kTooManyInFlight,
+    // Nobody can tell any more whether an earlier copy was executed.
+    kAcknowledged,
+    kUnknownClient,  // Evicted, or another connection's. Register anew, for new writes only.
+    kLast = kUnknownClient
+  };
+  Reason reason = Reason::kInvalid;
+  Bytes message;  // For a person: what is wrong, and what is allowed. May be empty for kGone.
+};
+
+using Result =
+    std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred, Revoked,
+                 NotExecuted, Registered, Farewell, Lease, Page, Validity, Failed>;
+
+// Notices.
+
+// A hint to the connection that queued: Confirm now. It is repeated, at growing intervals from
+// 5 ms, until the waiter confirms or its turn is over, so waiters need to poll only rarely.
+struct YourTurn {
+  Token place;
+};
+
+using Notice = std::variant<YourTurn>;
+
+}  // namespace tidelock::leases

@@ -1,0 +1,110 @@
+#include "leases/validation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "base/overloaded.h"
+
+namespace tidelock::leases {
+namespace {
+
+Problem first_of(std::initializer_list<Problem> problems) {
+  for (const Problem& problem : problems) {
+    if (problem) return problem;
+  }
+  return {};
+}
+
+Problem in_size(std::string_view what, ByteView bytes, std::size_t most) {
+  if (bytes.size() <= most) return {};
+  return fmt::format("the {} is {} bytes long; at most {} are allowed", what, bytes.size(), most);
+}
+
+Problem in_name(ByteView name) {
+  if (name.empty()) return fmt::format("the name is empty; use 1 to {} bytes", kMaxName);
+  const auto* odd = std::ranges::find_if(name, [](unsigned char c) { return c <= ' ' || c > '~'; });
+  if (odd == name.end()) return in_size("name", name, kMaxName);
+  return fmt::format("the name has the byte 0x{:02x}; use printable ASCII without spaces",
+                     static_cast<unsigned char>(*odd));
+}
+
+Problem in_time(std::string_view what, Millis time, Millis least, Millis most) {
+  if (least <= time && time <= most) return {};
+  return fmt::format("the {} is {} ms; it must be from {} to {} ms", what, time.count(),
+                     least.count(), most.count());
+}
+
+Problem in_ttl(Millis ttl, const Limits& limits) {
+  return in_time("TTL", ttl, kMinTtl, limits.max_ttl);
+}
+
+Problem in_terms(const Terms& terms, const Limits& limits) {
+  if (terms.limit < kExclusive || terms.limit > kShared) {
+    return fmt::format("the limit is {} holders; it must be from {} to {}", terms.limit, kExclusive,
+                       kShared);
+  }
+  return first_of({in_ttl(terms.ttl, limits), in_size("value", terms.value, kMaxValue)});
+}
+
+Problem in_members(const std::vector<AcquireAll::Member>& members) {
+  if (members.empty() || members.size() > kMaxMembers) {
+    return fmt::format("{} names were given; give 1 to {}", members.size(), kMaxMembers);
+  }
+  std::size_t total = 0;
+  for (const auto& member : members) {
+    if (Problem problem = in_name(member.name)) return problem;
+    if (std::ranges::count(members, member.name, &AcquireAll::Member::name) > 1) {
+      return fmt::format("the name {} is given twice; give each once", member.name);
+    }
+    total += member.name.size();
+  }
+  if (total <= kMaxMemberBytes) return {};
+  return fmt::format("the names are {} bytes in all; at most {} are allowed", total,
+                     kMaxMemberBytes);
+}
+
+}  // namespace
+
+Problem find_problem(const Operation& operation, const Limits& limits) {
+  return std::visit(Overloaded{
+                        [&](const Acquire& acquire) {
+                          return first_of({in_name(acquire.name), in_terms(acquire.terms, limits),
+                                           in_time("wait", acquire.wait, 0ms, limits.max_wait)});
+                        },
+                        [&](const AcquireAll& all) {
+                          return first_of({in_members(all.members), in_terms(all.terms, limits)});
+                        },
+                        [&](const Renew& renew) {
+                          return renew.ttl == 0ms ? Problem{} : in_ttl(renew.ttl, limits);
+                        },
+                        [&](const Redeem& redeem) {
+                          return first_of({in_ttl(redeem.ttl, limits),
+                                           in_size("value", redeem.value, kMaxValue)});
+                        },
+                        [](const Revoke& revoke) { return in_name(revoke.name); },
+                        [](const auto&) { return Problem{}; },
+                    },
+                    operation);
+}
+
+Problem find_problem(const Request& request, const Limits& limits) {
+  return std::visit(Overloaded{
+                        [&](const Write& write) -> Problem {
+                          if (write.number > write.acknowledged)
+                            return find_problem(write.operation, limits);
+                          return "a write's number must be above the one that it acknowledges";
+                        },
+                        [](const Get& get) { return in_name(get.name); },
+                        [](const Validate& validate) { return in_name(validate.name); },
+                        [](const List& list) {
+                          return first_of({in_size("prefix", list.prefix, kMaxName),
+                                           in_size("name to list after", list.after, kMaxName)});
+                        },
+                        [](const auto&) { return Problem{}; },
+                    },
+                    request);
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,57 @@
+// All that storage needs from a machine: one flat directory, and the marker.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/strong.h"
+#include "storage/marker.h"
+
+namespace tidelock::storage {
+
+inline constexpr std::size_t kSector = 512;  // A power cut leaves each one old or new.
+inline constexpr std::size_t kPage = 4096;   // Writes begin at a multiple of this.
+
+// A queue of writes that are done one at a time, in order. Lanes do not wait for each other.
+enum class Lane : std::uint8_t { kJournal, kPreparation, kSnapshot };
+inline constexpr std::size_t kLanes = 3;
+
+// What is durable, the file's name included, once a write has finished.
+enum class Sync : std::uint8_t { kNothing, kThisWrite, kWholeFile };
+
+struct DiskWrite {
+  std::string file;  // Created if it is missing. Files are overwritten, and never deleted.
+  std::uint64_t offset = 0;
+  Bytes bytes;  // Zeros follow them to the end of the page.
+  Sync sync = Sync::kNothing;
+};
+
+using Ticket = Ordinal<struct TicketTag>;  // Counts the writes of one lane.
+
+// One thread makes all the calls.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  [[nodiscard]] virtual std::string name() const = 0;  // For messages.
+  [[nodiscard]] virtual std::vector<std::string> files() = 0;
+  [[nodiscard]] virtual std::uint64_t size(const std::string& file) = 0;
+  // Fewer bytes only at the end of the file; nothing on an I/O error. Quick when done in order.
+  [[nodiscard]] virtual std::optional<Bytes> read(const std::string& file, std::uint64_t offset,
+                                                  std::size_t size) = 0;
+
+  // Waits for the write, so it is for start-up only. Throws an Error if it fails.
+  virtual void write_now(const DiskWrite& write) = 0;
+  virtual Ticket submit(Lane lane, DiskWrite write) = 0;
+  // The lane's latest finished write. Throws an Error, for ever, once one of its writes has failed.
+  [[nodiscard]] virtual Ticket finished(Lane lane) = 0;
+
+  [[nodiscard]] virtual std::optional<Marker> marker() = 0;
+  virtual void set_marker(const std::optional<Marker>& marker) = 0;  // Atomic, and never waits.
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tidelock::storage {
+
+// Sizes, which tests make tiny. They may differ from one run to the next.
+struct Layout {
+  std::size_t segment_bytes = 8 << 20;  // Whole pages.
+  std::size_t spare_segments = 4;       // Written ahead of need, so that syncs only overwrite.
+  std::size_t max_segments = 160;       // A journal that needs more has failed.
+  std::size_t piece_bytes = 64 << 10;   // Whole pages. One background write; one snapshot block.
+  std::size_t max_queued_pieces = 8;
+};
+
+}  // namespace tidelock::storage

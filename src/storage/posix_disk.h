@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+#include "storage/disk.h"
+#include "storage/owner.h"
+
+namespace tidelock::storage {
+
+// A real directory, written by one thread for each lane.
+class PosixDisk final : public Disk {
+ public:
+  struct Options {
+    std::filesystem::path directory;  // Created if it is missing.
+    Owner owner;
+    // Must be memory-backed, or there is no marker. Replicas and users may share it.
+    std::filesystem::path marker_directory = "/dev/shm";
+    // Called on another thread when a write has finished or failed: time for Storage::poll().
+    std::function<void()> wake = [] {};
+  };
+
+  // Throws an Error if the directory is unusable, or another process has it or runs this replica.
+  explicit PosixDisk(Options options);
+  ~PosixDisk() override;
+
+  // For fault tests: every later sync takes this much longer. Any thread may call it.
+  void delay_syncs(Duration delay);
+
+  [[nodiscard]] std::string name() const override;
+  [[nodiscard]] std::vector<std::string> files() override;
+  [[nodiscard]] std::uint64_t size(const std::string& file) override;
+  [[nodiscard]] std::optional<Bytes> read(const std::string& file, std::uint64_t offset,
+                                          std::size_t size) override;
+  void write_now(const DiskWrite& write) override;
+  Ticket submit(Lane lane, DiskWrite write) override;
+  [[nodiscard]] Ticket finished(Lane lane) override;
+  [[nodiscard]] std::optional<Marker> marker() override;
+  void set_marker(const std::optional<Marker>& marker) override;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,49 @@
+// A replica's data directory. The formats are in docs/storage.md.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/entropy.h"
+#include "nopaxos/journal.h"
+#include "nopaxos/snapshot_store.h"
+#include "storage/disk.h"
+#include "storage/layout.h"
+#include "storage/owner.h"
+
+namespace tidelock::storage {
+
+// Makes the disk of a replica in a new cluster, which is unproven until its first view. Throws an
+// Error, and changes nothing, if the disk already holds data.
+void format(Disk& disk, const Owner& owner, const Entropy& entropy);
+
+class JournalWriter;
+class SnapshotFiles;
+
+class Storage {
+ public:
+  // Recovers what is on `disk`, which must outlive this and every Snapshot. Waits for the disk.
+  // Throws an Error if the disk cannot be written, or (changing nothing) if it is another's.
+  Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout = {});
+  ~Storage();
+
+  // What was found, all of it durable. Call it once, and hand the result to the replica.
+  [[nodiscard]] nopaxos::Recovered take_recovered();
+  // A sentence on why the recovered trust is below kVerified; empty if it is not.
+  [[nodiscard]] const std::string& doubt() const { return doubt_; }
+
+  [[nodiscard]] nopaxos::Journal& journal();
+  [[nodiscard]] nopaxos::SnapshotStore& snapshots();
+
+  // Takes note of the writes that have finished. It is cheap: call it before every
+  // Replica::advance(). Throws an Error if a write has failed, and then the process must exit.
+  void poll();
+
+ private:
+  nopaxos::Recovered recovered_;
+  std::string doubt_;
+  std::unique_ptr<SnapshotFiles> snapshots_;
+  std::unique_ptr<JournalWriter> journal_;
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,2 @@
+tidelock_library(support tidelock_nopaxos)
+target_include_directories(tidelock_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

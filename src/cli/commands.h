@@ -1,0 +1,66 @@
+// What every command of `tidelock` shares.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+
+namespace tidelock::cli {
+
+enum class Exit {
+  kDone = 0,
+  kRefused = 1,      // The answer is no: the lease is held, the token is stale, a check failed.
+  kError = 2,        // A bad flag, file or key, or a failure on this machine. Error gives this.
+  kUnavailable = 3,  // The cluster is not serving, and nothing was done.
+  kUnknown = 4,      // The request may or may not have taken effect.
+};
+
+struct Options {
+  std::string config_file = "local/tidelock.toml";
+  bool json = false;
+
+  [[nodiscard]] config::Config load_config() const { return config::load(config_file); }
+};
+
+// A command is a struct whose fields are its arguments:
+//
+//   struct Greet {
+//     std::string name;
+//     void declare(CLI::App& app) { app.add_option("name", name, "Whom to greet")->required(); }
+//     Exit run(const Options& options) const;
+//   };
+class Commands {
+ public:
+  explicit Commands(const std::string& version);
+
+  // The heading in --help for the commands added next.
+  void begin_family(std::string heading) { family_ = std::move(heading); }
+
+  template <class Command>
+  void add(const std::string& name, const std::string& summary) {
+    auto command = std::make_shared<Command>();
+    command->declare(add(name, summary, [this, command] { return command->run(options_); }));
+  }
+
+  // Runs the command that the arguments name, and reports any failure.
+  Exit run(int argc, char** argv);
+
+ private:
+  CLI::App& add(const std::string& name, const std::string& summary, std::function<Exit()> run);
+  [[nodiscard]] Exit report(std::string_view error) const;
+
+  CLI::App app_;
+  Options options_;
+  std::string family_;
+  Exit exit_ = Exit::kDone;
+};
+
+// One function for each family, in the file of that name; main() calls them.
+
+}  // namespace tidelock::cli

@@ -1,0 +1,62 @@
+// The one file that describes a cluster, to its servers, its operators and its clients.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "net/address.h"
+#include "nopaxos/settings.h"
+
+namespace tidelock::config {
+
+using Path = std::filesystem::path;
+
+inline constexpr std::size_t kMaxControllers = nopaxos::kMaxSequencers;
+inline constexpr std::size_t kMaxDoors = 32;
+
+struct Replica {
+  net::Address address;
+  Path data;
+};
+
+struct Sequencer {
+  net::Address client_address;
+  net::Address peer_address;
+};
+
+struct Controller {
+  net::Address address;
+  std::vector<std::uint8_t> sequencers;  // Those that it runs, on its own machine.
+};
+
+// In the file a path may be relative to the file's folder. Here it is ready to open.
+struct Config {
+  std::string cluster_id;
+  Path cluster_key;  // Only servers and operators have this file.
+  Path client_key;   // What a client uses unless it is given another.
+  std::optional<net::Address> multicast;
+
+  std::vector<Replica> replicas;
+  std::vector<Sequencer> sequencers;
+  std::vector<Controller> controllers;
+
+  nopaxos::Settings protocol;  // Its group is the number of replicas.
+  std::size_t doors = 0;       // A sequencer's threads for clients; zero to suit the machine.
+};
+
+// These throw an Error that names the file, the key and what is allowed.
+[[nodiscard]] Config load(const Path& file);
+[[nodiscard]] Config parse(std::string_view text, const Path& file);
+
+// The text of a `file` that load() turns into `config`.
+[[nodiscard]] std::string format(const Config& config, const Path& file);
+
+// Five replicas, two sequencers and their controller, on consecutive ports from `first`, with a
+// fresh identity, and with keys and data in `folder`.
+[[nodiscard]] Config on_one_machine(const Path& folder, const net::Address& first);
+
+}  // namespace tidelock::config

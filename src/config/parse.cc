@@ -1,0 +1,129 @@
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+#include "config/config.h"
+#include "config/table.h"
+#include "config/tuning.h"
+#include "net/descriptor.h"
+
+namespace tidelock::config {
+namespace {
+
+class Parser {
+ public:
+  explicit Parser(Path folder) : folder_(std::move(folder)) {}
+
+  Config parse(Table root) && {
+    config_.cluster_id = root.text("cluster_id");
+    config_.cluster_key = folder_ / root.text("cluster_key");
+    config_.client_key = folder_ / root.text("client_key");
+    read_replicas(root);
+    read_sequencers(root);
+    read_controllers(root);
+    if (root.has("multicast")) read_multicast(root);
+    read_tuning(root.table("tuning"));
+    root.reject_unknown_keys();
+    return std::move(config_);
+  }
+
+ private:
+  void read_replicas(Table& root) {
+    for (Table& table : root.tables("replicas", 3, nopaxos::kMaxReplicas)) {
+      config_.replicas.push_back({peer_address(table, "address"), folder_ / table.text("data")});
+      table.reject_unknown_keys();
+    }
+    if (config_.replicas.size() % 2 == 0) root.reject("replicas", "3, 5 or 7 tables");
+    config_.protocol.group.replicas = config_.replicas.size();
+  }
+
+  void read_sequencers(Table& root) {
+    for (Table& table : root.tables("sequencers", 1, nopaxos::kMaxSequencers)) {
+      config_.sequencers.push_back(
+          {own_address(table, "client_address"), peer_address(table, "peer_address")});
+      if (config_.sequencers.back().client_address.is_ipv6() !=
+          config_.sequencers.front().client_address.is_ipv6()) {
+        table.reject("client_address", "of the same family, IPv4 or IPv6, as the first one");
+      }
+      table.reject_unknown_keys();
+    }
+  }
+
+  void read_controllers(Table& root) {
+    std::vector<bool> has_controller(config_.sequencers.size());
+    for (Table& table : root.tables("controllers", 0, kMaxControllers)) {
+      config_.controllers.push_back(
+          {peer_address(table, "address"), table.indexes("sequencers", has_controller.size())});
+      for (const std::uint8_t index : config_.controllers.back().sequencers) {
+        if (has_controller[index]) table.reject("sequencers", "ones that are not listed already");
+        has_controller[index] = true;
+      }
+      table.reject_unknown_keys();
+    }
+  }
+
+  void read_multicast(Table& root) {
+    config_.multicast = root.address("multicast");
+    if (!config_.multicast->is_multicast() || config_.multicast->is_ipv6() ||
+        config_.replicas.front().address.is_ipv6()) {
+      root.reject("multicast", "an IPv4 group such as \"239.1.1.1:7400\", for replicas on IPv4");
+    }
+  }
+
+  void read_tuning(Table table) {
+    each_tuning_key(config_, [&](auto&&... key) { table.read(key...); });
+    table.reject_unknown_keys();
+    if (config_.protocol.failure_timeout < 3 * config_.protocol.heartbeat_interval) {
+      table.reject("failure_timeout", "at least three times heartbeat_interval");
+    }
+  }
+
+  net::Address own_address(Table& table, std::string_view key) {
+    const net::Address address = table.address(key);
+    if (address.is_multicast() || std::ranges::count(taken_, address) > 0) {
+      table.reject(key, "one machine's address, and not used elsewhere in this file");
+    }
+    return taken_.emplace_back(address);
+  }
+
+  net::Address peer_address(Table& table, std::string_view key) {
+    const net::Address address = own_address(table, key);
+    if (address.is_ipv6() != taken_.front().is_ipv6()) {
+      table.reject(key, "of the same family, IPv4 or IPv6, as the first replica's address");
+    }
+    return address;
+  }
+
+  Path folder_;
+  Config config_;
+  std::vector<net::Address> taken_;
+};
+
+}  // namespace
+
+Config parse(std::string_view text, const Path& file) {
+  try {
+    const toml::table root = toml::parse(text);
+    return Parser(file.parent_path()).parse({&root, ""});
+  } catch (const toml::parse_error& error) {
+    throw Error("{}, line {}: {}", file.string(), error.source().begin.line, error.description());
+  } catch (const Error& error) {
+    throw Error("{}: {}", file.string(), error.what());
+  }
+}
+
+Config load(const Path& file) {
+  const std::ifstream stream(file);
+  if (!stream) {
+    throw Error(
+        "cannot read the configuration {}: {}; name one with --config, or start a local cluster "
+        "with `tidelock up`",
+        file.string(), net::last_error());
+  }
+  std::ostringstream text;
+  text << stream.rdbuf();
+  return parse(text.str(), file);
+}
+
+}  // namespace tidelock::config

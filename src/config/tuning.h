@@ -1,0 +1,33 @@
+// The numbers that a file may set. Reading and writing both follow these lists, by passing a `key`
+// that takes (name, value, least, most).
+#pragma once
+
+#include "config/config.h"
+
+namespace tidelock::config {
+
+inline constexpr std::uint64_t kMaxTunedBytes = std::uint64_t{64} << 30;
+
+void each_tuning_key(auto& config, auto key) {
+  auto& protocol = config.protocol;
+  key("heartbeat_interval", protocol.heartbeat_interval, 1ms, 10s);
+  key("failure_timeout", protocol.failure_timeout, 5ms, 60s);
+  key("min_retry", protocol.min_retry, 50us, 1s);
+  key("asks_before_noop", protocol.asks_before_noop, 1U, 1000U);
+  key("tick_interval", protocol.tick_interval, 1ms, 100ms);
+  key("linger", protocol.linger, 0us, 10ms);
+  key("max_stamp_wait", protocol.max_stamp_wait, 10ms, 10s);
+  key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
+  key("max_queued_bytes", protocol.max_queued_bytes, 4096U, kMaxTunedBytes);
+  key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);
+  key("fetch_window", protocol.fetch_window, 1U, 4096U);
+  key("max_buffered_bytes", protocol.max_buffered_bytes, 4096U, kMaxTunedBytes);
+  key("snapshot_after_bytes", protocol.snapshot_after_bytes, 4096U, kMaxTunedBytes);
+  key("log_tail_bytes", protocol.log_tail_bytes, 0U, kMaxTunedBytes);
+  key("catch_up_bytes_per_second", protocol.catch_up_bytes_per_second, 1U << 16, kMaxTunedBytes);
+  key("max_clock_disagreement", protocol.max_clock_disagreement, 0.0001, 0.5);
+  key("clock_check_interval", protocol.clock_check_interval, 100ms, 1h);
+  key("doors", config.doors, 0U, kMaxDoors);
+}
+
+}  // namespace tidelock::config

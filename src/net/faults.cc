@@ -1,0 +1,64 @@
+#include "net/faults.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/error.h"
+
+namespace tidelock::net {
+
+FaultBoard::FaultBoard()
+    : file_(::memfd_create("tidelock-faults", MFD_CLOEXEC), "create a fault board") {
+  require(::ftruncate(file_.get(), sizeof(Shared)), "create a fault board");
+  map();
+}
+
+FaultBoard::FaultBoard(const std::string& path)
+    : file_(::open(path.c_str(), O_RDWR | O_CLOEXEC), "open the fault board " + path) {
+  if (::lseek(file_.get(), 0, SEEK_END) != sizeof(Shared)) {
+    throw Error("{} is not a fault board; only the bench and the tests make those", path);
+  }
+  map();
+}
+
+void FaultBoard::map() {
+  void* memory =
+      ::mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+  if (memory == MAP_FAILED) throw Error("cannot map a fault board: {}", last_error());
+  shared_ = {static_cast<Shared*>(memory),
+             [](Shared* shared) { ::munmap(shared, sizeof *shared); }};
+}
+
+std::string FaultBoard::path() const {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), file_.get());
+}
+
+void FaultBoard::set_weather(const Weather& weather) {
+  shared_->seed = weather.seed;
+  shared_->loss_run = weather.loss_run;
+  shared_->loss_percent = weather.loss_percent;
+  shared_->duplicate_percent = weather.duplicate_percent;
+  shared_->reorder_percent = weather.reorder_percent;
+}
+
+void FaultBoard::block(Station from, Station to, bool on) {
+  auto& blocks = shared_->blocks.at(from).at(to);
+  if (on) ++blocks;
+  if (!on && blocks > 0) --blocks;
+}
+
+void FaultBoard::delay_syncs(Station station, Duration delay) {
+  shared_->sync_delays.at(station) = delay;
+}
+
+Weather FaultBoard::weather() const {
+  return {shared_->loss_percent, shared_->loss_run, shared_->duplicate_percent,
+          shared_->reorder_percent, shared_->seed};
+}
+
+bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }
+
+Duration FaultBoard::sync_delay(Station station) const { return shared_->sync_delays[station]; }
+
+}  // namespace tidelock::net

@@ -1,0 +1,59 @@
+// Faults on demand, for the bench and the tests. A server that is not given a FaultBoard has none.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "net/descriptor.h"
+
+namespace tidelock::net {
+
+// What may happen to each datagram, on every hop.
+struct Weather {
+  double loss_percent = 0;
+  double loss_run = 1;  // The mean number of losses in a row on one link.
+  double duplicate_percent = 0;
+  double reorder_percent = 0;
+  std::uint64_t seed = 0;
+};
+
+// One end of a link. The board's owner decides what each number stands for.
+using Station = std::uint8_t;
+inline constexpr std::size_t kMaxStations = 32;
+
+// The faults now in force, in memory that one process writes and all servers read.
+class FaultBoard {
+ public:
+  FaultBoard();  // A new one, with no faults. It has no name on disk.
+  explicit FaultBoard(const std::string& path);  // Another process's.
+
+  [[nodiscard]] std::string path() const;  // Valid while this object lives.
+
+  void set_weather(const Weather& weather);
+  // Blocks nest: a link works again when each has been lifted.
+  void block(Station from, Station to, bool on);
+  void delay_syncs(Station station, Duration delay);
+
+  [[nodiscard]] Weather weather() const;
+  [[nodiscard]] bool blocked(Station from, Station to) const;
+  [[nodiscard]] Duration sync_delay(Station station) const;
+
+ private:
+  struct Shared {
+    std::atomic<double> loss_percent, loss_run, duplicate_percent, reorder_percent;
+    std::atomic<std::uint64_t> seed;
+    std::array<std::array<std::atomic<std::uint8_t>, kMaxStations>, kMaxStations> blocks;
+    std::array<std::atomic<Duration>, kMaxStations> sync_delays;
+  };
+
+  void map();
+
+  Descriptor file_;
+  std::shared_ptr<Shared> shared_;
+};
+
+}  // namespace tidelock::net

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+#include "config/config.h"
+#include "net/faults.h"
+#include "server/cluster_status.h"
+#include "server/member.h"
+
+namespace tidelock::server {
+
+// A whole cluster on this machine, each server a process of its own: for `up`, the bench and the
+// tests. No server outlives this object, or this process. Not for several threads at once.
+class LocalCluster {
+ public:
+  struct Options {
+    config::Path program = "/proc/self/exe";  // The tidelock binary.
+    bool with_faults = false;                 // Needed for the network and disk faults below.
+  };
+
+  // A cluster in `folder` on a loopback address that no other uses. Change it as you like.
+  [[nodiscard]] static config::Config scratch_config(const config::Path& folder);
+
+  // Saves `config` as `file` and initializes the cluster, unless that file exists. Then starts the
+  // replicas and controllers, which log to ROLE-INDEX.log beside the file. Throws Error.
+  LocalCluster(const config::Path& file, const config::Config& config, Options options);
+  ~LocalCluster();
+
+  [[nodiscard]] const config::Config& config() const;
+  [[nodiscard]] const config::Path& config_file() const;
+
+  // Returns as soon as all have answered. No network fault touches it.
+  ClusterStatus status(Duration patience = 100ms);
+  // Returns the first status that `wanted` accepts; after `patience`, throws why there is none.
+  ClusterStatus await(const std::function<bool(const ClusterStatus&)>& wanted,
+                      Duration patience = 30s);
+  // Zero if it is not running. For a controller's sequencer: as of the last status.
+  [[nodiscard]] pid_t pid(Member member) const;
+
+  void start(Member member);  // Unless it runs. Sequencers are left to their controllers.
+  void kill(Member member);   // SIGKILL; returns when it is gone.
+  void pause(Member member);
+  void resume(Member member);  // Does nothing if the paused process has been killed.
+
+  void back_up(std::uint8_t replica);    // Copies its disk, while it runs.
+  void roll_back(std::uint8_t replica);  // Kills it and puts that copy back.
+  void wipe(std::uint8_t replica);       // Kills it and empties its disk.
+
+  // These take effect at once, and stick to the member when its process is replaced.
+  void set_weather(const net::Weather& weather);
+  void isolate(Member member, bool on = true);
+  void deafen(Member member, bool on = true);
+  void cut(Member one, Member other, bool on = true);
+  void delay_syncs(std::uint8_t replica, Duration delay);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,81 @@
+#include "seal/client_channel.h"
+
+#include <bit>
+#include <utility>
+
+#include "base/check.h"
+#include "seal/handshake.h"
+#include "seal/rejector.h"
+
+namespace tidelock::seal {
+
+ClientChannel::ClientChannel(const PrincipalKey& key)
+    : pair_(random_key()), last_hello_(random_word() / 2), settled_hello_(last_hello_) {
+  rekey(key);
+}
+
+void ClientChannel::rekey(const PrincipalKey& key) {
+  const auto agreed = pair_.agree(key.sequencers);
+  check(agreed.has_value(), "a principal's key was checked when it was read");
+  key_ = key;
+  welcome_key_ = welcome_key(key.secret, *agreed, pair_.public_key());
+  settled_hello_ = last_hello_;
+  rekeyed_ = true;
+}
+
+void ClientChannel::hello(Bytes& out) {
+  Hello hello{.prefix = {.kind = Kind::kHello, .id = ++last_hello_},
+              .epoch = key_.epoch,
+              .credential = static_cast<std::uint32_t>(key_.credential.value),
+              .client = std::bit_cast<decltype(Hello::client)>(pair_.public_key())};
+  hello.proof = hello_proof(key_.secret, hello);
+  out.append(bytes_of(hello));
+}
+
+void ClientChannel::seal(ByteView messages, Bytes& out) {
+  check(connected() && messages.size() <= wire::kMaxMessage, "the messages can be sealed");
+  const FromClientHeader header{
+      .prefix = {.kind = Kind::kFromClient, .id = current_->grant.connection.value},
+      .epoch = current_->epoch,
+      .credential = static_cast<std::uint32_t>(current_->credential.value),
+      .counter = ++sent_};
+  encrypt(current_->grant.key, {.counter = header.counter}, bytes_of(header), messages, out);
+}
+
+std::optional<ByteView> ClientChannel::open(ByteView datagram, Bytes& plain) {
+  const auto prefix = peek_prefix(datagram);
+  if (!prefix) return std::nullopt;
+  const bool our_connection = connected() && prefix->id == current_->grant.connection.value;
+  if (prefix->kind == Kind::kRejection) {
+    if (our_connection || awaits(prefix->id)) complaint_ = read_rejection(datagram);
+    return std::nullopt;
+  }
+
+  const auto header = peek<ToClientHeader>(datagram);
+  if (!header) return std::nullopt;
+  if (prefix->kind == Kind::kWelcome && awaits(prefix->id)) on_welcome(*header, datagram, plain);
+  if (prefix->kind != Kind::kToClient || !our_connection) return std::nullopt;
+
+  const auto opens_with = [&](const std::optional<Session>& session) {
+    return session && decrypt(session->grant.key, header->nonce, sizeof *header, datagram, plain);
+  };
+  if (!opens_with(current_) && !opens_with(previous_)) return std::nullopt;
+  complaint_.reset();
+  return plain;
+}
+
+bool ClientChannel::awaits(std::uint64_t hello) const {
+  return hello > settled_hello_ && hello <= last_hello_;
+}
+
+void ClientChannel::on_welcome(const ToClientHeader& header, ByteView datagram, Bytes& plain) {
+  if (!decrypt(welcome_key_, header.nonce, sizeof header, datagram, plain)) return;
+  const auto grant = peek<Grant>(plain);
+  if (!grant) return;
+  previous_ = std::exchange(current_, Session{key_.epoch, key_.credential, *grant});
+  settled_hello_ = last_hello_;
+  rekeyed_ = false;
+  complaint_.reset();
+}
+
+}  // namespace tidelock::seal

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "seal/drop.h"
+#include "seal/keys.h"
+#include "seal/packet.h"
+
+namespace tidelock::seal {
+
+// A client's end of its connection. One handshake, with any sequencer (a standby too), gives it a
+// key that works with all of them, present and future, from the same source address. Later
+// handshakes, after a change of key or address, keep the ConnectionId.
+//
+// Use it from one thread, with one socket:
+//   - while wants_hello(), send hello() now and then;
+//   - while connected(), send what seal() makes, even if it also wants a hello;
+//   - give every datagram that arrives to open().
+class ClientChannel {
+ public:
+  explicit ClientChannel(const PrincipalKey& key);
+  ClientChannel(ClientChannel&&) = default;  // A copy would repeat nonces.
+
+  [[nodiscard]] bool connected() const { return current_.has_value(); }
+  [[nodiscard]] bool wants_hello() const { return !connected() || rekeyed_ || complaint_; }
+
+  // These append one datagram to `out`. Make a new one for each retry: copies are dropped.
+  void hello(Bytes& out);
+  void seal(ByteView messages, Bytes& out);  // At most wire::kMaxMessage.
+
+  // Returns the messages, which point into `plain`, if it is an authentic datagram of messages.
+  // It may be a repeat: as on any network, the caller must ignore answers that it has had.
+  std::optional<ByteView> open(ByteView datagram, Bytes& plain);
+
+  // Why a sequencer says that it turned us away, if nothing authentic has come since.
+  [[nodiscard]] const std::optional<Complaint>& complaint() const { return complaint_; }
+
+  // Moves to a rotated key. The old one stays in use until the new one is welcomed.
+  void rekey(const PrincipalKey& key);
+
+ private:
+  struct Session {
+    Epoch epoch = 0;
+    nopaxos::Credential credential;
+    Grant grant;
+  };
+
+  [[nodiscard]] bool awaits(std::uint64_t hello) const;
+  void on_welcome(const ToClientHeader& header, ByteView datagram, Bytes& plain);
+
+  KeyPair pair_;
+  PrincipalKey key_;
+  Key welcome_key_{};
+  bool rekeyed_ = false;
+  std::uint64_t last_hello_;
+  std::uint64_t settled_hello_;  // Answers to this hello and earlier ones no longer count.
+  std::optional<Session> current_;
+  std::optional<Session> previous_;  // Replies under its key may still be on their way.
+  std::uint64_t sent_ = 0;           // Never reset: a later handshake may give the same key.
+  std::optional<Complaint> complaint_;
+};
+
+}  // namespace tidelock::seal

@@ -1,0 +1,31 @@
+#include "seal/connection_table.h"
+
+#include <algorithm>
+
+namespace tidelock::seal {
+
+ConnectionTable::ConnectionTable() : sets_(kSets) { connections_.reserve(kSets * kWays); }
+
+Connection* ConnectionTable::find(nopaxos::ConnectionId id) {
+  for (const Way way : set_of(id).ways) {
+    if (way.position == 0 || way.hint != static_cast<std::uint32_t>(id.value)) continue;
+    if (Connection& connection = connections_[way.position - 1]; connection.id == id) {
+      return &connection;
+    }
+  }
+  return nullptr;
+}
+
+Connection& ConnectionTable::add(nopaxos::ConnectionId id) {
+  Way& way = *std::ranges::min_element(set_of(id).ways, {}, [&](Way each) {
+    return each.position == 0 ? Instant::min() : connections_[each.position - 1].heard_at;
+  });
+  if (way.position == 0) {
+    connections_.emplace_back();
+    way.position = connections_.size();
+  }
+  way.hint = static_cast<std::uint32_t>(id.value);
+  return connections_[way.position - 1] = {.id = id};
+}
+
+}  // namespace tidelock::seal

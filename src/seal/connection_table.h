@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "nopaxos/batch.h"
+#include "seal/keys.h"
+#include "seal/replay_window.h"
+
+namespace tidelock::seal {
+
+// Where a datagram came from: any bytes that are the same for one address at every sequencer.
+class Source {
+ public:
+  static constexpr std::size_t kMaxSize = 28;  // A sockaddr_in6.
+
+  Source() = default;
+  explicit Source(ByteView bytes) : size_(bytes.copy(bytes_.data(), kMaxSize)) {}
+  [[nodiscard]] ByteView view() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, kMaxSize> bytes_{};
+  std::uint32_t size_ = 0;
+};
+
+struct Connection {
+  nopaxos::ConnectionId id;
+  Key key{};
+  Epoch epoch = 0;
+  std::uint32_t credential = 0;
+  Source source;
+  ReplayWindow<256> window;
+  Instant heard_at;
+};
+
+// A cache of connections: all but the replay window can be derived again from a client's next
+// datagram. It is set-associative, so it never pauses to grow or to sweep.
+class ConnectionTable {
+ public:
+  ConnectionTable();
+
+  Connection* find(nopaxos::ConnectionId id);
+  // For an id that is absent. If its set is full, it replaces the one that was silent longest.
+  Connection& add(nopaxos::ConnectionId id);
+
+  [[nodiscard]] std::size_t size() const { return connections_.size(); }
+
+ private:
+  static constexpr std::size_t kSets = 1 << 16;
+  static constexpr std::size_t kWays = 8;
+
+  struct Way {
+    std::uint32_t hint = 0;      // Part of the id, which saves a look at the other connections.
+    std::uint32_t position = 0;  // In connections_, from 1. Zero if the way is free.
+  };
+  struct alignas(64) Set {
+    std::array<Way, kWays> ways;
+  };
+
+  // Ids are pseudorandom and no client can choose one. The low half picks the door.
+  Set& set_of(nopaxos::ConnectionId id) { return sets_[(id.value >> 32) % kSets]; }
+
+  std::vector<Set> sets_;
+  std::vector<Connection> connections_;
+};
+
+}  // namespace tidelock::seal

@@ -1,0 +1,65 @@
+// The standard primitives, from OpenSSL. Nothing else in the tree does cryptography.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <type_traits>
+
+#include "base/bytes.h"
+#include "base/strong.h"
+
+struct evp_pkey_st;
+
+namespace tidelock::seal {
+
+// 256 bits. It has no formatter, so it cannot slip into a log.
+using Key = std::array<Opaque<struct KeyTag>, 4>;
+using PublicKey = std::array<Opaque<struct PublicKeyTag>, 4>;
+
+inline constexpr std::size_t kTagSize = 16;
+
+struct [[gnu::packed]] Nonce {
+  std::uint32_t lane = 0;  // Keeps apart the counters that share a key.
+  std::uint64_t counter = 0;
+};
+
+template <class T>
+  requires std::has_unique_object_representations_v<T>
+ByteView bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// From the operating system's generator. It fits `Entropy`.
+std::uint64_t random_word();
+Key random_key();
+
+// HMAC-SHA-256 of the purpose, a zero byte and the context. Only the context's last part may vary
+// in length.
+Key derive(const Key& key, ByteView purpose, std::initializer_list<ByteView> context = {});
+bool equal_in_constant_time(ByteView one, ByteView other);
+
+// AES-256-GCM. Appends to `out` the header in the clear, the ciphertext, and a tag over both.
+void encrypt(const Key& key, Nonce nonce, ByteView header, ByteView plain, Bytes& out);
+// The reverse, for a datagram that begins with `header_size` bytes in the clear.
+[[nodiscard]] bool decrypt(const Key& key, Nonce nonce, std::size_t header_size, ByteView datagram,
+                           Bytes& plain);
+
+// X25519.
+class KeyPair {
+ public:
+  explicit KeyPair(const Key& secret);
+
+  [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
+  // Nothing if `theirs` is a point that would make the result predictable.
+  [[nodiscard]] std::optional<Key> agree(const PublicKey& theirs) const;
+
+ private:
+  std::shared_ptr<evp_pkey_st> pair_;
+  PublicKey public_key_;
+};
+
+}  // namespace tidelock::seal

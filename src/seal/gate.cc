@@ -1,0 +1,115 @@
+#include "seal/gate.h"
+
+#include <bit>
+#include <utility>
+
+#include "base/check.h"
+#include "seal/handshake.h"
+
+namespace tidelock::seal {
+namespace {
+
+Key connection_key(const ClusterKey& cluster, nopaxos::Caller caller, ByteView source) {
+  return derive(cluster.secret, "connection", {bytes_of(caller), source});
+}
+
+}  // namespace
+
+Gate::Gate(Keyring keyring)
+    : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
+             .counter = random_word()},
+      recent_hellos_(kRememberedHellos) {
+  rekey(std::move(keyring));
+}
+
+void Gate::rekey(Keyring keyring) {
+  keyring_ = std::move(keyring);
+  identities_.clear();
+  for (const ClusterKey& key : keyring_.keys) {
+    identities_.emplace(key.epoch, key.sequencer_identity());
+  }
+}
+
+Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
+  const auto prefix = peek_prefix(datagram);
+  if (!prefix) return Dropped{Drop::kMalformed};
+  if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
+  if (prefix->kind == Kind::kFromClient) return on_messages(datagram, source, now, plain);
+  if (prefix->kind == Kind::kHello) return on_hello(datagram, source, now);
+  return Dropped{Drop::kMisdirected};
+}
+
+// Leaves no state behind. The cheap checks come first.
+Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
+  if (datagram.size() != sizeof(Hello)) return Dropped{Drop::kMalformed};
+  const Hello hello = *peek<Hello>(datagram);
+  const ClusterKey* cluster = keyring_.find(hello.epoch);
+  if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
+  const nopaxos::Credential credential{hello.credential};
+  const Key principal = cluster->principal_secret(credential);
+  if (!equal_in_constant_time(bytes_of(hello.proof), bytes_of(hello_proof(principal, hello)))) {
+    return rejector_.reject(datagram, Drop::kForged, now);
+  }
+
+  const std::uint64_t proof = *peek<std::uint64_t>(bytes_of(hello.proof));
+  if (std::exchange(recent_hellos_[proof % kRememberedHellos], proof) == proof) {
+    return Dropped{Drop::kReplayed};
+  }
+  if (!hello_limit_.admit(kHellos, now)) return Dropped{Drop::kTooManyHellos};
+
+  const auto client = std::bit_cast<PublicKey>(hello.client);
+  const auto agreed = identities_.at(cluster->epoch).agree(client);
+  if (!agreed) return Dropped{Drop::kMalformed};
+  // Anyone may name another's public key, but only its owner can read the welcome.
+  const nopaxos::ConnectionId id{derive(keyring_.naming, "id", {bytes_of(client)})[0].value};
+  const Grant grant{id, connection_key(*cluster, {id, credential}, source)};
+  welcome_.clear();
+  seal_with(welcome_key(principal, *agreed, client),
+            {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), welcome_);
+  return Welcome{welcome_};
+}
+
+Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
+  const auto header = peek<FromClientHeader>(datagram);
+  if (!header) return Dropped{Drop::kMalformed};
+  const ClusterKey* cluster = keyring_.find(header->epoch);
+  if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
+
+  const nopaxos::Caller caller{{header->prefix.id}, {header->credential}};
+  Connection* connection = table_.find(caller.connection);
+  if (connection && !connection->window.is_fresh(header->counter)) return Dropped{Drop::kReplayed};
+  const bool cached = connection && connection->epoch == header->epoch &&
+                      connection->credential == header->credential &&
+                      connection->source.view() == source;
+  const Key key = cached ? connection->key : connection_key(*cluster, caller, source);
+  if (!decrypt(key, {.counter = header->counter}, sizeof *header, datagram, plain)) {
+    return rejector_.reject(datagram, Drop::kForged, now);
+  }
+
+  if (!connection) connection = &table_.add(caller.connection);
+  connection->window.record(header->counter);
+  connection->heard_at = now;
+  // Replies follow the newest datagram, so a straggler cannot bring back an old key or address.
+  if (!cached && header->counter == connection->window.highest()) {
+    connection->key = key;
+    connection->epoch = header->epoch;
+    connection->credential = header->credential;
+    connection->source = Source(source);
+  }
+  return FromClient{caller, plain};
+}
+
+std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {
+  check(messages.size() <= wire::kMaxMessage, "the messages fit a datagram");
+  const Connection* connection = table_.find(to);
+  if (!connection || !keyring_.find(connection->epoch)) return std::nullopt;
+  seal_with(connection->key, {.kind = Kind::kToClient, .id = to.value}, messages, out);
+  return connection->source.view();
+}
+
+void Gate::seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out) {
+  ++nonce_.counter;
+  encrypt(key, nonce_, bytes_of(ToClientHeader{prefix, nonce_}), plain, out);
+}
+
+}  // namespace tidelock::seal

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/rate_limit.h"
+#include "base/time.h"
+#include "nopaxos/batch.h"
+#include "seal/connection_table.h"
+#include "seal/drop.h"
+#include "seal/keys.h"
+#include "seal/packet.h"
+#include "seal/rejector.h"
+
+namespace tidelock::seal {
+
+// A client's datagrams must all reach one Gate. A reuseport filter loads the 32-bit big-endian word
+// at this offset in the payload, modulo the number of doors; door_of() gives the same answer.
+inline constexpr std::size_t kSteeringOffset = offsetof(Prefix, id);
+
+constexpr std::size_t door_of(nopaxos::ConnectionId connection, std::size_t doors) {
+  return __builtin_bswap32(static_cast<std::uint32_t>(connection.value)) % doors;
+}
+
+struct FromClient {
+  nopaxos::Caller caller;
+  ByteView messages;
+};
+
+// The answer to a hello, to be sent back to its source. It is no longer than the hello.
+struct Welcome {
+  ByteView datagram;
+};
+
+// A sequencer's end of its clients' connections: one for each door, used by that thread alone.
+//
+// A connection's key is derived from the cluster key, its id, its credential and its source
+// address. So a new sequencer needs no handshake, and a datagram is worthless from any other
+// address: a replay cannot redirect replies, and nobody can aim them at a third party.
+class Gate {
+ public:
+  explicit Gate(Keyring keyring);
+  Gate(Gate&&) = default;  // A copy would repeat nonces.
+
+  // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
+  std::variant<FromClient, Welcome, Dropped> open(ByteView datagram, ByteView source, Instant now,
+                                                  Bytes& plain);
+
+  // Appends one datagram to `out` and returns the source to send it to, valid until the next
+  // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
+  std::optional<ByteView> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
+
+  void rekey(Keyring keyring);
+  [[nodiscard]] std::size_t connections() const { return table_.size(); }
+
+ private:
+  using Opened = std::variant<FromClient, Welcome, Dropped>;
+
+  // A hello costs as much as fifty requests, so hellos may take only about half of a door's time.
+  static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
+  static constexpr std::size_t kRememberedHellos = 1 << 16;
+
+  Opened on_hello(ByteView datagram, ByteView source, Instant now);
+  Opened on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain);
+  void seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out);
+
+  Keyring keyring_;
+  std::map<Epoch, KeyPair> identities_;
+  ConnectionTable table_;
+  // Every sequencer seals under the same keys, so each Gate counts from its own random 95 bits.
+  Nonce nonce_;
+  RateLimit hello_limit_;
+  std::vector<std::uint64_t> recent_hellos_;  // Their proofs, so that a replay costs little.
+  Bytes welcome_;
+  Rejector rejector_;
+};
+
+}  // namespace tidelock::seal

@@ -1,0 +1,21 @@
+// The derivations that both ends of a handshake make. docs/security.md gives the whole exchange.
+#pragma once
+
+#include <cstddef>
+
+#include "seal/packet.h"
+
+namespace tidelock::seal {
+
+inline std::array<char, kTagSize> hello_proof(const Key& principal_secret, const Hello& hello) {
+  const ByteView covered = bytes_of(hello).substr(0, offsetof(Hello, proof));
+  return *peek<std::array<char, kTagSize>>(bytes_of(derive(principal_secret, "hello", {covered})));
+}
+
+// `agreed` is known only to this one client and to the sequencers, so other holders of the
+// principal's key can neither read a welcome nor make one.
+inline Key welcome_key(const Key& principal_secret, const Key& agreed, const PublicKey& client) {
+  return derive(principal_secret, "welcome", {bytes_of(agreed), bytes_of(client)});
+}
+
+}  // namespace tidelock::seal

@@ -1,0 +1,126 @@
+#include "seal/key_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <limits>
+#include <system_error>
+
+#include "base/error.h"
+#include "wire/codec.h"
+
+namespace tidelock::seal {
+namespace {
+
+constexpr std::string_view kClusterLabel = "tidelock-cluster-key-1:";
+constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
+constexpr std::size_t kMaxFileSize = 1024;
+
+std::string labelled(std::string_view label, const Bytes& encoded) {
+  return fmt::format("{}{}\n", label, absl::WebSafeBase64Escape(encoded));
+}
+
+template <class T>
+std::optional<T> unlabelled(std::string_view label, std::string_view text) {
+  if (!text.starts_with(label)) return std::nullopt;
+  std::string base64(text.substr(label.size()));
+  absl::StripAsciiWhitespace(&base64);
+  Bytes encoded;
+  if (!absl::WebSafeBase64Unescape(base64, &encoded)) return std::nullopt;
+  return wire::decode<T>(encoded);
+}
+
+[[noreturn]] void fail(std::string_view action, const std::filesystem::path& file) {
+  throw Error("cannot {} the key file {}: {}", action, file.string(),
+              std::generic_category().message(errno));
+}
+
+template <class T>
+T read_key_file(const std::filesystem::path& file, T (*parse)(std::string_view)) {
+  const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) fail("open", file);
+  const absl::Cleanup closer = [&] { ::close(descriptor); };
+
+  struct stat status {};
+  std::string text(kMaxFileSize, '\0');
+  const ssize_t size = ::read(descriptor, text.data(), text.size());
+  if (size < 0 || ::fstat(descriptor, &status) != 0) fail("read", file);
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error("the key file {0} is open to other users; run: chmod 600 {0}", file.string());
+  }
+  text.resize(size);
+  try {
+    return parse(text);
+  } catch (const Error& error) {
+    throw Error("{}: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace
+
+std::string to_text(const Keyring& keyring) {
+  return labelled(kClusterLabel, wire::encode(keyring));
+}
+
+std::string to_text(const PrincipalKey& key) {
+  return labelled(kPrincipalLabel, wire::encode(key));
+}
+
+Keyring parse_keyring(std::string_view text) {
+  if (text.starts_with(kPrincipalLabel)) {
+    throw Error("this is a principal's key, but the cluster key is needed");
+  }
+  const auto keyring = unlabelled<Keyring>(kClusterLabel, text);
+  if (!keyring || keyring->keys.size() > Keyring::kMaxKeys || !keyring->find(keyring->current)) {
+    throw Error("this is not a cluster key, or it is damaged; copy it again from a server");
+  }
+  return *keyring;
+}
+
+PrincipalKey parse_principal_key(std::string_view text) {
+  if (text.starts_with(kClusterLabel)) {
+    throw Error("this is the cluster key, which is for servers; a client needs a principal's key");
+  }
+  const auto key = unlabelled<PrincipalKey>(kPrincipalLabel, text);
+  if (!key || key->credential.value > std::numeric_limits<std::uint32_t>::max() ||
+      !KeyPair(key->secret).agree(key->sequencers)) {
+    throw Error("this is not a principal's key, or it is damaged; ask an operator for a new one");
+  }
+  return *key;
+}
+
+Keyring read_keyring(const std::filesystem::path& file) {
+  return read_key_file(file, parse_keyring);
+}
+
+PrincipalKey read_principal_key(const std::filesystem::path& file) {
+  return read_key_file(file, parse_principal_key);
+}
+
+void write_key_file(const std::filesystem::path& file, std::string_view text) {
+  std::string draft = file.string() + ".XXXXXX";
+  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);  // Owner-only from the start.
+  if (descriptor < 0) fail("create", file);
+  const absl::Cleanup tidy = [&] {
+    ::close(descriptor);
+    ::unlink(draft.c_str());
+  };
+  if (::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
+      ::fsync(descriptor) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
+    fail("write", file);
+  }
+
+  const int folder = ::open(absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  if (folder < 0) fail("sync", file);
+  const absl::Cleanup closer = [&] { ::close(folder); };
+  if (::fsync(folder) != 0) fail("sync", file);
+}
+
+}  // namespace tidelock::seal

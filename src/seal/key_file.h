@@ -1,0 +1,26 @@
+// Keys on disk: one line of text, in a file that only its owner can read.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "seal/keys.h"
+
+namespace tidelock::seal {
+
+std::string to_text(const Keyring& keyring);
+std::string to_text(const PrincipalKey& key);
+
+// These throw an Error that never quotes the text.
+Keyring parse_keyring(std::string_view text);
+PrincipalKey parse_principal_key(std::string_view text);
+
+// These throw an Error if the file is missing, damaged, or open to other users.
+Keyring read_keyring(const std::filesystem::path& file);
+PrincipalKey read_principal_key(const std::filesystem::path& file);
+
+// Creates or replaces `file`, atomically and durably. `text` comes from to_text().
+void write_key_file(const std::filesystem::path& file, std::string_view text);
+
+}  // namespace tidelock::seal

@@ -1,0 +1,30 @@
+#include "seal/keys.h"
+
+#include <algorithm>
+
+namespace tidelock::seal {
+
+Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
+  return derive(secret, "principal", {bytes_of(credential)});
+}
+
+KeyPair ClusterKey::sequencer_identity() const { return KeyPair(derive(secret, "sequencer")); }
+
+Keyring Keyring::generate() {
+  return {.keys = {{.epoch = 1, .secret = random_key()}}, .current = 1, .naming = random_key()};
+}
+
+const ClusterKey* Keyring::find(Epoch epoch) const {
+  const auto found = std::ranges::find(keys, epoch, &ClusterKey::epoch);
+  return found == keys.end() ? nullptr : &*found;
+}
+
+PrincipalKey Keyring::issue(nopaxos::Credential credential) const {
+  const ClusterKey& key = *find(current);
+  return {.epoch = current,
+          .credential = credential,
+          .secret = key.principal_secret(credential),
+          .sequencers = key.sequencer_identity().public_key()};
+}
+
+}  // namespace tidelock::seal

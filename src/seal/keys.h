@@ -1,0 +1,57 @@
+// The two kinds of key that people handle. Every other key is derived from these.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "nopaxos/batch.h"
+#include "seal/crypto.h"
+
+namespace tidelock::seal {
+
+using Epoch = std::uint32_t;  // Counts rotations of the cluster key, from 1.
+
+// The credential of the principal that a new cluster starts with.
+inline constexpr nopaxos::Credential kFirstCredential{1};
+
+// What a client holds. It cannot pass for a server's key, or for another principal's.
+struct PrincipalKey {
+  Epoch epoch = 0;
+  nopaxos::Credential credential;
+  Key secret{};
+  PublicKey sequencers{};  // Tells real sequencers from other holders of this key.
+
+  friend bool operator==(const PrincipalKey&, const PrincipalKey&) = default;
+};
+
+struct ClusterKey {
+  Epoch epoch = 0;
+  Key secret{};
+
+  [[nodiscard]] Key principal_secret(nopaxos::Credential credential) const;
+  [[nodiscard]] KeyPair sequencer_identity() const;
+
+  friend bool operator==(const ClusterKey&, const ClusterKey&) = default;
+};
+
+// What servers and operators hold. They accept every key on the ring, and seal with the current
+// one. So a rotation is three changes, each made everywhere before the next: add a key, make it
+// current, and drop the old one.
+struct Keyring {
+  static constexpr std::size_t kMaxKeys = 2;
+
+  std::vector<ClusterKey> keys;  // Oldest first.
+  Epoch current = 0;
+  Key naming{};  // Turns a client's public key into its ConnectionId. It outlives rotations.
+
+  // For a new cluster.
+  static Keyring generate();
+
+  [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
+  [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
+
+  friend bool operator==(const Keyring&, const Keyring&) = default;
+};
+
+}  // namespace tidelock::seal

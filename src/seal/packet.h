@@ -1,0 +1,98 @@
+// The layout of every datagram. Numbers are little-endian. A header travels in the clear, and the
+// tag at the datagram's end covers it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+
+#include "base/bytes.h"
+#include "seal/crypto.h"
+#include "seal/drop.h"
+#include "seal/keys.h"
+#include "wire/limits.h"
+
+namespace tidelock::seal {
+
+// Covers these layouts and the encoding of every message inside them.
+inline constexpr std::uint8_t kVersion = 1;
+inline constexpr std::array<char, 2> kMagic{'T', 'L'};
+
+enum class Kind : std::uint8_t { kRejection, kHello, kWelcome, kFromClient, kToClient, kPeer };
+
+// Prefix and Rejection stay the same in all versions, so that a mismatch can be reported.
+struct [[gnu::packed]] Prefix {
+  std::array<char, 2> magic = kMagic;
+  std::uint8_t version = kVersion;
+  Kind kind = Kind::kRejection;
+  std::uint64_t id =
+      0;  // Of the connection, the hello or the peer's run. Outsiders cannot guess it.
+};
+
+// The only datagram without a tag: its receiver and we have no key in common.
+struct [[gnu::packed]] Rejection {
+  Prefix prefix;  // With the id of the datagram that was dropped.
+  Drop why = Drop::kMalformed;
+};
+
+struct [[gnu::packed]] Hello {
+  Prefix prefix;
+  Epoch epoch = 0;
+  std::uint32_t credential = 0;
+  std::array<char, sizeof(PublicKey)> client{};
+  std::array<char, 12> padding{};      // To the size of the welcome.
+  std::array<char, kTagSize> proof{};  // That the sender has the principal's key.
+};
+
+// Begins a welcome, which holds a Grant, and a datagram of messages for a client.
+struct [[gnu::packed]] ToClientHeader {
+  Prefix prefix;
+  Nonce nonce;
+};
+
+struct Grant {
+  nopaxos::ConnectionId connection;
+  Key key{};
+};
+
+struct [[gnu::packed]] FromClientHeader {
+  Prefix prefix;
+  Epoch epoch = 0;
+  std::uint32_t credential = 0;
+  std::uint64_t counter = 0;
+};
+
+// A client's nonces are in lane 0, and a sequencer's have this bit set.
+inline constexpr std::uint32_t kSequencerLanes = 1U << 31;
+
+struct [[gnu::packed]] PeerHeader {
+  Prefix prefix;
+  std::uint64_t salt = 0;  // With the id, 128 random bits that make the key this run's own.
+  Epoch epoch = 0;
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  std::uint64_t counter = 0;
+};
+
+static_assert(sizeof(Hello) == sizeof(ToClientHeader) + sizeof(Grant) + kTagSize);
+static_assert(sizeof(PeerHeader) + kTagSize <= wire::kMaxSealOverhead);
+
+// Copies a T from the front of `bytes`, if they are long enough.
+template <class T>
+std::optional<T> peek(ByteView bytes) {
+  if (bytes.size() < sizeof(T)) return std::nullopt;
+  T value;
+  std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
+  return value;
+}
+
+// The prefix, if this could be a datagram of any version of Tidelock.
+inline std::optional<Prefix> peek_prefix(ByteView datagram) {
+  const auto prefix = peek<Prefix>(datagram);
+  const bool plausible = prefix && prefix->magic == kMagic && datagram.size() <= wire::kMaxDatagram;
+  return plausible ? prefix : std::nullopt;
+}
+
+}  // namespace tidelock::seal

@@ -1,0 +1,136 @@
+#include "seal/peer_channel.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "wire/cursor.h"
+
+namespace tidelock::seal {
+namespace {
+
+constexpr std::size_t kFullPlain = wire::kMaxDatagram - sizeof(PeerHeader) - kTagSize;
+static_assert(wire::kMaxMessage + sizeof(RunId) <= kFullPlain);
+
+Key run_key(const ClusterKey& cluster, const PeerHeader& header) {
+  const std::array<std::uint64_t, 3> run{header.prefix.id, header.salt, header.from};
+  return derive(cluster.secret, "peer", {bytes_of(run)});
+}
+
+Nonce nonce(const PeerHeader& header) { return {.lane = header.to, .counter = header.counter}; }
+
+}  // namespace
+
+PeerChannel::PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self)
+    : own_{.prefix = {.kind = Kind::kPeer, .id = random_word()},
+           .salt = random_word(),
+           .from = party(self)} {
+  rekey(std::move(keyring));
+}
+
+void PeerChannel::rekey(Keyring keyring) {
+  keyring_ = std::move(keyring);
+  own_.epoch = keyring_.current;
+  own_key_ = run_key(*keyring_.find(keyring_.current), own_);
+  for (auto& runs : runs_) {
+    std::erase_if(runs, [&](const Run& run) { return !keyring_.find(run.epoch); });
+  }
+}
+
+PeerChannel::Party PeerChannel::party(std::optional<nopaxos::Node> node) {
+  if (!node) return kOperator;
+  return node->role == nopaxos::Role::kReplica ? node->index : nopaxos::kMaxReplicas + node->index;
+}
+
+std::optional<nopaxos::Node> PeerChannel::node(Party party) {
+  if (party == kOperator) return std::nullopt;
+  return party < nopaxos::kMaxReplicas ? nopaxos::replica_node(party)
+                                       : nopaxos::sequencer_node(party - nopaxos::kMaxReplicas);
+}
+
+void PeerChannel::seal(nopaxos::Node to, ByteView message, Bytes& out) {
+  if (own_.from != kOperator) return seal_to(party(to), message, out);
+  Bytes padded;
+  wire::put_varint(padded, message.size());
+  padded.append(message);
+  padded.resize(std::max(padded.size(), kFullPlain));
+  seal_to(party(to), padded, out);
+}
+
+void PeerChannel::seal_for_replicas(ByteView message, Bytes& out) {
+  seal_to(kAllReplicas, message, out);
+}
+
+void PeerChannel::seal_for_operator(RunId run, ByteView message, Bytes& out) {
+  seal_to(kOperator, Bytes(bytes_of(run)).append(message), out);
+}
+
+void PeerChannel::seal_to(Party to, ByteView plain, Bytes& out) {
+  check(plain.size() <= kFullPlain, "a message fits a datagram");
+  PeerHeader header = own_;
+  header.to = to;
+  header.counter = ++sent_[to];
+  encrypt(own_key_, nonce(header), bytes_of(header), plain, out);
+}
+
+std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, Instant now,
+                                                             Bytes& plain) {
+  const auto prefix = peek_prefix(datagram);
+  if (!prefix) return Dropped{Drop::kMalformed};
+  if (prefix->kind == Kind::kRejection) {
+    const auto complaint = read_rejection(datagram);
+    if (complaint && own_.from == kOperator && prefix->id == own_.prefix.id) return *complaint;
+    return Dropped{Drop::kMisdirected};
+  }
+  if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
+
+  const auto header = peek<PeerHeader>(datagram);
+  if (!header || prefix->kind != Kind::kPeer || header->from > kOperator) {
+    return Dropped{Drop::kMalformed};
+  }
+  const bool for_all = header->to == kAllReplicas && own_.from < nopaxos::kMaxReplicas;
+  if (header->to != own_.from && !for_all) return Dropped{Drop::kMisdirected};
+
+  if (const auto why = authenticate(*header, datagram, now, plain)) {
+    const bool someone_waits = header->from == kOperator && why != Drop::kReplayed;
+    return someone_waits ? rejector_.reject(datagram, *why, now) : Dropped{*why};
+  }
+  return unwrap(*header, plain);
+}
+
+std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView datagram,
+                                              Instant now, Bytes& plain) {
+  const ClusterKey* cluster = keyring_.find(header.epoch);
+  if (!cluster) return Drop::kUnknownEpoch;
+  std::vector<Run>& runs = runs_[header.from];
+  auto run = std::ranges::find_if(runs, [&](const Run& each) {
+    return each.id == header.prefix.id && each.salt == header.salt && each.epoch == header.epoch;
+  });
+  const bool known = run != runs.end();
+  const Key key = known ? run->key : run_key(*cluster, header);
+  if (!decrypt(key, nonce(header), sizeof header, datagram, plain)) return Drop::kForged;
+
+  if (!known) {
+    if (runs.size() == kMaxRunsPerSender) {
+      runs.erase(std::ranges::min_element(runs, {}, &Run::heard_at));
+    }
+    run = runs.insert(runs.end(), Run{header.prefix.id, header.salt, header.epoch, key});
+  }
+  auto& window = header.to == kAllReplicas ? run->to_all : run->to_us;
+  if (!window.is_fresh(header.counter)) return Drop::kReplayed;
+  window.record(header.counter);
+  run->heard_at = now;
+  return std::nullopt;
+}
+
+// Takes off what seal() and seal_for_operator() put around a message.
+std::variant<FromPeer, Dropped, Complaint> PeerChannel::unwrap(const PeerHeader& header,
+                                                               ByteView plain) const {
+  wire::Cursor in(plain);
+  if (header.to == kOperator && in.fixed() != own_.prefix.id) return Dropped{Drop::kMisdirected};
+  const ByteView message = header.from == kOperator ? in.take(in.varint()) : in.rest();
+  if (!in.ok()) return Dropped{Drop::kMalformed};
+  return FromPeer{node(header.from), RunId{header.prefix.id}, message};
+}
+
+}  // namespace tidelock::seal

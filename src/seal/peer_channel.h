@@ -1,0 +1,87 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/time.h"
+#include "nopaxos/group.h"
+#include "seal/drop.h"
+#include "seal/keys.h"
+#include "seal/packet.h"
+#include "seal/rejector.h"
+#include "seal/replay_window.h"
+
+namespace tidelock::seal {
+
+// Names one PeerChannel, and so one run of a process.
+using RunId = Opaque<struct RunIdTag>;
+
+struct FromPeer {
+  std::optional<nopaxos::Node> from;  // Nothing if it is from an operator.
+  RunId run;
+  ByteView message;
+};
+
+// Seals and opens what holders of the cluster key say to each other: servers, and operators (the
+// controller and the command line). It needs no handshake. Each channel seals under a key of its
+// own, derived from a random salt, so nonces cannot repeat whatever is restarted or restored.
+//
+// Use it from one thread. The seal functions append one datagram to `out`, and take a message of at
+// most wire::kMaxMessage.
+class PeerChannel {
+ public:
+  // `self` is nothing for an operator.
+  PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self);
+  PeerChannel(PeerChannel&&) = default;  // A copy would repeat nonces.
+
+  // An operator's datagram is padded to the full size, so that no one answer can amplify it.
+  void seal(nopaxos::Node to, ByteView message, Bytes& out);
+  // One datagram that every replica accepts.
+  void seal_for_replicas(ByteView message, Bytes& out);
+  // Only that run of the operator's program accepts it.
+  void seal_for_operator(RunId run, ByteView message, Bytes& out);
+
+  // The message points into `plain`. Only an operator is given a Complaint.
+  std::variant<FromPeer, Dropped, Complaint> open(ByteView datagram, Instant now, Bytes& plain);
+
+  void rekey(Keyring keyring);
+
+ private:
+  // A node, an operator or all replicas, as a header names them.
+  using Party = std::uint8_t;
+  static constexpr Party kOperator = nopaxos::kMaxReplicas + nopaxos::kMaxSequencers;
+  static constexpr Party kAllReplicas = kOperator + 1;
+  static constexpr std::size_t kMaxRunsPerSender = 16;
+
+  // What we have heard from one other channel under one cluster key.
+  struct Run {
+    std::uint64_t id = 0;
+    std::uint64_t salt = 0;
+    Epoch epoch = 0;
+    Key key{};
+    ReplayWindow<1024> to_us;
+    ReplayWindow<1024> to_all;
+    Instant heard_at;
+  };
+
+  static Party party(std::optional<nopaxos::Node> node);
+  static std::optional<nopaxos::Node> node(Party party);
+
+  void seal_to(Party to, ByteView plain, Bytes& out);
+  std::optional<Drop> authenticate(const PeerHeader& header, ByteView datagram, Instant now,
+                                   Bytes& plain);
+  std::variant<FromPeer, Dropped, Complaint> unwrap(const PeerHeader& header, ByteView plain) const;
+
+  Keyring keyring_;
+  PeerHeader own_;  // The fields that all our datagrams share.
+  Key own_key_{};
+  std::array<std::uint64_t, kAllReplicas + 1> sent_{};  // By destination.
+  std::array<std::vector<Run>, kOperator + 1> runs_;    // By sender.
+  Rejector rejector_;
+};
+
+}  // namespace tidelock::seal

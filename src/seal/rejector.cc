@@ -1,0 +1,20 @@
+#include "seal/rejector.h"
+
+namespace tidelock::seal {
+
+Dropped Rejector::reject(ByteView datagram, Drop why, Instant now) {
+  const Prefix prefix = *peek<Prefix>(datagram);
+  const bool would_loop = prefix.kind == Kind::kRejection;
+  const bool would_amplify = datagram.size() < sizeof(Rejection);
+  if (would_loop || would_amplify || !limit_.admit(kRejections, now)) return {why};
+  last_ = {.prefix = {.kind = Kind::kRejection, .id = prefix.id}, .why = why};
+  return {why, bytes_of(last_)};
+}
+
+std::optional<Complaint> read_rejection(ByteView datagram) {
+  const auto rejection = peek<Rejection>(datagram);
+  if (!rejection || rejection->why > Drop::kLast) return std::nullopt;
+  return Complaint{rejection->why, rejection->prefix.version};
+}
+
+}  // namespace tidelock::seal

@@ -1,0 +1,1 @@
+tidelock_library(client tidelock_leases absl::btree absl::inlined_vector)

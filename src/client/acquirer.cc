@@ -1,0 +1,143 @@
+#include "client/acquirer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/handles.h"
+
+namespace tidelock::client {
+
+using leases::Millis;
+using Ending = Acquired::Ending;
+
+Acquirer::~Acquirer() {
+  for (Attempt& attempt : attempts_) forget_place(attempt);
+}
+
+void Acquirer::acquire(Bytes name, leases::Terms terms, Millis wait, Instant now, Claim claim) {
+  const auto attempt = begin({std::move(name)}, std::move(terms), std::move(claim));
+  attempt->wait_until = now + wait;
+  join(attempt, wait, now);
+}
+
+void Acquirer::acquire_all(std::vector<Bytes> names, leases::Terms terms, Instant now,
+                           Claim claim) {
+  leases::AcquireAll all{.terms = terms};
+  for (const Bytes& name : names) all.members.push_back({name, new_secret()});
+  ask(begin(std::move(names), std::move(terms), std::move(claim)), std::move(all), now);
+}
+
+void Acquirer::redeem(leases::Handle ticket, Bytes name, leases::Terms terms, Instant now,
+                      Claim claim) {
+  leases::Redeem redeem{ticket, new_secret(), terms.ttl, terms.value};
+  ask(begin({std::move(name)}, std::move(terms), std::move(claim)), std::move(redeem), now);
+}
+
+void Acquirer::stop_waiting(Instant now) {
+  for (Attempt& attempt : attempts_) {
+    attempt.wait_until = now;
+    if (attempt.timer) attempt.timer->set(now);
+  }
+}
+
+Acquirer::Attempts::iterator Acquirer::begin(std::vector<Bytes> names, leases::Terms terms,
+                                             Claim claim) {
+  const auto attempt = attempts_.emplace(attempts_.end());
+  attempt->names = std::move(names);
+  attempt->terms = std::move(terms);
+  attempt->claim = std::move(claim);
+  return attempt;
+}
+
+void Acquirer::join(Attempts::iterator attempt, Millis wait, Instant now) {
+  ask(attempt, leases::Acquire{attempt->names.front(), new_secret(), attempt->terms, wait}, now);
+}
+
+void Acquirer::ask(Attempts::iterator attempt, leases::Operation operation, Instant now) {
+  attempt->operation = operation;
+  attempt->asking = true;
+  client_.write(std::move(operation), now,
+                [this, attempt](const Reply& reply) { on_reply(attempt, reply); });
+}
+
+void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
+  const Instant now = reply.ended;
+  attempt->asking = false;
+  if (const auto* one = reply.as<leases::Granted>()) return on_granted(attempt, one->ttl, reply);
+  if (const auto* all = reply.as<leases::GrantedAll>()) return on_granted(attempt, all->ttl, reply);
+  if (reply.as<leases::Queued>() != nullptr) return on_queued(attempt, reply);
+  if (!attempt->place) return end(attempt, {.ending = Ending::kNotGranted, .reply = reply});
+
+  // A Confirm has failed. Unless the service says that the place is gone, it is worth another.
+  attempt->last_reply = reply;
+  if (!reply.failed_as(leases::Failed::Reason::kGone)) return poll_later(*attempt, now);
+  forget_place(*attempt);
+  if (now >= attempt->wait_until)
+    return end(attempt, {.ending = Ending::kWaitOver, .reply = reply});
+  join(attempt, std::chrono::ceil<Millis>(attempt->wait_until - now), now);
+}
+
+void Acquirer::on_granted(Attempts::iterator attempt, Millis ttl, const Reply& reply) {
+  const Instant now = reply.ended;
+  const Instant until = believe_until(reply.first_sent, ttl);
+  const Handles handles = handles_won(attempt->operation, *reply.result);
+
+  Acquired acquired{.ending = now < until ? Ending::kGranted : Ending::kTooLate, .reply = reply};
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    if (acquired.ending == Ending::kTooLate) {
+      client_.write(leases::Release{handles[i]}, now, {});
+      continue;
+    }
+    Belief belief{std::move(attempt->names[i]), handles[i].token, attempt->terms.limit, until};
+    acquired.holdings.push_back(std::make_shared<Holding>(
+        client_, std::move(belief), handles[i].secret, ttl, attempt->claim.upkeep, now));
+  }
+  end(attempt, std::move(acquired));
+}
+
+void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {
+  Connection& connection = client_.connection();
+  for (const leases::Handle place : handles_won(attempt->operation, *reply.result)) {
+    attempt->place = place;
+    attempt->timer.emplace(connection.schedule(),
+                           [this, attempt](Instant now) { on_timer(attempt, now); });
+    connection.await_turn(place.token, *attempt->timer);
+  }
+  if (!attempt->place) return end(attempt, {.ending = Ending::kNotGranted, .reply = reply});
+  attempt->last_reply = reply;
+  poll_later(*attempt, reply.ended);
+  if (const ReplyHandler tell = std::exchange(attempt->claim.on_queued, {})) tell(reply);
+}
+
+void Acquirer::poll_later(Attempt& attempt, Instant now) {
+  const bool prompted = std::exchange(attempt.prompted, false);
+  const Instant poll_at = prompted ? now : now + client_.settings().poll_interval;
+  attempt.timer->set(std::min(poll_at, attempt.wait_until));
+}
+
+void Acquirer::on_timer(Attempts::iterator attempt, Instant now) {
+  if (attempt->asking) {
+    attempt->prompted = true;
+  } else if (now < attempt->wait_until) {
+    ask(attempt, leases::Confirm{*attempt->place}, now);
+  } else {
+    client_.write(leases::Release{*attempt->place}, now, {});
+    attempt->last_reply.ended = now;
+    end(attempt, {.ending = Ending::kWaitOver, .reply = std::move(attempt->last_reply)});
+  }
+}
+
+void Acquirer::forget_place(Attempt& attempt) {
+  if (attempt.place) client_.connection().forget_turn(attempt.place->token);
+  attempt.place.reset();
+  attempt.timer.reset();
+}
+
+void Acquirer::end(Attempts::iterator attempt, Acquired&& acquired) {
+  forget_place(*attempt);
+  const auto on_end = std::move(attempt->claim.on_end);
+  attempts_.erase(attempt);
+  on_end(std::move(acquired));
+}
+
+}  // namespace tidelock::client

@@ -1,0 +1,80 @@
+// The three ways to come by a lease.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "client/holding.h"
+
+namespace tidelock::client {
+
+struct Acquired {
+  enum class Ending : std::uint8_t {
+    kGranted,
+    kNotGranted,  // The reply says why: Busy, Failed, not executed or unknown.
+    kWaitOver,    // It queued, and its turn did not come in time.
+    kTooLate,     // The grant took longer than its TTL to arrive. It is being released.
+  };
+  Ending ending = Ending::kNotGranted;
+  std::vector<std::shared_ptr<Holding>> holdings;  // If granted: one for each name, in order.
+  Reply reply;                                     // To the last request that it took.
+};
+
+struct Claim {
+  Upkeep upkeep;                           // For each Holding.
+  std::function<void(Acquired&&)> on_end;  // Exactly once.
+  ReplyHandler on_queued;                  // The first time that it has a place in line.
+};
+
+// Turns grants into Holdings, and waits in line for them. It draws the secrets. Destroy it only
+// together with its Client.
+class Acquirer {
+ public:
+  explicit Acquirer(Client& client) : client_(client) {}
+  Acquirer(const Acquirer&) = delete;
+  Acquirer& operator=(const Acquirer&) = delete;
+  ~Acquirer();
+
+  // Waits for up to `wait`. A waiter that misses its turn joins the line again.
+  void acquire(Bytes name, leases::Terms terms, leases::Millis wait, Instant now, Claim claim);
+  void acquire_all(std::vector<Bytes> names, leases::Terms terms, Instant now, Claim claim);
+  // The ticket decides the name and the limit. Here they only label the Belief.
+  void redeem(leases::Handle ticket, Bytes name, leases::Terms terms, Instant now, Claim claim);
+
+  // Ends every wait as soon as it has no request out.
+  void stop_waiting(Instant now);
+
+ private:
+  struct Attempt {
+    leases::Operation operation;  // The last one sent.
+    std::vector<Bytes> names;
+    leases::Terms terms;
+    Claim claim;
+    Instant wait_until = Instant::min();
+    std::optional<leases::Handle> place;
+    std::optional<Timer> timer;  // To confirm: set by a notice, or else for the next poll.
+    bool asking = false;
+    bool prompted = false;  // A notice came while it was asking.
+    Reply last_reply;
+  };
+  using Attempts = std::list<Attempt>;
+
+  Attempts::iterator begin(std::vector<Bytes> names, leases::Terms terms, Claim claim);
+  void ask(Attempts::iterator attempt, leases::Operation operation, Instant now);
+  void join(Attempts::iterator attempt, leases::Millis wait, Instant now);
+  void on_reply(Attempts::iterator attempt, const Reply& reply);
+  void on_granted(Attempts::iterator attempt, leases::Millis ttl, const Reply& reply);
+  void on_queued(Attempts::iterator attempt, const Reply& reply);
+  void on_timer(Attempts::iterator attempt, Instant now);
+  void poll_later(Attempt& attempt, Instant now);
+  void forget_place(Attempt& attempt);
+  void end(Attempts::iterator attempt, Acquired&& acquired);
+  [[nodiscard]] leases::Secret new_secret() const { return {client_.connection().random()}; }
+
+  Client& client_;
+  Attempts attempts_;
+};
+
+}  // namespace tidelock::client

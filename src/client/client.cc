@@ -1,0 +1,206 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "client/handles.h"
+
+namespace tidelock::client {
+namespace {
+
+using leases::Failed;
+using leases::Write;
+
+constexpr Duration kPauseWhenTooMany = 10ms;
+
+bool failed_as(const leases::Result& result, Failed::Reason reason) {
+  const auto* failed = std::get_if<Failed>(&result);
+  return failed != nullptr && failed->reason == reason;
+}
+
+Outcome outcome_of(const leases::Result& result) {
+  if (std::holds_alternative<leases::NotExecuted>(result)) return Outcome::kNotExecuted;
+  return failed_as(result, Failed::Reason::kAcknowledged) ? Outcome::kUnknown : Outcome::kDone;
+}
+
+}  // namespace
+
+Client::Client(Connection& connection, const Settings& settings)
+    : connection_(connection), settings_(settings) {}
+
+Client::~Client() {
+  connection_.cancel(registering_);
+  for (const Task& task : in_flight_) connection_.cancel(task.call);
+}
+
+void Client::write(leases::Operation operation, Instant now, ReplyHandler on_reply) {
+  // A write under an identity that was evicted for idleness would end as unknown.
+  if (idle() && now > last_seen_ + idle_limit_ / 2) identity_ = {};
+  submit(Write{.operation = std::move(operation)}, now, std::move(on_reply));
+}
+
+void Client::read(leases::Request request, Instant now, ReplyHandler on_reply) {
+  submit(std::move(request), now, std::move(on_reply));
+}
+
+void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply) {
+  const auto task = queued_.emplace(queued_.end());
+  task->request = std::move(request);
+  task->on_reply = std::move(on_reply);
+  task->deadline = queued_.size() > kMaxQueued ? now : now + settings_.retry_for;
+  task->timer.emplace(connection_.schedule(), [this, task](Instant at) { on_timer(task, at); });
+  task->timer->set(task->deadline);
+  start_queued(now);
+}
+
+void Client::start_queued(Instant now) {
+  while (!queued_.empty() && in_flight_.size() < leases::kMaxInFlight) {
+    const auto task = queued_.begin();
+    if (auto* write = std::get_if<Write>(&task->request)) {
+      if (identity_ == leases::ClientId{}) return enrol(now);
+      if (lead(last_number_, acknowledged()) >= leases::kMaxInFlight) return;
+      write->client = identity_;
+      write->number = ++last_number_;
+    }
+    in_flight_.splice(in_flight_.end(), queued_, task);
+    task->stage = Stage::kRetrying;
+    task->first_sent = now;
+    send(task, now);
+  }
+}
+
+leases::RequestNumber Client::acknowledged() const {
+  for (const Task& task : in_flight_) {
+    if (const auto* write = std::get_if<Write>(&task.request)) return write->number.previous();
+  }
+  return last_number_;
+}
+
+void Client::send(Tasks::iterator task, Instant now) {
+  auto* write = std::get_if<Write>(&task->request);
+  if (write != nullptr) write->acknowledged = acknowledged();
+  const auto call = [&](const leases::Request& request) {
+    return connection_.call(request, now, [this, task](leases::Result&& result, Instant at) {
+      on_result(task, std::move(result), at);
+    });
+  };
+  task->call =
+      write == nullptr || task->stage == Stage::kRetrying
+          ? call(task->request)
+          : call(Write{write->client, write->number, write->acknowledged, leases::Resolve{}});
+}
+
+void Client::on_timer(Tasks::iterator task, Instant now) {
+  if (task->stage == Stage::kQueued) return finish(task, Outcome::kNotExecuted, {}, now);
+  if (now >= task->deadline) {
+    if (!std::holds_alternative<Write>(task->request)) {
+      return finish(task, Outcome::kUnknown, {}, now);
+    }
+    if (task->stage == Stage::kRetrying) {
+      connection_.cancel(std::exchange(task->call, {}));
+      task->stage = Stage::kResolving;
+      task->deadline = now + settings_.resolve_for;
+    } else {
+      task->stage = Stage::kOrphaned;
+      task->deadline = kNever;
+    }
+  }
+  if (task->call == nopaxos::CallId{}) send(task, now);
+  task->timer->set(task->deadline);
+  if (task->stage == Stage::kOrphaned) report(*task, Outcome::kUnknown, {}, now);
+}
+
+void Client::on_result(Tasks::iterator task, leases::Result&& result, Instant now) {
+  task->call = {};
+  if (const auto* write = std::get_if<Write>(&task->request)) {
+    if (failed_as(result, Failed::Reason::kUnknownClient)) return on_evicted(result, now);
+    if (failed_as(result, Failed::Reason::kTooManyInFlight)) {
+      return task->timer->set(now + kPauseWhenTooMany);
+    }
+    last_seen_ = std::max(last_seen_, task->first_sent);
+    if (task->stage == Stage::kOrphaned) give_back(write->operation, result, now);
+  }
+  const Outcome outcome = outcome_of(result);
+  finish(task, outcome, std::move(result), now);
+}
+
+// Nobody knows of this lease, place or ticket, so it would block its name until it expired.
+void Client::give_back(const leases::Operation& operation, const leases::Result& result,
+                       Instant now) {
+  for (const leases::Handle handle : handles_won(operation, result)) {
+    write(leases::Release{handle}, now, {});
+  }
+}
+
+void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases::Result> result,
+                    Instant now) {
+  connection_.cancel(task->call);
+  Tasks ended;
+  ended.splice(ended.end(), task->stage == Stage::kQueued ? queued_ : in_flight_, task);
+  start_queued(now);
+  report(*task, outcome, std::move(result), now);
+}
+
+void Client::report(Task& task, Outcome outcome, std::optional<leases::Result> result,
+                    Instant now) {
+  Reply reply{
+      .outcome = outcome, .result = std::move(result), .first_sent = task.first_sent, .ended = now};
+  if (const auto* write = std::get_if<Write>(&task.request)) {
+    reply.client = write->client;
+    reply.number = write->number;
+  }
+  if (const ReplyHandler on_reply = std::exchange(task.on_reply, {})) on_reply(reply);
+}
+
+void Client::enrol(Instant now) {
+  if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
+  registering_ = connection_.call(leases::Register{{connection_.random()}}, now,
+                                  [this, now](leases::Result&& result, Instant at) {
+                                    on_registered(std::move(result), now, at);
+                                  });
+}
+
+void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {
+  registering_ = {};
+  if (const auto* registered = std::get_if<leases::Registered>(&result)) {
+    identity_ = registered->client;
+    idle_limit_ = registered->idle_limit;
+    last_number_ = {};
+    last_seen_ = asked_at;
+    return start_queued(now);
+  }
+  Tasks refused = std::exchange(queued_, {});
+  for (Task& task : refused) report(task, Outcome::kNotExecuted, result, now);
+}
+
+// The writes in flight may have been executed, so they are never sent under the next identity.
+void Client::on_evicted(const leases::Result& result, Instant now) {
+  identity_ = {};
+  Tasks lost;
+  for (auto next = in_flight_.begin(); next != in_flight_.end();) {
+    const auto task = next++;
+    if (!std::holds_alternative<Write>(task->request)) continue;
+    connection_.cancel(task->call);
+    lost.splice(lost.end(), in_flight_, task);
+  }
+  start_queued(now);
+  for (Task& task : lost) report(task, Outcome::kUnknown, result, now);
+}
+
+void Client::leave(Instant now) {
+  check(idle(), "a client leaves only when it is idle");
+  if (identity_ == leases::ClientId{}) return;
+  submit(leases::Goodbye{std::exchange(identity_, {})}, now, {});
+}
+
+void Client::abandon(Instant now) {
+  connection_.cancel(std::exchange(registering_, {}));
+  Tasks sent = std::exchange(in_flight_, {});
+  Tasks unsent = std::exchange(queued_, {});
+  for (const Task& task : sent) connection_.cancel(task.call);
+  for (Task& task : sent) report(task, Outcome::kUnknown, {}, now);
+  for (Task& task : unsent) report(task, Outcome::kNotExecuted, {}, now);
+}
+
+}  // namespace tidelock::client

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <list>
+
+#include "client/connection.h"
+#include "client/reply.h"
+
+namespace tidelock::client {
+
+struct Settings {
+  Duration retry_for = 5s;    // Then a read is given up, and a write is resolved.
+  Duration resolve_for = 5s;  // Then the write is reported as unknown.
+  // A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
+  // connection that it has not heard from.
+  Duration poll_interval = 200ms;
+};
+
+// One identity: it registers, numbers its writes so that each takes effect at most once, and
+// acknowledges their results. Every request ends in exactly one Reply, unless the client is
+// destroyed first, which is like a crash.
+class Client {
+ public:
+  // Up to kMaxInFlight requests are out, and this many wait their turn. More are not executed.
+  static constexpr std::size_t kMaxQueued = 16'384;
+
+  explicit Client(Connection& connection, const Settings& settings = {});
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  ~Client();
+
+  // What a write wins here is not believed: for that, see Acquirer and Holding.
+  void write(leases::Operation operation, Instant now, ReplyHandler on_reply);
+  void read(leases::Request request, Instant now, ReplyHandler on_reply);  // Get, List or Validate.
+
+  // Registers now. Otherwise the first write does, which costs it a round trip.
+  void enrol(Instant now);
+  // Lets the service forget this identity. Only when idle(); a later write takes a new one.
+  void leave(Instant now);
+  // Ends every request at once, as unknown or not executed.
+  void abandon(Instant now);
+
+  [[nodiscard]] bool idle() const { return queued_.empty() && in_flight_.empty(); }
+  [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
+  [[nodiscard]] Connection& connection() const { return connection_; }
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+
+ private:
+  enum class Stage : std::uint8_t {
+    kQueued,
+    kRetrying,
+    kResolving,
+    kOrphaned,  // Reported as unknown, but still resolving, in order to give back what it won.
+  };
+  struct Task {
+    leases::Request request;
+    ReplyHandler on_reply;
+    Stage stage = Stage::kQueued;
+    nopaxos::CallId call;  // Zero while none is out.
+    Instant first_sent = kNever;
+    Instant deadline;  // Of this stage.
+    std::optional<Timer> timer;
+  };
+  using Tasks = std::list<Task>;
+
+  void submit(leases::Request request, Instant now, ReplyHandler on_reply);
+  void start_queued(Instant now);
+  void send(Tasks::iterator task, Instant now);
+  void on_timer(Tasks::iterator task, Instant now);
+  void on_result(Tasks::iterator task, leases::Result&& result, Instant now);
+  void on_registered(leases::Result&& result, Instant asked_at, Instant now);
+  void on_evicted(const leases::Result& result, Instant now);
+  void finish(Tasks::iterator task, Outcome outcome, std::optional<leases::Result> result,
+              Instant now);
+  void report(Task& task, Outcome outcome, std::optional<leases::Result> result, Instant now);
+  void give_back(const leases::Operation& operation, const leases::Result& result, Instant now);
+  [[nodiscard]] leases::RequestNumber acknowledged() const;
+
+  Connection& connection_;
+  Settings settings_;
+  Tasks queued_;
+  Tasks in_flight_;  // In the order of their numbers.
+
+  leases::ClientId identity_;
+  leases::RequestNumber last_number_;
+  nopaxos::CallId registering_;
+  Duration idle_limit_{};
+  Instant last_seen_;  // The service has heard from this identity at this time or later.
+};
+
+}  // namespace tidelock::client

@@ -1,0 +1,170 @@
+#include "client/connection.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "wire/codec.h"
+#include "wire/limits.h"
+
+namespace tidelock::client {
+
+using nopaxos::CallId;
+
+// Joins messages for one sequencer into datagrams.
+class Connection::Packer {
+ public:
+  Packer(Link& link, SequencerIndex to) : link_(link), to_(to) {}
+
+  void add(ByteView message) {
+    if (datagram_.size() + message.size() > wire::kMaxMessage) flush();
+    datagram_ += message;
+  }
+  void flush() {
+    if (!datagram_.empty()) link_.send(to_, datagram_);
+    datagram_.clear();
+  }
+
+ private:
+  Link& link_;
+  SequencerIndex to_;
+  Bytes datagram_;
+};
+
+Connection::Connection(Topology topology, Link& link, Entropy entropy, Observer* observer)
+    : topology_(topology), link_(link), entropy_(std::move(entropy)), observer_(observer) {}
+
+CallId Connection::call(const leases::Request& request, Instant now, AnswerHandler on_answer) {
+  const CallId id = ++last_call_;
+  const Bytes body = wire::encode(request);
+  check(body.size() <= nopaxos::kMaxRequestBody, "a request fits a datagram");
+
+  const Duration delay = policy_.first_delay();
+  calls_.emplace_hint(calls_.end(), id,
+                      Call{.message = wire::encode(nopaxos::ToSequencer{nopaxos::Call{id, body}}),
+                           .on_answer = std::move(on_answer),
+                           .began = now,
+                           .first_delay = delay,
+                           .retry_at = now + delay});
+  if (!probing_) retry_at_ = std::min(retry_at_, now + delay);
+  if (observer_ != nullptr) observer_->on_call(id, request, now);
+  return id;
+}
+
+void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
+  std::optional<nopaxos::Certificate> proof;
+  const Overloaded handle{[&](nopaxos::Certified& certified) {
+                            proof.reset();
+                            if (!certified.certificate.proves_saved(topology_.group)) return;
+                            proof = std::move(certified.certificate);
+                            on_saved(from, *proof, now);
+                          },
+                          [&](const nopaxos::Answer& answer) {
+                            if (proof) on_answer(answer, *proof, now);
+                          },
+                          [&](const nopaxos::Refusal& refusal) { on_refusal(from, refusal, now); }};
+  wire::decode_each<nopaxos::ToClient>(datagram,
+                                       [&](nopaxos::ToClient& item) { std::visit(handle, item); });
+}
+
+void Connection::on_saved(SequencerIndex from, const nopaxos::Certificate& certificate,
+                          Instant now) {
+  // An old answer from a deposed sequencer is as good as any, but is no reason to go back to it.
+  if (from != active_ && certificate.slot <= newest_slot_) return;
+  newest_slot_ = std::max(newest_slot_, certificate.slot);
+  last_heard_ = now;
+  if (from != active_) return start_over(from, now);
+  // A stall is over. The answers to the other calls are probably just behind this one.
+  if (std::exchange(probing_, false)) retry_at_ = now + policy_.first_delay();
+}
+
+void Connection::start_over(SequencerIndex sequencer, Instant now) {
+  active_ = sequencer;
+  probing_ = false;
+  last_sent_ = {};
+  retry_at_ = now + policy_.first_delay();
+  for (auto& [id, call] : calls_) {
+    call.retry_at = retry_at_;
+    call.retried_at = Instant::min();
+  }
+}
+
+void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof,
+                           Instant now) {
+  if (answer.call == CallId{}) return on_notice(answer.body, now);
+  const auto found = calls_.find(answer.call);
+  if (found == calls_.end()) return;
+  std::optional result = wire::decode<leases::Result>(answer.body);
+  if (!result) return;
+
+  const Call call = std::move(found->second);
+  calls_.erase(found);
+  policy_.record(now - call.began, call.first_delay);
+  if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
+  call.on_answer(std::move(*result), now);
+}
+
+void Connection::on_notice(ByteView body, Instant now) {
+  const std::optional notice = wire::decode<leases::Notice>(body);
+  if (!notice) return;
+  const auto waiter = waiters_.find(std::get<leases::YourTurn>(*notice).place);
+  if (waiter != waiters_.end()) waiter->second->set(now);
+}
+
+void Connection::on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now) {
+  const auto found = calls_.find(refusal.call);
+  if (found == calls_.end() || from != active_) return;
+  Call& call = found->second;
+
+  if (refusal.reason == nopaxos::Refusal::Reason::kOverloaded) {
+    call.retry_at = now + policy_.delay_when_overloaded(now - call.began, entropy_());
+    if (probing_) retry_at_ = call.retry_at;
+  } else if (!std::exchange(probing_, true)) {
+    retry_at_ = now;
+  }
+}
+
+Instant Connection::advance(Instant now) {
+  schedule_.run(now);
+  if (calls_.empty()) {
+    probing_ = false;
+    retry_at_ = kNever;
+    return schedule_.next();
+  }
+
+  Packer packer(link_, active_);
+  if (retry_at_ <= now) retry(packer, now);
+  for (auto next = calls_.upper_bound(last_sent_); next != calls_.end(); ++next) {
+    packer.add(next->second.message);
+  }
+  last_sent_ = last_call_;
+  packer.flush();
+  return std::min(retry_at_, schedule_.next());
+}
+
+void Connection::retry(Packer& packer, Instant now) {
+  const Call& oldest = calls_.begin()->second;
+  const bool retried_in_vain = oldest.retry_at <= now && oldest.retried_at > last_heard_;
+  if (probing_ || retried_in_vain) return probe(now);
+
+  retry_at_ = kNever;
+  for (auto& [id, call] : calls_) {
+    if (call.retry_at <= now) {
+      if (id <= last_sent_) packer.add(call.message);
+      call.retried_at = now;
+      call.retry_at = now + policy_.later_delay(now - call.began, entropy_());
+    }
+    retry_at_ = std::min(retry_at_, call.retry_at);
+  }
+}
+
+void Connection::probe(Instant now) {
+  const Call& oldest = calls_.begin()->second;
+  for (SequencerIndex to = 0; to < topology_.sequencers; ++to) link_.send(to, oldest.message);
+  probing_ = true;
+  retry_at_ = now + policy_.later_delay(now - oldest.began, entropy_());
+}
+
+}  // namespace tidelock::client

@@ -1,0 +1,32 @@
+#include "client/handles.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tidelock::client {
+
+Handles handles_won(const leases::Operation& operation, const leases::Result& result) {
+  using namespace leases;
+  Handles won;
+  const auto win = [&](Token token, Secret secret) { won.push_back({token, secret}); };
+  std::visit(
+      Overloaded{
+          [&](const Acquire& asked, const Granted& got) { win(got.token, asked.secret); },
+          [&](const Acquire& asked, const Queued& got) { win(got.place, asked.secret); },
+          [&](const Confirm& asked, const Granted& got) { win(got.token, asked.place.secret); },
+          [&](const Redeem& asked, const Granted& got) { win(got.token, asked.secret); },
+          [&](const Transfer& asked, const Transferred& got) {
+            win(got.ticket, asked.ticket_secret);
+          },
+          [&](const AcquireAll& asked, const GrantedAll& got) {
+            for (std::size_t i = 0; i < std::min(got.tokens.size(), asked.members.size()); ++i) {
+              win(got.tokens[i], asked.members[i].secret);
+            }
+          },
+          [](const auto&, const auto&) {}},
+      operation, result);
+  return won;
+}
+
+}  // namespace tidelock::client

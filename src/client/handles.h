@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "leases/operations.h"
+
+namespace tidelock::client {
+
+using Handles = absl::InlinedVector<leases::Handle, 1>;
+
+// The leases, the place in line or the ticket that `operation` won. A handle is half the client's
+// secret and half the service's token, so it takes both the operation and its result.
+[[nodiscard]] Handles handles_won(const leases::Operation& operation, const leases::Result& result);
+
+}  // namespace tidelock::client

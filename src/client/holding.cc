@@ -1,0 +1,111 @@
+#include "client/holding.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidelock::client {
+
+using leases::Failed;
+
+Holding::Holding(Client& client, Belief belief, leases::Secret secret, leases::Millis ttl,
+                 Upkeep upkeep, Instant now)
+    : client_(client),
+      belief_(std::move(belief)),
+      secret_(secret),
+      ttl_(ttl),
+      upkeep_(std::move(upkeep)),
+      timer_(client.connection().schedule(), [this](Instant at) { on_timer(at); }) {
+  believe(belief_.until, now);
+  set_timer(now);
+}
+
+Standing Holding::standing(Instant now) const {
+  if (ending_) return *ending_;
+  if (!believes(now)) return revoked_ ? Standing::kLost : Standing::kLapsed;
+  return revoked_ || now >= doubt_at() ? Standing::kInDoubt : Standing::kHeld;
+}
+
+void Holding::renew(Instant now, ReplyHandler on_reply, leases::Millis ttl) {
+  client_.write(leases::Renew{handle(), ttl}, now,
+                [weak = weak_from_this(), on_reply = std::move(on_reply)](const Reply& reply) {
+                  if (const std::shared_ptr self = weak.lock()) self->on_renewed(reply);
+                  if (on_reply) on_reply(reply);
+                });
+}
+
+void Holding::on_renewed(const Reply& reply) {
+  const Instant now = reply.ended;
+  if (standing(now) >= Standing::kLost) return;
+
+  if (const auto* renewed = reply.as<leases::Renewed>()) {
+    const Instant until = believe_until(reply.first_sent, renewed->ttl);
+    if (until > std::max(belief_.until, now)) believe(until, now);
+  } else if (reply.failed_as(Failed::Reason::kRevoked)) {
+    revoked_ = true;
+  } else if (reply.failed_as(Failed::Reason::kGone)) {
+    end(Standing::kLost, now);
+  }
+  set_timer(now);
+}
+
+void Holding::release(Instant now, ReplyHandler on_reply) {
+  detach(now);
+  client_.write(leases::Release{handle()}, now, std::move(on_reply));
+}
+
+void Holding::transfer(leases::Secret ticket_secret, Instant now, ReplyHandler on_reply) {
+  detach(now);
+  client_.write(leases::Transfer{handle(), ticket_secret}, now, std::move(on_reply));
+}
+
+void Holding::detach(Instant now) {
+  end(Standing::kGivenUp, now);
+  timer_.set(kNever);
+}
+
+void Holding::end(Standing how, Instant now) {
+  ending_ = how;
+  if (believes(now)) believe(now, now);
+}
+
+void Holding::believe(Instant until, Instant now) {
+  belief_.until = until;
+  if (Observer* observer = client_.connection().observer()) observer->on_belief(belief_, now);
+}
+
+Instant Holding::renew_at() const {
+  if (!upkeep_.auto_renew || revoked_ || ending_) return kNever;
+  return std::max(belief_.until - ttl_ * 2 / 3, no_renewal_before_);
+}
+
+void Holding::set_timer(Instant now) {
+  Instant change_at = kNever;
+  if (upkeep_.on_change) {
+    const Standing present = standing(now);
+    if (present == Standing::kHeld) change_at = doubt_at();
+    if (present == Standing::kInDoubt) change_at = belief_.until;
+    if (present != announced_ && present != Standing::kGivenUp) change_at = now;
+  }
+  timer_.set(std::min(renew_at(), change_at));
+}
+
+void Holding::on_timer(Instant now) {
+  const std::shared_ptr self = shared_from_this();  // `on_change` may drop the last other owner.
+  if (now >= renew_at()) {
+    no_renewal_before_ = kNever;
+    renew(now, [weak = weak_from_this()](const Reply& reply) {
+      const std::shared_ptr holding = weak.lock();
+      if (!holding) return;
+      // One that fails at once must not be repeated at once.
+      const bool done = reply.as<leases::Renewed>() != nullptr;
+      holding->no_renewal_before_ = done ? reply.ended : reply.ended + holding->ttl_ / 20;
+      holding->set_timer(reply.ended);
+    });
+  }
+  const Standing present = standing(now);
+  const bool changed = std::exchange(announced_, present) != present;
+  set_timer(now);
+  if (changed && upkeep_.on_change) upkeep_.on_change(*this, present, now);
+}
+
+}  // namespace tidelock::client

@@ -1,0 +1,78 @@
+// What a client believes about a lease that it was granted.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "client/client.h"
+
+namespace tidelock::client {
+
+// The service counts `ttl` from some moment after the request was first sent, on a clock that is
+// not ours. Belief ends first as long as the two differ by under 1% of the TTL and a millisecond.
+[[nodiscard]] constexpr Instant believe_until(Instant first_sent, Duration ttl) {
+  return first_sent + ttl - (ttl / 100 + 1ms);
+}
+
+enum class Standing : std::uint8_t {
+  kHeld,
+  kInDoubt,  // Still safe, but revoked, or in the last quarter of its TTL.
+  kLapsed,   // Not safe. But lease time stops in an outage, so a renewal may yet find it alive.
+  kLost,     // The service has ended it. Final.
+  kGivenUp,  // Released, transferred or detached. Final.
+};
+
+class Holding;
+
+struct Upkeep {
+  bool auto_renew = false;  // Whenever a third of the TTL has passed.
+  // At each change of standing, except to kGivenUp.
+  std::function<void(Holding&, Standing, Instant now)> on_change;
+};
+
+// One lease. An Acquirer makes it, and it must not outlive its Client. Dropping it stops the
+// renewals and releases nothing; requests that it has begun still end in their Reply.
+class Holding : public std::enable_shared_from_this<Holding> {
+ public:
+  Holding(Client& client, Belief belief, leases::Secret secret, leases::Millis ttl, Upkeep upkeep,
+          Instant now);
+
+  [[nodiscard]] bool believes(Instant now) const { return now < belief_.until; }
+  [[nodiscard]] const Belief& belief() const { return belief_; }
+  [[nodiscard]] Standing standing(Instant now) const;
+  [[nodiscard]] leases::Handle handle() const { return {belief_.token, secret_}; }
+  [[nodiscard]] leases::Millis ttl() const { return ttl_; }
+
+  // The belief is up to date by the time that `on_reply` runs. A zero `ttl` is the granted one.
+  void renew(Instant now, ReplyHandler on_reply, leases::Millis ttl = {});
+
+  // These end the belief for good, before anything is sent and whatever the outcome.
+  void release(Instant now, ReplyHandler on_reply);
+  // The ticket's handle is the token in the Transferred, with `ticket_secret`.
+  void transfer(leases::Secret ticket_secret, Instant now, ReplyHandler on_reply);
+  void detach(Instant now);  // Leaves the lease to whoever has its handle.
+
+ private:
+  void on_renewed(const Reply& reply);
+  void on_timer(Instant now);
+  void believe(Instant until, Instant now);
+  void end(Standing how, Instant now);
+  void set_timer(Instant now);
+  [[nodiscard]] Instant doubt_at() const { return belief_.until - ttl_ / 4; }
+  [[nodiscard]] Instant renew_at() const;
+
+  Client& client_;
+  Belief belief_;
+  leases::Secret secret_;
+  leases::Millis ttl_;
+  Upkeep upkeep_;
+  Timer timer_;
+
+  Instant no_renewal_before_ = Instant::min();  // kNever while an automatic one is out.
+  bool revoked_ = false;
+  std::optional<Standing> ending_;
+  Standing announced_ = Standing::kHeld;
+};
+
+}  // namespace tidelock::client

@@ -1,0 +1,34 @@
+// When to send a call again. See journal/client-retries.md.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidelock::client {
+
+// With 1% loss, one call in fifty loses its request or its answer, so the first delay sets p99.
+// It is the second highest of the last 32 latencies. However latency is distributed, the next call
+// exceeds that with probability 2/33, so about 6% of calls are sent twice.
+class RetryPolicy {
+ public:
+  [[nodiscard]] Duration first_delay() const { return first_delay_; }
+  // The next delay, for a call that was first sent `waited` ago. `random` spreads a fleet out.
+  [[nodiscard]] Duration later_delay(Duration waited, std::uint64_t random) const;
+  [[nodiscard]] Duration delay_when_overloaded(Duration waited, std::uint64_t random) const;
+
+  // `latency` runs from the first send to the answer; `first_delay` is the one that the call had.
+  void record(Duration latency, Duration first_delay);
+
+ private:
+  using Sample = std::chrono::duration<std::uint32_t, std::nano>;
+  static constexpr std::size_t kWindow = 32;
+
+  std::array<Sample, kWindow> samples_{};
+  std::size_t recorded_ = 0;
+  Duration first_delay_ = 5ms;
+};
+
+}  // namespace tidelock::client

@@ -1,0 +1,1 @@
+tidelock_test(seal tidelock_seal)

@@ -1,0 +1,223 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "seal/client_channel.h"
+#include "seal/gate.h"
+#include "seal/handshake.h"
+
+namespace tidelock::seal {
+namespace {
+
+using testing::HasSubstr;
+
+Bytes hello_of(ClientChannel& client) {
+  Bytes out;
+  client.hello(out);
+  return out;
+}
+
+Bytes request_of(ClientChannel& client) {
+  Bytes out;
+  client.seal("request", out);
+  return out;
+}
+
+struct Connections : testing::Test {
+  // The messages, "welcome", or the reason for dropping it. Any answer is left in `answer`.
+  std::string knock(Gate& at, ByteView datagram, ByteView source = "home") {
+    answer.clear();
+    const auto opened = at.open(datagram, source, now, plain);
+    if (const auto* from = std::get_if<FromClient>(&opened)) {
+      caller = from->caller;
+      return std::string(from->messages);
+    }
+    const auto* dropped = std::get_if<Dropped>(&opened);
+    answer = dropped ? dropped->rejection : std::get<Welcome>(opened).datagram;
+    EXPECT_LE(answer.size(), datagram.size());
+    return std::string(dropped ? name(dropped->why) : "welcome");
+  }
+
+  void shake_hands(ClientChannel& client, ByteView source = "home") {
+    knock(gate, hello_of(client), source);
+    client.open(answer, plain);
+  }
+
+  Bytes reply_from(Gate& from) {
+    Bytes out;
+    from.seal(caller.connection, "reply", out);
+    return out;
+  }
+
+  void SetUp() override {
+    shake_hands(ada);
+    ASSERT_EQ(knock(gate, request_of(ada)), "request");
+  }
+
+  Keyring keyring = Keyring::generate();
+  const PrincipalKey key = keyring.issue(kFirstCredential);
+  Gate gate{keyring};
+  ClientChannel ada{key};
+  Instant now;
+  nopaxos::Caller caller;
+  Bytes answer;
+  Bytes plain;
+};
+
+TEST_F(Connections, ANewSequencerNeedsNoHandshakeAndRepeatsNoNonce) {
+  const nopaxos::Caller before = caller;
+  Gate fresh(keyring);
+  EXPECT_EQ(reply_from(fresh), "");
+  EXPECT_EQ(knock(fresh, request_of(ada)), "request");
+  EXPECT_EQ(caller, before);
+
+  std::set<Bytes> nonces;
+  for (int i = 0; i < 100; ++i) {
+    const Bytes reply = reply_from(i % 2 == 0 ? gate : fresh);
+    EXPECT_EQ(ada.open(reply, plain), "reply");
+    EXPECT_TRUE(nonces.insert(reply.substr(sizeof(Prefix), sizeof(Nonce))).second);
+  }
+}
+
+TEST_F(Connections, AReplayCannotRedirectRepliesEvenAtANewSequencer) {
+  const Bytes captured = request_of(ada);
+  Gate fresh(keyring);
+  EXPECT_EQ(knock(fresh, captured, "elsewhere"), "forged");
+  EXPECT_EQ(knock(gate, captured, "elsewhere"), "forged");
+  EXPECT_EQ(knock(gate, captured), "request");
+  EXPECT_EQ(knock(gate, captured), "replayed");
+  EXPECT_EQ(gate.seal(caller.connection, "reply", plain), "home");
+  EXPECT_EQ(fresh.connections(), 0);
+}
+
+TEST_F(Connections, AClientThatMovesShakesHandsAgainAndKeepsItsIdentity) {
+  const nopaxos::Caller before = caller;
+  const Bytes straggler = request_of(ada);
+  knock(gate, request_of(ada), "away");
+  ada.open(answer, plain);
+  ASSERT_TRUE(ada.wants_hello());
+
+  shake_hands(ada, "away");
+  EXPECT_EQ(knock(gate, request_of(ada), "away"), "request");
+  EXPECT_EQ(caller, before);
+  EXPECT_EQ(knock(gate, straggler), "request");
+  EXPECT_EQ(gate.seal(caller.connection, "reply", plain), "away");
+}
+
+TEST_F(Connections, NothingCanBeReflectedOrTamperedWith) {
+  ClientChannel bob(key);
+  const Bytes hello = hello_of(bob), request = request_of(ada), reply = reply_from(gate);
+  knock(gate, hello_of(bob));
+  const Bytes welcome = answer;
+  const auto each_change = [](const Bytes& datagram, auto try_it) {
+    for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+      Bytes changed = datagram;
+      changed[bit / 8] ^= 1 << bit % 8;
+      try_it(changed);
+      try_it(datagram.substr(0, bit / 8));
+    }
+  };
+  each_change(hello, [&](ByteView bad) { EXPECT_NE(knock(gate, bad), "welcome"); });
+  each_change(request, [&](ByteView bad) { EXPECT_NE(knock(gate, bad), "request"); });
+  each_change(reply, [&](ByteView bad) { EXPECT_FALSE(ada.open(bad, plain)); });
+  each_change(welcome, [&](ByteView bad) { bob.open(bad, plain); });
+  EXPECT_FALSE(bob.connected());
+  EXPECT_EQ(knock(gate, reply), "misdirected");
+  EXPECT_FALSE(ada.open(request, plain));
+  EXPECT_EQ(gate.connections(), 1);
+}
+
+TEST_F(Connections, AnotherHolderOfTheSameKeyCanNeitherListenNorPoseAsTheSequencer) {
+  ClientChannel bob(key);
+  const Hello hello = *peek<Hello>(hello_of(bob));
+  const auto bobs = std::bit_cast<PublicKey>(hello.client);
+  const KeyPair mallory(random_key());
+  knock(gate, bytes_of(hello));
+
+  for (const PublicKey& other : {bobs, key.sequencers}) {
+    const Key guess = welcome_key(key.secret, *mallory.agree(other), bobs);
+    const auto header = *peek<ToClientHeader>(answer);
+    EXPECT_FALSE(decrypt(guess, header.nonce, sizeof header, answer, plain));
+    Bytes fake;
+    encrypt(guess, header.nonce, bytes_of(header), bytes_of(Grant{}), fake);
+    bob.open(fake, plain);
+    EXPECT_FALSE(bob.connected());
+  }
+}
+
+TEST_F(Connections, AKeyCannotPassForAnotherPrincipals) {
+  PrincipalKey doctored = key;
+  ++doctored.credential;
+  ClientChannel mallory(doctored);
+  EXPECT_EQ(knock(gate, hello_of(mallory)), "forged");
+}
+
+TEST_F(Connections, AWrongKeyAndAWrongVersionAreEachExplained) {
+  ClientChannel stranger(Keyring::generate().issue(kFirstCredential));
+  shake_hands(stranger);
+  EXPECT_THAT(stranger.complaint()->explain(), HasSubstr("does not accept this key"));
+
+  Bytes hello = hello_of(stranger);
+  ++hello[offsetof(Prefix, version)];
+  EXPECT_EQ(knock(gate, hello), "other_version");
+  answer[offsetof(Prefix, version)] = 7;
+  stranger.open(answer, plain);
+  EXPECT_THAT(stranger.complaint()->explain(), HasSubstr("speaks wire version 7"));
+}
+
+TEST_F(Connections, AForgedRejectionCannotBreakAWorkingClient) {
+  ada.open(bytes_of(Rejection{{.id = 42}, Drop::kForged}), plain);
+  EXPECT_FALSE(ada.complaint());
+
+  ada.open(bytes_of(Rejection{{.id = caller.connection.value}, Drop::kForged}), plain);
+  EXPECT_EQ(knock(gate, request_of(ada)), "request");
+  EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
+  EXPECT_FALSE(ada.complaint());
+}
+
+TEST_F(Connections, HellosAreAnsweredOnceAndOnlySoFast) {
+  const Bytes hello = hello_of(ada);
+  EXPECT_EQ(knock(gate, hello), "welcome");
+  EXPECT_EQ(knock(gate, hello), "replayed");
+
+  int welcomed = 0;
+  while (welcomed < 5000 && knock(gate, hello_of(ada)) == "welcome") ++welcomed;
+  EXPECT_LT(welcomed, 5000);
+  EXPECT_EQ(knock(gate, request_of(ada)), "request");
+  now += 1ms;
+  EXPECT_EQ(knock(gate, hello_of(ada)), "welcome");
+}
+
+TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {
+  const nopaxos::Caller before = caller;
+  keyring.keys.push_back({2, random_key()});
+  keyring.current = 2;
+  gate.rekey(keyring);
+  ada.rekey(keyring.issue(kFirstCredential));
+  const Bytes under_old_key = request_of(ada);
+  EXPECT_EQ(knock(gate, request_of(ada)), "request");
+  const Bytes late_reply = reply_from(gate);
+  shake_hands(ada);
+  EXPECT_EQ(ada.open(late_reply, plain), "reply");
+
+  keyring.keys.erase(keyring.keys.begin());
+  gate.rekey(keyring);
+  EXPECT_EQ(knock(gate, under_old_key), "unknown_epoch");
+  EXPECT_EQ(knock(gate, request_of(ada)), "request");
+  EXPECT_EQ(caller, before);
+  EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
+}
+
+TEST(ConnectionTable, AFullSetForgetsWhoeverWasSilentLongest) {
+  ConnectionTable table;
+  for (std::uint64_t id = 1; id <= 8; ++id) table.add({id}).heard_at = Instant(id * 1s);
+  table.find({1})->heard_at = Instant(9s);
+  table.add({9});
+  EXPECT_TRUE(table.find({1}) && table.find({9}));
+  EXPECT_FALSE(table.find({2}));
+  EXPECT_EQ(table.size(), 8);
+}
+
+}  // namespace
+}  // namespace tidelock::seal

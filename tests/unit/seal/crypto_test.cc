@@ -1,0 +1,52 @@
+#include "seal/crypto.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include "seal/packet.h"
+
+namespace tidelock::seal {
+namespace {
+
+template <class T>
+T from_hex(const char* hex) {
+  return *peek<T>(absl::HexStringToBytes(hex));
+}
+std::string hex(ByteView bytes) { return absl::BytesToHexString(std::string(bytes)); }
+
+// Test case 14 of the GCM specification.
+TEST(Crypto, EncryptsAsAes256Gcm) {
+  Bytes sealed;
+  encrypt(Key{}, Nonce{}, "", Bytes(16, '\0'), sealed);
+  EXPECT_EQ(hex(sealed), "cea7403d4d606b6e074ec5d3baf39d18d0d1c8a799996bf0265b98b5d48ab919");
+}
+
+// RFC 7748, section 6.1.
+TEST(Crypto, AgreesAsX25519) {
+  const KeyPair alice(
+      from_hex<Key>("77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a"));
+  const auto bob =
+      from_hex<PublicKey>("de9edb7d7b7dc1b4d35b61c2ece435373f8343c85b78674dadfc7e146f882b4f");
+  EXPECT_EQ(hex(bytes_of(*alice.agree(bob))),
+            "4a5d9d5ba4ce2de1728e3bf480350f25e07e21c947d19e3376f09b3c1e161742");
+  EXPECT_FALSE(alice.agree(PublicKey{}));
+}
+
+// The expected value is from Python's hmac module.
+TEST(Crypto, DerivesAsHmacSha256) {
+  EXPECT_EQ(hex(bytes_of(derive(Key{}, "purpose", {"con", "text"}))),
+            "b4f90804d90693a3bb279bedf3c18cecd1ae6fe5cd31020b24c8c6d8ae91fc6a");
+}
+
+TEST(Crypto, AFailedOpeningDoesNotSpoilTheNext) {
+  const Key key = random_key();
+  Bytes sealed, plain;
+  encrypt(key, {.counter = 1}, "head", "body", sealed);
+  EXPECT_FALSE(decrypt(key, {.counter = 2}, 4, sealed, plain));
+  EXPECT_FALSE(decrypt(random_key(), {.counter = 1}, 4, sealed, plain));
+  ASSERT_TRUE(decrypt(key, {.counter = 1}, 4, sealed, plain));
+  EXPECT_EQ(plain, "body");
+}
+
+}  // namespace
+}  // namespace tidelock::seal

@@ -1,0 +1,46 @@
+#include "seal/key_file.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace tidelock::seal {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct KeyFile : testing::Test {
+  ~KeyFile() override { fs::remove(file); }
+
+  const fs::path file = testing::TempDir() + fmt::format("tidelock-{:x}.key", random_word());
+  const Keyring keyring = Keyring::generate();
+};
+
+TEST_F(KeyFile, KeepsAKeyWhereOnlyItsOwnerCanReadIt) {
+  write_key_file(file, to_text(keyring));
+  EXPECT_EQ(fs::status(file).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(read_keyring(file), keyring);
+
+  write_key_file(file, to_text(keyring.issue(kFirstCredential)));
+  EXPECT_EQ(read_principal_key(file), keyring.issue(kFirstCredential));
+}
+
+TEST_F(KeyFile, OneThatOthersCanReadIsRefused) {
+  write_key_file(file, to_text(keyring));
+  fs::permissions(file, fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("chmod 600")));
+}
+
+TEST_F(KeyFile, TheWrongKindADamagedOneAndAMissingOneAreEachNamed) {
+  EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("No such file")));
+  write_key_file(file, to_text(keyring));
+  EXPECT_THAT([&] { read_principal_key(file); }, ThrowsMessage<Error>(HasSubstr("for servers")));
+  write_key_file(file, to_text(keyring).substr(0, 60));
+  EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("damaged")));
+}
+
+}  // namespace
+}  // namespace tidelock::seal

@@ -1,0 +1,132 @@
+#include "seal/peer_channel.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace tidelock::seal {
+namespace {
+
+using nopaxos::replica_node;
+using nopaxos::sequencer_node;
+
+struct Peers : testing::Test {
+  static Bytes sealed(PeerChannel& from, nopaxos::Node to, ByteView message = "message") {
+    Bytes out;
+    from.seal(to, message, out);
+    return out;
+  }
+
+  // The message, or else the name of the reason for dropping it.
+  std::string heard(PeerChannel& by, ByteView datagram) {
+    const auto opened = by.open(datagram, now += 1ms, plain);
+    if (const auto* peer = std::get_if<FromPeer>(&opened)) return std::string(peer->message);
+    if (const auto* complaint = std::get_if<Complaint>(&opened)) return complaint->explain();
+    rejection = std::get<Dropped>(opened).rejection;
+    return std::string(name(std::get<Dropped>(opened).why));
+  }
+
+  Keyring keyring = Keyring::generate();
+  PeerChannel sequencer{keyring, sequencer_node(0)};
+  PeerChannel replica{keyring, replica_node(0)};
+  PeerChannel other_replica{keyring, replica_node(1)};
+  PeerChannel tool{keyring, std::nullopt};
+  Instant now;
+  Bytes plain;
+  Bytes rejection;
+};
+
+TEST_F(Peers, AMessageIsHiddenAndNamesItsSender) {
+  const Bytes datagram = sealed(sequencer, replica_node(0));
+  EXPECT_EQ(datagram.find("message"), Bytes::npos);
+  EXPECT_EQ(std::get<FromPeer>(replica.open(datagram, now, plain)).from, sequencer_node(0));
+}
+
+TEST_F(Peers, AStampIsSealedOnceForAllReplicasAndForNoSequencer) {
+  Bytes stamp;
+  sequencer.seal_for_replicas(Bytes(wire::kMaxMessage, 's'), stamp);
+  EXPECT_LE(stamp.size(), wire::kMaxDatagram);
+  EXPECT_EQ(heard(replica, stamp), Bytes(wire::kMaxMessage, 's'));
+  EXPECT_EQ(heard(other_replica, stamp), Bytes(wire::kMaxMessage, 's'));
+  EXPECT_EQ(heard(sequencer, stamp), "misdirected");
+}
+
+TEST_F(Peers, ReorderingIsToleratedButNotReplayOrReflection) {
+  const Bytes first = sealed(sequencer, replica_node(0));
+  const Bytes second = sealed(sequencer, replica_node(0));
+  EXPECT_EQ(heard(replica, second), "message");
+  EXPECT_EQ(heard(replica, first), "message");
+  EXPECT_EQ(heard(replica, first), "replayed");
+  EXPECT_EQ(heard(other_replica, first), "misdirected");
+  EXPECT_EQ(heard(sequencer, first), "misdirected");
+
+  for (int i = 0; i < 2000; ++i) heard(replica, sealed(sequencer, replica_node(0)));
+  EXPECT_EQ(heard(replica, second), "replayed");
+}
+
+TEST_F(Peers, NoBitCanBeChangedAndNoByteCutOff) {
+  const Bytes datagram = sealed(sequencer, replica_node(0));
+  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    Bytes changed = datagram;
+    changed[bit / 8] ^= 1 << bit % 8;
+    EXPECT_NE(heard(replica, changed), "message") << bit;
+    EXPECT_NE(heard(replica, datagram.substr(0, bit / 8)), "message") << bit;
+  }
+  EXPECT_EQ(heard(replica, datagram), "message");
+}
+
+TEST_F(Peers, ARestartedServerSealsUnderANewKey) {
+  PeerChannel restarted(keyring, sequencer_node(0));
+  const Bytes before = sealed(sequencer, replica_node(0));
+  const Bytes after = sealed(restarted, replica_node(0));
+  EXPECT_NE(before.substr(sizeof(PeerHeader), 7), after.substr(sizeof(PeerHeader), 7));
+  EXPECT_EQ(heard(replica, before), "message");
+  EXPECT_EQ(heard(replica, after), "message");
+}
+
+TEST_F(Peers, AnotherClustersServerGetsNoAnswerAndItsOperatorAnExplanation) {
+  PeerChannel foreign_server(Keyring::generate(), sequencer_node(0));
+  EXPECT_EQ(heard(replica, sealed(foreign_server, replica_node(0))), "forged");
+  EXPECT_EQ(rejection, "");
+
+  PeerChannel foreign_tool(Keyring::generate(), std::nullopt);
+  EXPECT_EQ(heard(replica, sealed(foreign_tool, replica_node(0))), "forged");
+  const Bytes answer = rejection;
+  EXPECT_THAT(heard(foreign_tool, answer), testing::HasSubstr("does not accept this key"));
+  EXPECT_EQ(heard(replica, answer), "misdirected");
+  EXPECT_EQ(rejection, "");
+}
+
+TEST_F(Peers, AnOperatorAsksAtFullSizeAndTakesNoAnswerMeantForAnother) {
+  const Bytes question = sealed(tool, replica_node(0), "status?");
+  EXPECT_EQ(question.size(), wire::kMaxDatagram);
+  const auto asked = std::get<FromPeer>(replica.open(question, now, plain));
+  EXPECT_EQ(asked.message, "status?");
+  EXPECT_EQ(asked.from, std::nullopt);
+
+  Bytes answer;
+  replica.seal_for_operator(asked.run, "fine", answer);
+  PeerChannel later_tool(keyring, std::nullopt);
+  EXPECT_EQ(heard(tool, answer), "fine");
+  EXPECT_EQ(heard(later_tool, answer), "misdirected");
+}
+
+TEST_F(Peers, ServersOneStageApartInARotationStillHearEachOther) {
+  PeerChannel thief(keyring, sequencer_node(0));
+  const auto roll_out = [&] {
+    for (PeerChannel* channel : {&sequencer, &replica}) {
+      channel->rekey(keyring);
+      EXPECT_EQ(heard(replica, sealed(sequencer, replica_node(0))), "message");
+      EXPECT_EQ(heard(sequencer, sealed(replica, sequencer_node(0))), "message");
+    }
+  };
+  keyring.keys.push_back({2, random_key()});
+  roll_out();
+  keyring.current = 2;
+  roll_out();
+  keyring.keys.erase(keyring.keys.begin());
+  roll_out();
+  EXPECT_EQ(heard(replica, sealed(thief, replica_node(0))), "unknown_epoch");
+}
+
+}  // namespace
+}  // namespace tidelock::seal

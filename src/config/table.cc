@@ -44,6 +44,16 @@ std::vector<std::uint8_t> Table::indexes(std::string_view key, std::size_t limit
   return values;
 }
 
+std::pair<double, double> Table::range(std::string_view key, double least, double most) {
+  const toml::node* node = find(key);
+  if (const toml::array* ends = node ? node->as_array() : nullptr; ends && ends->size() == 2) {
+    const auto from = ends->front().value<double>();
+    const auto to = ends->back().value<double>();
+    if (from && to && least <= *from && *from <= *to && *to <= most) return {*from, *to};
+  }
+  reject(key, fmt::format("[least, most], both from {} to {}", least, most));
+}
+
 std::vector<Table> Table::tables(std::string_view key, std::size_t least, std::size_t most) {
   const toml::node* node = find(key);
   const std::size_t count = node && node->is_array_of_tables() ? node->as_array()->size() : 0;
@@ -63,6 +73,13 @@ Table Table::table(std::string_view key) {
   const toml::node* node = find(key);
   if (node && !node->is_table()) reject(key, fmt::format("a table, under [{}{}]", path_, key));
   return {node ? node->as_table() : nullptr, fmt::format("{}{}.", path_, key)};
+}
+
+void Table::read(std::string_view key, bool& value) {
+  const toml::node* node = find(key);
+  if (!node) return;
+  if (!node->is_boolean()) reject(key, "true or false");
+  value = node->as_boolean()->get();
 }
 
 void Table::read(std::string_view key, std::uint64_t& value, std::uint64_t least,

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -24,10 +25,12 @@ class Table {
   std::string text(std::string_view key);
   net::Address address(std::string_view key);
   std::vector<std::uint8_t> indexes(std::string_view key, std::size_t limit);
+  std::pair<double, double> range(std::string_view key, double least, double most);
   std::vector<Table> tables(std::string_view key, std::size_t least, std::size_t most);
 
   // Keys that may be left out.
   Table table(std::string_view key);
+  void read(std::string_view key, bool& value);
   void read(std::string_view key, std::uint64_t& value, std::uint64_t least, std::uint64_t most);
   void read(std::string_view key, std::uint32_t& value, std::uint32_t least, std::uint32_t most);
   void read(std::string_view key, double& value, double least, double most);

@@ -4,22 +4,27 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
+#include "leases/lease_clock.h"
 #include "leases/limits.h"
+#include "leases/operations.h"
 #include "nopaxos/state_machine.h"
 
 namespace tidelock::leases {
 
-// Lease time advances by at most this much for each batch, so an outage expires nothing.
-inline constexpr Duration kMaxTimeStep = 100ms;
+struct State;
+class SnapshotReader;
+class SnapshotWriter;
 
 struct Census {
   Duration lease_time{};
   std::uint64_t revision = 0;
   std::size_t names = 0;
-  std::size_t leases = 0;  // With tickets, and expired ones that the sweep has yet to reach.
-  std::size_t waiters = 0;
+  std::size_t leases = 0;   // With tickets, and expired ones that the sweep has yet to reach.
+  std::size_t waiters = 0;  // With those who have been called and have yet to confirm.
   std::size_t clients = 0;
   std::size_t results = 0;
 };
@@ -46,10 +51,15 @@ class LeaseMachine final : public nopaxos::StateMachine {
   [[nodiscard]] std::uint64_t fingerprint() const;
 
  private:
-  struct State;
+  void sweep(Duration step, std::size_t requests);
+  void prefetch(const Request& request) const;
+  void answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
 
-  Limits limits_;
   std::unique_ptr<State> state_;
+  std::unique_ptr<SnapshotWriter> writer_;  // While a snapshot is being taken.
+  std::unique_ptr<SnapshotReader> reader_;  // While one is being restored.
+  std::vector<std::optional<Request>> batch_;
+  Bytes reply_;
 };
 
 }  // namespace tidelock::leases

@@ -224,7 +224,7 @@ struct Failed {
     kLast = kUnknownClient
   };
   Reason reason = Reason::kInvalid;
-  Bytes message;  // For a person: what is wrong, and what is allowed. May be empty for kGone.
+  Bytes message;  // For a person: what is wrong, and what is allowed.
 };
 
 using Result =

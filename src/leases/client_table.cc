@@ -1,0 +1,119 @@
+#include "leases/client_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "leases/failures.h"
+#include "leases/snapshot_format.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+
+void save(Bytes& out, const Client& client) {
+  wire::put(out, RecordKind::kClient);
+  wire::put(out, client);
+}
+
+Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce) {
+  const Client* client = by_origin_.find(origin(caller, nonce));
+  if (client == nullptr) {
+    // Making room by evicting would let one runaway program cost everyone else their results.
+    if (size() >= limits_.max_clients) return full("clients", limits_.max_clients);
+    const LeaseTime deadline = now_ + limits_.client_idle;
+    client = &add({++last_id_, caller, nonce, deadline, deadline});
+  }
+  return Registered{client->id, limits_.client_idle};
+}
+
+Result ClientTable::dismiss(const nopaxos::Caller& caller, ClientId id) {
+  if (const Client* client = find(caller, id)) remove(*client);
+  return Farewell{};
+}
+
+void ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
+                           absl::FunctionRef<Result()> execute, Bytes& reply) {
+  const Client* found = find(caller, write.client);
+  if (found == nullptr) return wire::put<Result>(reply, unknown_client());
+  if (write.number <= found->acknowledged) return wire::put<Result>(reply, acknowledged());
+
+  Client& client = rows_.edit(*found);
+  client.deadline = now_ + limits_.client_idle;
+  acknowledge(client, write.acknowledged);
+
+  auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
+  if (stored == client.results.end() || stored->number != write.number) {
+    if (!has_room(client, write.number)) return wire::put<Result>(reply, too_many_in_flight());
+    stored = client.results.insert(stored, {write.number, wire::encode(execute())});
+    ++results_;
+  }
+  reply.append(stored->reply);
+}
+
+void ClientTable::sweep(std::size_t budget) {
+  for (; budget > 0; --budget) {
+    const auto id = alarms_.ringing(now_);
+    if (!id) return;
+    const Client& client = *by_id_.find(*id);
+    if (client.deadline <= now_) {
+      remove(client);
+    } else {
+      alarms_.cancel(client.alarm, client.id);
+      rows_.edit(client).alarm = client.deadline;
+      alarms_.set(client.alarm, client.id);
+    }
+  }
+}
+
+bool ClientTable::restore(Client client) {
+  RequestNumber previous = client.acknowledged;
+  for (const auto& [number, reply] : client.results) {
+    if (number <= std::exchange(previous, number)) return false;
+    if (reply.size() > nopaxos::kMaxOutputBody) return false;
+  }
+  if (client.id > last_id_ || by_id_.find(client.id) != nullptr) return false;
+  if (by_origin_.find(origin(client.caller, client.nonce)) != nullptr) return false;
+  add(std::move(client));
+  return true;
+}
+
+ClientTable::Origin ClientTable::origin(const nopaxos::Caller& caller, Nonce nonce) {
+  return {caller.connection, caller.credential, nonce};
+}
+
+const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) const {
+  const Client* client = by_id_.find(id);
+  return client != nullptr && client->caller == caller ? client : nullptr;
+}
+
+// The oldest write in flight always has room, or the client could never acknowledge anything.
+bool ClientTable::has_room(const Client& client, RequestNumber number) const {
+  return lead(number, client.acknowledged) <= (results_ < limits_.max_results ? kMaxInFlight : 1);
+}
+
+void ClientTable::acknowledge(Client& client, RequestNumber number) {
+  if (number <= client.acknowledged) return;
+  client.acknowledged = number;
+  results_ -= client.results.size();
+  client.results.erase(client.results.begin(),
+                       std::ranges::upper_bound(client.results, number, {}, &StoredResult::number));
+  results_ += client.results.size();
+}
+
+const Client& ClientTable::add(Client client) {
+  const Client& row = rows_.add(std::move(client));
+  by_id_.insert(row.id, row);
+  by_origin_.insert(origin(row.caller, row.nonce), row);
+  alarms_.set(row.alarm, row.id);
+  results_ += row.results.size();
+  return row;
+}
+
+void ClientTable::remove(const Client& client) {
+  results_ -= client.results.size();
+  alarms_.cancel(client.alarm, client.id);
+  by_origin_.erase(origin(client.caller, client.nonce));
+  by_id_.erase(client.id);
+  rows_.remove(client);
+}
+
+}  // namespace tidelock::leases

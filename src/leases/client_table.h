@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <tuple>
+
+#include "leases/alarms.h"
+#include "leases/hash_index.h"
+#include "leases/operations.h"
+#include "leases/table.h"
+#include "nopaxos/batch.h"
+
+namespace tidelock::leases {
+
+struct StoredResult {
+  RequestNumber number;
+  Bytes reply;
+};
+
+struct Client {
+  ClientId id;
+  nopaxos::Caller caller;
+  Nonce nonce;
+  LeaseTime deadline;  // For its next write.
+  LeaseTime alarm;
+  RequestNumber acknowledged;
+  absl::InlinedVector<StoredResult, 1> results;  // In order, all above `acknowledged`.
+};
+
+void save(Bytes& out, const Client& client);
+
+// Makes writes happen at most once. It knows nothing of leases, so eviction cannot free one.
+class ClientTable {
+ public:
+  ClientTable(const LeaseTime& now, const Limits& limits) : now_(now), limits_(limits) {}
+
+  Result enroll(const nopaxos::Caller& caller, Nonce nonce);
+  Result dismiss(const nopaxos::Caller& caller, ClientId id);
+
+  // Appends the encoded Result of `write` to `reply`. Calls `execute` for it only if it is certain
+  // that no other copy has been executed.
+  void run_once(const nopaxos::Caller& caller, const Write& write,
+                absl::FunctionRef<Result()> execute, Bytes& reply);
+
+  // Answers at most `budget` alarms, evicting the clients that have been idle for too long.
+  void sweep(std::size_t budget);
+
+  void prefetch(ClientId id) const { by_id_.prefetch(id); }
+
+  [[nodiscard]] std::size_t size() const { return rows_.size(); }
+  [[nodiscard]] std::size_t results() const { return results_; }
+  [[nodiscard]] ClientId last_id() const { return last_id_; }
+  [[nodiscard]] Table<Client>& rows() { return rows_; }  // For snapshots.
+
+  void restore_last_id(ClientId id) { last_id_ = id; }
+  // Adds a client from a snapshot, unless no machine could have saved it.
+  [[nodiscard]] bool restore(Client client);
+
+ private:
+  using Origin = std::tuple<nopaxos::ConnectionId, nopaxos::Credential, Nonce>;
+  static Origin origin(const nopaxos::Caller& caller, Nonce nonce);
+
+  [[nodiscard]] const Client* find(const nopaxos::Caller& caller, ClientId id) const;
+  [[nodiscard]] bool has_room(const Client& client, RequestNumber number) const;
+  void acknowledge(Client& client, RequestNumber number);
+  const Client& add(Client client);
+  void remove(const Client& client);
+
+  const LeaseTime& now_;
+  const Limits& limits_;
+  Table<Client> rows_;
+  HashIndex<ClientId, Client> by_id_;
+  HashIndex<Origin, Client> by_origin_;
+  Alarms<ClientId> alarms_;
+  ClientId last_id_;
+  std::size_t results_ = 0;
+};
+
+}  // namespace tidelock::leases

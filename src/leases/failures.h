@@ -1,0 +1,37 @@
+// The ways in which a valid request fails, in words for a person.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string_view>
+
+#include "leases/operations.h"
+
+namespace tidelock::leases {
+
+inline Failed gone() { return {Failed::Reason::kGone, "it has ended, or the handle is wrong"}; }
+
+inline Failed revoked() { return {Failed::Reason::kRevoked, "an operator has revoked it"}; }
+
+inline Failed full(std::string_view things, std::uint32_t limit) {
+  return {Failed::Reason::kFull,
+          fmt::format("the service is at its limit of {} {}", limit, things)};
+}
+
+inline Failed too_many_in_flight() {
+  return {Failed::Reason::kTooManyInFlight,
+          fmt::format("too many writes are unacknowledged; a client may have {}, or one while the "
+                      "service is short of room for results",
+                      kMaxInFlight)};
+}
+
+inline Failed acknowledged() {
+  return {Failed::Reason::kAcknowledged, "the result was acknowledged, and has been forgotten"};
+}
+
+inline Failed unknown_client() {
+  return {Failed::Reason::kUnknownClient, "the client was evicted, or is another connection's"};
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "leases/claim_table.h"
+
+namespace tidelock::leases {
+
+// A YourTurn notice that is yet to be sent.
+struct Wakeup {
+  nopaxos::ConnectionId connection;
+  Token place;
+};
+
+// Decides whose turn it is, and clears away what has expired.
+//
+// The first waiter in each line watches the name: its alarm is no later than any occupant's
+// deadline. Nothing else depends on the sweep, since every rule compares deadlines for itself.
+class Lines {
+ public:
+  Lines(ClaimTable& claims, const LeaseTime& now, Millis confirm_within)
+      : claims_(claims), now_(now), confirm_within_(confirm_within) {}
+
+  // The name, if a newcomer with this limit cannot have it now.
+  [[nodiscard]] Name* obstacle(ByteView name, std::uint16_t limit);
+
+  // Must follow whatever removes a claim, queues one or brings a deadline forward. If no claim is
+  // left, that is the end of `name`.
+  void settle(Name& name);
+
+  // Each answers about `budget` alarms, the earliest first.
+  void sweep_places(std::size_t budget);
+  void sweep_leases(std::size_t budget);
+
+  [[nodiscard]] std::vector<Wakeup>& wakeups() { return wakeups_; }
+
+ private:
+  struct Occupancy;
+
+  Occupancy drop_expired_occupants(Name& name);
+  Occupancy advance(Name& name);
+  const Claim& call(const Claim& waiter);
+  void remind(const Claim& called);
+
+  ClaimTable& claims_;
+  const LeaseTime& now_;
+  Millis confirm_within_;
+  std::vector<Wakeup> wakeups_;
+  std::size_t work_ = 0;  // Done by the present sweep, in alarms' worth.
+};
+
+}  // namespace tidelock::leases

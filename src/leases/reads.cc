@@ -1,0 +1,89 @@
+#include "leases/reads.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+namespace {
+
+// Upper bounds on what surrounds the holders of a Lease, the leases of a Page, and a Holder's
+// value.
+constexpr std::size_t kFraming = 16;
+constexpr std::size_t kHolderFraming = 24;
+
+constexpr std::size_t kMaxClaimsPerPage = 256;  // Looked at, whether or not they are listed.
+
+// Lists the oldest holder, and the next ones while they fit in `room` bytes.
+Lease describe(const Name& name, LeaseTime now, std::size_t room) {
+  Lease lease{.name = name.text};
+  if (name.line) lease.waiter_count = static_cast<std::uint32_t>(name.line->size());
+  std::size_t used = 0;
+  for (const Claim* claim : name.occupants) {
+    if (claim->expired(now)) continue;
+    if (!claim->granted()) {
+      ++lease.waiter_count;
+      continue;
+    }
+    ++lease.holder_count;
+    used += kHolderFraming + claim->value.size();
+    if (used > room && !lease.holders.empty()) continue;
+    lease.holders.push_back({.token = claim->token,
+                             .remaining = remaining(*claim, now),
+                             .limit = claim->limit,
+                             .in_transfer = claim->stage == Stage::kInTransfer,
+                             .revoked = claim->revoked,
+                             .value = claim->value});
+  }
+  return lease;
+}
+
+}  // namespace
+
+Millis remaining(const Claim& claim, LeaseTime now) {
+  return std::chrono::ceil<Millis>(claim.deadline - now);
+}
+
+Lease summarize(const Name& name, LeaseTime now) { return describe(name, now, 0); }
+
+Lease read(const Get& get, const ClaimTable& claims, LeaseTime now) {
+  const Name* name = claims.names().find(get.name);
+  if (name == nullptr) return {.name = get.name};
+  return describe(*name, now, nopaxos::kMaxOutputBody - kFraming - get.name.size());
+}
+
+Page read(const List& list, const ClaimTable& claims, LeaseTime now) {
+  constexpr std::size_t kRoom = nopaxos::kMaxOutputBody - kFraming - kMaxName;
+  static_assert(kFraming + kMaxName + kHolderFraming + kMaxValue <= kRoom, "one lease always fits");
+
+  Page page;
+  Bytes encoded;
+  std::size_t claims_seen = 0;
+  ByteView last_seen;
+  claims.names().scan(std::max(list.prefix, list.after), [&](const Name& name) {
+    if (name.text == list.after) return true;
+    if (!name.text.starts_with(list.prefix)) return false;
+    Lease lease = summarize(name, now);
+    const bool in_use = lease.holder_count + lease.waiter_count > 0;
+    if (in_use) wire::put(encoded, lease);
+    if (encoded.size() > kRoom || claims_seen >= kMaxClaimsPerPage) {
+      page.after = last_seen;
+      return false;
+    }
+    if (in_use) page.leases.push_back(std::move(lease));
+    claims_seen += name.occupants.size();
+    last_seen = name.text;
+    return true;
+  });
+  return page;
+}
+
+Validity read(const Validate& validate, const ClaimTable& claims, LeaseTime now) {
+  const Claim* claim = claims.find(validate.token);
+  if (claim == nullptr || claim->stage != Stage::kHeld || claim->expired(now)) return {};
+  if (claim->name->text != validate.name) return {};
+  return {.current = true, .remaining = remaining(*claim, now)};
+}
+
+}  // namespace tidelock::leases

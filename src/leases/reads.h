@@ -1,0 +1,18 @@
+// The answers that change nothing. They pass over whatever has expired, swept or not.
+#pragma once
+
+#include "leases/claim_table.h"
+#include "leases/operations.h"
+
+namespace tidelock::leases {
+
+[[nodiscard]] Lease read(const Get& get, const ClaimTable& claims, LeaseTime now);
+[[nodiscard]] Page read(const List& list, const ClaimTable& claims, LeaseTime now);
+[[nodiscard]] Validity read(const Validate& validate, const ClaimTable& claims, LeaseTime now);
+
+// With its oldest holder only.
+[[nodiscard]] Lease summarize(const Name& name, LeaseTime now);
+
+[[nodiscard]] Millis remaining(const Claim& claim, LeaseTime now);
+
+}  // namespace tidelock::leases

@@ -1,0 +1,158 @@
+#include "leases/registrar.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "leases/failures.h"
+#include "leases/reads.h"
+
+namespace tidelock::leases {
+namespace {
+
+ClaimState draft(const nopaxos::Caller& caller, Secret secret, const Terms& terms) {
+  return {.secret = secret,
+          .limit = terms.limit,
+          .ttl = terms.ttl,
+          .caller = caller,
+          .value = terms.value};
+}
+
+}  // namespace
+
+Result Registrar::apply(const nopaxos::Caller& caller, const Operation& operation) {
+  return std::visit(Overloaded{
+                        [&](const Acquire& request) { return acquire(caller, request); },
+                        [&](const AcquireAll& request) { return acquire_all(caller, request); },
+                        [&](const Confirm& request) { return confirm(request); },
+                        [&](const Renew& request) { return renew(request); },
+                        [&](const Release& request) { return release(request); },
+                        [&](const Transfer& request) { return transfer(request); },
+                        [&](const Redeem& request) { return redeem(caller, request); },
+                        [&](const Revoke& request) { return revoke(request); },
+                        // It has taken the doubtful write's number, so that one can never run.
+                        [](Resolve) { return Result(NotExecuted{}); },
+                    },
+                    operation);
+}
+
+Result Registrar::acquire(const nopaxos::Caller& caller, const Acquire& request) {
+  const Terms& terms = request.terms;
+  Name* taken = lines_.obstacle(request.name, terms.limit);
+  if (taken != nullptr && request.wait == 0ms) return Busy{summarize(*taken, now_)};
+  if (!has_room_for(1)) return full("leases", limits_.max_leases);
+
+  ClaimState state = draft(caller, request.secret, terms);
+  if (taken == nullptr) {
+    Name& name = claims_.names().find_or_add(request.name);
+    return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
+  }
+  if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
+  const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
+  lines_.settle(*taken);
+  return Queued{place};
+}
+
+Result Registrar::acquire_all(const nopaxos::Caller& caller, const AcquireAll& request) {
+  const Terms& terms = request.terms;
+  for (const auto& member : request.members) {
+    const Name* taken = lines_.obstacle(member.name, terms.limit);
+    if (taken != nullptr) return Busy{summarize(*taken, now_)};
+  }
+  if (!has_room_for(request.members.size())) return full("leases", limits_.max_leases);
+
+  GrantedAll granted{.ttl = terms.ttl};
+  for (const auto& [name, secret] : request.members) {
+    granted.tokens.push_back(issue(claims_.names().find_or_add(name), draft(caller, secret, terms),
+                                   Stage::kHeld, terms.ttl));
+  }
+  return granted;
+}
+
+Result Registrar::confirm(const Confirm& request) {
+  const Claim* place = find_live(request.place);
+  if (place == nullptr || place->granted()) return gone();
+  if (place->stage == Stage::kWaiting) return Queued{place->token};
+  // The waiter will believe from the moment that it sent this, so the TTL starts now.
+  const Millis ttl = place->ttl;
+  return Granted{reissue(*place, *place, Stage::kHeld), ttl};
+}
+
+Result Registrar::renew(const Renew& request) {
+  const Claim* lease = find_live(request.lease);
+  if (lease == nullptr || lease->stage != Stage::kHeld) return gone();
+  if (lease->revoked) return revoked();
+  const Millis ttl = request.ttl == 0ms ? lease->ttl : request.ttl;
+  claims_.extend(*lease, now_ + ttl);
+  return Renewed{ttl};
+}
+
+Result Registrar::release(const Release& request) {
+  const Claim* claim = find_live(request.handle);
+  if (claim == nullptr) return gone();
+  Name& name = *claim->name;
+  claims_.remove(*claim);
+  lines_.settle(name);
+  return Released{};
+}
+
+Result Registrar::transfer(const Transfer& request) {
+  const Claim* lease = find_live(request.lease);
+  if (lease == nullptr || lease->stage != Stage::kHeld) return gone();
+  if (lease->revoked) return revoked();
+  ClaimState ticket = *lease;
+  ticket.secret = request.ticket_secret;
+  return Transferred{reissue(*lease, std::move(ticket), Stage::kInTransfer)};
+}
+
+Result Registrar::redeem(const nopaxos::Caller& caller, const Redeem& request) {
+  const Claim* ticket = find_live(request.ticket);
+  if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
+  if (ticket->revoked) return revoked();
+  ClaimState lease = draft(caller, request.secret, {request.ttl, ticket->limit, request.value});
+  return Granted{reissue(*ticket, std::move(lease), Stage::kHeld), request.ttl};
+}
+
+// The name is not freed, because its holders may go on believing until their deadlines.
+Result Registrar::revoke(const Revoke& request) {
+  Revoked result;
+  const Name* name = claims_.names().find(request.name);
+  if (name == nullptr) return result;
+  for (const Claim* claim : name->occupants) {
+    if (!claim->granted() || claim->expired(now_)) continue;
+    if (request.token && *request.token != claim->token) continue;
+    claims_.revoke(*claim);
+    ++result.holders;
+    result.remaining = std::max(result.remaining, remaining(*claim, now_));
+  }
+  return result;
+}
+
+const Claim* Registrar::find_live(Handle handle) const {
+  const Claim* claim = claims_.find(handle.token);
+  if (claim == nullptr || claim->secret != handle.secret || claim->expired(now_)) return nullptr;
+  return claim;
+}
+
+bool Registrar::has_room_for(std::size_t claims) const {
+  return claims_.size() + claims <= limits_.max_leases;
+}
+
+Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime) {
+  state.token = ++revision_;
+  state.stage = stage;
+  state.alarm = state.deadline = now_ + lifetime;
+  return claims_.add(name, std::move(state)).token;
+}
+
+// Puts a new claim in the place of `old`, for a full TTL, with no moment for anyone to slip in.
+Token Registrar::reissue(const Claim& old, ClaimState state, Stage stage) {
+  Name& name = *old.name;
+  const Millis ttl = state.ttl;
+  claims_.remove(old);
+  const Token token = issue(name, std::move(state), stage, ttl);
+  lines_.settle(name);
+  return token;
+}
+
+}  // namespace tidelock::leases

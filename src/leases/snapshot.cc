@@ -1,0 +1,124 @@
+#include "leases/snapshot.h"
+
+#include <xxhash.h>
+
+#include <utility>
+
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+namespace {
+
+// More than a client with every result in flight, each as long as can be.
+constexpr std::size_t kMaxRecord = 2 * kMaxInFlight * nopaxos::kMaxOutputBody;
+
+// No real count or time comes near this, and below it none can overflow.
+constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
+
+void save(Bytes& out, const State& state) {
+  wire::put(out, RecordKind::kHeader);
+  wire::put(out, SnapshotHeader{.clock = state.clock,
+                                .revision = state.registrar.revision(),
+                                .last_client = state.clients.last_id(),
+                                .claims = state.claims.size(),
+                                .clients = state.clients.size()});
+}
+
+}  // namespace
+
+SnapshotWriter::SnapshotWriter(State& state) : state_(state) {
+  save(saved_, state_);
+  state_.claims.rows().begin_snapshot(saved_);
+  state_.clients.rows().begin_snapshot(saved_);
+}
+
+SnapshotWriter::~SnapshotWriter() {
+  state_.claims.rows().end_snapshot();
+  state_.clients.rows().end_snapshot();
+}
+
+bool SnapshotWriter::write(Bytes& out) {
+  const auto hand_over = [&] {
+    out.append(saved_);
+    saved_.clear();
+  };
+  hand_over();  // First what changes have saved, so that the scan always has room to go on.
+  const bool done =
+      state_.claims.rows().continue_snapshot() && state_.clients.rows().continue_snapshot();
+  hand_over();
+  return done;
+}
+
+// A record that is cut short looks like a malformed one, until too much has come for that.
+bool SnapshotReader::read(ByteView piece) {
+  unread_.append(piece);
+  ByteView rest = unread_;
+  while (!malformed_ && !rest.empty()) {
+    wire::Cursor in(rest);
+    const bool accepted = read_record(in);
+    if (!in.ok()) {
+      malformed_ = rest.size() > kMaxRecord;
+      break;
+    }
+    malformed_ = !accepted;
+    rest = in.rest();
+  }
+  unread_.erase(0, unread_.size() - rest.size());
+  return !malformed_;
+}
+
+bool SnapshotReader::complete() const {
+  return !malformed_ && unread_.empty() && header_ && header_->claims == state_.claims.size() &&
+         header_->clients == state_.clients.size();
+}
+
+bool SnapshotReader::read_record(wire::Cursor& in) {
+  RecordKind kind{};
+  wire::get(in, kind);
+  if (kind == RecordKind::kHeader) return !header_ && read_header(in);
+  return header_ && (kind == RecordKind::kClaim ? read_claim(in) : read_client(in));
+}
+
+bool SnapshotReader::read_header(wire::Cursor& in) {
+  SnapshotHeader header;
+  wire::get(in, header);
+  if (!in.ok()) return false;
+  header_ = header;
+  state_.clock = header.clock;
+  state_.registrar.restore_revision(header.revision);
+  state_.clients.restore_last_id(header.last_client);
+  return header.clock.now < LeaseTime(Duration(kImplausible)) &&
+         header.revision < Token{kImplausible} && header.last_client < ClientId{kImplausible};
+}
+
+bool SnapshotReader::read_claim(wire::Cursor& in) {
+  ByteView name;
+  ClaimState claim;
+  wire::get(in, name);
+  wire::get(in, claim);
+  return in.ok() && claim.token <= header_->revision &&
+         claim.deadline < LeaseTime(Duration(kImplausible)) &&
+         state_.claims.restore(name, std::move(claim));
+}
+
+bool SnapshotReader::read_client(wire::Cursor& in) {
+  Client client;
+  wire::get(in, client);
+  return in.ok() && state_.clients.restore(std::move(client));
+}
+
+std::uint64_t fingerprint_of(State& state) {
+  std::uint64_t sum = 0;
+  Bytes record;
+  const auto include = [&](const auto& part) {
+    record.clear();
+    save(record, part);
+    sum += XXH3_64bits(record.data(), record.size());
+  };
+  include(state);
+  state.claims.rows().for_each(include);
+  state.clients.rows().for_each(include);
+  return sum;
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,53 @@
+// Turns a State into bytes and back, a little at a time. The format is in snapshot_format.h.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "leases/snapshot_format.h"
+#include "leases/state.h"
+#include "wire/cursor.h"
+
+namespace tidelock::leases {
+
+// Saves the state as it was at construction. The state may go on changing, and must outlive this.
+class SnapshotWriter {
+ public:
+  explicit SnapshotWriter(State& state);
+  SnapshotWriter(const SnapshotWriter&) = delete;
+  SnapshotWriter& operator=(const SnapshotWriter&) = delete;
+  ~SnapshotWriter();
+
+  // Appends the next piece. Returns true after the last.
+  bool write(Bytes& out);
+
+ private:
+  State& state_;
+  Bytes saved_;  // Since the last piece. It holds each row at most once.
+};
+
+// Fills an empty state.
+class SnapshotReader {
+ public:
+  explicit SnapshotReader(State& state) : state_(state) {}
+
+  [[nodiscard]] bool read(ByteView piece);
+  [[nodiscard]] bool complete() const;
+
+ private:
+  bool read_record(wire::Cursor& in);
+  bool read_header(wire::Cursor& in);
+  bool read_claim(wire::Cursor& in);
+  bool read_client(wire::Cursor& in);
+
+  State& state_;
+  std::optional<SnapshotHeader> header_;
+  Bytes unread_;  // The start of a record that the next piece goes on with.
+  bool malformed_ = false;
+};
+
+// A hash of the records of a snapshot, whatever their order.
+[[nodiscard]] std::uint64_t fingerprint_of(State& state);
+
+}  // namespace tidelock::leases

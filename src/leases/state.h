@@ -1,0 +1,26 @@
+#pragma once
+
+#include "leases/claim_table.h"
+#include "leases/client_table.h"
+#include "leases/lease_clock.h"
+#include "leases/limits.h"
+#include "leases/lines.h"
+#include "leases/registrar.h"
+
+namespace tidelock::leases {
+
+// The parts of the machine, wired together. Each refers only to those above it.
+struct State {
+  explicit State(const Limits& limits) : limits(limits) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  const Limits limits;
+  LeaseClock clock;
+  ClientTable clients{clock.now, limits};
+  ClaimTable claims;
+  Lines lines{claims, clock.now, limits.confirm_within};
+  Registrar registrar{claims, lines, clock.now, limits};
+};
+
+}  // namespace tidelock::leases

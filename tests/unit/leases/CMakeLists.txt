@@ -1,0 +1,1 @@
+tidelock_test(leases tidelock_leases)

@@ -1,0 +1,120 @@
+#include <fmt/core.h>
+
+#include "unit/leases/harness.h"
+
+namespace tidelock::leases {
+namespace {
+
+using Bounds = Story;
+
+constexpr std::uint64_t kHuge = ~std::uint64_t{0};
+
+std::vector<Bytes> list_all(Service& service, const Bytes& prefix) {
+  std::vector<Bytes> names;
+  for (std::optional<Bytes> after = ""; after;) {
+    const Page page = as<Page>(service.send(List{prefix, *after}));
+    for (const Lease& lease : page.leases) names.push_back(lease.name);
+    after = page.after;
+  }
+  return names;
+}
+
+TEST_F(Bounds, BadInputIsExplainedAndChangesNothing) {
+  const auto before = service.machine.fingerprint();
+  const auto complaint = [&](const Operation& operation) {
+    const Failed failed = as<Failed>(ada.write(operation));
+    EXPECT_EQ(failed.reason, Reason::kInvalid);
+    return failed.message;
+  };
+  EXPECT_THAT(complaint(Acquire{"", {}, {1s}}), HasSubstr("1 to 255 bytes"));
+  EXPECT_THAT(complaint(Acquire{Bytes(256, 'n'), {}, {1s}}), HasSubstr("at most 255"));
+  EXPECT_THAT(complaint(Acquire{"a b", {}, {1s}}), HasSubstr("0x20; use printable ASCII"));
+  EXPECT_THAT(complaint(Acquire{"a", {}, {99ms}}), HasSubstr("from 100 to 86400000 ms"));
+  EXPECT_THAT(complaint(Acquire{"a", {}, {1s, 0}}), HasSubstr("from 1 to 1000"));
+  EXPECT_THAT(complaint(Acquire{"a", {}, {1s, 1, Bytes(257, 'v')}}), HasSubstr("at most 256"));
+  EXPECT_THAT(complaint(Acquire{"a", {}, {1s}, Millis::max()}), HasSubstr("the wait is"));
+  EXPECT_THAT(complaint(AcquireAll{{}, {1s}}), HasSubstr("1 to 16"));
+  EXPECT_THAT(complaint(AcquireAll{{{"a"}, {"a"}}, {1s}}), HasSubstr("a is given twice"));
+  EXPECT_THAT(complaint(Renew{{}, Millis::max()}), HasSubstr("the TTL is"));
+  EXPECT_THAT(complaint(Redeem{}), HasSubstr("the TTL is"));
+  EXPECT_EQ(reason(ada.send({ada.id, {1}, {1}, Renew{}})), Reason::kInvalid);
+  EXPECT_EQ(reason(service.send(List{Bytes(256, 'p')})), Reason::kInvalid);
+  EXPECT_EQ(service.machine.fingerprint(), before);
+}
+
+TEST_F(Bounds, EveryTruncatedRequestIsRefused) {
+  const Bytes body = wire::encode<Request>(Write{ada.id, {1}, {}, Acquire{"a", {}, {1s}}});
+  for (std::size_t size = 0; size < body.size(); ++size) {
+    EXPECT_EQ(reason(service.send_bytes(body.substr(0, size), ada.caller)), Reason::kInvalid);
+  }
+}
+
+TEST_F(Bounds, TheLargestRequestFitsADatagram) {
+  AcquireAll gang{.terms = {24h, kShared, Bytes(kMaxValue, 'v')}};
+  for (char c = 'a'; gang.members.size() < kMaxMembers - 2; ++c) gang.members.push_back({{c}});
+  gang.members.push_back({Bytes(kMaxName, 'x')});
+  gang.members.push_back({Bytes(kMaxName, 'y')});
+  gang.members[0].name.resize(kMaxMemberBytes - 2 * kMaxName - (kMaxMembers - 3), 'z');
+  EXPECT_LE(wire::encode<Request>(Write{{kHuge}, {kHuge}, {kHuge}, gang}).size(),
+            nopaxos::kMaxRequestBody);
+  EXPECT_TRUE(is<GrantedAll>(ada.write(gang)));
+
+  gang.members[0].name += 'z';
+  EXPECT_EQ(reason(ada.write(gang)), Reason::kInvalid);
+}
+
+TEST_F(Bounds, GetCountsAllSharersAndListsTheOldestThatFit) {
+  const Bytes name(kMaxName, 'n');
+  const Terms terms{24h, kShared, Bytes(kMaxValue, 'v')};
+  const Handle oldest = ada.hold(name, terms);
+  for (int i = 1; i < kShared; ++i) ada.hold(name, terms);
+  EXPECT_TRUE(is<Busy>(bob.try_acquire(name, terms)));
+
+  const Lease lease = service.get(name);
+  EXPECT_EQ(lease.holder_count, kShared);
+  EXPECT_EQ(lease.holders.size(), 2U);
+  EXPECT_EQ(lease.holders.at(0).token, oldest.token);
+}
+
+TEST_F(Bounds, ListPagesThroughAPrefixInOrderWhateverTheSizes) {
+  std::vector<Bytes> expected;
+  for (std::size_t i = 0; i < 300; ++i) {
+    expected.push_back(fmt::format("a-prefix-of-some-length/{:03}{}", i, Bytes(i % 229, 'n')));
+    ada.hold(expected.back(), {1s, kExclusive, Bytes(i % (kMaxValue + 1), 'v')});
+  }
+  for (const char* other : {"a", "a-prefix-of-some-length", "a-prefix-of-some-length0", "b"}) {
+    ada.hold(other);
+  }
+  EXPECT_EQ(list_all(service, "a-prefix-of-some-length/"), expected);
+  EXPECT_EQ(list_all(service, "").size(), 304U);
+  EXPECT_THAT(list_all(service, "b"), ElementsAre("b"));
+}
+
+TEST_F(Bounds, ListCrossesExpiredNamesInBoundedSteps) {
+  for (int i = 0; i < 2000; ++i) ada.hold(fmt::format("dead/{}", i), {100ms});
+  ada.hold("live");
+  service.pass(100ms);
+
+  EXPECT_THAT(as<Page>(service.send(List{})).leases, IsEmpty());
+  EXPECT_THAT(list_all(service, ""), ElementsAre("live"));
+}
+
+TEST(FullTables, RefuseClearlyAndRecover) {
+  Service service({.max_leases = 3, .max_waiters = 1, .max_clients = 1});
+  User ada(service);
+  const auto message = [](Result result) { return as<Failed>(std::move(result)).message; };
+  EXPECT_THAT(message(service.send(Register{})), HasSubstr("limit of 1 clients"));
+
+  ada.hold("a");
+  const Handle place = ada.queue("a");
+  EXPECT_THAT(message(ada.write(Acquire{"a", {}, {1s}, 1s})), HasSubstr("limit of 1 waiters"));
+  const AcquireAll pair{{{"b"}, {"c"}}, {1s}};
+  EXPECT_THAT(message(ada.write(pair)), HasSubstr("limit of 3 leases"));
+
+  ada.release(place);
+  EXPECT_TRUE(is<GrantedAll>(ada.write(pair)));
+  EXPECT_EQ(reason(ada.try_acquire("d")), Reason::kFull);
+}
+
+}  // namespace
+}  // namespace tidelock::leases

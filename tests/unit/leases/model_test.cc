@@ -1,0 +1,198 @@
+// The machine against the rules written out in the plainest way: one list, and no alarms or sweeps.
+#include <algorithm>
+#include <list>
+#include <set>
+
+#include "unit/leases/random_operations.h"
+
+namespace tidelock::leases {
+namespace {
+
+class Model {
+ public:
+  void pass(Millis time) {
+    now_ += time;
+    std::erase_if(stakes_, [&](const Stake& stake) { return stake.deadline <= now_; });
+    call_waiters();
+  }
+
+  Result run(const Operation& operation) {
+    Result result = std::visit([&](const auto& request) { return apply(request); }, operation);
+    call_waiters();
+    return result;
+  }
+
+  Lease get(const Bytes& name, std::size_t most_holders) const {
+    Lease lease{name};
+    for (const Stake& stake : stakes_) {
+      if (stake.name != name) continue;
+      if (stake.kind == kWaiting || stake.kind == kCalled) {
+        ++lease.waiter_count;
+      } else if (++lease.holder_count <= most_holders) {
+        lease.holders.push_back({stake.handle.token, stake.deadline - now_, stake.terms.limit,
+                                 stake.kind == kTicket, stake.revoked, stake.terms.value});
+      }
+    }
+    return lease;
+  }
+
+  bool holds(const Bytes& name, Token token) const {
+    return std::ranges::any_of(stakes_, [&](const Stake& stake) {
+      return stake.name == name && stake.handle.token == token && stake.kind == kHeld;
+    });
+  }
+
+  std::set<Token> ever_called;
+
+ private:
+  enum Kind { kWaiting, kCalled, kHeld, kTicket };
+  struct Stake {
+    Bytes name;
+    Handle handle;
+    Terms terms;
+    Kind kind;
+    Millis deadline;
+    bool revoked = false;
+  };
+
+  // Whether there is room, and nobody waiting ahead of `me` (or of a newcomer).
+  bool may_enter(const Bytes& name, int limit, Token me = {~0ULL}) const {
+    int inside = 0;
+    for (const Stake& other : stakes_) {
+      if (other.name != name) continue;
+      if (other.kind == kWaiting && other.handle.token < me) return false;
+      if (other.kind == kWaiting) continue;
+      ++inside;
+      limit = std::min<int>(limit, other.terms.limit);
+    }
+    return inside < limit;
+  }
+
+  void call_waiters() {
+    for (Stake& stake : stakes_) {
+      if (stake.kind != kWaiting) continue;
+      if (!may_enter(stake.name, stake.terms.limit, stake.handle.token)) continue;
+      stake.kind = kCalled;
+      stake.deadline = now_ + Limits{}.confirm_within;
+      ever_called.insert(stake.handle.token);
+    }
+  }
+
+  Token add(const Bytes& name, Secret secret, const Terms& terms, Kind kind, Millis lifetime) {
+    stakes_.push_back({name, {++revision_, secret}, terms, kind, now_ + lifetime});
+    return revision_;
+  }
+  Token replace(Stake* old, Secret secret, const Terms& terms, Kind kind) {
+    const Token token = add(old->name, secret, terms, kind, terms.ttl);
+    apply(Release{old->handle});
+    return token;
+  }
+  Stake* find(Handle handle, Kind kind) {
+    const auto stake = std::ranges::find(stakes_, handle, &Stake::handle);
+    return stake != stakes_.end() && stake->kind == kind ? &*stake : nullptr;
+  }
+  static Failed refuse(const Stake* stake) { return {stake ? Reason::kRevoked : Reason::kGone}; }
+
+  Result apply(const Acquire& request) {
+    const auto& [name, secret, terms, wait] = request;
+    if (may_enter(name, terms.limit)) {
+      return Granted{add(name, secret, terms, kHeld, terms.ttl), terms.ttl};
+    }
+    if (wait == 0ms) return Busy{get(name, 1)};
+    return Queued{add(name, secret, terms, kWaiting, wait)};
+  }
+  Result apply(const AcquireAll& request) {
+    for (const auto& member : request.members) {
+      if (!may_enter(member.name, request.terms.limit)) return Busy{get(member.name, 1)};
+    }
+    GrantedAll granted{.ttl = request.terms.ttl};
+    for (const auto& [name, secret] : request.members) {
+      granted.tokens.push_back(add(name, secret, request.terms, kHeld, granted.ttl));
+    }
+    return granted;
+  }
+  Result apply(const Confirm& request) {
+    if (find(request.place, kWaiting)) return Queued{request.place.token};
+    Stake* place = find(request.place, kCalled);
+    if (!place) return refuse(place);
+    const Terms terms = place->terms;
+    return Granted{replace(place, request.place.secret, terms, kHeld), terms.ttl};
+  }
+  Result apply(const Renew& request) {
+    Stake* lease = find(request.lease, kHeld);
+    if (!lease || lease->revoked) return refuse(lease);
+    const Millis ttl = request.ttl == 0ms ? lease->terms.ttl : request.ttl;
+    lease->deadline = std::max(lease->deadline, now_ + ttl);
+    return Renewed{ttl};
+  }
+  Result apply(Release request) {
+    const auto mine = [&](const Stake& stake) { return stake.handle == request.handle; };
+    return std::erase_if(stakes_, mine) == 1 ? Result(Released{}) : refuse(nullptr);
+  }
+  Result apply(const Transfer& request) {
+    Stake* lease = find(request.lease, kHeld);
+    if (!lease || lease->revoked) return refuse(lease);
+    return Transferred{replace(lease, request.ticket_secret, lease->terms, kTicket)};
+  }
+  Result apply(const Redeem& request) {
+    Stake* ticket = find(request.ticket, kTicket);
+    if (!ticket || ticket->revoked) return refuse(ticket);
+    const Terms terms{request.ttl, ticket->terms.limit, request.value};
+    return Granted{replace(ticket, request.secret, terms, kHeld), terms.ttl};
+  }
+  Result apply(const Revoke& request) {
+    Revoked revoked;
+    for (Stake& stake : stakes_) {
+      if (stake.name != request.name || stake.kind < kHeld) continue;
+      if (request.token.value_or(stake.handle.token) != stake.handle.token) continue;
+      stake.revoked = true;
+      revoked = {revoked.holders + 1, std::max(revoked.remaining, stake.deadline - now_)};
+    }
+    return revoked;
+  }
+  Result apply(Resolve) { return NotExecuted{}; }
+
+  std::list<Stake> stakes_;  // In token order.
+  Millis now_{};
+  Token revision_;
+};
+
+Bytes without_message(Result result) {
+  if (auto* failed = std::get_if<Failed>(&result)) failed->message.clear();
+  return wire::encode(result);
+}
+
+TEST(Model, AgreesWithTheMachineOnRandomHistories) {
+  std::set<std::size_t> kinds_of_result;
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RandomOperations random(seed, 1 + seed % 6);
+    Service service;
+    User user(service);
+    Model model;
+    std::set<Token> ever_called;
+    for (int step = 0; step < 3000; ++step) {
+      const Millis time(random.below(3) == 0 ? random.below(40) : 0);
+      service.clock += time;
+      model.pass(time);
+
+      const std::uint64_t revision = service.machine.census().revision;
+      const Operation operation = random.next(revision);
+      const Result result = user.write(operation);
+      kinds_of_result.insert(result.index());
+      ASSERT_EQ(without_message(result), wire::encode(model.run(operation))) << "step " << step;
+
+      const Bytes name = random.name();
+      const Token token = random.token_near(revision);
+      ASSERT_EQ(wire::encode(service.get(name)), wire::encode(model.get(name, kShared)));
+      ASSERT_EQ(service.validate(name, token), model.holds(name, token));
+      for (const Token place : service.take_called()) ever_called.insert(place);
+      ASSERT_EQ(ever_called.size(), model.ever_called.size()) << "step " << step;
+    }
+    EXPECT_EQ(ever_called, model.ever_called);
+  }
+  EXPECT_EQ(kinds_of_result.size(), 9U) << "every result of a write, except NotExecuted";
+}
+
+}  // namespace
+}  // namespace tidelock::leases

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "unit/leases/harness.h"
+
+namespace tidelock::leases {
+
+// Draws operations that often collide. Every secret is the same, except now and then a wrong one.
+class RandomOperations {
+ public:
+  RandomOperations(std::uint64_t seed, std::uint64_t names) : random_(seed), names_(names) {}
+
+  std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
+  Bytes name() { return "name/" + std::to_string(below(names_)); }
+  Token token_near(std::uint64_t revision) {
+    return {revision + 1 - below(std::min(revision + 1, 3 * names_))};
+  }
+
+  Operation next(std::uint64_t revision) {
+    const Handle handle{token_near(revision), below(20) == 0 ? Secret{} : kSecret};
+    const std::uint64_t kind = below(100);
+    if (kind < 10) return Acquire{name(), kSecret, terms()};
+    if (kind < 25) return Acquire{name(), kSecret, terms(), time()};
+    if (kind < 28) return AcquireAll{{{name(), kSecret}, {name() + "0x", kSecret}}, terms()};
+    if (kind < 55) return Confirm{handle};
+    if (kind < 70) return Renew{handle, below(2) == 0 ? 0ms : time()};
+    if (kind < 82) return Release{handle};
+    if (kind < 88) return Transfer{handle, kSecret};
+    if (kind < 98) return Redeem{handle, kSecret, time(), value()};
+    return Revoke{name(), below(2) == 0 ? std::optional(handle.token) : std::nullopt};
+  }
+
+ private:
+  static constexpr Secret kSecret{42};
+
+  Millis time() { return kMinTtl + Millis(below(900)); }
+  Bytes value() { return Bytes(below(30), static_cast<char>(below(256))); }
+  Terms terms() {
+    constexpr std::uint16_t kLimits[] = {kExclusive, kExclusive, 2, 3, kShared};
+    return {time(), kLimits[below(std::size(kLimits))], value()};
+  }
+
+  std::mt19937_64 random_;
+  std::uint64_t names_;
+};
+
+}  // namespace tidelock::leases

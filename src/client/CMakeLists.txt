@@ -1,1 +1,1 @@
-tidelock_library(client tidelock_leases absl::btree absl::inlined_vector)
+tidelock_library(client tidelock_leases tidelock_seal absl::btree absl::inlined_vector)

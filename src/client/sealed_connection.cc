@@ -1,0 +1,35 @@
+#include "client/sealed_connection.h"
+
+#include <utility>
+
+namespace tidelock::client {
+
+SealedConnection::SealedConnection(Topology topology, const seal::PrincipalKey& key, Link& link,
+                                   Entropy entropy, Observer* observer)
+    : link_(link), channel_(key), connection_(topology, *this, std::move(entropy), observer) {}
+
+void SealedConnection::receive(SequencerIndex from, ByteView datagram, Instant now) {
+  thread_local Bytes plain;  // One thread may run many thousands of connections.
+  const bool wanted_hello = channel_.wants_hello();
+  if (const std::optional messages = channel_.open(datagram, plain)) {
+    connection_.receive(from, *messages, now);
+  } else if (wanted_hello && !channel_.wants_hello()) {
+    connection_.start_over(from, now);
+  }
+}
+
+void SealedConnection::send(SequencerIndex to, ByteView messages) {
+  thread_local Bytes datagram;
+  if (channel_.wants_hello()) {
+    datagram.clear();
+    channel_.hello(datagram);
+    link_.send(to, datagram);
+  }
+  if (channel_.connected()) {
+    datagram.clear();
+    channel_.seal(messages, datagram);
+    link_.send(to, datagram);
+  }
+}
+
+}  // namespace tidelock::client

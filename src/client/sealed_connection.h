@@ -1,0 +1,31 @@
+#pragma once
+
+#include "client/connection.h"
+#include "seal/client_channel.h"
+
+namespace tidelock::client {
+
+// A Connection whose datagrams are encrypted and authenticated. The host drives this instead.
+//
+// The handshake has no timers of its own: until it is done, a hello goes out in place of each
+// datagram of calls. So it is retried, backs off and finds a live sequencer just as they do.
+class SealedConnection : private Link {
+ public:
+  SealedConnection(Topology topology, const seal::PrincipalKey& key, Link& link, Entropy entropy,
+                   Observer* observer = nullptr);
+
+  void receive(SequencerIndex from, ByteView datagram, Instant now);
+  Instant advance(Instant now) { return connection_.advance(now); }
+
+  [[nodiscard]] Connection& connection() { return connection_; }  // For the clients.
+  [[nodiscard]] const seal::ClientChannel& channel() const { return channel_; }
+
+ private:
+  void send(SequencerIndex to, ByteView messages) override;
+
+  Link& link_;
+  seal::ClientChannel channel_;
+  Connection connection_;
+};
+
+}  // namespace tidelock::client

@@ -1,12 +1,17 @@
 #pragma once
 
-#include "base/entropy.h"
-#include "nopaxos/journal.h"
-#include "nopaxos/network.h"
-#include "nopaxos/settings.h"
-#include "nopaxos/snapshot_store.h"
-#include "nopaxos/state_machine.h"
+#include <optional>
+
+#include "nopaxos/adoption.h"
+#include "nopaxos/candidacy.h"
+#include "nopaxos/election.h"
+#include "nopaxos/executor.h"
+#include "nopaxos/follower.h"
+#include "nopaxos/leader.h"
+#include "nopaxos/snapshot_donor.h"
+#include "nopaxos/snapshot_fetch.h"
 #include "nopaxos/status.h"
+#include "nopaxos/voter.h"
 
 namespace tidelock::nopaxos {
 
@@ -25,6 +30,8 @@ class Replica {
  public:
   Replica(ReplicaIndex self, const Settings& settings, Surroundings surroundings,
           Recovered recovered, Instant now);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
 
   void receive(Node from, const Message& message, Instant now);
   // A hint that nothing listens at `node` any more. It only shortens a timeout.
@@ -38,7 +45,60 @@ class Replica {
 
   [[nodiscard]] ReplicaStatus status() const;
   // The entry at `slot`, or null if the log does not hold it.
-  [[nodiscard]] const LoggedEntry* logged(Slot slot) const;
+  [[nodiscard]] const LoggedEntry* logged(Slot slot) const { return ledger_.log().find(slot); }
+
+ private:
+  // replica.cc: each turn.
+  void set_time(Instant now);
+  [[nodiscard]] bool normal() const;
+  [[nodiscard]] ReplicaStatus::Phase phase() const;
+  void extend_log();
+  void advance_catch_up();
+
+  // replica_messages.cc: who gets which message.
+  void from_sequencer(Node from, const Message& message);
+  void from_replica(ReplicaIndex from, const Message& message);
+  void on_heartbeat(Node from, const Heartbeat& heartbeat);
+  void on_sync(ReplicaIndex from, const Sync& sync);
+  void announce_session(std::uint8_t sequencer_index, SessionNumber known_there);
+  void fetch_snapshot(Slot at_least, Slot newest);
+
+  // replica_views.cc: from one view to the next.
+  void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);
+  void on_start_view_change(const StartViewChange& question);
+  void on_start_view(const StartView& start);
+  void advance_as_leader();
+  void advance_as_candidate();
+  void advance_as_follower();
+  void promise(const View& view);
+  void stand(ViewNumber number);
+  void resign();
+  void install(const Roster& roster);
+  [[nodiscard]] bool suspects_leader() const;
+  [[nodiscard]] DoViewChange describe_log(Round round) const;
+
+  Context context_;
+  SnapshotStore& snapshots_;
+  Ledger ledger_;
+  GapRepair gaps_;
+  Voter voter_;
+  Executor executor_;
+  Snapshotter snapshotter_;
+  SnapshotDonor donor_;
+  SequencerWatch sequencer_;
+  Election election_;
+  Roster heard_{};  // The last incarnation heard from each replica.
+  SessionNumber announced_;
+
+  // Its part in the promised view. Exactly one is set.
+  std::optional<Follower> follower_;
+  std::optional<Candidacy> candidacy_;
+  std::optional<Leader> leader_;
+
+  std::optional<Round> promise_owed_;  // To be sent once it is on disk.
+  std::optional<Adoption> adoption_;
+  Roster adopted_roster_{};
+  std::optional<SnapshotFetch> fetch_;
 };
 
 }  // namespace tidelock::nopaxos

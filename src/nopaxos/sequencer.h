@@ -3,26 +3,18 @@
 #include <optional>
 
 #include "base/entropy.h"
-#include "nopaxos/client_messages.h"
-#include "nopaxos/network.h"
-#include "nopaxos/settings.h"
+#include "nopaxos/stamper.h"
 #include "nopaxos/status.h"
 
 namespace tidelock::nopaxos {
-
-// The way back to the clients.
-class Courier {
- public:
-  virtual ~Courier() = default;
-  // `outputs` is a concatenation of the Outputs of the slot that `certificate` covers.
-  virtual void deliver(const Certificate& certificate, ByteView outputs) = 0;
-};
 
 // Stamps requests and relays their results. It starts as a standby, and becomes one again when the
 // group saves another's session. Like Replica, it has no I/O and no thread of its own.
 class Sequencer {
  public:
   Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy);
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
 
   // Queues a request for the next stamp, or says why not. Its body is at most kMaxRequestBody.
   [[nodiscard]] std::optional<Refusal::Reason> submit(const Request& request);
@@ -34,6 +26,23 @@ class Sequencer {
   void take_over(SessionNumber replaces);
 
   [[nodiscard]] SequencerStatus status() const;
+
+ private:
+  void learn(const Session& session, Instant now);
+  void apply_for_session();
+
+  Settings settings_;
+  Network& network_;
+  Courier& courier_;
+  Entropy entropy_;
+  Agenda agenda_;
+  Events events_;
+
+  SequencerId id_;
+  Session latest_;  // The latest session known to be saved.
+  std::optional<SessionNumber> urgently_replacing_;
+  Instant apply_at_;
+  std::optional<Stamper> stamper_;  // Set while `latest_` is ours.
 };
 
 }  // namespace tidelock::nopaxos

@@ -25,7 +25,7 @@ struct Settings {
   std::size_t max_queued_bytes = 4 << 20;  // Requests that wait for a stamp.
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
-  std::size_t fetch_window = 256;                // Slots or chunks asked for at once.
+  std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
   std::size_t snapshot_after_bytes = 256 << 20;  // Of log since the last snapshot.
   std::size_t log_tail_bytes = 64 << 20;         // Kept behind a snapshot, for short absences.

@@ -1,0 +1,87 @@
+#include "nopaxos/asks.h"
+
+#include <algorithm>
+
+#include "wire/limits.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+void add(std::vector<Asks::Request>& requests, unsigned attempt, std::uint64_t item) {
+  auto request = std::ranges::find(requests, attempt, &Asks::Request::attempt);
+  if (request == requests.end()) request = requests.insert(request, {attempt, {}});
+  Runs& runs = request->items;
+  if (runs.empty() || runs.back().first + runs.back().count != item) runs.push_back({item, 0});
+  ++runs.back().count;
+}
+
+}  // namespace
+
+Asks::Asks(const Settings& settings)
+    : window_(settings.fetch_window),
+      min_retry_(settings.min_retry),
+      max_retry_(std::max(settings.failure_timeout, settings.min_retry)),
+      pace_(Duration(1s) * wire::kMaxMessage / settings.catch_up_bytes_per_second) {}
+
+std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
+                                     absl::FunctionRef<bool(std::uint64_t)> have, Agenda& agenda) {
+  open_.erase(open_.begin(), open_.lower_bound(first));
+  const Instant now = agenda.now();
+  const Duration burst = pace_ * static_cast<int>(kMostPerRequest);
+  if (first > last || !agenda.reached(paid_until_ - burst)) return {};
+
+  std::vector<Request> requests;
+  std::size_t asked = 0;
+  for (std::uint64_t item = first; item <= last && item - first < window_; ++item) {
+    if (have(item)) continue;
+    if (asked == kMostPerRequest) {
+      agenda.continue_at_once();
+      break;
+    }
+    Ask& ask = open_.try_emplace(item, Ask{now, now}).first->second;
+    if (!agenda.every(wait_after(ask.attempts), ask.again_at)) continue;
+    add(requests, ask.attempts++, item);
+    paid_until_ = std::max(paid_until_, now) + pace_;
+    ++asked;
+  }
+  return requests;
+}
+
+bool Asks::arrived(std::uint64_t item, Instant now) {
+  const auto ask = open_.find(item);
+  if (ask == open_.end()) return false;
+  // Timed from the first ask, or a distant peer would never give a sample. The cap keeps an outage
+  // from passing for distance.
+  const Duration sample = std::min(now - ask->second.first_at, 2 * wait_after(0));
+  round_trip_ += (sample - round_trip_) / 8;
+  open_.erase(ask);
+  return true;
+}
+
+bool Asks::in_vain(std::uint64_t item, unsigned attempts, Instant now) const {
+  const auto found = open_.find(item);
+  if (found == open_.end()) return false;
+  const Ask& ask = found->second;
+  return ask.attempts > attempts || (ask.attempts == attempts && now >= ask.again_at);
+}
+
+Duration Asks::wait_after(unsigned attempt) const {
+  // The first retries are for loss, and so come quickly; later ones back off from an outage.
+  const unsigned doublings = std::clamp(attempt, 2U, 10U) - 2;
+  return std::min(std::max(min_retry_, round_trip_ * 3 / 2) * (1 << doublings), max_retry_);
+}
+
+void for_each_item(const Runs& runs, absl::FunctionRef<void(std::uint64_t)> visit) {
+  std::size_t left = kMostPerRequest;
+  for (const Run& run : runs) {
+    for (std::uint64_t i = 0; i < run.count && left > 0; ++i, --left) visit(run.first + i);
+  }
+}
+
+std::size_t count_items(const Runs& runs) {
+  std::size_t count = 0;
+  for (const Run& run : runs) count += run.count;
+  return count;
+}
+
+}  // namespace tidelock::nopaxos

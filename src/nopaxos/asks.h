@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "nopaxos/agenda.h"
+#include "nopaxos/messages.h"
+#include "nopaxos/settings.h"
+
+namespace tidelock::nopaxos {
+
+// The most that one request asks for, and so the longest burst that it can cause.
+inline constexpr std::size_t kMostPerRequest = 32;
+
+// Decides when to ask for each missing item of a sequence (stamps, results, entries or chunks), and
+// when to ask again. Many are open at once, and the pace is bounded.
+class Asks {
+ public:
+  struct Request {
+    unsigned attempt = 0;  // From zero.
+    Runs items;
+  };
+
+  explicit Asks(const Settings& settings);
+
+  // What to ask for now among the items from `first` to `last`. Earlier ones are forgotten.
+  [[nodiscard]] std::vector<Request> due(std::uint64_t first, std::uint64_t last,
+                                         absl::FunctionRef<bool(std::uint64_t)> have,
+                                         Agenda& agenda);
+  // Returns whether it had been asked for.
+  bool arrived(std::uint64_t item, Instant now);
+  // Whether `attempts` requests for it have all had time to be answered.
+  [[nodiscard]] bool in_vain(std::uint64_t item, unsigned attempts, Instant now) const;
+  void clear() { open_.clear(); }
+
+ private:
+  struct Ask {
+    Instant first_at;
+    Instant again_at;
+    unsigned attempts = 0;
+  };
+
+  [[nodiscard]] Duration wait_after(unsigned attempt) const;
+
+  std::size_t window_;
+  Duration min_retry_;
+  Duration max_retry_;
+  Duration pace_;  // For each item.
+  Instant paid_until_;
+  Duration round_trip_{};
+  absl::btree_map<std::uint64_t, Ask> open_;
+};
+
+// Visits the items of someone else's request, however many it claims, up to kMostPerRequest.
+void for_each_item(const Runs& runs, absl::FunctionRef<void(std::uint64_t)> visit);
+
+[[nodiscard]] std::size_t count_items(const Runs& runs);
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,84 @@
+#include "nopaxos/candidacy.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tidelock::nopaxos {
+namespace {
+
+// Followers learn a view's no-ops in order. So a log with a later no-op equals the leader's up to
+// that no-op, and a log that lacks it cannot have helped to save anything beyond.
+auto rank(const DoViewChange& promise) {
+  return std::tuple(promise.last_normal, promise.log.last_noop, promise.log.mark.slot);
+}
+
+}  // namespace
+
+Candidacy::Candidacy(Context& context, const View& view, const Roster& heard)
+    : context_(context), view_(view), heard_(heard), began_at_(context.now()) {}
+
+void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
+  if (promise.view != view_ || decided_) return;
+  std::optional<Promiser>& known = promisers_[from];
+  if (known && known->promise.incarnation == promise.incarnation) {
+    if (promise.round >= known->promise.round) known->promise = promise;
+    return;
+  }
+  if (known) context_.events.count(Event::kPromiserRestarted);
+  known = {promise, round_};
+}
+
+bool Candidacy::confirmed(const Promiser& promiser) const {
+  return promiser.first_heard_in < round_ && promiser.promise.round == round_;
+}
+
+Tally Candidacy::tally(auto counts) const {
+  Tally tally;
+  for (const auto& promiser : promisers_) {
+    if (promiser && counts(*promiser)) tally.add(promiser->promise.trust);
+  }
+  return tally;
+}
+
+std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log) {
+  const Group group = context_.settings.group;
+  const Tally sure = tally([&](const Promiser& promiser) { return confirmed(promiser); });
+  if (!decided_ && sure.is_quorum(group)) {
+    decided_ = true;
+    if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
+    return best_log(own_log);
+  }
+  bool ask = context_.agenda.every(context_.settings.heartbeat_interval / 4, ask_at_);
+  if (!decided_ && needs_new_round(ask)) {
+    ++round_;
+    roster_ = heard_;
+    ask = true;
+    context_.agenda.continue_at_once();  // To answer the new round ourselves.
+  }
+  if (ask) context_.broadcast(question());
+  return std::nullopt;
+}
+
+// A round counts only those who promised before it began. Latecomers are worth a new one if they
+// complete a quorum, or if those who came in time have stopped answering.
+bool Candidacy::needs_new_round(bool overdue) const {
+  const Group group = context_.settings.group;
+  const auto in_time = [&](const Promiser& promiser) { return promiser.first_heard_in < round_; };
+  const bool latecomers = std::ranges::any_of(
+      promisers_, [&](const auto& promiser) { return promiser && !in_time(*promiser); });
+  return latecomers && tally([](const Promiser&) { return true; }).is_quorum(group) &&
+         (overdue || !tally(in_time).is_quorum(group));
+}
+
+Candidacy::Choice Candidacy::best_log(const DoViewChange& own_log) const {
+  Choice best{context_.self, own_log};
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const std::optional<Promiser>& promiser = promisers_[peer];
+    if (promiser && confirmed(*promiser) && rank(promiser->promise) > rank(best.promise)) {
+      best = {peer, promiser->promise};
+    }
+  });
+  return best;
+}
+
+}  // namespace tidelock::nopaxos

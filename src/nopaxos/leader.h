@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+
+#include "nopaxos/context.h"
+#include "nopaxos/gap_repair.h"
+#include "nopaxos/ledger.h"
+
+namespace tidelock::nopaxos {
+
+// What only the leader of a view does: decide no-ops, and move the sync point.
+class Leader {
+ public:
+  Leader(Context& context, Ledger& ledger, GapRepair& gaps, const Roster& roster);
+
+  void receive(ReplicaIndex from, const SyncReply& reply);
+  void extend_log();
+  void sync();
+
+  [[nodiscard]] bool lost_majority() const;
+  // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
+  // must not use a renewal to depose its successor.
+  [[nodiscard]] bool may_renew() const;
+  // Whether some replica can vote again only in a new view.
+  [[nodiscard]] bool keeps_someone_out() const;
+  [[nodiscard]] bool majority_doubts_clock(bool own_doubt) const;
+  [[nodiscard]] ViewNumber next_view_number() const;
+
+ private:
+  struct Peer {
+    SyncReply reply;
+    Instant heard_at;
+    Instant supported_at;
+    Slot matched;
+  };
+
+  [[nodiscard]] bool supports(ReplicaIndex peer) const;
+  [[nodiscard]] bool recently(Instant instant) const;
+  [[nodiscard]] std::size_t count_peers(auto counts) const;
+  void send_noops(ReplicaIndex peer) const;
+  void send_sync(ReplicaIndex peer) const;
+  void advance_sync_point();
+
+  Context& context_;
+  Ledger& ledger_;
+  GapRepair& gaps_;
+  StartView start_;
+  Instant started_at_;
+  std::array<Peer, kMaxReplicas> peers_{};
+  Instant heartbeat_at_;
+  Slot end_at_last_sync_;
+};
+
+}  // namespace tidelock::nopaxos

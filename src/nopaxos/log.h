@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "nopaxos/journal.h"
+
+namespace tidelock::nopaxos {
+
+// A log in memory: a prefix that has been trimmed away, then entries with no gap.
+class Log {
+ public:
+  explicit Log(const Prefix& base = {}) : base_(base) {}
+
+  [[nodiscard]] const Prefix& base() const { return base_; }
+  [[nodiscard]] const Prefix& tip() const;
+  [[nodiscard]] Slot trimmed() const { return base_.mark.slot; }
+  [[nodiscard]] Slot end() const { return trimmed() + entries_.size(); }
+  [[nodiscard]] const Session& session() const { return tip().session; }
+
+  [[nodiscard]] const LoggedEntry* find(Slot slot) const;
+  [[nodiscard]] const Prefix& prefix(Slot slot) const;  // From trimmed() to end().
+  [[nodiscard]] bool holds(Mark mark) const;
+  // The memory taken by the entries after `slot`.
+  [[nodiscard]] std::uint64_t bytes_after(Slot slot) const;
+  [[nodiscard]] std::vector<Slot> noops_after(Slot slot, std::size_t at_most) const;
+
+  void append(Entry entry);
+  // Removes the entries after `keep`, and returns them.
+  std::vector<Entry> truncate(Slot keep);
+  void trim_one();
+
+ private:
+  struct Held {
+    LoggedEntry logged;
+    std::uint64_t bytes_before = 0;
+  };
+
+  Prefix base_;
+  std::deque<Held> entries_;
+  std::deque<Slot> noops_;
+  std::uint64_t bytes_ = 0;  // Of every entry, trimmed ones included.
+};
+
+}  // namespace tidelock::nopaxos

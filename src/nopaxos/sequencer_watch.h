@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "nopaxos/clock_check.h"
+#include "nopaxos/context.h"
+#include "nopaxos/ledger.h"
+
+namespace tidelock::nopaxos {
+
+// A replica's opinion of its session's sequencer, and of the standbys that offer to replace it.
+class SequencerWatch {
+ public:
+  SequencerWatch(Context& context, const Ledger& ledger);
+
+  void heard(const Heartbeat& heartbeat);
+  void offered(std::uint8_t sequencer_index, const SessionRequest& request);
+  void unreachable(std::uint8_t sequencer_index);
+  // A new leader deserves time to get the sequencer's stamps saved.
+  void view_started();
+  void advance();
+
+  [[nodiscard]] Slot saved() const { return present_.saved; }
+  [[nodiscard]] bool doubts_clock() const { return present_.clock.disagrees(); }
+  // A majority doubts its clock.
+  void condemn() { present_.condemned = true; }
+
+  // The session to open after the log, if the present one should end and a standby is at hand.
+  [[nodiscard]] std::optional<Session> successor() const;
+  // We hear a sequencer, yet for long nothing has been saved. Perhaps the leader hears none.
+  [[nodiscard]] bool stalled() const;
+
+ private:
+  struct Present {
+    Session session;
+    Instant heard_at;
+    Instant progressed_at;  // It last saw a new quorum, or had nothing to wait for.
+    Instant level_at;       // Likewise, or it knew of everything that we know to be saved.
+    Slot saved;
+    Slot most_saved;
+    ClockCheck clock;
+    bool unreachable = false;
+    bool condemned = false;
+  };
+  struct Standby {
+    SessionRequest request;
+    Instant heard_at;
+  };
+
+  [[nodiscard]] bool failing() const;
+  [[nodiscard]] bool fresh(Instant heard_at) const;
+
+  Context& context_;
+  const Ledger& ledger_;
+  Present present_;
+  std::array<Standby, kMaxSequencers> standbys_{};
+};
+
+}  // namespace tidelock::nopaxos

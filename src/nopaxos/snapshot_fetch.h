@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "nopaxos/asks.h"
+#include "nopaxos/context.h"
+#include "nopaxos/ledger.h"
+#include "nopaxos/snapshot_store.h"
+
+namespace tidelock::nopaxos {
+
+// A laggard's pull of one snapshot. A snapshot is saved in every view, so view changes do not
+// disturb it; only a silent donor does.
+class SnapshotFetch {
+ public:
+  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted);
+
+  void receive(ReplicaIndex from, const SnapshotPending& pending);
+  void receive(ReplicaIndex from, const SnapshotOffer& offer);
+  void receive(ReplicaIndex from, const Chunk& chunk);
+  // Returns true when it is over: the ledger has the snapshot, or no peer would give one.
+  [[nodiscard]] bool advance();
+
+ private:
+  [[nodiscard]] std::uint64_t last_chunk() const;
+  void try_next_donor();
+  void pull();
+
+  Context& context_;
+  Ledger& ledger_;
+  SnapshotStore& snapshots_;
+  SnapshotRequest wanted_;
+  ReplicaIndex leader_;
+  unsigned attempt_ = 0;
+  ReplicaIndex donor_;
+  Instant donor_chosen_at_;
+  Instant heard_at_;
+  Instant ask_at_;
+
+  std::optional<SnapshotOffer> offer_;
+  std::uint64_t next_chunk_ = 0;
+  absl::btree_map<std::uint64_t, Bytes> early_;
+  Asks asks_;
+  bool publishing_ = false;
+};
+
+}  // namespace tidelock::nopaxos

@@ -16,6 +16,10 @@ namespace tidelock::storage {
 inline constexpr std::size_t kSector = 512;  // A power cut leaves each one old or new.
 inline constexpr std::size_t kPage = 4096;   // Writes begin at a multiple of this.
 
+constexpr std::uint64_t whole_pages(std::uint64_t bytes) {
+  return (bytes + kPage - 1) / kPage * kPage;
+}
+
 // A queue of writes that are done one at a time, in order. Lanes do not wait for each other.
 enum class Lane : std::uint8_t { kJournal, kPreparation, kSnapshot };
 inline constexpr std::size_t kLanes = 3;

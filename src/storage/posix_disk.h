@@ -26,6 +26,8 @@ class PosixDisk final : public Disk {
   explicit PosixDisk(Options options);
   ~PosixDisk() override;
 
+  // For the log: why no marker can be kept, or empty if one can.
+  [[nodiscard]] const std::string& marker_problem() const;
   // For fault tests: every later sync takes this much longer. Any thread may call it.
   void delay_syncs(Duration delay);
 

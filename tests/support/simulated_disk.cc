@@ -9,7 +9,7 @@ namespace tidelock::storage {
 namespace {
 
 std::uint64_t end_of(const DiskWrite& write) {
-  return write.offset + (write.bytes.size() + kPage - 1) / kPage * kPage;
+  return write.offset + whole_pages(write.bytes.size());
 }
 
 [[noreturn]] void report_failure() { throw Error("cannot write to the simulated disk"); }

@@ -1,0 +1,1 @@
+tidelock_library(storage tidelock_nopaxos tidelock_net Threads::Threads)

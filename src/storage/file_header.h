@@ -1,0 +1,45 @@
+// The start of every file: whose it is and what it holds. It lies in one sector, so it never tears.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+
+#include "nopaxos/entry.h"
+#include "storage/checksum.h"
+#include "storage/marker.h"
+#include "storage/owner.h"
+
+namespace tidelock::storage {
+
+inline constexpr std::size_t kHeaderBytes = 192;  // All zeros in a file that holds nothing.
+
+using SegmentNumber = Ordinal<struct SegmentNumberTag>;
+using SnapshotNumber = Ordinal<struct SnapshotNumberTag>;
+
+struct SegmentHeader {
+  SegmentNumber number;
+  SegmentNumber oldest;  // The journal begins there. Files with lower numbers are free.
+  Link previous;         // The last frame before this segment.
+  Salt salt;
+};
+
+struct SnapshotHeader {
+  SnapshotNumber number;
+  nopaxos::Prefix prefix;
+  std::uint64_t size = 0;
+  std::uint32_t piece_bytes = 0;
+  Salt salt;
+};
+
+struct FileHeader {
+  Owner owner;
+  std::variant<SegmentHeader, SnapshotHeader> contents;
+};
+
+[[nodiscard]] Bytes encode_header(const FileHeader& header);
+// Nothing if the header is damaged. Throws an Error if it is whole but in another format.
+[[nodiscard]] std::optional<FileHeader> decode_header(ByteView bytes);
+
+}  // namespace tidelock::storage

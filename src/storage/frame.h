@@ -1,0 +1,45 @@
+// The unit of the journal. A write is one frame, or one in each segment that it spans.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "nopaxos/batch.h"
+#include "nopaxos/journal.h"
+#include "storage/checksum.h"
+#include "storage/marker.h"
+
+namespace tidelock::storage {
+
+// Drawn at each start, so that two runs from copies of one disk never make the same link.
+using Run = Opaque<struct RunTag>;
+
+struct FrameHead {
+  Run run;
+  nopaxos::WriteNumber write;
+  bool completes_write = false;
+  nopaxos::Standing standing;
+  nopaxos::Slot keep;  // The frame's entries follow this slot.
+};
+
+struct Frame {
+  FrameHead head;
+  std::vector<nopaxos::LoggedEntry> entries;
+  Link link;
+  std::size_t size = 0;  // On disk.
+};
+
+// No frame with one entry is larger.
+inline constexpr std::size_t kMaxSmallFrame = nopaxos::kMaxBatch + 160;
+
+void put_entry(Bytes& out, const nopaxos::LoggedEntry& entry);
+// Appends the frame that follows `previous`, given what put_entry() made, and returns its link.
+Link put_frame(Bytes& out, Salt salt, Link previous, const FrameHead& head, ByteView entries);
+
+// The frame at the start of `bytes`, if it is whole and follows `previous`.
+[[nodiscard]] std::optional<Frame> get_frame(ByteView bytes, Salt salt, Link previous);
+// Whether any frame, whole or not, begins in `bytes` after the first byte.
+[[nodiscard]] bool holds_later_frame(ByteView bytes, Salt salt);
+
+}  // namespace tidelock::storage

@@ -1,0 +1,50 @@
+#include "storage/inventory.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tidelock::storage {
+namespace {
+
+template <class Header>
+Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) {
+  Shelf<Header> shelf;
+  for (const std::string& file : disk.files()) {
+    if (!file.starts_with(kind)) continue;
+    shelf.files.push_back(file);
+    const std::optional<Bytes> bytes = disk.read(file, 0, kHeaderBytes);
+    if (bytes && bytes->find_first_not_of('\0') == Bytes::npos) continue;
+    const std::optional<FileHeader> header = bytes ? decode_header(*bytes) : std::nullopt;
+    if (header && header->owner != owner) {
+      throw Error(
+          "{} in {} belongs to replica {} of cluster {:016x}, but this is replica {} of cluster "
+          "{:016x}; give this replica its own data directory",
+          file, disk.name(), header->owner.replica, header->owner.cluster.value, owner.replica,
+          owner.cluster.value);
+    }
+    if (header && std::holds_alternative<Header>(header->contents)) {
+      shelf.found.push_back({file, std::get<Header>(header->contents)});
+    } else {
+      shelf.damaged.push_back(file);
+    }
+  }
+  std::ranges::stable_sort(shelf.found, {}, [](const auto& found) { return found.header.number; });
+  return shelf;
+}
+
+}  // namespace
+
+Inventory take_inventory(Disk& disk, const Owner& owner) {
+  return {take_shelf<SegmentHeader>(disk, owner, kJournalFile),
+          take_shelf<SnapshotHeader>(disk, owner, kSnapshotFile)};
+}
+
+std::string unused_name(std::string_view kind, const std::vector<std::string>& taken) {
+  for (std::size_t index = taken.size();; ++index) {
+    std::string name = fmt::format("{}{:03}", kind, index);
+    if (std::ranges::find(taken, name) == taken.end()) return name;
+  }
+}
+
+}  // namespace tidelock::storage

@@ -1,0 +1,47 @@
+// The files on a disk, sorted by what their headers say. A file's name says only what kind it is.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/disk.h"
+#include "storage/file_header.h"
+
+namespace tidelock::storage {
+
+inline constexpr std::string_view kJournalFile = "journal-";
+inline constexpr std::string_view kSnapshotFile = "snapshot-";
+
+template <class Header>
+struct Found {
+  std::string file;
+  Header header;
+};
+
+// The files of one kind.
+template <class Header>
+struct Shelf {
+  std::vector<std::string> files;    // All of them.
+  std::vector<Found<Header>> found;  // Those with a header, lowest number first.
+  std::vector<std::string> damaged;  // Those that are neither blank nor found.
+
+  [[nodiscard]] auto highest_number() const {
+    return found.empty() ? decltype(Header::number){} : found.back().header.number;
+  }
+};
+
+struct Inventory {
+  Shelf<SegmentHeader> segments;
+  Shelf<SnapshotHeader> snapshots;
+
+  [[nodiscard]] bool empty() const { return segments.files.empty() && snapshots.files.empty(); }
+};
+
+// Throws an Error if a file belongs to another owner. Files of other kinds are ignored.
+[[nodiscard]] Inventory take_inventory(Disk& disk, const Owner& owner);
+
+// A name of this kind that is not among `taken`.
+[[nodiscard]] std::string unused_name(std::string_view kind, const std::vector<std::string>& taken);
+
+}  // namespace tidelock::storage

@@ -1,0 +1,113 @@
+#include "storage/journal_writer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/error.h"
+
+namespace tidelock::storage {
+
+using nopaxos::Slot;
+using nopaxos::Standing;
+using nopaxos::Trust;
+
+JournalWriter::JournalWriter(Disk& disk, const Owner& owner, const Layout& layout, Entropy entropy,
+                             JournalEnd end, std::vector<std::string> files)
+    : disk_(disk),
+      owner_(owner),
+      layout_(layout),
+      entropy_(std::move(entropy)),
+      run_{entropy_()},
+      end_(std::move(end)),
+      pool_(disk, layout, std::move(files)) {}
+
+Marker JournalWriter::open(const Standing& standing, Slot last) {
+  trust_ = standing.trust;
+  FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = last};
+  Entries none;
+  disk_.write_now(next_frame(head, none));
+  synced_ = end_.write;
+  marked_segment_ = end_.segments.back().number;
+  return {end_.write, end_.link, trust_};
+}
+
+void JournalWriter::prepare(const std::vector<std::string>& unused) {
+  for (const std::string& file : unused) pool_.offer(file);
+  pool_.fill_now(end_.segments.back().file);
+}
+
+void JournalWriter::poll() {
+  if (full_) {
+    throw Error("the journal in {} has outgrown its {} MiB, because no snapshot has trimmed it",
+                disk_.name(), (layout_.max_segments * layout_.segment_bytes) >> 20);
+  }
+  pool_.poll();
+  const Ticket finished = disk_.finished(Lane::kJournal);
+  for (; !in_flight_.empty() && in_flight_.front().ticket <= finished; in_flight_.pop_front()) {
+    const InFlight& done = in_flight_.front();
+    disk_.set_marker(done.marker);  // First, since a vote may follow from synced().
+    synced_ = done.marker.write;
+    marked_segment_ = done.segment;
+  }
+}
+
+nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, Entries entries) {
+  check(entries.empty() || entries.back()->prefix.mark.slot == keep + entries.size(),
+        "a write's entries follow the slot that it keeps");
+  // Only verification makes up for having forgotten something.
+  if (trust_ != Trust::kLost || standing.trust == Trust::kVerified) trust_ = standing.trust;
+  FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = keep};
+  head.standing.trust = trust_;
+
+  Ticket ticket;
+  while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));
+  in_flight_.push_back({ticket, {end_.write, end_.link, trust_}, end_.segments.back().number});
+  return end_.write;
+}
+
+DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
+  if (!has_room(0)) start_segment();
+  Segment& segment = end_.segments.back();
+  Bytes encoded;
+  std::size_t taken = 0;
+  for (; taken < entries.size() && has_room(encoded.size()); ++taken) {
+    put_entry(encoded, *entries[taken]);
+  }
+  if (taken > 0) segment.highest = std::max(segment.highest, head.keep + taken);
+  entries = entries.subspan(taken);
+  head.completes_write = entries.empty();
+
+  // Frames are packed, or a quiet replica would spend a page on every tick. Writing the last page
+  // again cannot harm the frames in it, whose bytes stay the same.
+  Tail& tail = *end_.tail;
+  DiskWrite write{segment.file, tail.page_offset, std::move(tail.page), Sync::kThisWrite};
+  end_.link = put_frame(write.bytes, tail.salt, end_.link, head, encoded);
+  const std::size_t filled = write.bytes.size() / kPage * kPage;
+  tail.page_offset += filled;
+  tail.page = write.bytes.substr(filled);
+  head.keep = head.keep + taken;
+  return write;
+}
+
+void JournalWriter::start_segment() {
+  std::deque<Segment>& segments = end_.segments;
+  // Take a file before giving any back: those are free only once this header is on the disk.
+  segments.push_back({.file = pool_.take(), .number = ++end_.segment});
+  while (segments.front().number < marked_segment_ && segments.front().highest <= trimmed_) {
+    pool_.give_back(std::move(segments.front().file));
+    segments.pop_front();
+  }
+  if (segments.size() > layout_.max_segments) full_ = true;
+
+  const SegmentHeader header{.number = end_.segment,
+                             .oldest = segments.front().number,
+                             .previous = end_.link,
+                             .salt = {entropy_()}};
+  end_.tail = {.salt = header.salt, .page = encode_header({owner_, header})};
+}
+
+bool JournalWriter::has_room(std::size_t bytes) const {
+  return end_.tail && end_.tail->offset() + bytes + kMaxSmallFrame <= layout_.segment_bytes;
+}
+
+}  // namespace tidelock::storage

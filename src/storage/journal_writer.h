@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/entropy.h"
+#include "nopaxos/journal.h"
+#include "storage/frame.h"
+#include "storage/journal_end.h"
+#include "storage/segment_pool.h"
+
+namespace tidelock::storage {
+
+// Appends frames, one disk write at a time, and moves the marker behind them.
+class JournalWriter final : public nopaxos::Journal {
+ public:
+  // `files` are all the journal's files, in use or not.
+  JournalWriter(Disk& disk, const Owner& owner, const Layout& layout, Entropy entropy,
+                JournalEnd end, std::vector<std::string> files);
+
+  // The first write of a run, which waits for the disk. Returns what the marker should say.
+  Marker open(const nopaxos::Standing& standing, nopaxos::Slot last);
+  // Readies the files that the journal does not use, and the unwritten rest of the one it does.
+  void prepare(const std::vector<std::string>& unused);
+  void poll();
+
+  [[nodiscard]] bool ready() const override { return in_flight_.empty(); }
+  nopaxos::WriteNumber write(const nopaxos::Standing& standing, nopaxos::Slot keep,
+                             std::span<const nopaxos::LoggedEntry* const> entries) override;
+  [[nodiscard]] nopaxos::WriteNumber synced() const override { return synced_; }
+  void trim(nopaxos::Slot slot) override { trimmed_ = slot; }
+
+ private:
+  using Entries = std::span<const nopaxos::LoggedEntry* const>;
+  struct InFlight {
+    Ticket ticket;
+    Marker marker;
+    SegmentNumber segment;  // Where its last frame is.
+  };
+
+  // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.
+  DiskWrite next_frame(FrameHead& head, Entries& entries);
+  void start_segment();
+  [[nodiscard]] bool has_room(std::size_t bytes) const;
+
+  Disk& disk_;
+  Owner owner_;
+  Layout layout_;
+  Entropy entropy_;
+  Run run_;
+  JournalEnd end_;
+  SegmentPool pool_;
+
+  nopaxos::Trust trust_ = nopaxos::Trust::kLost;  // In the latest write.
+  std::deque<InFlight> in_flight_;
+  nopaxos::WriteNumber synced_;
+  SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
+  nopaxos::Slot trimmed_;
+  bool full_ = false;
+};
+
+}  // namespace tidelock::storage

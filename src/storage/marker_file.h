@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "net/descriptor.h"
+#include "storage/marker.h"
+#include "storage/owner.h"
+
+namespace tidelock::storage {
+
+// The marker, in a mapped file of a memory-backed file system.
+class MarkerFile {
+ public:
+  // Throws an Error if another process holds this owner's marker.
+  MarkerFile(const std::filesystem::path& directory, const Owner& owner);
+  MarkerFile(const MarkerFile&) = delete;
+  MarkerFile& operator=(const MarkerFile&) = delete;
+  ~MarkerFile();
+
+  // Why the file cannot be trusted, in which case it holds nothing and keeps nothing; or empty.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+  [[nodiscard]] std::optional<Marker> get() const;
+  void set(const std::optional<Marker>& marker);
+
+ private:
+  struct Contents;
+
+  void map();
+
+  net::Descriptor file_;
+  Contents* contents_ = nullptr;
+  std::string problem_;
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,107 @@
+#include "storage/replay.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iterator>
+
+#include "storage/frame.h"
+
+namespace tidelock::storage {
+namespace {
+
+class Replayer {
+ public:
+  Replayer(Disk& disk, const std::optional<Marker>& marker) : disk_(disk), marker_(marker) {}
+
+  Replay run(const Shelf<SegmentHeader>& shelf) && {
+    replay_.end.segment = shelf.highest_number();
+    if (shelf.found.empty()) replay_.damage = "there is no journal";
+    for (const Found<SegmentHeader>& segment : shelf.found) {
+      const SegmentNumber oldest = shelf.found.back().header.oldest;
+      if (segment.header.number < oldest) continue;
+      if (replay_.damage.empty() && !continues(segment.header, oldest)) {
+        replay_.damage = fmt::format("the journal is corrupt or missing before {}", segment.file);
+      }
+      if (replay_.damage.empty()) {
+        read_segment(segment, &segment == &shelf.found.back());
+      } else {
+        replay_.abandoned.push_back(segment.file);
+      }
+    }
+    if (!replay_.damage.empty()) replay_.end.tail.reset();
+    return std::move(replay_);
+  }
+
+ private:
+  [[nodiscard]] bool continues(const SegmentHeader& header, SegmentNumber oldest) const {
+    if (replay_.end.segments.empty()) return header.number == oldest;
+    return header.previous == replay_.end.link;
+  }
+
+  void read_segment(const Found<SegmentHeader>& segment, bool newest) {
+    const auto& [file, header] = segment;
+    const std::optional<Bytes> bytes = disk_.read(file, 0, disk_.size(file));
+    if (!bytes || bytes->size() < kHeaderBytes) {
+      replay_.damage = fmt::format("{} cannot be read", file);
+      replay_.abandoned.push_back(file);
+      return;
+    }
+    JournalEnd& end = replay_.end;
+    end.segments.push_back({.file = file, .number = header.number});
+    end.link = header.previous;
+    ByteView rest = ByteView(*bytes).substr(kHeaderBytes);
+    while (std::optional<Frame> frame = get_frame(rest, header.salt, end.link)) {
+      rest.remove_prefix(frame->size);
+      take(std::move(*frame));
+    }
+    const std::size_t offset = bytes->size() - rest.size();
+    const std::size_t page_offset = offset / kPage * kPage;
+    end.tail = {header.salt, page_offset, bytes->substr(page_offset, offset - page_offset)};
+    // A frame is begun only once the one before is durable, so only the very last can be torn.
+    // Older segments are checked by the link in the header of the next.
+    if (newest && holds_later_frame(rest, header.salt)) {
+      replay_.damage = fmt::format("{} is corrupt at byte {}", file, offset);
+    }
+  }
+
+  void take(Frame frame) {
+    JournalEnd& end = replay_.end;
+    if (frame.head.write != end.write) unfinished_.clear();  // A crash cut that write short.
+    end.write = frame.head.write;
+    end.link = frame.link;
+    if (!frame.entries.empty()) {
+      nopaxos::Slot& highest = end.segments.back().highest;
+      highest = std::max(highest, frame.entries.back().prefix.mark.slot);
+    }
+    if (marker_ && marker_->link == frame.link) replay_.has_marked_write = true;
+
+    unfinished_.push_back(std::move(frame));
+    if (!unfinished_.back().head.completes_write) return;
+    for (Frame& part : unfinished_) apply(part);
+    unfinished_.clear();
+  }
+
+  void apply(Frame& frame) {
+    std::vector<nopaxos::LoggedEntry>& entries = replay_.state.entries;
+    const nopaxos::Slot keep = frame.head.keep;
+    if (keep < replay_.base || keep > replay_.base + entries.size()) replay_.base = keep;
+    entries.resize(lead(keep, replay_.base));
+    std::ranges::move(frame.entries, std::back_inserter(entries));
+    replay_.state.standing = frame.head.standing;
+  }
+
+  Disk& disk_;
+  std::optional<Marker> marker_;
+  Replay replay_;
+  std::vector<Frame> unfinished_;
+};
+
+}  // namespace
+
+Replay replay_journal(Disk& disk, const Shelf<SegmentHeader>& shelf,
+                      const std::optional<Marker>& marker) {
+  return Replayer(disk, marker).run(shelf);
+}
+
+}  // namespace tidelock::storage

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/entropy.h"
+#include "storage/layout.h"
+#include "storage/snapshot_file.h"
+
+namespace tidelock::storage {
+
+// Snapshots take turns in a few files, usually two. Writing the header publishes one, so nothing
+// is ever renamed or deleted, which would make the journal's syncs wait for the file system.
+class SnapshotFiles final : public nopaxos::SnapshotStore {
+ public:
+  // Finds the newest snapshot that is whole.
+  SnapshotFiles(Disk& disk, const Owner& owner, const Layout& layout, Entropy entropy,
+                const Shelf<SnapshotHeader>& shelf);
+
+  // The files that claimed to hold a newer one.
+  [[nodiscard]] const std::vector<std::string>& corrupt() const { return corrupt_; }
+  void poll();
+
+  [[nodiscard]] std::shared_ptr<nopaxos::Snapshot> latest() override { return latest_; }
+  void begin(const nopaxos::Prefix& prefix) override;
+  [[nodiscard]] bool ready() const override;
+  void append(ByteView piece) override;
+  void publish() override;
+  [[nodiscard]] bool publishing() const override { return publishing_; }
+
+ private:
+  void make_latest(std::shared_ptr<SnapshotFile> snapshot);
+  [[nodiscard]] std::string idle_file();
+  void write_piece();
+
+  Disk& disk_;
+  Owner owner_;
+  Layout layout_;
+  Entropy entropy_;
+  std::vector<std::string> files_;
+  std::vector<std::string> corrupt_;
+  SnapshotNumber number_;  // The highest in use.
+  std::shared_ptr<SnapshotFile> latest_;
+  std::vector<std::weak_ptr<SnapshotFile>> open_;  // Their files must not be reused.
+
+  std::optional<Found<SnapshotHeader>> draft_;  // Its size counts what has been submitted.
+  Bytes unwritten_;                             // Less than a piece.
+  bool publishing_ = false;
+  Ticket submitted_;
+  Ticket finished_;
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,103 @@
+#include "storage/storage.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "storage/journal_writer.h"
+#include "storage/replay.h"
+#include "storage/snapshot_files.h"
+#include "storage/verdict.h"
+
+namespace tidelock::storage {
+namespace {
+
+using nopaxos::Trust;
+using Files = std::vector<std::string>;
+
+Files operator+(Files first, const Files& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+// A journal whose start no snapshot reaches is of no use. All but the promise goes, since a last
+// normal view without its log could win a view change.
+void require_snapshot(Replay& replay, const nopaxos::Snapshot* snapshot) {
+  if (replay.base <= (snapshot ? snapshot->prefix().mark.slot : nopaxos::Slot{})) return;
+  if (replay.damage.empty()) {
+    replay.damage = fmt::format("the snapshot of slots up to {} is missing", replay.base.value);
+  }
+  replay.state = {.standing = {.promised = replay.state.standing.promised}};
+  replay.base = {};
+  replay.end.segments.clear();
+  replay.end.tail.reset();
+}
+
+std::string describe_damage(const Inventory& inventory, const Files& corrupt, const Replay& replay) {
+  if (inventory.empty()) return "the data directory was empty";
+  if (!corrupt.empty()) return fmt::format("{} is corrupt", corrupt.front());
+  return replay.damage;
+}
+
+Files unused_files(Files files, const JournalEnd& end) {
+  for (const Segment& segment : end.segments) std::erase(files, segment.file);
+  return files;
+}
+
+}  // namespace
+
+void format(Disk& disk, const Owner& owner, const Entropy& entropy) {
+  if (!take_inventory(disk, owner).empty()) {
+    throw Error("{} already holds a replica's data; to destroy that data, empty it by hand",
+                disk.name());
+  }
+  disk.set_marker(std::nullopt);
+  JournalWriter(disk, owner, {}, entropy, {}, {}).open({.trust = Trust::kUnproven}, {});
+}
+
+Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout) {
+  const Inventory inventory = take_inventory(disk, owner);
+  // A crashed process may have left writes that can be read now but would not survive a power cut.
+  for (const std::string& file : inventory.segments.files + inventory.snapshots.files) {
+    disk.write_now({.file = file, .sync = Sync::kWholeFile});
+  }
+  const std::optional<Marker> marker = disk.marker();
+  snapshots_ = std::make_unique<SnapshotFiles>(disk, owner, layout, entropy, inventory.snapshots);
+  Replay replay = replay_journal(disk, inventory.segments, marker);
+  require_snapshot(replay, snapshots_->latest().get());
+  const Files corrupt =
+      inventory.segments.damaged + inventory.snapshots.damaged + snapshots_->corrupt();
+
+  Verdict verdict = judge({.damage = describe_damage(inventory, corrupt, replay),
+                           .on_disk = replay.state.standing.trust,
+                           .marker = marker,
+                           .has_marked_write = replay.has_marked_write});
+  doubt_ = std::move(verdict.doubt);
+  recovered_ = std::move(replay.state);
+  recovered_.standing.trust = verdict.trust;
+
+  // The verdict is recorded before the evidence for it is cleared away.
+  if (verdict.trust == Trust::kLost) disk.set_marker(Marker{.trust = Trust::kLost});
+  const Files unused = unused_files(inventory.segments.files, replay.end);
+  journal_ = std::make_unique<JournalWriter>(disk, owner, layout, entropy, std::move(replay.end),
+                                             inventory.segments.files);
+  disk.set_marker(journal_->open(recovered_.standing, replay.base + recovered_.entries.size()));
+  for (const std::string& file : corrupt + replay.abandoned) {
+    disk.write_now({file, 0, Bytes(kHeaderBytes, '\0'), Sync::kThisWrite});
+  }
+  journal_->prepare(unused);
+}
+
+Storage::~Storage() = default;
+
+nopaxos::Recovered Storage::take_recovered() { return std::move(recovered_); }
+
+nopaxos::Journal& Storage::journal() { return *journal_; }
+
+nopaxos::SnapshotStore& Storage::snapshots() { return *snapshots_; }
+
+void Storage::poll() {
+  snapshots_->poll();  // First, so that once any write has failed, no other is reported as synced.
+  journal_->poll();
+}
+
+}  // namespace tidelock::storage

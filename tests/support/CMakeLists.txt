@@ -1,2 +1,2 @@
-tidelock_library(support tidelock_nopaxos)
+tidelock_library(support tidelock_storage)
 target_include_directories(tidelock_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,1 @@
+tidelock_test(nopaxos tidelock_nopaxos)

@@ -1,0 +1,50 @@
+#include "nopaxos/asks.h"
+
+#include <gtest/gtest.h>
+
+namespace tidelock::nopaxos {
+namespace {
+
+class AsksTest : public testing::Test {
+ protected:
+  std::vector<Asks::Request> due_after(Duration wait, std::uint64_t last) {
+    agenda.set_time(agenda.now() + wait);
+    return asks.due(
+        1, last, [](std::uint64_t item) { return item == 3; }, agenda);
+  }
+
+  Settings settings;
+  Agenda agenda;
+  Asks asks{settings};
+};
+
+TEST_F(AsksTest, AsksForAllOpenGapsAtOnceAndAgainOnlyAfterAWait) {
+  const auto first = due_after(1s, 5);
+  ASSERT_EQ(first.size(), 1);
+  EXPECT_EQ(first[0].items.size(), 2);
+  EXPECT_EQ(count_items(first[0].items), 4);
+  EXPECT_TRUE(due_after(settings.min_retry / 2, 5).empty());
+  EXPECT_FALSE(asks.in_vain(1, 1, agenda.now()));
+  EXPECT_TRUE(asks.in_vain(1, 1, agenda.now() + settings.min_retry));
+  EXPECT_EQ(due_after(settings.min_retry, 5).at(0).attempt, 1);
+}
+
+TEST_F(AsksTest, ALaggardIsPaced) {
+  std::size_t asked = 0;
+  for (int turn = 0; turn < 100; ++turn) {
+    for (const auto& request : due_after(turn == 0 ? 1s : 0s, 1'000'000)) {
+      asked += count_items(request.items);
+    }
+  }
+  EXPECT_GT(asked, 0);
+  EXPECT_LE(asked, 2 * kMostPerRequest);
+}
+
+TEST(ForEachItem, AGreedyRequestGetsABoundedAnswer) {
+  std::size_t visited = 0;
+  for_each_item({{1, 65535}, {1, 65535}}, [&](std::uint64_t) { ++visited; });
+  EXPECT_EQ(visited, kMostPerRequest);
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include "nopaxos/client_messages.h"
+#include "nopaxos/tally.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr Group kFive{5};
+constexpr View kView{{3}, 1, {77}};
+constexpr Mark kMark{{10}, {0xabc}};
+
+Certificate voted_by(std::initializer_list<ReplicaIndex> voters) {
+  Certificate certificate{kView, Slot{9}, {}};
+  for (const ReplicaIndex voter : voters) certificate.votes.push_back({voter, kView, kMark});
+  return certificate;
+}
+
+TEST(Certificate, NeedsTheLeaderAndAMajority) {
+  EXPECT_TRUE(voted_by({1, 0, 4}).proves_saved(kFive));
+  EXPECT_FALSE(voted_by({}).proves_saved(kFive));
+  EXPECT_FALSE(voted_by({1, 0}).proves_saved(kFive));
+  EXPECT_FALSE(voted_by({0, 2, 3, 4}).proves_saved(kFive));
+  EXPECT_FALSE(voted_by({1, 0, 0}).proves_saved(kFive));
+  EXPECT_FALSE(voted_by({1, 0, 5}).proves_saved(kFive));
+}
+
+TEST(Certificate, NeedsVotesThatMatchAndCoverTheSlot) {
+  Certificate other_digest = voted_by({1, 0, 4});
+  other_digest.votes[2].mark.digest = {0xdef};
+  EXPECT_FALSE(other_digest.proves_saved(kFive));
+
+  Certificate other_view = voted_by({1, 0, 4});
+  other_view.votes[2].view.incarnation = {78};
+  EXPECT_FALSE(other_view.proves_saved(kFive));
+
+  Certificate too_early = voted_by({1, 0, 4});
+  too_early.slot = kMark.slot.next();
+  EXPECT_FALSE(too_early.proves_saved(kFive));
+}
+
+bool is_quorum(int verified, int unproven, int lost) {
+  Tally tally;
+  while (verified-- > 0) tally.add(Trust::kVerified);
+  while (unproven-- > 0) tally.add(Trust::kUnproven);
+  while (lost-- > 0) tally.add(Trust::kLost);
+  return tally.is_quorum(kFive);
+}
+
+TEST(Tally, AnyVerifiedMajorityMayStartAView) {
+  EXPECT_TRUE(is_quorum(3, 0, 0));
+  EXPECT_FALSE(is_quorum(2, 2, 0));
+  EXPECT_FALSE(is_quorum(2, 0, 3));
+}
+
+TEST(Tally, AfterAPowerCutAllFiveAreNeededAndTwoMayBeEmpty) {
+  EXPECT_TRUE(is_quorum(0, 5, 0));
+  EXPECT_FALSE(is_quorum(0, 4, 0));
+  EXPECT_TRUE(is_quorum(0, 3, 2));
+  EXPECT_FALSE(is_quorum(0, 2, 3));
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

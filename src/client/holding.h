@@ -1,11 +1,11 @@
 // What a client believes about a lease that it was granted.
 #pragma once
 
-#include <cstdint>
 #include <functional>
 #include <memory>
 
 #include "client/client.h"
+#include "tidelock/standing.h"
 
 namespace tidelock::client {
 
@@ -15,13 +15,7 @@ namespace tidelock::client {
   return first_sent + ttl - (ttl / 100 + 1ms);
 }
 
-enum class Standing : std::uint8_t {
-  kHeld,
-  kInDoubt,  // Still safe, but revoked, or in the last quarter of its TTL.
-  kLapsed,   // Not safe. But lease time stops in an outage, so a renewal may yet find it alive.
-  kLost,     // The service has ended it. Final.
-  kGivenUp,  // Released, transferred or detached. Final.
-};
+using tidelock::Standing;
 
 class Holding;
 

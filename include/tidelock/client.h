@@ -1,0 +1,74 @@
+// Tidelock's client API. docs/use.md is the guide.
+//
+//   tidelock::Client client({.config_file = "tidelock.toml"});
+//   auto lease = client.acquire("machine/7", {.ttl = 10s, .wait = 1min}).wait();
+//   if (!lease) return complain(lease.failure().message);
+//   while (lease->safe() && work_remains()) do_some_work(lease->token());
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tidelock/lease.h"
+
+namespace tidelock {
+namespace api {
+class Engine;
+}
+
+struct ClientOptions {
+  std::filesystem::path config_file;  // Describes the cluster.
+  std::filesystem::path key_file;     // By default, the client key that the configuration names.
+
+  // A call is retried for this long, and takes effect at most once however often it is sent.
+  Millis retry_for = std::chrono::seconds(5);
+  // Then the client asks the service to settle it: to give its result, or to bar it for ever
+  // (kNotExecuted). If that too has no answer for this long, the call ends as kUnknown.
+  Millis resolve_for = std::chrono::seconds(5);
+};
+
+// A connection to a cluster. One is enough for a process: any thread may use it, and many calls may
+// be in flight. Calls that overlap may take effect in any order.
+//
+// It runs two threads: one talks to the cluster, and one runs callbacks, in order. A slow callback
+// delays other callbacks but no renewal. A callback must not throw, or destroy the client.
+class Client {
+ public:
+  // Sends nothing yet. Throws std::runtime_error if the configuration or the key is unusable.
+  explicit Client(const ClientOptions& options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  // Ends all waits, and gives releases and other calls in flight up to a second to finish.
+  ~Client();
+
+  // Names are 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order
+  // that they came. It is not re-entrant: a client that holds a name is refused it.
+  Pending<Lease> acquire(std::string name, LeaseOptions options = {});
+  // Up to 16 names, all or none, without waiting. The leases are independent, and in that order.
+  Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names,
+                                          LeaseOptions options = {});
+  // Takes over a transferred lease, with a new token and the limit that it had.
+  Pending<Lease> redeem(Handle ticket, LeaseOptions options = {});
+
+  // Each read reflects every call that had ended before it began.
+  Pending<NameInfo> get(std::string name);
+  Pending<Page> list(std::string prefix, std::string after = {});  // The names in use.
+  Pending<Validity> validate(std::string name, Token token);       // Does that token hold the name?
+
+  // For operators: stops the renewals of a name's holders, or of one. They may still believe, so
+  // the name is free only at their deadlines.
+  Pending<Revocation> revoke(std::string name, std::optional<Token> token = {});
+
+  // As the methods of Lease, for one that was detached. release() also takes a ticket.
+  Pending<Clock::time_point> renew(Handle lease, Millis ttl = {});
+  Pending<Released> release(Handle handle);
+  Pending<Handle> transfer(Handle lease);
+
+ private:
+  std::shared_ptr<api::Engine> engine_;
+};
+
+}  // namespace tidelock

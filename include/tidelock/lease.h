@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "tidelock/pending.h"
+#include "tidelock/standing.h"
+#include "tidelock/types.h"
+
+namespace tidelock {
+namespace detail {
+struct LeaseState;
+}
+
+struct LeaseOptions {
+  static constexpr unsigned kExclusive = 1;
+  static constexpr unsigned kShared = 1000;
+
+  Millis ttl = std::chrono::seconds(10);  // From 100 ms to the cluster's limit.
+  Millis wait{};                          // How long acquire() may wait in line.
+  // The most holders, this one included, to share the name with. In between it is a semaphore.
+  unsigned limit = kExclusive;
+  std::string value;       // Up to 256 bytes for others to read, such as the holder's address.
+  bool auto_renew = true;  // Whenever a third of the TTL has passed.
+  // Told of each change of standing but kGivenUp, on the client's callback thread. A callback can
+  // be late, so check safe() before each step that needs the lease.
+  std::function<void(Token, Standing)> on_change;
+};
+
+// A lease that was granted. Destroying it releases it. Its methods may be called from any thread.
+// If it outlives its Client it stays truthful, but is no longer renewed and cannot be released.
+class Lease {
+ public:
+  explicit Lease(std::unique_ptr<detail::LeaseState> state);
+  Lease(Lease&&) noexcept;
+  Lease& operator=(Lease&&) noexcept;
+  ~Lease();
+
+  // Give it to whatever the lease protects, and have that refuse any token lower than one it has
+  // seen. Nothing else can stop a holder that was paused between safe() and its next step.
+  [[nodiscard]] Token token() const;
+
+  // Until then nobody else believes that they hold a conflicting lease, as long as this machine's
+  // clock keeps within 1% of the service's rate. Renewals move it on.
+  [[nodiscard]] Clock::time_point safe_until() const;
+  [[nodiscard]] bool safe() const { return Clock::now() < safe_until(); }
+  [[nodiscard]] Standing standing() const;
+
+  // Makes it last at least `ttl` from now (by default, the TTL that it was granted), and gives the
+  // new safe_until(). A renewal never shortens a lease, nor revives one that has expired.
+  Pending<Clock::time_point> renew(Millis ttl = {});
+
+  // As soon as one of these is called the lease is no longer safe, whatever the result.
+  Pending<Released> release();
+  // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
+  Pending<Handle> transfer();
+  // Leaves the lease as it is, for the calls of Client that take a handle.
+  [[nodiscard]] Handle detach();
+
+ private:
+  std::unique_ptr<detail::LeaseState> state_;
+};
+
+}  // namespace tidelock

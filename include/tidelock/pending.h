@@ -1,0 +1,75 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "tidelock/result.h"
+
+namespace tidelock {
+namespace detail {
+
+class Executor {
+ public:
+  virtual ~Executor() = default;
+  virtual void run(std::function<void()> task) = 0;
+};
+
+// Where a result meets whoever wants it, whichever of them comes first.
+template <class T>
+class Meeting : public std::enable_shared_from_this<Meeting<T>> {
+ public:
+  explicit Meeting(std::shared_ptr<Executor> executor) : executor_(std::move(executor)) {}
+
+  void finish(Result<T> result) { arrive(result_, std::move(result)); }
+  void then(std::function<void(Result<T>)> callback) { arrive(callback_, std::move(callback)); }
+  Result<T> wait() {
+    std::unique_lock lock(mutex_);
+    arrived_.wait(lock, [this] { return result_.has_value(); });
+    return std::move(*result_);
+  }
+
+ private:
+  template <class Party>
+  void arrive(std::optional<Party>& place, Party party) {
+    std::unique_lock lock(mutex_);
+    place.emplace(std::move(party));
+    const bool met = result_ && callback_;
+    lock.unlock();
+    if (!met) return arrived_.notify_one();
+    executor_->run([self = this->shared_from_this()] { (*self->callback_)(self->wait()); });
+  }
+
+  std::shared_ptr<Executor> executor_;
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  std::optional<Result<T>> result_;
+  std::optional<std::function<void(Result<T>)>> callback_;
+};
+
+}  // namespace detail
+
+// A call that is under way, and will end within the client's timeouts. Use wait() or then(), once.
+// Dropping it does not stop the call, but a lease that nobody collects is released.
+template <class T>
+class [[nodiscard]] Pending {
+ public:
+  explicit Pending(std::shared_ptr<detail::Meeting<T>> meeting) : meeting_(std::move(meeting)) {}
+  Pending(Pending&&) noexcept = default;
+  Pending& operator=(Pending&&) noexcept = default;
+
+  // Blocks until the call has ended.
+  Result<T> wait() { return std::exchange(meeting_, {})->wait(); }
+  // Runs `callback` on the client's callback thread when the call has ended.
+  void then(std::function<void(Result<T>)> callback) {
+    std::exchange(meeting_, {})->then(std::move(callback));
+  }
+
+ private:
+  std::shared_ptr<detail::Meeting<T>> meeting_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,59 @@
+// How a call ends.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "tidelock/types.h"
+
+namespace tidelock {
+
+struct Failure {
+  enum class Code {
+    // After any of these, the call has left nothing behind, and never will.
+    kBusy,         // Others hold the name, or are ahead in line.
+    kGone,         // The lease or ticket has ended, or the handle is wrong.
+    kRevoked,      // The lease runs to its deadline and no further.
+    kFull,         // One of the service's tables is at its limit.
+    kInvalid,      // A bad name, TTL, limit or value.
+    kRejected,     // The cluster does not accept this client's key or version.
+    kNotExecuted,  // The service did not answer in time. Calling again is safe.
+
+    // The grant took longer than its TTL to arrive. The client is releasing it.
+    kTooLate,
+    // It may have taken effect, or may yet. While the client lives it goes on asking, and gives
+    // back any lease or ticket that turns out to have been granted.
+    kUnknown,
+  };
+
+  Code code = Code::kUnknown;
+  std::string message;           // For a person.
+  std::optional<NameInfo> busy;  // Who is in the way, for a kBusy that did not wait.
+};
+
+// A T, or the reason why there is none.
+template <class T>
+class [[nodiscard]] Result {
+ public:
+  Result(T value) : content_(std::move(value)) {}
+  Result(Failure failure) : content_(std::move(failure)) {}
+
+  explicit operator bool() const { return std::holds_alternative<T>(content_); }
+  [[nodiscard]] const Failure& failure() const { return std::get<Failure>(content_); }
+
+  // These throw std::runtime_error, with the failure's message, if there is no value.
+  T& value() & {
+    if (!*this) throw std::runtime_error(failure().message);
+    return std::get<T>(content_);
+  }
+  T value() && { return std::move(value()); }
+  T* operator->() { return &value(); }
+
+ private:
+  std::variant<T, Failure> content_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,72 @@
+// The plain values of Tidelock's client API. Start with client.h.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tidelock {
+
+using Millis = std::chrono::milliseconds;
+
+// CLOCK_BOOTTIME. Unlike steady_clock it runs on while the machine is suspended, as leases do.
+struct Clock {
+  using duration = std::chrono::nanoseconds;
+  using rep = duration::rep;
+  using period = duration::period;
+  using time_point = std::chrono::time_point<Clock>;
+  static constexpr bool is_steady = true;
+
+  static time_point now();
+};
+
+// A fencing token. Every grant's is higher than those of all the grants before it.
+using Token = std::uint64_t;
+
+// Whoever has this controls a lease or a transfer ticket, from any client. Keep it secret.
+struct Handle {
+  Token token = 0;
+  std::uint64_t secret = 0;
+
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] static std::optional<Handle> parse(std::string_view text);
+};
+
+// What other clients can see of a holder. It describes the past: never act on `remaining`.
+struct Holder {
+  Token token = 0;
+  Millis remaining{};
+  unsigned limit = 1;
+  bool in_transfer = false;  // The name is kept for a ticket that nobody has redeemed yet.
+  bool revoked = false;
+  std::string value;
+};
+
+struct NameInfo {
+  std::string name;
+  unsigned holder_count = 0;
+  unsigned waiter_count = 0;
+  std::vector<Holder> holders;  // Oldest first. There may be room for only the first few.
+};
+
+struct Page {
+  std::vector<NameInfo> names;       // In byte order. It may be empty without being the last page.
+  std::optional<std::string> after;  // Pass it to list() for the next page, if there is one.
+};
+
+struct Validity {
+  bool current = false;
+  Millis remaining{};
+};
+
+struct Revocation {
+  unsigned holders = 0;  // How many can no longer renew.
+  Millis remaining{};    // Until the last of them has expired.
+};
+
+struct Released {};
+
+}  // namespace tidelock

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "tidelock/pending.h"
+
+namespace tidelock::api {
+
+// Runs the user's callbacks in order, away from the thread that renews leases.
+class CallbackThread final : public detail::Executor {
+ public:
+  CallbackThread() : thread_([this] { serve(); }) {}
+  ~CallbackThread() override { stop(); }
+
+  void run(std::function<void()> task) override;
+  // Waits for the tasks that it has. Later ones run in their caller's thread.
+  void stop();
+
+ private:
+  void serve();
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<std::function<void()>> tasks_;  // At most one for each call and change of standing.
+  bool stopping_ = false;
+  bool stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tidelock::api

@@ -1,0 +1,22 @@
+#include "api/calls.h"
+
+#include "net/entropy.h"
+
+namespace tidelock::api {
+
+Pending<Released> release(Engine& engine, leases::Handle handle) {
+  return plain_call<leases::Released>(engine, leases::Operation(leases::Release{handle}));
+}
+
+Pending<Handle> transfer(Engine& engine, leases::Handle lease) {
+  return engine.begin<Handle>([&engine, lease](const auto& meeting, Instant now) {
+    const leases::Secret secret{net::system_entropy()};
+    const auto ticket = [secret](const leases::Transferred& transferred, const client::Reply&) {
+      return to_public(leases::Handle{transferred.ticket, secret});
+    };
+    engine.client().write(leases::Transfer{lease, secret}, now,
+                          expect<leases::Transferred>(engine, meeting, ticket));
+  });
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,41 @@
+// What the calls of Client and of Lease have in common.
+#pragma once
+
+#include "api/translate.h"
+#include "leases/validation.h"
+
+namespace tidelock::api {
+
+template <class T>
+Pending<T> invalid(Engine& engine, std::string problem) {
+  return engine.begin<T>([problem = std::move(problem)](const auto& meeting, Instant) {
+    meeting->finish(Failure{Failure::Code::kInvalid, problem});
+  });
+}
+
+// As Engine::begin, unless `request` is invalid: then nothing is sent.
+template <class T>
+Pending<T> begin_if_valid(Engine& engine, const auto& request, auto start) {
+  leases::Problem problem = leases::find_problem(request, leases::kWidestLimits);
+  return problem ? invalid<T>(engine, std::move(*problem)) : engine.begin<T>(std::move(start));
+}
+
+// A call whose result needs only translating. `request` is a leases::Request or an Operation.
+template <class Hoped, class Request>
+auto plain_call(Engine& engine, const Request& request) {
+  using T = decltype(to_public(Hoped{}));
+  return begin_if_valid<T>(engine, request, [&engine, request](const auto& meeting, Instant now) {
+    client::ReplyHandler on_reply = expect<Hoped>(
+        engine, meeting, [](const Hoped& hoped, const client::Reply&) { return to_public(hoped); });
+    if constexpr (std::same_as<Request, leases::Operation>) {
+      engine.client().write(request, now, std::move(on_reply));
+    } else {
+      engine.client().read(request, now, std::move(on_reply));
+    }
+  });
+}
+
+[[nodiscard]] Pending<Released> release(Engine& engine, leases::Handle handle);
+[[nodiscard]] Pending<Handle> transfer(Engine& engine, leases::Handle lease);
+
+}  // namespace tidelock::api

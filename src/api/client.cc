@@ -1,0 +1,142 @@
+#include "tidelock/client.h"
+
+#include "api/calls.h"
+#include "api/lease_state.h"
+#include "base/error.h"
+
+namespace tidelock {
+namespace {
+
+using api::Engine;
+using leases::Operation;
+
+const ClientOptions& checked(const ClientOptions& options) {
+  for (const Millis timeout : {options.retry_for, options.resolve_for}) {
+    if (timeout >= 1ms && timeout <= leases::kWidestLimits.max_wait) continue;
+    throw Error("a timeout is {} ms; it must be from 1 ms to a year", timeout.count());
+  }
+  return options;
+}
+
+client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
+  if (!options.on_change) return {.auto_renew = options.auto_renew};
+  return {.auto_renew = options.auto_renew,
+          .on_change = [&engine, tell = options.on_change](client::Holding& holding,
+                                                           Standing standing, Instant) {
+            engine.callbacks().run(std::bind_front(tell, holding.handle().token.value, standing));
+          }};
+}
+
+// Finishes `meeting` with one Lease or with all of them, as it expects.
+template <class T>
+client::Claim claim(Engine& engine, const LeaseOptions& options,
+                    std::shared_ptr<detail::Meeting<T>> meeting) {
+  const auto on_end = [&engine, meeting = std::move(meeting)](client::Acquired&& acquired) {
+    if (acquired.holdings.empty()) return meeting->finish(api::to_failure(acquired, engine));
+    std::vector<Lease> leases;
+    leases.reserve(acquired.holdings.size());
+    for (auto& holding : acquired.holdings) {
+      leases.emplace_back(
+          std::make_unique<detail::LeaseState>(engine.shared_from_this(), std::move(holding)));
+    }
+    if constexpr (std::same_as<T, Lease>) {
+      meeting->finish(std::move(leases.front()));
+    } else {
+      meeting->finish(std::move(leases));
+    }
+  };
+  return {.upkeep = upkeep(engine, options), .on_end = on_end};
+}
+
+template <class T>
+Pending<T> refuse_to_wait(Engine& engine) {
+  return api::invalid<T>(engine, "only acquire can wait; leave the wait at zero");
+}
+
+}  // namespace
+
+Client::Client(const ClientOptions& options)
+    : engine_(std::make_shared<Engine>(config::load(options.config_file), checked(options))) {}
+
+Client::~Client() { engine_->close(); }
+
+Pending<Lease> Client::acquire(std::string name, LeaseOptions options) {
+  Engine& engine = *engine_;
+  const leases::Acquire acquire{std::move(name), {}, api::to_wire(options), options.wait};
+  return api::begin_if_valid<Lease>(
+      engine, Operation(acquire),
+      [&engine, acquire, options = std::move(options)](const auto& meeting, Instant now) {
+        engine.acquirer().acquire(acquire.name, acquire.terms, acquire.wait, now,
+                                  claim(engine, options, meeting));
+      });
+}
+
+Pending<std::vector<Lease>> Client::acquire_all(std::vector<std::string> names,
+                                                LeaseOptions options) {
+  Engine& engine = *engine_;
+  if (options.wait != 0ms) return refuse_to_wait<std::vector<Lease>>(engine);
+  leases::AcquireAll all{.terms = api::to_wire(options)};
+  for (const std::string& name : names) all.members.push_back({name});
+  return api::begin_if_valid<std::vector<Lease>>(
+      engine, Operation(std::move(all)),
+      [&engine, names = std::move(names), options = std::move(options)](const auto& meeting,
+                                                                        Instant now) {
+        engine.acquirer().acquire_all(names, api::to_wire(options), now,
+                                      claim(engine, options, meeting));
+      });
+}
+
+Pending<Lease> Client::redeem(Handle ticket, LeaseOptions options) {
+  Engine& engine = *engine_;
+  if (options.wait != 0ms) return refuse_to_wait<Lease>(engine);
+  const Operation redeem = leases::Redeem{.ttl = options.ttl, .value = options.value};
+  return api::begin_if_valid<Lease>(
+      engine, redeem,
+      [&engine, ticket, options = std::move(options)](const auto& meeting, Instant now) {
+        engine.acquirer().redeem(api::to_wire(ticket), {}, api::to_wire(options), now,
+                                 claim(engine, options, meeting));
+      });
+}
+
+Pending<NameInfo> Client::get(std::string name) {
+  return api::plain_call<leases::Lease>(*engine_, leases::Request(leases::Get{std::move(name)}));
+}
+
+Pending<Page> Client::list(std::string prefix, std::string after) {
+  const leases::Request list = leases::List{std::move(prefix), std::move(after)};
+  return api::plain_call<leases::Page>(*engine_, list);
+}
+
+Pending<Validity> Client::validate(std::string name, Token token) {
+  const leases::Request validate = leases::Validate{std::move(name), {token}};
+  return api::plain_call<leases::Validity>(*engine_, validate);
+}
+
+Pending<Revocation> Client::revoke(std::string name, std::optional<Token> token) {
+  leases::Revoke revoke{std::move(name)};
+  if (token) revoke.token = leases::Token{*token};
+  return api::plain_call<leases::Revoked>(*engine_, Operation(std::move(revoke)));
+}
+
+Pending<Clock::time_point> Client::renew(Handle lease, Millis ttl) {
+  Engine& engine = *engine_;
+  const Operation renew = leases::Renew{api::to_wire(lease), ttl};
+  const auto safe_until = [](const leases::Renewed& renewed, const client::Reply& reply) {
+    return api::to_public(client::believe_until(reply.first_sent, renewed.ttl));
+  };
+  return api::begin_if_valid<Clock::time_point>(
+      engine, renew, [&engine, renew, safe_until](const auto& meeting, Instant now) {
+        engine.client().write(renew, now,
+                              api::expect<leases::Renewed>(engine, meeting, safe_until));
+      });
+}
+
+Pending<Released> Client::release(Handle handle) {
+  return api::release(*engine_, api::to_wire(handle));
+}
+
+Pending<Handle> Client::transfer(Handle lease) {
+  return api::transfer(*engine_, api::to_wire(lease));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,149 @@
+#include "api/engine.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "net/entropy.h"
+#include "seal/key_file.h"
+
+namespace tidelock::api {
+namespace {
+
+constexpr Duration kClosingTime = 1s;
+// Anyone can forge a rejection, so a real sequencer gets this long to contradict it.
+constexpr Duration kBenefitOfTheDoubt = 300ms;
+
+std::vector<net::Address> client_addresses(const config::Config& config) {
+  std::vector<net::Address> addresses;
+  addresses.reserve(config.sequencers.size());
+  for (const auto& sequencer : config.sequencers) addresses.push_back(sequencer.client_address);
+  return addresses;
+}
+
+// Setting it also makes it unreadable again.
+void set_alarm(const net::Descriptor& alarm, Instant when) {
+  const Duration time = when == kNever ? 0ns : std::max(when.time_since_epoch(), 1ns);
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  net::require(::timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "set a timer");
+}
+
+}  // namespace
+
+Engine::Engine(const config::Config& config, const ClientOptions& options)
+    : sequencers_(client_addresses(config)),
+      socket_(sequencers_.front().any()),
+      alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
+      connection_(
+          {config.protocol.group, static_cast<std::uint8_t>(sequencers_.size())},
+          seal::read_principal_key(options.key_file.empty() ? config.client_key : options.key_file),
+          *this, net::system_entropy),
+      client_(connection_.connection(),
+              {.retry_for = options.retry_for, .resolve_for = options.resolve_for}),
+      acquirer_(client_) {
+  for (const int fd : {socket_.fd(), waker_.fd(), alarm_.get()}) poller_.watch(fd);
+  thread_ = std::thread([this] { serve(); });
+}
+
+void Engine::post(Job job) {
+  if (const std::scoped_lock lock(jobs_mutex_); !closed_) {
+    if (jobs_.empty()) waker_.wake();
+    return jobs_.push_back(std::move(job));
+  }
+  inspect([&](Instant now) {
+    std::exchange(job, {})(now);
+    client_.abandon(now);
+  });
+}
+
+void Engine::close() {
+  post([this](Instant now) {
+    close_by_ = now + kClosingTime;
+    acquirer_.stop_waiting(now);
+  });
+  thread_.join();
+  callbacks_->stop();
+}
+
+void Engine::send(client::SequencerIndex to, ByteView datagram) {
+  socket_.send(sequencers_[to], datagram);
+}
+
+void Engine::serve() {
+  while (!finished_) {
+    poller_.wait_until(kNever);
+    set_alarm(alarm_, step());
+  }
+  inspect([this](Instant now) {
+    std::unique_lock lock(jobs_mutex_);
+    closed_ = true;
+    lock.unlock();
+    run_jobs(now);
+    // A wait ends in two moves: first its request, and then, on its timer, itself.
+    acquirer_.stop_waiting(now);
+    client_.abandon(now);
+    connection_.advance(now);
+    client_.abandon(now);
+  });
+}
+
+Instant Engine::step() {
+  const std::span datagrams = inbox_.receive(socket_);
+  return inspect([&](Instant now) {
+    for (const net::Datagram& datagram : datagrams) {
+      const auto from = std::ranges::find(sequencers_, datagram.peer);
+      if (from == sequencers_.end()) continue;
+      connection_.receive(from - sequencers_.begin(), datagram.bytes, now);
+    }
+    run_jobs(now);
+    const Instant give_up_at = give_up_if_rejected(now);
+    const Instant advance_at = connection_.advance(now);
+    return std::min({give_up_at, advance_at, wind_down(now)});
+  });
+}
+
+void Engine::run_jobs(Instant now) {
+  waker_.clear();
+  std::unique_lock lock(jobs_mutex_);
+  const std::vector jobs = std::exchange(jobs_, {});
+  lock.unlock();
+  for (const Job& job : jobs) job(now);
+}
+
+bool Engine::rejected() const {
+  return connection_.channel().complaint() && !connection_.channel().connected();
+}
+
+Instant Engine::give_up_if_rejected(Instant now) {
+  if (now >= give_up_at_ && rejected()) client_.abandon(now);
+  const bool in_vain = rejected() && !client_.idle();
+  give_up_at_ = in_vain ? std::min(give_up_at_, now + kBenefitOfTheDoubt) : kNever;
+  return give_up_at_;
+}
+
+Instant Engine::wind_down(Instant now) {
+  if (close_by_ == kNever) return kNever;
+  if (client_.idle() && client_.identity() != leases::ClientId{}) {
+    client_.leave(now);
+    return now;
+  }
+  finished_ = client_.idle() || now >= close_by_;
+  return close_by_;
+}
+
+Failure Engine::explain_silence(bool may_have_effect) const {
+  const std::optional<seal::Complaint>& complaint = connection_.channel().complaint();
+  if (rejected()) return {Failure::Code::kRejected, complaint->explain()};
+
+  const std::string addresses =
+      absl::StrJoin(sequencers_, " or ", [](std::string* out, auto& at) { *out += at.text(); });
+  const std::string cause =
+      complaint ? complaint->explain()
+                : fmt::format("no answer in time from {}; see `tidelock status`", addresses);
+  if (!may_have_effect) return {Failure::Code::kNotExecuted, "nothing was done: " + cause};
+  return {Failure::Code::kUnknown, "the request may or may not have taken effect: " + cause};
+}
+
+}  // namespace tidelock::api

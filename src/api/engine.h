@@ -1,0 +1,84 @@
+// The host of the client's core in a real process: a socket, a clock and a thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "api/callback_thread.h"
+#include "client/acquirer.h"
+#include "client/sealed_connection.h"
+#include "config/config.h"
+#include "net/clock.h"
+#include "net/inbox.h"
+#include "net/poller.h"
+#include "tidelock/client.h"
+
+namespace tidelock::api {
+
+class Engine final : public std::enable_shared_from_this<Engine>, private client::Link {
+ public:
+  using Job = std::function<void(Instant now)>;
+
+  Engine(const config::Config& config, const ClientOptions& options);
+
+  // For any thread. A job runs, and is destroyed, with the core to itself.
+  void post(Job job);
+  // For any thread: a look at the core, or a change that sends nothing.
+  auto inspect(auto look) {
+    const std::scoped_lock lock(core_mutex_);
+    return look(net::now_counting_suspend());
+  }
+  // Posts `start`, which must see to it that the meeting it is given is finished.
+  template <class T>
+  Pending<T> begin(auto start) {
+    auto meeting = std::make_shared<detail::Meeting<T>>(callbacks_);
+    post([meeting, start = std::move(start)](Instant now) mutable { start(meeting, now); });
+    return Pending<T>(std::move(meeting));
+  }
+  // Ends both threads. Every later call ends at once, as not executed.
+  void close();
+
+  // For jobs and handlers.
+  [[nodiscard]] client::Client& client() { return client_; }
+  [[nodiscard]] client::Acquirer& acquirer() { return acquirer_; }
+  [[nodiscard]] detail::Executor& callbacks() { return *callbacks_; }
+  // Why a write, or a read, that is not done got no result.
+  [[nodiscard]] Failure explain_silence(bool may_have_effect) const;
+
+ private:
+  void send(client::SequencerIndex to, ByteView datagram) override;
+  void serve();
+  [[nodiscard]] Instant step();
+  void run_jobs(Instant now);
+  [[nodiscard]] Instant give_up_if_rejected(Instant now);
+  [[nodiscard]] Instant wind_down(Instant now);
+  [[nodiscard]] bool rejected() const;
+
+  std::vector<net::Address> sequencers_;
+  net::UdpSocket socket_;
+  net::Inbox inbox_;
+  net::Waker waker_;
+  net::Descriptor alarm_;  // Unlike a poller's timeout, it counts the time spent suspended.
+  net::Poller poller_;
+
+  // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
+  std::recursive_mutex core_mutex_;
+  client::SealedConnection connection_;
+  client::Client client_;
+  client::Acquirer acquirer_;
+  Instant give_up_at_ = kNever;
+  Instant close_by_ = kNever;
+  bool finished_ = false;
+
+  std::mutex jobs_mutex_;
+  std::vector<Job> jobs_;  // Each step moves them all to the client, which has a bound.
+  bool closed_ = false;
+
+  std::shared_ptr<CallbackThread> callbacks_ = std::make_shared<CallbackThread>();
+  std::thread thread_;
+};
+
+}  // namespace tidelock::api

@@ -1,0 +1,54 @@
+#include "tidelock/lease.h"
+
+#include "api/calls.h"
+#include "api/lease_state.h"
+
+namespace tidelock {
+
+detail::LeaseState::~LeaseState() {
+  engine->post([last_owner = std::move(holding)](Instant now) {
+    if (last_owner->standing(now) < Standing::kLost) last_owner->release(now, {});
+  });
+}
+
+Lease::Lease(std::unique_ptr<detail::LeaseState> state) : state_(std::move(state)) {}
+Lease::Lease(Lease&&) noexcept = default;
+Lease& Lease::operator=(Lease&&) noexcept = default;
+Lease::~Lease() = default;
+
+Token Lease::token() const { return state_->handle.token.value; }
+
+Clock::time_point Lease::safe_until() const {
+  return state_->engine->inspect(
+      [this](Instant) { return api::to_public(state_->holding->belief().until); });
+}
+
+Standing Lease::standing() const {
+  return state_->engine->inspect([this](Instant now) { return state_->holding->standing(now); });
+}
+
+Pending<Clock::time_point> Lease::renew(Millis ttl) {
+  api::Engine& engine = *state_->engine;
+  // The job is ahead of the one that destroys the holding, but the reply may come after that.
+  const auto start = [&engine, ttl, weak = std::weak_ptr(state_->holding)](const auto& meeting,
+                                                                           Instant now) {
+    const auto safe_until = [weak](const leases::Renewed&, const client::Reply& reply) {
+      const std::shared_ptr holding = weak.lock();
+      return api::to_public(holding ? holding->belief().until : reply.first_sent);
+    };
+    weak.lock()->renew(now, api::expect<leases::Renewed>(engine, meeting, safe_until), ttl);
+  };
+  return api::begin_if_valid<Clock::time_point>(
+      engine, leases::Operation(leases::Renew{state_->handle, ttl}), start);
+}
+
+Pending<Released> Lease::release() { return api::release(*state_->engine, api::to_wire(detach())); }
+
+Pending<Handle> Lease::transfer() { return api::transfer(*state_->engine, api::to_wire(detach())); }
+
+Handle Lease::detach() {
+  state_->engine->inspect([this](Instant now) { state_->holding->detach(now); });
+  return api::to_public(state_->handle);
+}
+
+}  // namespace tidelock

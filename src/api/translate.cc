@@ -1,0 +1,94 @@
+#include "api/translate.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace tidelock::api {
+namespace {
+
+using Code = Failure::Code;
+
+static_assert(LeaseOptions::kExclusive == leases::kExclusive);
+static_assert(LeaseOptions::kShared == leases::kShared);
+
+Failure to_failure(const leases::Busy& busy) {
+  const leases::Lease& lease = busy.lease;
+  std::string message = fmt::format("{} is busy: {} holding, {} waiting", lease.name,
+                                    lease.holder_count, lease.waiter_count);
+  return {Code::kBusy, std::move(message), to_public(lease)};
+}
+
+Failure to_failure(const leases::Failed& failed) {
+  const auto failure = [&](Code code, const char* otherwise) {
+    return Failure{code, failed.message.empty() ? otherwise : failed.message};
+  };
+  using enum leases::Failed::Reason;
+  switch (failed.reason) {
+    case kInvalid:
+      return failure(Code::kInvalid, "the request is invalid");
+    case kGone:
+      return failure(Code::kGone, "the lease or ticket has ended, or the handle is wrong");
+    case kRevoked:
+      return failure(Code::kRevoked, "the lease was revoked");
+    case kFull:
+      return failure(Code::kFull, "the service is full");
+    default:
+      return {Code::kUnknown, "the service no longer knows whether the request took effect"};
+  }
+}
+
+}  // namespace
+
+leases::Terms to_wire(const LeaseOptions& options) {
+  // Too high a limit must stay too high, and not wrap round to one that is allowed.
+  const unsigned limit =
+      std::min<unsigned>(options.limit, std::numeric_limits<std::uint16_t>::max());
+  return {options.ttl, static_cast<std::uint16_t>(limit), options.value};
+}
+
+NameInfo to_public(const leases::Lease& lease) {
+  NameInfo info{lease.name, lease.holder_count, lease.waiter_count};
+  for (const leases::Holder& holder : lease.holders) {
+    info.holders.push_back({holder.token.value, holder.remaining, holder.limit, holder.in_transfer,
+                            holder.revoked, holder.value});
+  }
+  return info;
+}
+
+Page to_public(const leases::Page& page) {
+  Page result{.after = page.after};
+  for (const leases::Lease& lease : page.leases) result.names.push_back(to_public(lease));
+  return result;
+}
+
+Validity to_public(const leases::Validity& validity) {
+  return {validity.current, validity.remaining};
+}
+
+Revocation to_public(const leases::Revoked& revoked) {
+  return {revoked.holders, revoked.remaining};
+}
+
+Failure to_failure(const client::Reply& reply, const Engine& engine) {
+  if (const auto* busy = reply.as<leases::Busy>()) return to_failure(*busy);
+  if (reply.result && std::holds_alternative<leases::Failed>(*reply.result)) {
+    return to_failure(std::get<leases::Failed>(*reply.result));
+  }
+  const bool sent_a_write = reply.number != leases::RequestNumber{};
+  return engine.explain_silence(sent_a_write && reply.outcome != client::Outcome::kNotExecuted);
+}
+
+Failure to_failure(const client::Acquired& acquired, const Engine& engine) {
+  using enum client::Acquired::Ending;
+  if (acquired.ending == kTooLate) {
+    return {Code::kTooLate, "the grant took longer than its TTL to arrive; try a longer TTL"};
+  }
+  if (acquired.ending == kWaitOver && acquired.reply.outcome == client::Outcome::kDone) {
+    return {Code::kBusy, "the name was still busy when the wait was over"};
+  }
+  return to_failure(acquired.reply, engine);
+}
+
+}  // namespace tidelock::api

@@ -1,0 +1,41 @@
+// Between the public types, which stay put, and the wire's, which may change.
+#pragma once
+
+#include "api/engine.h"
+#include "leases/operations.h"
+
+namespace tidelock::api {
+
+[[nodiscard]] inline leases::Handle to_wire(Handle handle) {
+  return {{handle.token}, {handle.secret}};
+}
+[[nodiscard]] leases::Terms to_wire(const LeaseOptions& options);
+
+[[nodiscard]] inline Handle to_public(leases::Handle handle) {
+  return {handle.token.value, handle.secret.value};
+}
+[[nodiscard]] inline Clock::time_point to_public(Instant instant) {
+  return Clock::time_point(instant.time_since_epoch());
+}
+[[nodiscard]] NameInfo to_public(const leases::Lease& lease);
+[[nodiscard]] Page to_public(const leases::Page& page);
+[[nodiscard]] Validity to_public(const leases::Validity& validity);
+[[nodiscard]] Revocation to_public(const leases::Revoked& revoked);
+[[nodiscard]] inline Released to_public(leases::Released) { return {}; }
+
+// For a request that did not get the result that it hoped for.
+[[nodiscard]] Failure to_failure(const client::Reply& reply, const Engine& engine);
+[[nodiscard]] Failure to_failure(const client::Acquired& acquired, const Engine& engine);
+
+// A handler that finishes `meeting` with a failure, or with what `make` makes of a Hoped.
+template <class Hoped, class T>
+client::ReplyHandler expect(const Engine& engine, std::shared_ptr<detail::Meeting<T>> meeting,
+                            auto make) {
+  return [&engine, meeting = std::move(meeting), make](const client::Reply& reply) {
+    const Hoped* hoped = reply.as<Hoped>();
+    if (hoped == nullptr) return meeting->finish(to_failure(reply, engine));
+    meeting->finish(make(*hoped, reply));
+  };
+}
+
+}  // namespace tidelock::api

@@ -26,7 +26,8 @@ const Claim& ClaimTable::add(Name& name, ClaimState state) {
   const Claim& claim = rows_.add({std::move(state), &name});
   by_token_.insert(claim.token, claim);
   alarms_for(claim).set(claim.alarm, claim.token);
-  if (!claim.granted()) ++waiters_;
+  by_owner_.add(claim.caller.credential);
+  if (!claim.granted()) waiters_by_owner_.add(claim.caller.credential);
   if (claim.stage == Stage::kWaiting) {
     if (!name.line) name.line = std::make_unique<Name::Line>();
     name.line->emplace(claim.token, &claim);
@@ -44,7 +45,8 @@ void ClaimTable::remove(const Claim& claim) {
   } else {
     name.occupants.erase(position_of(claim.token, name));
   }
-  if (!claim.granted()) --waiters_;
+  by_owner_.remove(claim.caller.credential);
+  if (!claim.granted()) waiters_by_owner_.remove(claim.caller.credential);
   alarms_for(claim).cancel(claim.alarm, claim.token);
   by_token_.erase(claim.token);
   rows_.remove(claim);

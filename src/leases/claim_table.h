@@ -7,6 +7,7 @@
 #include "leases/hash_index.h"
 #include "leases/name_index.h"
 #include "leases/table.h"
+#include "leases/tally.h"
 
 namespace tidelock::leases {
 
@@ -32,7 +33,9 @@ class ClaimTable {
   [[nodiscard]] const Claim* ringing_lease(LeaseTime now) const;
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
-  [[nodiscard]] std::size_t waiters() const { return waiters_; }
+  [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
+  [[nodiscard]] const Tally& by_owner() const { return by_owner_; }
+  [[nodiscard]] const Tally& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
   [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
@@ -48,7 +51,8 @@ class ClaimTable {
   NameIndex names_;
   Alarms<Token> place_alarms_;
   Alarms<Token> lease_alarms_;
-  std::size_t waiters_ = 0;
+  Tally by_owner_;
+  Tally waiters_by_owner_;
 };
 
 }  // namespace tidelock::leases

@@ -14,11 +14,14 @@ void save(Bytes& out, const Client& client) {
   wire::put(out, client);
 }
 
-Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce) {
+Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota) {
   const Client* client = by_origin_.find(origin(caller, nonce));
   if (client == nullptr) {
     // Making room by evicting would let one runaway program cost everyone else their results.
     if (size() >= limits_.max_clients) return full("clients", limits_.max_clients);
+    if (by_owner_.of(caller.credential) >= quota.clients) {
+      return over_quota("clients", quota.clients);
+    }
     const LeaseTime deadline = now_ + limits_.client_idle;
     client = &add({++last_id_, caller, nonce, deadline, deadline});
   }
@@ -77,12 +80,13 @@ bool ClientTable::restore(Client client) {
 }
 
 ClientTable::Origin ClientTable::origin(const nopaxos::Caller& caller, Nonce nonce) {
-  return {caller.connection, caller.credential, nonce};
+  return {caller.connection, principal_of(caller.credential), nonce};
 }
 
 const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) const {
   const Client* client = by_id_.find(id);
-  return client != nullptr && client->caller == caller ? client : nullptr;
+  const bool theirs = client != nullptr && origin(client->caller, {}) == origin(caller, {});
+  return theirs ? client : nullptr;
 }
 
 // The oldest write in flight always has room, or the client could never acknowledge anything.
@@ -104,12 +108,14 @@ const Client& ClientTable::add(Client client) {
   by_id_.insert(row.id, row);
   by_origin_.insert(origin(row.caller, row.nonce), row);
   alarms_.set(row.alarm, row.id);
+  by_owner_.add(row.caller.credential);
   results_ += row.results.size();
   return row;
 }
 
 void ClientTable::remove(const Client& client) {
   results_ -= client.results.size();
+  by_owner_.remove(client.caller.credential);
   alarms_.cancel(client.alarm, client.id);
   by_origin_.erase(origin(client.caller, client.nonce));
   by_id_.erase(client.id);

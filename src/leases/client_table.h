@@ -10,6 +10,7 @@
 #include "leases/hash_index.h"
 #include "leases/operations.h"
 #include "leases/table.h"
+#include "leases/tally.h"
 #include "nopaxos/batch.h"
 
 namespace tidelock::leases {
@@ -36,7 +37,7 @@ class ClientTable {
  public:
   ClientTable(const LeaseTime& now, const Limits& limits) : now_(now), limits_(limits) {}
 
-  Result enroll(const nopaxos::Caller& caller, Nonce nonce);
+  Result enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota);
   Result dismiss(const nopaxos::Caller& caller, ClientId id);
 
   // Appends the encoded Result of `write` to `reply`. Calls `execute` for it only if it is certain
@@ -51,6 +52,7 @@ class ClientTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t results() const { return results_; }
+  [[nodiscard]] const Tally& by_owner() const { return by_owner_; }
   [[nodiscard]] ClientId last_id() const { return last_id_; }
   [[nodiscard]] Table<Client>& rows() { return rows_; }  // For snapshots.
 
@@ -59,7 +61,8 @@ class ClientTable {
   [[nodiscard]] bool restore(Client client);
 
  private:
-  using Origin = std::tuple<nopaxos::ConnectionId, nopaxos::Credential, Nonce>;
+  // By principal and not by credential, so that a client outlives the rotation of its key.
+  using Origin = std::tuple<nopaxos::ConnectionId, PrincipalId, Nonce>;
   static Origin origin(const nopaxos::Caller& caller, Nonce nonce);
 
   [[nodiscard]] const Client* find(const nopaxos::Caller& caller, ClientId id) const;
@@ -74,6 +77,7 @@ class ClientTable {
   HashIndex<ClientId, Client> by_id_;
   HashIndex<Origin, Client> by_origin_;
   Alarms<ClientId> alarms_;
+  Tally by_owner_;
   ClientId last_id_;
   std::size_t results_ = 0;
 };

@@ -19,6 +19,11 @@ inline Failed full(std::string_view things, std::uint32_t limit) {
           fmt::format("the service is at its limit of {} {}", limit, things)};
 }
 
+inline Failed over_quota(std::string_view things, std::uint32_t quota) {
+  return {Failed::Reason::kFull,
+          fmt::format("this key's principal is at its quota of {} {}", quota, things)};
+}
+
 inline Failed too_many_in_flight() {
   return {Failed::Reason::kTooManyInFlight,
           fmt::format("too many writes are unacknowledged; a client may have {}, or one while the "

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "leases/reads.h"
+#include "leases/rights.h"
 #include "leases/snapshot.h"
 #include "leases/state.h"
 #include "leases/validation.h"
@@ -68,15 +69,24 @@ void LeaseMachine::answer(const nopaxos::Caller& caller, const std::optional<Req
   Problem problem = request ? find_problem(*request, state.limits) : "the request is malformed";
   if (problem) return reply(Failed{Failed::Reason::kInvalid, std::move(*problem)});
 
+  // Rights can change between two copies of a write, so its denial is stored like any result.
+  const Account* account = state.principals.authenticate(caller.credential);
+  const std::optional<Failed> denial = find_denial(account, *request, state.claims);
+  if (denial && !std::holds_alternative<Write>(*request)) return reply(*denial);
+
   std::visit(Overloaded{
                  [&](const Write& write) {
                    const auto apply = [&] {
-                     return state.registrar.apply(caller, write.operation);
+                     if (denial) return Result(*denial);
+                     return state.registrar.apply(caller, account->policy.quota, write.operation);
                    };
                    state.clients.run_once(caller, write, apply, reply_);
                  },
-                 [&](const Register& hello) { reply(state.clients.enroll(caller, hello.nonce)); },
+                 [&](const Register& hello) {
+                   reply(state.clients.enroll(caller, hello.nonce, account->policy.quota));
+                 },
                  [&](const Goodbye& bye) { reply(state.clients.dismiss(caller, bye.client)); },
+                 [&](const ListPrincipals& list) { reply(state.principals.list(list)); },
                  [&](const auto& query) { reply(read(query, state.claims, state.clock.now)); },
              },
              *request);

@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxMembers = 16;       // Names in one AcquireAll,
 inline constexpr std::size_t kMaxMemberBytes = 700;  // and their total length.
 
 inline constexpr Millis kMinTtl = 100ms;
+inline constexpr Millis kMaxGrace = 30 * 24h;       // For a key that has been rotated out.
 inline constexpr std::uint64_t kMaxInFlight = 256;  // One client's unacknowledged writes.
 
 // The extremes of Terms::limit.

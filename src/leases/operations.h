@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/strong.h"
 #include "leases/limits.h"
+#include "leases/principal.h"
 
 namespace tidelock::leases {
 
@@ -97,8 +98,25 @@ struct Revoke {
 // otherwise NotExecuted, which is from then on the answer to every copy of it.
 struct Resolve {};
 
-using Operation =
-    std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, Resolve>;
+// Principal: as it is after the change, or as it was before its removal.
+struct Administer {
+  struct Add {
+    Policy policy;
+  };
+  struct Amend {
+    Policy policy;
+  };
+  struct Rotate {
+    Millis grace{};  // How long the present key goes on working. Any older one stops at once.
+  };
+  struct Remove {};  // Its keys stop working. Its leases run to their deadlines.
+
+  Bytes principal;
+  std::variant<Add, Amend, Rotate, Remove> change;
+};
+
+using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
+                               Revoke, Resolve, Administer>;
 
 // Requests.
 
@@ -136,7 +154,11 @@ struct Validate {  // Validity.
   Token token;
 };
 
-using Request = std::variant<Write, Register, Goodbye, Get, List, Validate>;
+struct ListPrincipals {  // Principals, whose names sort after `after`.
+  Bytes after;
+};
+
+using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals>;
 
 // Results.
 
@@ -209,13 +231,29 @@ struct Validity {
   Millis remaining{};
 };
 
+struct Principal {
+  Bytes name;
+  nopaxos::Credential credential;  // Of its newest key.
+  Millis grace{};                  // How much longer the key before that one works.
+  Policy policy;
+  std::uint32_t clients = 0;  // What it is using of its quota.
+  std::uint32_t leases = 0;
+  std::uint32_t waiters = 0;
+};
+
+struct Principals {
+  std::vector<Principal> principals;  // In byte order, as many as fit.
+  bool more = false;
+};
+
 struct Failed {
   enum class Reason : std::uint8_t {
     // Final: no copy of the request has changed or will change a lease.
     kInvalid,  // Malformed, or outside the limits.
     kGone,     // The handle is wrong, or its lease, place or ticket has ended.
     kRevoked,  // The lease runs to its deadline and no further.
-    kFull,     // A table is at its limit.
+    kFull,     // A table, or the principal's quota, is at its limit.
+    kDenied,   // The principal lacks the right, or its key is no longer in force.
     // This copy was not executed, but another may be. Send it again later.
     kTooManyInFlight,
     // Nobody can tell any more whether an earlier copy was executed.
@@ -227,9 +265,9 @@ struct Failed {
   Bytes message;  // For a person: what is wrong, and what is allowed.
 };
 
-using Result =
-    std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred, Revoked,
-                 NotExecuted, Registered, Farewell, Lease, Page, Validity, Failed>;
+using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
+                            Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
+                            Failed, Principal, Principals>;
 
 // Notices.
 

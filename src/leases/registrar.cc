@@ -20,27 +20,31 @@ ClaimState draft(const nopaxos::Caller& caller, Secret secret, const Terms& term
 
 }  // namespace
 
-Result Registrar::apply(const nopaxos::Caller& caller, const Operation& operation) {
-  return std::visit(Overloaded{
-                        [&](const Acquire& request) { return acquire(caller, request); },
-                        [&](const AcquireAll& request) { return acquire_all(caller, request); },
-                        [&](const Confirm& request) { return confirm(request); },
-                        [&](const Renew& request) { return renew(request); },
-                        [&](const Release& request) { return release(request); },
-                        [&](const Transfer& request) { return transfer(request); },
-                        [&](const Redeem& request) { return redeem(caller, request); },
-                        [&](const Revoke& request) { return revoke(request); },
-                        // It has taken the doubtful write's number, so that one can never run.
-                        [](Resolve) { return Result(NotExecuted{}); },
-                    },
-                    operation);
+Result Registrar::apply(const nopaxos::Caller& caller, const Quota& quota,
+                        const Operation& operation) {
+  return std::visit(
+      Overloaded{
+          [&](const Acquire& request) { return acquire(caller, quota, request); },
+          [&](const AcquireAll& request) { return acquire_all(caller, quota, request); },
+          [&](const Confirm& request) { return confirm(request); },
+          [&](const Renew& request) { return renew(request); },
+          [&](const Release& request) { return release(request); },
+          [&](const Transfer& request) { return transfer(request); },
+          [&](const Redeem& request) { return redeem(caller, quota, request); },
+          [&](const Revoke& request) { return revoke(request); },
+          // It has taken the doubtful write's number, so that one can never run.
+          [](Resolve) { return Result(NotExecuted{}); },
+          [&](const Administer& request) { return principals_.apply(request); },
+      },
+      operation);
 }
 
-Result Registrar::acquire(const nopaxos::Caller& caller, const Acquire& request) {
+Result Registrar::acquire(const nopaxos::Caller& caller, const Quota& quota,
+                          const Acquire& request) {
   const Terms& terms = request.terms;
   Name* taken = lines_.obstacle(request.name, terms.limit);
   if (taken != nullptr && request.wait == 0ms) return Busy{summarize(*taken, now_)};
-  if (!has_room_for(1)) return full("leases", limits_.max_leases);
+  if (auto failure = lack_of_room(caller, quota, 1)) return *failure;
 
   ClaimState state = draft(caller, request.secret, terms);
   if (taken == nullptr) {
@@ -48,18 +52,22 @@ Result Registrar::acquire(const nopaxos::Caller& caller, const Acquire& request)
     return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
   }
   if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
+  if (claims_.waiters_by_owner().of(caller.credential) >= quota.waiters) {
+    return over_quota("waiters", quota.waiters);
+  }
   const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
   lines_.settle(*taken);
   return Queued{place};
 }
 
-Result Registrar::acquire_all(const nopaxos::Caller& caller, const AcquireAll& request) {
+Result Registrar::acquire_all(const nopaxos::Caller& caller, const Quota& quota,
+                              const AcquireAll& request) {
   const Terms& terms = request.terms;
   for (const auto& member : request.members) {
     const Name* taken = lines_.obstacle(member.name, terms.limit);
     if (taken != nullptr) return Busy{summarize(*taken, now_)};
   }
-  if (!has_room_for(request.members.size())) return full("leases", limits_.max_leases);
+  if (auto failure = lack_of_room(caller, quota, request.members.size())) return *failure;
 
   GrantedAll granted{.ttl = terms.ttl};
   for (const auto& [name, secret] : request.members) {
@@ -105,10 +113,15 @@ Result Registrar::transfer(const Transfer& request) {
   return Transferred{reissue(*lease, std::move(ticket), Stage::kInTransfer)};
 }
 
-Result Registrar::redeem(const nopaxos::Caller& caller, const Redeem& request) {
+Result Registrar::redeem(const nopaxos::Caller& caller, const Quota& quota, const Redeem& request) {
   const Claim* ticket = find_live(request.ticket);
   if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
   if (ticket->revoked) return revoked();
+  const bool changes_owner =
+      principal_of(ticket->caller.credential) != principal_of(caller.credential);
+  if (changes_owner && claims_.by_owner().of(caller.credential) >= quota.leases) {
+    return over_quota("leases", quota.leases);
+  }
   ClaimState lease = draft(caller, request.secret, {request.ttl, ticket->limit, request.value});
   return Granted{reissue(*ticket, std::move(lease), Stage::kHeld), request.ttl};
 }
@@ -134,8 +147,11 @@ const Claim* Registrar::find_live(Handle handle) const {
   return claim;
 }
 
-bool Registrar::has_room_for(std::size_t claims) const {
-  return claims_.size() + claims <= limits_.max_leases;
+std::optional<Failed> Registrar::lack_of_room(const nopaxos::Caller& caller, const Quota& quota,
+                                              std::size_t claims) const {
+  if (claims_.size() + claims > limits_.max_leases) return full("leases", limits_.max_leases);
+  if (claims_.by_owner().of(caller.credential) + claims <= quota.leases) return std::nullopt;
+  return over_quota("leases", quota.leases);
 }
 
 Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime) {

@@ -1,40 +1,45 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "leases/claim_table.h"
 #include "leases/lines.h"
 #include "leases/operations.h"
+#include "leases/principal_table.h"
 
 namespace tidelock::leases {
 
 // The rules of the operations that change leases, and the source of all tokens.
 class Registrar {
  public:
-  Registrar(ClaimTable& claims, Lines& lines, const LeaseTime& now, const Limits& limits)
-      : claims_(claims), lines_(lines), now_(now), limits_(limits) {}
+  Registrar(PrincipalTable& principals, ClaimTable& claims, Lines& lines, const LeaseTime& now,
+            const Limits& limits)
+      : principals_(principals), claims_(claims), lines_(lines), now_(now), limits_(limits) {}
 
-  // The operation must be valid.
-  Result apply(const nopaxos::Caller& caller, const Operation& operation);
+  // The operation must be valid and permitted.
+  Result apply(const nopaxos::Caller& caller, const Quota& quota, const Operation& operation);
 
   [[nodiscard]] Token revision() const { return revision_; }
   void restore_revision(Token revision) { revision_ = revision; }
 
  private:
-  Result acquire(const nopaxos::Caller& caller, const Acquire& request);
-  Result acquire_all(const nopaxos::Caller& caller, const AcquireAll& request);
+  Result acquire(const nopaxos::Caller& caller, const Quota& quota, const Acquire& request);
+  Result acquire_all(const nopaxos::Caller& caller, const Quota& quota, const AcquireAll& request);
   Result confirm(const Confirm& request);
   Result renew(const Renew& request);
   Result release(const Release& request);
   Result transfer(const Transfer& request);
-  Result redeem(const nopaxos::Caller& caller, const Redeem& request);
+  Result redeem(const nopaxos::Caller& caller, const Quota& quota, const Redeem& request);
   Result revoke(const Revoke& request);
 
   [[nodiscard]] const Claim* find_live(Handle handle) const;
-  [[nodiscard]] bool has_room_for(std::size_t claims) const;
+  [[nodiscard]] std::optional<Failed> lack_of_room(const nopaxos::Caller& caller,
+                                                   const Quota& quota, std::size_t claims) const;
   Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime);
   Token reissue(const Claim& old, ClaimState state, Stage stage);
 
+  PrincipalTable& principals_;
   ClaimTable& claims_;
   Lines& lines_;
   const LeaseTime& now_;

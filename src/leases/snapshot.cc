@@ -20,8 +20,10 @@ void save(Bytes& out, const State& state) {
   wire::put(out, SnapshotHeader{.clock = state.clock,
                                 .revision = state.registrar.revision(),
                                 .last_client = state.clients.last_id(),
+                                .last_principal = state.principals.last_id(),
                                 .claims = state.claims.size(),
-                                .clients = state.clients.size()});
+                                .clients = state.clients.size(),
+                                .principals = state.principals.size()});
 }
 
 }  // namespace
@@ -30,11 +32,13 @@ SnapshotWriter::SnapshotWriter(State& state) : state_(state) {
   save(saved_, state_);
   state_.claims.rows().begin_snapshot(saved_);
   state_.clients.rows().begin_snapshot(saved_);
+  state_.principals.rows().begin_snapshot(saved_);
 }
 
 SnapshotWriter::~SnapshotWriter() {
   state_.claims.rows().end_snapshot();
   state_.clients.rows().end_snapshot();
+  state_.principals.rows().end_snapshot();
 }
 
 bool SnapshotWriter::write(Bytes& out) {
@@ -43,8 +47,9 @@ bool SnapshotWriter::write(Bytes& out) {
     saved_.clear();
   };
   hand_over();  // First what changes have saved, so that the scan always has room to go on.
-  const bool done =
-      state_.claims.rows().continue_snapshot() && state_.clients.rows().continue_snapshot();
+  const bool done = state_.claims.rows().continue_snapshot() &&
+                    state_.clients.rows().continue_snapshot() &&
+                    state_.principals.rows().continue_snapshot();
   hand_over();
   return done;
 }
@@ -69,14 +74,17 @@ bool SnapshotReader::read(ByteView piece) {
 
 bool SnapshotReader::complete() const {
   return !malformed_ && unread_.empty() && header_ && header_->claims == state_.claims.size() &&
-         header_->clients == state_.clients.size();
+         header_->clients == state_.clients.size() &&
+         header_->principals == state_.principals.size();
 }
 
 bool SnapshotReader::read_record(wire::Cursor& in) {
   RecordKind kind{};
   wire::get(in, kind);
   if (kind == RecordKind::kHeader) return !header_ && read_header(in);
-  return header_ && (kind == RecordKind::kClaim ? read_claim(in) : read_client(in));
+  if (!header_) return false;
+  if (kind == RecordKind::kAccount) return read_account(in);
+  return kind == RecordKind::kClaim ? read_claim(in) : read_client(in);
 }
 
 bool SnapshotReader::read_header(wire::Cursor& in) {
@@ -87,6 +95,7 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.clock = header.clock;
   state_.registrar.restore_revision(header.revision);
   state_.clients.restore_last_id(header.last_client);
+  state_.principals.begin_restore(header.last_principal);
   return header.clock.now < LeaseTime(Duration(kImplausible)) &&
          header.revision < Token{kImplausible} && header.last_client < ClientId{kImplausible};
 }
@@ -107,6 +116,13 @@ bool SnapshotReader::read_client(wire::Cursor& in) {
   return in.ok() && state_.clients.restore(std::move(client));
 }
 
+bool SnapshotReader::read_account(wire::Cursor& in) {
+  Account account;
+  wire::get(in, account);
+  return in.ok() && account.grace_until < LeaseTime(Duration(kImplausible)) &&
+         state_.principals.restore(std::move(account));
+}
+
 std::uint64_t fingerprint_of(State& state) {
   std::uint64_t sum = 0;
   Bytes record;
@@ -118,6 +134,7 @@ std::uint64_t fingerprint_of(State& state) {
   include(state);
   state.claims.rows().for_each(include);
   state.clients.rows().for_each(include);
+  state.principals.rows().for_each(include);
   return sum;
 }
 

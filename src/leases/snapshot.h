@@ -40,6 +40,7 @@ class SnapshotReader {
   bool read_header(wire::Cursor& in);
   bool read_claim(wire::Cursor& in);
   bool read_client(wire::Cursor& in);
+  bool read_account(wire::Cursor& in);
 
   State& state_;
   std::optional<SnapshotHeader> header_;

@@ -5,6 +5,7 @@
 #include "leases/lease_clock.h"
 #include "leases/limits.h"
 #include "leases/lines.h"
+#include "leases/principal_table.h"
 #include "leases/registrar.h"
 
 namespace tidelock::leases {
@@ -19,8 +20,9 @@ struct State {
   LeaseClock clock;
   ClientTable clients{clock.now, limits};
   ClaimTable claims;
+  PrincipalTable principals{clients, claims, clock.now};
   Lines lines{claims, clock.now, limits.confirm_within};
-  Registrar registrar{claims, lines, clock.now, limits};
+  Registrar registrar{principals, claims, lines, clock.now, limits};
 };
 
 }  // namespace tidelock::leases

@@ -65,6 +65,31 @@ Problem in_members(const std::vector<AcquireAll::Member>& members) {
                      kMaxMemberBytes);
 }
 
+Problem in_policy(const Policy& policy) {
+  std::size_t total = 0;
+  for (const Permit& permit : policy.permits) {
+    if (Problem problem = permit.prefix.empty() ? Problem{} : in_name(permit.prefix))
+      return problem;
+    total += permit.prefix.size();
+  }
+  if (policy.permits.size() > kMaxPermits || total > kMaxPermitBytes) {
+    return fmt::format("{} prefixes of {} bytes in all were given; at most {} of {} are allowed",
+                       policy.permits.size(), total, kMaxPermits, kMaxPermitBytes);
+  }
+  if (policy.quota.rate > 0 && policy.quota.connection_rate > 0) return {};
+  return "a rate is zero; it must be at least 1 call a second";
+}
+
+Problem in_change(const Administer& request) {
+  return std::visit(
+      Overloaded{
+          [](Administer::Rotate rotate) { return in_time("grace", rotate.grace, 0ms, kMaxGrace); },
+          [](Administer::Remove) { return Problem{}; },
+          [](const auto& change) { return in_policy(change.policy); },
+      },
+      request.change);
+}
+
 }  // namespace
 
 Problem find_problem(const Operation& operation, const Limits& limits) {
@@ -84,6 +109,10 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
                                            in_size("value", redeem.value, kMaxValue)});
                         },
                         [](const Revoke& revoke) { return in_name(revoke.name); },
+                        [](const Administer& request) {
+                          return first_of({in_size("name", request.principal, kMaxPrincipalName),
+                                           in_name(request.principal), in_change(request)});
+                        },
                         [](const auto&) { return Problem{}; },
                     },
                     operation);

@@ -90,8 +90,8 @@ class Service {
 // A registered client, on a connection of its own, with one write in flight at a time.
 class User {
  public:
-  explicit User(Service& service)
-      : caller{.connection = {++service.last_unique}},
+  explicit User(Service& service, nopaxos::Credential credential = kOperator)
+      : caller{{++service.last_unique}, credential},
         id(as<Registered>(service.send(Register{}, caller)).client),
         service_(service) {}
 

@@ -151,6 +151,7 @@ class Model {
     return revoked;
   }
   Result apply(Resolve) { return NotExecuted{}; }
+  static Result apply(const Administer&) { throw std::logic_error("the model has no principals"); }
 
   std::list<Stake> stakes_;  // In token order.
   Millis now_{};

@@ -1,0 +1,136 @@
+#include "leases/principal_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "leases/failures.h"
+#include "leases/snapshot_format.h"
+#include "leases/validation.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+namespace {
+
+Policy everything() { return {.permits = {{Right::kAdmin, ""}}}; }
+
+}  // namespace
+
+void save(Bytes& out, const Account& account) {
+  wire::put(out, RecordKind::kAccount);
+  wire::put(out, account);
+}
+
+PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& claims,
+                               const LeaseTime& now)
+    : clients_(clients),
+      claims_(claims),
+      now_(now),
+      operator_{.name = "operator", .credential = kOperator, .policy = everything()} {
+  enroll(Bytes(kDefaultPrincipal), everything());
+}
+
+const Account* PrincipalTable::authenticate(nopaxos::Credential credential) const {
+  const auto found = by_id_.find(principal_of(credential));
+  if (found == by_id_.end()) return credential == kOperator ? &operator_ : nullptr;
+  const Account& account = *found->second;
+  const bool in_grace =
+      credential + kGeneration == account.credential && now_ < account.grace_until;
+  return credential == account.credential || in_grace ? &account : nullptr;
+}
+
+Result PrincipalTable::apply(const Administer& request) {
+  const auto found = by_name_.find(request.principal);
+  const bool exists = found != by_name_.end();
+  if (exists == std::holds_alternative<Administer::Add>(request.change)) {
+    return Failed{Failed::Reason::kInvalid,
+                  fmt::format("there is {} principal named {}", exists ? "already a" : "no",
+                              request.principal)};
+  }
+  return std::visit(
+      Overloaded{
+          [&](const Administer::Add& add) { return enroll(request.principal, add.policy); },
+          [&](const Administer::Amend& amend) {
+            rows_.edit(*found->second).policy = amend.policy;
+            return Result(describe(*found->second));
+          },
+          [&](const Administer::Rotate& change) { return rotate(*found->second, change.grace); },
+          [&](Administer::Remove) { return remove(*found->second); },
+      },
+      request.change);
+}
+
+Principals PrincipalTable::list(const ListPrincipals& request) const {
+  constexpr std::size_t kFraming = 8;
+  Principals page;
+  Bytes encoded;
+  for (auto next = by_name_.upper_bound(request.after); next != by_name_.end(); ++next) {
+    Principal principal = describe(*next->second);
+    wire::put(encoded, principal);
+    page.more = encoded.size() + kFraming > nopaxos::kMaxOutputBody;
+    if (page.more) break;
+    page.principals.push_back(std::move(principal));
+  }
+  return page;
+}
+
+Result PrincipalTable::enroll(const Bytes& name, const Policy& policy) {
+  constexpr PrincipalId kLastId = std::numeric_limits<PrincipalId>::max();
+  if (size() >= kMaxPrincipals) return full("principals", kMaxPrincipals);
+  if (last_id_ == kLastId) return full("principals in its lifetime", kLastId);
+  return describe(add({.name = name, .credential = {++last_id_}, .policy = policy}));
+}
+
+Result PrincipalTable::rotate(const Account& account, Millis grace) {
+  if (account.credential + kGeneration > kLastCredential) {
+    return full("keys for one principal", kGeneration);
+  }
+  Account& rotated = rows_.edit(account);
+  rotated.credential = rotated.credential + kGeneration;
+  rotated.grace_until = now_ + grace;
+  return describe(rotated);
+}
+
+void PrincipalTable::begin_restore(PrincipalId last_id) {
+  remove(*by_name_.begin()->second);
+  last_id_ = last_id;
+}
+
+bool PrincipalTable::restore(Account account) {
+  const PrincipalId id = principal_of(account.credential);
+  if (id == principal_of(kOperator) || id > last_id_ || account.credential > kLastCredential ||
+      by_id_.contains(id) || by_name_.contains(account.name) ||
+      find_problem(Administer{account.name, Administer::Add{account.policy}}, kWidestLimits)) {
+    return false;
+  }
+  add(std::move(account));
+  return true;
+}
+
+const Account& PrincipalTable::add(Account account) {
+  const Account& row = rows_.add(std::move(account));
+  by_id_[principal_of(row.credential)] = by_name_[row.name] = &row;
+  return row;
+}
+
+// Its leases run to their deadlines, since their holders may go on believing until then.
+Result PrincipalTable::remove(const Account& account) {
+  Result removed = describe(account);
+  by_id_.erase(principal_of(account.credential));
+  by_name_.erase(account.name);
+  rows_.remove(account);
+  return removed;
+}
+
+Principal PrincipalTable::describe(const Account& account) const {
+  return {.name = account.name,
+          .credential = account.credential,
+          .grace = std::chrono::ceil<Millis>(std::max(account.grace_until, now_) - now_),
+          .policy = account.policy,
+          .clients = clients_.by_owner().of(account.credential),
+          .leases = claims_.by_owner().of(account.credential),
+          .waiters = claims_.waiters_by_owner().of(account.credential)};
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+
+#include "leases/claim_table.h"
+#include "leases/client_table.h"
+#include "leases/lease_clock.h"
+#include "leases/operations.h"
+#include "leases/table.h"
+
+namespace tidelock::leases {
+
+struct Account {
+  Bytes name;
+  nopaxos::Credential credential;  // The newest.
+  LeaseTime grace_until;           // The one before it works until then.
+  Policy policy;
+};
+
+void save(Bytes& out, const Account& account);
+
+// The principals. It holds no key: a sequencer derives a principal's key from its credential.
+class PrincipalTable {
+ public:
+  PrincipalTable(const ClientTable& clients, const ClaimTable& claims, const LeaseTime& now);
+
+  // Null unless that key is in force.
+  [[nodiscard]] const Account* authenticate(nopaxos::Credential credential) const;
+
+  Result apply(const Administer& request);  // It must be valid and permitted.
+  [[nodiscard]] Principals list(const ListPrincipals& request) const;
+
+  [[nodiscard]] std::size_t size() const { return rows_.size(); }
+  [[nodiscard]] PrincipalId last_id() const { return last_id_; }
+  [[nodiscard]] Table<Account>& rows() { return rows_; }  // For snapshots.
+
+  // Takes out the default principal, since a snapshot says for itself whether that is still there.
+  void begin_restore(PrincipalId last_id);
+  // Adds an account from a snapshot, unless no machine could have saved it.
+  [[nodiscard]] bool restore(Account account);
+
+ private:
+  Result enroll(const Bytes& name, const Policy& policy);
+  Result rotate(const Account& account, Millis grace);
+  const Account& add(Account account);
+  Result remove(const Account& account);
+  [[nodiscard]] Principal describe(const Account& account) const;
+
+  const ClientTable& clients_;
+  const ClaimTable& claims_;
+  const LeaseTime& now_;
+  const Account operator_;
+  Table<Account> rows_;
+  absl::flat_hash_map<PrincipalId, const Account*> by_id_;
+  absl::btree_map<Bytes, const Account*> by_name_;
+  PrincipalId last_id_ = 0;
+};
+
+}  // namespace tidelock::leases

@@ -1,0 +1,71 @@
+#include "leases/rights.h"
+
+#include <fmt/core.h>
+
+namespace tidelock::leases {
+namespace {
+
+using Denial = std::optional<Failed>;
+
+// Has a case for every request and operation, so that a new one cannot be let through by default.
+struct Guard {
+  const Account& account;
+  const ClaimTable& claims;
+
+  [[nodiscard]] Denial need(Right right, ByteView name) const {
+    if (account.policy.allows(right, name)) return {};
+    return Failed{Failed::Reason::kDenied,
+                  fmt::format("the principal {} has no right to {} \"{}\"; an operator can grant "
+                              "it with `tidelock principal set`",
+                              account.name, leases::name(right), name)};
+  }
+
+  // A wrong handle is left to fail as one, so that a denial reveals no name.
+  [[nodiscard]] Denial need_to_use(Handle handle) const {
+    if (account.policy.allows(Right::kHold, "")) return {};  // Spares a look at the name.
+    const Claim* claim = claims.find(handle.token);
+    if (claim == nullptr || claim->secret != handle.secret) return {};
+    return need(Right::kHold, claim->name->text);
+  }
+
+  [[nodiscard]] Denial need_cluster_key() const {
+    if (account.credential == kOperator) return {};
+    return Failed{Failed::Reason::kDenied, "principals are managed with the cluster key only"};
+  }
+
+  Denial operator()(const Write& write) const { return std::visit(*this, write.operation); }
+  Denial operator()(const Register&) const { return {}; }
+  Denial operator()(const Goodbye&) const { return {}; }
+  Denial operator()(const Get& get) const { return need(Right::kRead, get.name); }
+  Denial operator()(const List& list) const { return need(Right::kRead, list.prefix); }
+  Denial operator()(const Validate& validate) const { return need(Right::kRead, validate.name); }
+  Denial operator()(const ListPrincipals&) const { return need_cluster_key(); }
+
+  Denial operator()(const Acquire& acquire) const { return need(Right::kHold, acquire.name); }
+  Denial operator()(const AcquireAll& all) const {
+    for (const auto& member : all.members) {
+      if (Denial denial = need(Right::kHold, member.name)) return denial;
+    }
+    return {};
+  }
+  Denial operator()(const Confirm& confirm) const { return need_to_use(confirm.place); }
+  Denial operator()(const Renew& renew) const { return need_to_use(renew.lease); }
+  Denial operator()(const Release& release) const { return need_to_use(release.handle); }
+  Denial operator()(const Transfer& transfer) const { return need_to_use(transfer.lease); }
+  Denial operator()(const Redeem& redeem) const { return need_to_use(redeem.ticket); }
+  Denial operator()(const Revoke& revoke) const { return need(Right::kAdmin, revoke.name); }
+  Denial operator()(const Resolve&) const { return {}; }
+  Denial operator()(const Administer&) const { return need_cluster_key(); }
+};
+
+}  // namespace
+
+std::optional<Failed> find_denial(const Account* account, const Request& request,
+                                  const ClaimTable& claims) {
+  if (account != nullptr) return std::visit(Guard{*account, claims}, request);
+  return Failed{
+      Failed::Reason::kDenied,
+      "this key was revoked, or replaced by a newer one; ask an operator for a current key"};
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,17 @@
+// Which right each request needs.
+#pragma once
+
+#include <optional>
+
+#include "leases/claim_table.h"
+#include "leases/operations.h"
+#include "leases/principal_table.h"
+
+namespace tidelock::leases {
+
+// Why `account` may not make this request, or nothing if it may. A null account stands for a key
+// that is not in force.
+[[nodiscard]] std::optional<Failed> find_denial(const Account* account, const Request& request,
+                                                const ClaimTable& claims);
+
+}  // namespace tidelock::leases

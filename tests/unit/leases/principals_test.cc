@@ -1,0 +1,158 @@
+#include "unit/leases/harness.h"
+
+namespace tidelock::leases {
+namespace {
+
+using Add = Administer::Add;
+
+class Access : public testing::Test {
+ protected:
+  Principal administer(const Bytes& name, decltype(Administer::change) change) {
+    return as<Principal>(root.write(Administer{name, std::move(change)}));
+  }
+  nopaxos::Credential add(const Bytes& name, Policy policy) {
+    return administer(name, Add{std::move(policy)}).credential;
+  }
+  static Policy holder(Quota quota = {}) { return {{{Right::kHold, "jobs/"}}, quota}; }
+
+  Service service;
+  User root{service, kOperator};
+};
+
+TEST_F(Access, EachRightIncludesTheLowerOnesAndEndsAtItsPrefix) {
+  User ada(service,
+           add("ada", {{{Right::kRead, "r/"}, {Right::kHold, "h/"}, {Right::kAdmin, "a/"}}}));
+  const auto allowed = [&](const Bytes& prefix) {
+    const Bytes name = prefix + "x";
+    return std::vector{!is<Failed>(service.send(Get{name}, ada.caller)),
+                       !is<Failed>(service.send(List{prefix}, ada.caller)),
+                       !is<Failed>(service.send(Validate{name}, ada.caller)),
+                       !is<Failed>(ada.try_acquire(name)), !is<Failed>(ada.write(Revoke{name}))};
+  };
+  EXPECT_THAT(allowed(""), ElementsAre(false, false, false, false, false));
+  EXPECT_THAT(allowed("r/"), ElementsAre(true, true, true, false, false));
+  EXPECT_THAT(allowed("h/"), ElementsAre(true, true, true, true, false));
+  EXPECT_THAT(allowed("a/"), ElementsAre(true, true, true, true, true));
+}
+
+TEST_F(Access, ADenialSaysWhoLacksWhatAndChangesNothing) {
+  User ada(service, add("runners", holder()));
+  const auto denial = as<Failed>(ada.write(AcquireAll{{{"jobs/1"}, {"billing"}}, {1s}}));
+  EXPECT_EQ(denial.reason, Reason::kDenied);
+  EXPECT_THAT(denial.message, HasSubstr("runners has no right to hold \"billing\""));
+  EXPECT_EQ(service.get("jobs/1").holder_count, 0);
+}
+
+TEST_F(Access, AHandleNeedsBothItsSecretAndTheRight) {
+  const auto runners = add("runners", holder());
+  User ada(service, runners), bob(service, runners);
+  const Handle adas = ada.hold("jobs/1");
+  EXPECT_EQ(reason(bob.write(Release{{adas.token, bob.new_secret()}})), Reason::kGone);
+  EXPECT_EQ(reason(bob.write(Renew{{adas.token, bob.new_secret()}})), Reason::kGone);
+
+  const Handle roots = root.hold("billing");
+  EXPECT_EQ(reason(bob.write(Release{roots})), Reason::kDenied);
+  EXPECT_EQ(reason(bob.write(Release{{roots.token, {}}})), Reason::kGone);
+  administer("runners", Administer::Amend{});
+  EXPECT_EQ(reason(ada.write(Renew{adas})), Reason::kDenied);
+}
+
+TEST_F(Access, OnlyTheClusterKeyManagesPrincipals) {
+  User admin(service, nopaxos::Credential{1});
+  EXPECT_TRUE(is<Revoked>(admin.write(Revoke{"anything"})));
+  EXPECT_EQ(reason(admin.write(Administer{"eve", Add{}})), Reason::kDenied);
+  EXPECT_EQ(reason(service.send(ListPrincipals{}, admin.caller)), Reason::kDenied);
+}
+
+TEST_F(Access, ARotatedKeyWorksForItsGraceAndTheClientKeepsItsIdentity) {
+  const auto old_key = add("runners", holder());
+  User ada(service, old_key), bob(service, old_key);
+  const auto new_key = administer("runners", Administer::Rotate{1s}).credential;
+  ada.caller.credential = new_key;
+  service.pass(999ms);
+  EXPECT_TRUE(is<Granted>(bob.try_acquire("jobs/1")));
+  service.pass(1ms);
+  EXPECT_EQ(reason(bob.try_acquire("jobs/2")), Reason::kDenied);
+  EXPECT_TRUE(is<Granted>(ada.try_acquire("jobs/2")));
+  EXPECT_EQ(reason(service.send(Register{}, {{}, new_key + kGeneration})), Reason::kDenied);
+}
+
+TEST_F(Access, ARevokedPrincipalsLeaseRunsOutAndItsKeyNeverWorksAgain) {
+  User ada(service, add("runners", holder()));
+  const Handle lease = ada.hold("jobs/1");
+  const Write grant{ada.id, ada.number, {}, Acquire{"jobs/1", lease.secret, {1s}}};
+  administer("runners", Administer::Remove{});
+  add("runners", holder());
+
+  EXPECT_EQ(as<Granted>(ada.send(grant)).token, lease.token) << "a retry gets the first result";
+  EXPECT_THAT(as<Failed>(ada.write(Renew{lease})).message, HasSubstr("revoked"));
+  EXPECT_TRUE(is<Busy>(root.try_acquire("jobs/1")));
+  service.pass(1s);
+  EXPECT_TRUE(is<Granted>(root.try_acquire("jobs/1")));
+}
+
+TEST_F(Access, ADeniedWriteStaysDeniedWhenTheRightComesLater) {
+  User ada(service, add("runners", {}));
+  const Write write{ada.id, {1}, {}, Acquire{"jobs/1", {}, {1s}}};
+  EXPECT_EQ(reason(ada.send(write)), Reason::kDenied);
+  administer("runners", Administer::Amend{holder()});
+  EXPECT_EQ(reason(ada.send(write)), Reason::kDenied);
+}
+
+TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
+  const auto key = add("runners", holder({.clients = 1, .leases = 3, .waiters = 1}));
+  User ada(service, key);
+  const auto message = [](Result result) { return as<Failed>(std::move(result)).message; };
+  EXPECT_THAT(message(service.send(Register{}, {{999}, key})), HasSubstr("quota of 1 clients"));
+
+  const Handle first = ada.hold("jobs/1");
+  ada.queue("jobs/1");
+  EXPECT_THAT(message(ada.write(Acquire{"jobs/1", {}, {1s}, 1s})), HasSubstr("quota of 1 waiters"));
+  const Handle second = ada.hold("jobs/2");
+  EXPECT_THAT(message(ada.try_acquire("jobs/3")), HasSubstr("quota of 3 leases"));
+
+  const Token ticket = as<Transferred>(root.write(Transfer{root.hold("jobs/3"), {7}})).ticket;
+  EXPECT_EQ(reason(ada.write(Redeem{{ticket, {7}}, {}, 1s})), Reason::kFull);
+  ada.release(second);
+  EXPECT_TRUE(is<Granted>(ada.write(Redeem{{ticket, {7}}, {}, 1s})));
+  EXPECT_TRUE(is<Renewed>(ada.write(Renew{first})));
+}
+
+TEST_F(Access, BadChangesAreRefused) {
+  const auto refusal = [&](const Administer& change) {
+    return as<Failed>(root.write(change)).message;
+  };
+  EXPECT_THAT(refusal({"default", Add{}}), HasSubstr("already a principal named default"));
+  EXPECT_THAT(refusal({"nobody", Administer::Remove{}}), HasSubstr("no principal named nobody"));
+  EXPECT_THAT(refusal({"a b", Add{}}), HasSubstr("without spaces"));
+  EXPECT_THAT(refusal({"a", Add{{std::vector<Permit>(17)}}}), HasSubstr("at most 16"));
+  EXPECT_THAT(refusal({"a", Add{holder({.rate = 0})}}), HasSubstr("at least 1"));
+}
+
+TEST_F(Access, TheLargestPrincipalsAreListedPageByPage) {
+  const Policy wide{
+      std::vector(kMaxPermits, Permit{{}, Bytes(kMaxPermitBytes / kMaxPermits, 'p')})};
+  for (const char letter : {'a', 'b', 'c'}) add(Bytes(kMaxPrincipalName, letter), wide);
+  Bytes initials;
+  for (Principals page{{{}}, true}; page.more;) {
+    page = as<Principals>(service.send(ListPrincipals{page.principals.back().name}));
+    for (const Principal& principal : page.principals) initials += principal.name[0];
+  }
+  EXPECT_EQ(initials, "abcd");
+}
+
+TEST_F(Access, ASnapshotKeepsPrincipalsRemovalsAndWhatIsUsed) {
+  User ada(service, add("runners", holder({.leases = 1})));
+  ada.hold("jobs/1");
+  administer("default", Administer::Remove{});
+  const std::uint64_t before = service.machine.fingerprint();
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+
+  EXPECT_EQ(service.machine.fingerprint(), before);
+  EXPECT_EQ(reason(service.send(Register{}, {{}, {1}})), Reason::kDenied);
+  EXPECT_EQ(reason(ada.try_acquire("jobs/2")), Reason::kFull);
+  EXPECT_EQ(principal_of(add("next", {})), 3);
+}
+
+}  // namespace
+}  // namespace tidelock::leases

@@ -32,7 +32,8 @@ void require_snapshot(Replay& replay, const nopaxos::Snapshot* snapshot) {
   replay.end.tail.reset();
 }
 
-std::string describe_damage(const Inventory& inventory, const Files& corrupt, const Replay& replay) {
+std::string describe_damage(const Inventory& inventory, const Files& corrupt,
+                            const Replay& replay) {
   if (inventory.empty()) return "the data directory was empty";
   if (!corrupt.empty()) return fmt::format("{} is corrupt", corrupt.front());
   return replay.damage;

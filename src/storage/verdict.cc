@@ -21,8 +21,9 @@ Verdict judge(const Evidence& evidence) {
     return {Trust::kLost, "the disk was found empty, corrupt or old at an earlier start"};
   }
   if (recorded == Trust::kUnproven) {
-    return {Trust::kUnproven, "no view has verified the disk since it was made or the machine "
-                              "started"};
+    return {Trust::kUnproven,
+            "no view has verified the disk since it was made or the machine "
+            "started"};
   }
   if (!marker) {
     return {Trust::kUnproven,

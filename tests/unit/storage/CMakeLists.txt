@@ -1,0 +1,1 @@
+tidelock_test(storage tidelock_storage tidelock_support)

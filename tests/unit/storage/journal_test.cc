@@ -1,0 +1,127 @@
+#include "unit/storage/machine.h"
+
+namespace tidelock::storage {
+namespace {
+
+TEST(Journal, GivesBackEveryKindOfEntryAndTheLatestStanding) {
+  Machine machine;
+  const std::vector<LoggedEntry> entries{
+      {{.mark = {{1}, {11}}}, nopaxos::Session{.number = {1}, .opened_at = {1}, .sequencer = {9}}},
+      {{.mark = {{2}, {22}}}, nopaxos::Stamped{"batch"}},
+      {{.mark = {{3}, {33}}}, nopaxos::NoOp{}}};
+  write_to(machine.journal(), standing_in(1), {}, entries);
+  write_to(machine.journal(), standing_in(2), {3}, {});
+  machine.settle();
+  machine.restart();
+
+  EXPECT_EQ(machine.recovered.standing, standing_in(2));
+  ASSERT_EQ(machine.recovered.entries.size(), entries.size());
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    EXPECT_EQ(machine.recovered.entries[i].prefix, entries[i].prefix);
+    EXPECT_EQ(machine.recovered.entries[i].entry, entries[i].entry);
+  }
+}
+
+TEST(Journal, ReportsAWriteOnlyWhenAllOfItIsOnTheDisk) {
+  Machine machine;
+  const nopaxos::WriteNumber write = machine.begin_append(30);  // Several segments.
+  machine.disk.finish_next(Lane::kJournal);
+  machine.storage->poll();
+  EXPECT_LT(machine.journal().synced(), write);
+  EXPECT_FALSE(machine.journal().ready());
+
+  machine.settle();
+  EXPECT_EQ(machine.journal().synced(), write);
+  EXPECT_TRUE(machine.journal().ready());
+}
+
+TEST(Journal, AViewChangeThatIsCutShortLeavesTheOldLogAndView) {
+  Machine machine;
+  machine.append(5);
+  machine.last = Slot{2};
+  machine.begin_append(30, standing_in(2));
+  machine.disk.finish_next(Lane::kJournal);
+  machine.disk.finish_next(Lane::kJournal);
+
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  EXPECT_EQ(machine.recovered.standing, standing_in(1));
+  EXPECT_EQ(machine.last, Slot{5});
+}
+
+TEST(Journal, KeepingASlotBeyondTheEndDropsEveryOlderEntry) {
+  Machine machine;
+  machine.append(3);
+  machine.snapshot({100}, "from a donor");
+  machine.last = Slot{100};
+  machine.append(1);
+
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  ASSERT_EQ(machine.recovered.entries.size(), 1);
+  EXPECT_EQ(machine.last, Slot{101});
+}
+
+TEST(Journal, ReusesItsFilesOnceSnapshotsTrimIt) {
+  Machine machine;
+  const auto run_a_while = [&] {
+    for (int round = 0; round < 10; ++round) {
+      machine.append(30);
+      machine.snapshot(machine.last, "state");
+    }
+    return machine.disk.files().size();
+  };
+  const std::size_t files = run_a_while();
+  EXPECT_EQ(run_a_while(), files);
+
+  machine.append(1);
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  EXPECT_EQ(machine.last, Slot{601});
+  EXPECT_LT(machine.recovered.entries.size(), 50);
+}
+
+TEST(Journal, SmallWritesShareAPage) {
+  Machine machine;
+  for (Slot slot; slot.value < 50; ++slot) {
+    write_to(machine.journal(), standing_in(1), slot, {entry_at(slot.next(), "tick")});
+    machine.settle();
+  }
+  EXPECT_EQ(machine.segments().size(), 1);
+}
+
+TEST(Journal, OnlyOverwritesWhilePreparationKeepsUp) {
+  Machine machine;
+  machine.settle();
+  for (int write = 0; write < 50; ++write) {
+    machine.begin_append(1);
+    const SimulatedDisk::Image before = machine.disk.copy();
+    machine.disk.finish_next(Lane::kJournal);
+    for (const auto& [file, bytes] : machine.disk.copy()) {
+      ASSERT_TRUE(before.contains(file));
+      ASSERT_EQ(bytes.size(), before.at(file).size());
+    }
+    machine.settle();
+  }
+}
+
+TEST(Journal, NeverReportsAnotherWriteAfterOneHasFailed) {
+  Machine machine;
+  machine.append(1);
+  const nopaxos::WriteNumber before = machine.journal().synced();
+  machine.disk.fail_after(0);
+  machine.begin_append(1);
+  EXPECT_THAT([&] { machine.settle(); }, fails_saying("cannot write"));
+
+  machine.disk.fail_after(100);
+  machine.begin_append(1);
+  EXPECT_THAT([&] { machine.settle(); }, fails_saying("cannot write"));
+  EXPECT_EQ(machine.journal().synced(), before);
+}
+
+TEST(Journal, RefusesToGrowWithoutBound) {
+  Layout small = kTiny;
+  small.max_segments = 3;
+  Machine machine(1, small);
+  EXPECT_THAT([&] { machine.append(50); }, fails_saying("no snapshot has trimmed it"));
+}
+
+}  // namespace
+}  // namespace tidelock::storage

@@ -1,0 +1,152 @@
+#include "storage/posix_disk.h"
+
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/statfs.h>
+
+#include <csignal>
+#include <fstream>
+#include <semaphore>
+
+#include "unit/storage/machine.h"
+
+namespace tidelock::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+class RealDisk : public testing::Test {
+ protected:
+  static fs::path new_folder(const fs::path& parent) {
+    std::string name = parent / "tidelock-test-XXXXXX";
+    return ::mkdtemp(name.data());
+  }
+
+  RealDisk() {
+    PosixDisk fresh(options);
+    format(fresh, kOwner, entropy);
+  }
+  ~RealDisk() override {
+    stop();
+    fs::remove_all(data);
+    fs::remove_all(markers);
+  }
+
+  void stop() {
+    storage.reset();
+    disk.reset();
+  }
+  Trust restart() {
+    stop();
+    storage.emplace(disk.emplace(options), kOwner, entropy, kTiny);
+    recovered = storage->take_recovered();
+    return recovered.standing.trust;
+  }
+  void wait_until(const std::function<bool()>& done) {
+    for (storage->poll(); !done(); storage->poll()) woken.acquire();
+  }
+  void append(std::uint64_t count) {
+    const Slot keep = last;
+    std::vector<LoggedEntry> entries;
+    while (entries.size() < count) entries.push_back(entry_at(++last, noise(1000, 1)));
+    const auto write = write_to(storage->journal(), standing_in(1), keep, entries);
+    wait_until([&] { return storage->journal().synced() == write; });
+  }
+  [[nodiscard]] fs::path marker_file() const { return fs::directory_iterator(markers)->path(); }
+
+  fs::path data = new_folder(fs::temp_directory_path());
+  fs::path markers = new_folder("/dev/shm");
+  std::counting_semaphore<> woken{0};
+  PosixDisk::Options options{data / "new" / "replica", kOwner, markers, [&] { woken.release(); }};
+  Entropy entropy = seeded(1);
+  std::optional<PosixDisk> disk;
+  std::optional<Storage> storage;
+  nopaxos::Recovered recovered;
+  Slot last;
+};
+
+TEST_F(RealDisk, KeepsEntriesSnapshotsAndTrustAcrossARestart) {
+  EXPECT_EQ(restart(), Trust::kUnproven);
+  for (const std::uint64_t count : {1, 40, 2}) append(count);
+  storage->snapshots().begin({.mark = {.slot = {5}}});
+  storage->snapshots().append(noise(50'000, 2));
+  storage->snapshots().publish();
+  wait_until([&] { return !storage->snapshots().publishing(); });
+
+  EXPECT_EQ(restart(), Trust::kVerified);
+  EXPECT_EQ(disk->marker_problem(), "");
+  EXPECT_EQ(recovered.entries.size(), 43);
+  EXPECT_EQ(storage->snapshots().latest()->read(0, 50'000), noise(50'000, 2));
+}
+
+TEST_F(RealDisk, IsForOneProcessAtATime) {
+  restart();
+  EXPECT_THAT([&] { PosixDisk{options}; }, fails_saying("another process is using"));
+  options.directory = data / "copy";
+  EXPECT_THAT([&] { PosixDisk{options}; }, fails_saying("already running"));
+}
+
+TEST_F(RealDisk, ADeletedDirectoryIsLost) {
+  fs::remove_all(options.directory);
+  EXPECT_EQ(restart(), Trust::kLost);
+}
+
+TEST_F(RealDisk, IgnoresAMarkerFromAnotherBoot) {
+  restart();
+  append(1);
+  stop();
+  std::fstream(marker_file()) << "old boot";
+  EXPECT_EQ(restart(), Trust::kUnproven);
+  append(1);
+  EXPECT_EQ(restart(), Trust::kVerified);
+}
+
+TEST_F(RealDisk, IgnoresAMarkerThatOthersCouldHaveChanged) {
+  for (const fs::path& exposed : {marker_file(), markers}) {
+    restart();
+    append(1);
+    fs::permissions(exposed, fs::perms::others_write, fs::perm_options::add);
+    EXPECT_EQ(restart(), Trust::kUnproven);
+    EXPECT_THAT(disk->marker_problem(), HasSubstr("another user"));
+    fs::permissions(exposed, fs::perms::others_write, fs::perm_options::remove);
+  }
+}
+
+TEST_F(RealDisk, KeepsNoMarkerWhereItMightOutliveAReboot) {
+  struct statfs system {};
+  ASSERT_EQ(::statfs(data.c_str(), &system), 0);
+  if (system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "the temporary folder is memory-backed";
+  options.marker_directory = data;
+  restart();
+  append(1);
+  EXPECT_EQ(restart(), Trust::kUnproven);
+  EXPECT_THAT(disk->marker_problem(), HasSubstr("not on tmpfs"));
+}
+
+TEST_F(RealDisk, ASlowDiskHoldsBackItsSyncs) {
+  restart();
+  disk->delay_syncs(50ms);
+  const Instant start = std::chrono::steady_clock::now();
+  append(1);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 50ms);
+}
+
+TEST_F(RealDisk, AFullDiskIsAnErrorThatSaysWhatToDo) {
+  restart();
+  append(5);
+  const nopaxos::WriteNumber before = storage->journal().synced();
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit one_page{kPage, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &one_page);
+  const auto outcome = testing::Value([&] { append(1); }, fails_saying("make room"));
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+
+  EXPECT_TRUE(outcome);
+  EXPECT_EQ(storage->journal().synced(), before);
+  EXPECT_EQ(restart(), Trust::kVerified);
+}
+
+}  // namespace
+}  // namespace tidelock::storage

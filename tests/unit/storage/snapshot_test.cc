@@ -1,0 +1,75 @@
+#include "unit/storage/machine.h"
+
+namespace tidelock::storage {
+namespace {
+
+Bytes all_of(nopaxos::Snapshot& snapshot) { return snapshot.read(0, snapshot.size()).value(); }
+
+TEST(Snapshots, AnySizeComesBackAfterAPowerCut) {
+  for (const std::size_t size : {0, 1, 4087, 4088, 4089, 100'000}) {
+    Machine machine;
+    machine.snapshot({7}, noise(size, 1));
+    machine.reboot();
+    EXPECT_EQ(machine.snapshots().latest()->prefix().mark.slot, Slot{7});
+    EXPECT_EQ(all_of(*machine.snapshots().latest()), noise(size, 1));
+  }
+}
+
+TEST(Snapshots, AnyRangeCanBeRead) {
+  Machine machine;
+  const Bytes contents = noise(100'000, 1);
+  machine.snapshot({7}, contents);
+  for (const std::size_t offset : {99'500, 0, 4000, 69'500, 100'000}) {
+    EXPECT_EQ(machine.snapshots().latest()->read(offset, 1000), contents.substr(offset, 1000));
+  }
+  EXPECT_EQ(machine.snapshots().latest()->read(200'000, 1000), "");
+}
+
+TEST(Snapshots, ADraftBecomesTheLatestOnlyWhenItIsDurable) {
+  Machine machine;
+  machine.snapshot({1}, "old");
+  machine.snapshots().begin({.mark = {.slot = {2}}});
+  machine.snapshots().append(noise(20'000, 1));
+  EXPECT_FALSE(machine.snapshots().ready());
+  machine.snapshots().publish();
+  machine.storage->poll();
+  EXPECT_TRUE(machine.snapshots().publishing());
+  EXPECT_EQ(all_of(*machine.snapshots().latest()), "old");
+
+  machine.settle();
+  EXPECT_FALSE(machine.snapshots().publishing());
+  EXPECT_EQ(all_of(*machine.snapshots().latest()), noise(20'000, 1));
+}
+
+TEST(Snapshots, ADroppedDraftLeavesNoTrace) {
+  Machine machine;
+  machine.snapshots().begin({.mark = {.slot = {1}}});
+  machine.snapshots().append(noise(20'000, 1));
+  machine.snapshot({2}, "kept");
+  machine.restart();
+  EXPECT_EQ(all_of(*machine.snapshots().latest()), "kept");
+}
+
+TEST(Snapshots, ADonorCanFinishSendingOneThatWasReplaced) {
+  Machine machine;
+  machine.snapshot({1}, noise(10'000, 1));
+  const auto being_sent = machine.snapshots().latest();
+  for (std::uint64_t slot = 2; slot < 10; ++slot) machine.snapshot({slot}, noise(10'000, slot));
+
+  EXPECT_EQ(all_of(*being_sent), noise(10'000, 1));
+  EXPECT_EQ(take_inventory(machine.disk, kOwner).snapshots.files.size(), 3);
+}
+
+TEST(Snapshots, APieceThatRotsLaterIsNeverServed) {
+  Machine machine;
+  machine.snapshot({1}, noise(10'000, 1));
+  SimulatedDisk::Image image = machine.disk.copy();
+  image["snapshot-000"][9000] ^= 1;
+  machine.disk.restore(image);
+
+  EXPECT_NE(machine.snapshots().latest()->read(0, 1000), std::nullopt);
+  EXPECT_EQ(machine.snapshots().latest()->read(4000, 1000), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidelock::storage

@@ -1,0 +1,183 @@
+#include "unit/storage/machine.h"
+
+namespace tidelock::storage {
+namespace {
+
+TEST(Trust, AFormattedDiskIsUnprovenEvenIfAnOldMarkerSaidVerified) {
+  Machine machine;
+  machine.append(1);
+  machine.crash();
+  machine.disk.wipe();
+  format(machine.disk, kOwner, seeded(2));
+
+  EXPECT_EQ(machine.start(), Trust::kUnproven);
+  EXPECT_TRUE(machine.recovered.entries.empty());
+}
+
+TEST(Trust, FormatRefusesADiskThatHoldsData) {
+  Machine machine;
+  machine.append(1);
+  machine.crash();
+  EXPECT_THAT([&] { format(machine.disk, kOwner, seeded(2)); }, fails_saying("already holds"));
+  EXPECT_EQ(machine.start(), Trust::kVerified);
+}
+
+TEST(Trust, AnotherOwnersDiskIsRefusedAndLeftAlone) {
+  Machine machine;
+  machine.append(1);
+  machine.crash();
+  const SimulatedDisk::Image before = machine.disk.copy();
+  for (const Owner other : {Owner{kOwner.cluster, 3}, Owner{{0xC2}, kOwner.replica}}) {
+    EXPECT_THAT([&] { Storage(machine.disk, other, seeded(2), kTiny); },
+                fails_saying("belongs to replica 2 of cluster 00000000000000c1"));
+  }
+  EXPECT_EQ(machine.disk.copy(), before);
+  EXPECT_EQ(machine.start(), Trust::kVerified);
+}
+
+TEST(Trust, ACrashBetweenASyncAndItsMarkerIsStillVerified) {
+  Machine machine;
+  machine.append(1);
+  machine.begin_append(1);
+  machine.disk.finish_all();
+
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  EXPECT_EQ(machine.doubt(), "");
+  EXPECT_EQ(machine.last, Slot{2});
+}
+
+TEST(Trust, APowerCutLeavesTheDiskUnprovenUntilItIsVerified) {
+  Machine machine;
+  machine.append(1);
+  EXPECT_EQ(machine.reboot(), Trust::kUnproven);
+  EXPECT_THAT(machine.doubt(), HasSubstr("no marker"));
+  EXPECT_EQ(machine.restart(), Trust::kUnproven);
+  machine.append(1, standing_in(2, Trust::kVerified));
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+}
+
+TEST(Trust, AnEmptyDirectoryIsLostUntilItIsVerified) {
+  Machine machine;
+  machine.cut_power();
+  machine.disk.wipe();
+  EXPECT_EQ(machine.start(), Trust::kLost);
+  EXPECT_THAT(machine.doubt(), HasSubstr("empty"));
+
+  machine.append(1, standing_in(2, Trust::kUnproven));
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+  machine.append(1, standing_in(3, Trust::kVerified));
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+}
+
+TEST(Trust, AnOldCopyIsLostHoweverOftenItIsRestored) {
+  Machine machine;
+  machine.append(2);
+  const SimulatedDisk::Image old = machine.disk.copy();
+  machine.append(1);
+  machine.tamper([&](auto& image) { image = old; });
+  EXPECT_EQ(machine.start(), Trust::kLost);
+  EXPECT_THAT(machine.doubt(), HasSubstr("old copy"));
+  EXPECT_EQ(machine.last, Slot{2});
+
+  machine.tamper([&](auto& image) { image = old; });
+  EXPECT_EQ(machine.start(), Trust::kLost);
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
+TEST(Trust, ACopyFromAnotherRunIsLostEvenIfItHasMoreWrites) {
+  Machine machine;
+  machine.append(1);
+  const SimulatedDisk::Image fork = machine.disk.copy();
+  machine.restart();
+  machine.append(10);
+  const SimulatedDisk::Image longer = machine.disk.copy();
+
+  machine.cut_power();
+  machine.disk.restore(fork);
+  machine.start();
+  machine.append(1, standing_in(2));
+  machine.tamper([&](auto& image) { image = longer; });
+  EXPECT_EQ(machine.start(), Trust::kLost);
+}
+
+TEST(Trust, DamageToTheLastWriteIsCorruptionOnlyIfTheMarkerSaysThatItWasSynced) {
+  for (const bool marker_survives : {true, false}) {
+    Machine machine;
+    machine.append(3);
+    machine.flip_bit(machine.segments().back(), 3000);
+    if (!marker_survives) machine.cut_power();
+
+    EXPECT_EQ(machine.start(), marker_survives ? Trust::kLost : Trust::kUnproven);
+    EXPECT_EQ(machine.last, Slot{2});
+  }
+}
+
+TEST(Trust, DamageToAnyEarlierByteOfTheJournalIsCorruptionEvenWithoutAMarker) {
+  Machine original;
+  original.append(9);
+  write_to(original.journal(), standing_in(1), original.last, {});
+  original.settle();
+  constexpr std::size_t kLastFrameAndPadding = 60;
+  for (const std::string& file : original.segments()) {
+    const std::size_t used = original.disk.copy()[file].find_last_not_of('\0');
+    for (std::size_t offset = 0; offset + kLastFrameAndPadding < used; offset += 7) {
+      Machine machine;
+      machine.tamper([&](auto& image) { image = original.disk.copy(); });
+      machine.flip_bit(file, offset);
+      ASSERT_EQ(machine.reboot(), Trust::kLost) << file << " at " << offset;
+    }
+  }
+}
+
+TEST(Trust, WhatCameBeforeTheDamageIsKeptAndTheDamageIsForgottenOnceVerified) {
+  Machine machine;
+  machine.append(20);
+  machine.flip_bit(machine.segments().front(), 3000);
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+  EXPECT_THAT(machine.doubt(), HasSubstr("corrupt"));
+  EXPECT_EQ(machine.last, Slot{2});
+
+  machine.append(1, standing_in(2));
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  EXPECT_EQ(machine.last, Slot{3});
+}
+
+TEST(Trust, AMissingSegmentIsLost) {
+  for (std::size_t missing = 0; missing < 3; ++missing) {
+    Machine machine;
+    machine.append(20);
+    ASSERT_EQ(machine.segments().size(), 3);
+    machine.tamper([&](auto& image) { image.erase(machine.segments()[missing]); });
+    EXPECT_EQ(machine.start(), Trust::kLost) << missing;
+  }
+}
+
+TEST(Trust, ASegmentFromAnotherHistoryIsLost) {
+  Machine machine(1);
+  Machine twin(2);
+  machine.append(20);
+  twin.append(20);
+  machine.tamper(
+      [&](auto& image) { image[machine.segments()[1]] = twin.disk.copy()[twin.segments()[1]]; });
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
+TEST(Trust, WithoutItsSnapshotATrimmedJournalKeepsOnlyItsPromise) {
+  for (const bool deleted : {true, false}) {
+    Machine machine;
+    machine.append(20);
+    machine.snapshot(machine.last, noise(10'000, 1));
+    machine.append(20);
+    machine.flip_bit("snapshot-000", 9000);
+    if (deleted) machine.tamper([](auto& image) { image.erase("snapshot-000"); });
+
+    EXPECT_EQ(machine.start(), Trust::kLost);
+    EXPECT_THAT(machine.doubt(), HasSubstr("snapshot"));
+    EXPECT_EQ(machine.recovered.standing, Standing{.promised = standing_in(1).promised});
+    EXPECT_TRUE(machine.recovered.entries.empty());
+    EXPECT_EQ(machine.snapshots().latest(), nullptr);
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::storage

@@ -62,5 +62,8 @@ class Commands {
 };
 
 // One function for each family, in the file of that name; main() calls them.
+void add_lease_grants(Commands& commands);
+void add_lease_changes(Commands& commands);
+void add_lease_reads(Commands& commands);
 
 }  // namespace tidelock::cli

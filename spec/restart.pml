@@ -58,6 +58,8 @@ hidden byte r, v, count, rank, saved_write_changed;
 #define write_of(v) (view[v].start == EMPTY -> v : view[v].start)
 #define normal     (me.promised == V && me.last_normal == V)
 
+inline tell_trust() { printf(" ("); printm(me.trust); printf(")\n") }
+
 /* ---- The normal path. Everybody follows, but only the verified vote. */
 
 inline vote() {
@@ -93,8 +95,8 @@ inline promise() {
 }
 
 inline answer() {
-  printf("%c answers view %d: %e, write %d from view %d\n", NAME(R), V, me.trust, me.log,
-         me.last_normal);
+  printf("%c answers view %d with write %d from view %d", NAME(R), V, me.log, me.last_normal);
+  tell_trust();
   remove_if(me.asked, V, true);
   view[V].verified = view[V].verified + (me.trust == Verified);
   view[V].unproven = view[V].unproven + (me.trust == Unproven);
@@ -184,12 +186,13 @@ inline lose_power() {
 /* An old copy is an empty disk that looks whole: the rules above can then take it, without a
  * vote, to any state that it ever had. */
 inline lose_disk(looks) {
-  printf("%c forgets everything and comes back %e\n", NAME(R), looks);
   me.promised = 1;
   me.last_normal = 0;
   me.log = EMPTY;
   me.forgot = true;
-  restart(looks)
+  restart(looks);
+  printf("%c forgets everything", NAME(R));
+  tell_trust()
 }
 
 #define may_forget (V == 1 && (me.forgot || how_many(forgot) < F + (FLAW == OneDiskTooMany)))

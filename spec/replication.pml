@@ -125,9 +125,12 @@ inline append_stamp(sequencer) {
   vote()
 }
 
-/* GapCommit: the leader's first no-op after my last, if my log reaches it. */
-inline learn_noop() {
+/* GapCommit: the leader's first no-op after my last, if my log reaches it. I may or may not know
+ * how much of my log is saved, and if I do, I pass over the no-ops in that part. */
+inline learn_noop(knows_sync_point) {
   find_last_noop(me.log, my_noop);
+  find_agreement(me.log, saved, agreed);
+  my_noop = max(my_noop, knows_sync_point * agreed);
   noop = 0;
   for (slot : my_noop + 1 .. min(SLOTS, length(me.log) + 1)) {
     if
@@ -235,7 +238,8 @@ active [VIEWS * REPLICAS] proctype ReplicaInView() {
   :: step(normal && stamp_fits(0), append_stamp(0))
   :: step(normal && stamp_fits(1), append_stamp(1))
   :: step(normal && stamp_fits(2), append_stamp(2))
-  :: step(normal,                  learn_noop())
+  :: step(normal,                  learn_noop(false))
+  :: step(normal,                  learn_noop(true))
   :: step(me.promised == V && !starts(me.log, saved), catch_up())
 
   :: step(V > 1 && !view[V].started && me.promised < V, promise())

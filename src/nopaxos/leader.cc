@@ -38,7 +38,11 @@ void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
   if (reply.promised < start_.view || !reply.normal) return context_.send(from, start_);
 
   const Log& log = ledger_.log();
-  if (reply.end > log.end()) gaps_.note_stamped(log.session().number, reply.end);
+  // A follower's log may also have grown by a later view's snapshot. Taking that for the stamps of
+  // a session that is never saved would shut out those of the session that goes on.
+  if (reply.end > log.end() && ledger_.sync_point() >= log.session().opened_at) {
+    gaps_.note_stamped(log.session().number, reply.end);
+  }
   if (reply.vote && log.holds(*reply.vote)) peer.matched = std::max(peer.matched, reply.vote->slot);
   send_noops(from);
 }

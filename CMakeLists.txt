@@ -3,6 +3,7 @@ project(tidelock VERSION 0.1.0 LANGUAGES CXX)
 
 option(TIDELOCK_TESTS "Build the tests" ON)
 option(TIDELOCK_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+option(TIDELOCK_FUZZ "Build the fuzzers; needs Clang and TIDELOCK_SANITIZE" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -21,6 +22,9 @@ if(TIDELOCK_SANITIZE)
   add_link_options(-fsanitize=address,undefined)
   # GCC's flow analysis reports false alarms in instrumented library code.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+endif()
+if(TIDELOCK_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
 find_package(absl REQUIRED)

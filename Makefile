@@ -1,7 +1,7 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all up test test-plain test-sanitized test-spec lint format clean
+.PHONY: all up test test-plain test-sanitized test-fuzz test-spec lint format clean
 
 all:
 	@tools/install build
@@ -11,7 +11,7 @@ all:
 up: all
 	@exec build/tidelock up
 
-test: test-plain test-sanitized test-spec lint
+test: test-plain test-sanitized test-fuzz test-spec lint
 
 test-plain:
 	@tools/install build test
@@ -24,6 +24,12 @@ test-sanitized:
 	@$(CONFIGURE) -B build-sanitized -DTIDELOCK_SANITIZE=ON
 	@cmake --build build-sanitized
 	@$(CTEST) --test-dir build-sanitized
+
+test-fuzz:
+	@tools/install build test fuzz
+	@$(CONFIGURE) -B build-fuzz -DCMAKE_CXX_COMPILER=clang++-16 -DTIDELOCK_SANITIZE=ON -DTIDELOCK_FUZZ=ON
+	@cmake --build build-fuzz --target fuzzers
+	@$(CTEST) --test-dir build-fuzz/tests/fuzz
 
 test-spec:
 	@tools/install build test

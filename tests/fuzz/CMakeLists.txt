@@ -1,0 +1,21 @@
+if(NOT TIDELOCK_FUZZ)
+  return()
+endif()
+
+# Makes NAME_fuzzer.cc a program, and a test that runs it briefly from a fixed seed.
+add_custom_target(fuzzers)
+function(tidelock_fuzzer name brief_runs)
+  add_executable(${name}_fuzzer ${name}_fuzzer.cc)
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE -fsanitize=fuzzer ${ARGN})
+  add_dependencies(fuzzers ${name}_fuzzer)
+  add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=${brief_runs} -verbosity=0)
+endfunction()
+
+tidelock_fuzzer(messages 200000 tidelock_leases)
+tidelock_fuzzer(datagrams 100000 tidelock_seal)
+tidelock_fuzzer(key_file 50000 tidelock_seal)
+tidelock_fuzzer(configuration 10000 tidelock_config -Wl,--wrap=getaddrinfo)
+tidelock_fuzzer(disk 5000 tidelock_support -Wl,--wrap=XXH3_64bits_withSeed)
+tidelock_fuzzer(snapshot 5000 tidelock_leases)
+tidelock_fuzzer(operations 5000 tidelock_leases)

@@ -1,0 +1,160 @@
+// Drives a lease machine as authenticated but ill-meaning clients would.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "fuzz/input.h"
+#include "leases/lease_machine.h"
+#include "wire/codec.h"
+
+namespace tidelock::fuzz {
+
+using namespace leases;
+
+inline constexpr Limits kSmallLimits{
+    .client_idle = 3s, .max_leases = 12, .max_waiters = 6, .max_clients = 8, .max_results = 8};
+
+inline Bytes snapshot_of(LeaseMachine& machine) {
+  Bytes snapshot;
+  for (machine.begin_snapshot(); !machine.continue_snapshot(snapshot);) {
+  }
+  return snapshot;
+}
+
+inline void check_survives_snapshot(LeaseMachine& machine) {
+  LeaseMachine copy(kSmallLimits);
+  check(copy.restore(snapshot_of(machine)) && copy.finish_restore(), "a snapshot can be restored");
+  check(copy.fingerprint() == machine.fingerprint(), "a snapshot holds the whole state");
+}
+
+class Callers : private nopaxos::OutputSink {
+ public:
+  // Few enough that requests often collide.
+  static constexpr std::array kNames{"a/1", "a/2", "b/1"};
+  static constexpr std::array kSecrets{Secret{0x5ec2e75ec2e75e01}, Secret{0x5ec2e75ec2e75e02}};
+
+  struct Step {
+    nopaxos::Caller caller;
+    std::optional<Request> request;  // Nothing if the bytes were malformed.
+    Result result;
+  };
+
+  Callers(LeaseMachine& machine, Input& input) : machine_(machine), input_(input) {}
+
+  // Lets some time pass, and sends one request.
+  Step step() {
+    if (below(32) == 1) machine_.begin_session();
+    clock_ += below(4) * 40ms;
+    const std::uint64_t who = below(kCallers);
+    const nopaxos::Caller caller{{who}, {who % 3 + (below(8) == 1 ? kGeneration : 0)}};
+    Bytes body = wire::encode(request(who, caller));
+    if (below(16) == 1) {
+      body = damaged(body, input_).substr(0, nopaxos::kMaxRequestBody);
+      sent_damage_ = true;
+    }
+    return {caller, wire::decode<Request>(body), send(caller, body)};
+  }
+
+  Result send(nopaxos::Caller caller, ByteView body) {
+    const nopaxos::Request request{caller, nopaxos::CallId{1}, body};
+    reply_.reset();
+    machine_.execute(clock_, {&request, 1}, *this);
+    return std::move(reply_).value();
+  }
+
+  [[nodiscard]] bool sent_damage() const { return sent_damage_; }
+
+ private:
+  static constexpr std::size_t kCallers = 6;
+
+  void emit(const nopaxos::Output& output) override {
+    if (output.call != nopaxos::CallId{}) reply_ = wire::decode<Result>(output.body);
+  }
+
+  Request request(std::size_t who, nopaxos::Caller caller) {
+    auto& [client, number] = identities_[who];
+    switch (below(16)) {
+      case 1:
+        return Get{name()};
+      case 2:
+        return List{prefix(), below(2) == 0 ? "" : name()};
+      case 3:
+        return Validate{name(), handle().token};
+      case 4:
+        return Goodbye{std::exchange(client, {})};
+      case 5:
+        return ListPrincipals{};
+      case 6:
+        return Write{{below(8)}, {below(8)}, {below(8)}, operation()};
+      default:
+        break;
+    }
+    if (client == ClientId{}) {
+      const Result result = send(caller, wire::encode<Request>(Register{}));
+      if (const auto* registered = std::get_if<Registered>(&result)) client = registered->client;
+    }
+    ++number;
+    return Write{client, number, {lead(number, {1 + below(3)})}, operation()};
+  }
+
+  Operation operation() {
+    switch (below(11)) {
+      case 1:
+        return AcquireAll{{{name(), secret()}, {name(), secret()}}, terms()};
+      case 2:
+        return Confirm{handle()};
+      case 3:
+        return Renew{handle(), time()};
+      case 4:
+        return Release{handle()};
+      case 5:
+        return Transfer{handle(), secret()};
+      case 6:
+        return Redeem{handle(), secret(), time()};
+      case 7:
+        return Revoke{name()};
+      case 8:
+        return Resolve{};
+      case 9:
+        return Administer{below(2) == 0 ? "other" : "default", change()};
+      default:
+        return Acquire{name(), secret(), terms(), below(2) * time()};
+    }
+  }
+
+  decltype(Administer::change) change() {
+    const auto few = [&] { return static_cast<std::uint32_t>(1 + below(4)); };
+    const Policy policy{{{static_cast<Right>(below(3)), prefix()}}, {few(), few(), few()}};
+    switch (below(4)) {
+      case 0:
+        return Administer::Add{policy};
+      case 1:
+        return Administer::Amend{policy};
+      case 2:
+        return Administer::Rotate{time()};
+      default:
+        return Administer::Remove{};
+    }
+  }
+
+  std::uint64_t below(std::uint8_t bound) {
+    return input_.ConsumeIntegralInRange<std::uint8_t>(0, bound - 1);
+  }
+  Bytes name() { return input_.PickValueInArray(kNames); }
+  Bytes prefix() { return name().substr(0, below(3)); }
+  Secret secret() { return input_.PickValueInArray(kSecrets); }
+  Handle handle() { return {{machine_.census().revision - below(8)}, secret()}; }
+  Millis time() { return kMinTtl * (1 + below(8)); }
+  Terms terms() { return {time(), static_cast<std::uint16_t>(1 + below(3)), "value"}; }
+
+  LeaseMachine& machine_;
+  Input& input_;
+  Duration clock_{};
+  std::array<std::pair<ClientId, RequestNumber>, kCallers> identities_{};
+  std::optional<Result> reply_;
+  bool sent_damage_ = false;
+};
+
+}  // namespace tidelock::fuzz

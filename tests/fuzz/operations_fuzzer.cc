@@ -1,0 +1,60 @@
+// Sequences of requests from several principals, with the promises checked after each.
+#include "fuzz/callers.h"
+
+namespace tidelock::fuzz {
+namespace {
+
+template <class T>
+T ask_as_operator(Callers& callers, const Request& request) {
+  return std::get<T>(callers.send({{}, kOperator}, wire::encode(request)));
+}
+
+void check_holders(Callers& callers) {
+  for (const char* name : Callers::kNames) {
+    const auto lease = ask_as_operator<Lease>(callers, Get{name});
+    for (const Holder& holder : lease.holders) {
+      check(lease.holder_count <= holder.limit, "no name has too many holders");
+    }
+  }
+}
+
+// `before` is from just before the step, which issued at least one token.
+void check_entitled(const Callers::Step& step, const Principals& before) {
+  const auto* acquire = std::get_if<Acquire>(&std::get<Write>(*step.request).operation);
+  if (acquire == nullptr || step.caller.credential == kOperator) return;
+  const auto entitled = [&](const Principal& principal) {
+    const bool in_grace =
+        principal.grace > 0ms && step.caller.credential + kGeneration == principal.credential;
+    return (step.caller.credential == principal.credential || in_grace) &&
+           principal.policy.allows(Right::kHold, acquire->name);
+  };
+  check(std::any_of(before.principals.begin(), before.principals.end(), entitled),
+        "only a key in force, with the right, acquires");
+}
+
+}  // namespace
+
+void run(Input& input) {
+  LeaseMachine machine(kSmallLimits);
+  Callers callers(machine, input);
+  while (input.remaining_bytes() > 0) {
+    const auto before = ask_as_operator<Principals>(callers, ListPrincipals{});
+    const std::uint64_t revision = machine.census().revision;
+    const Callers::Step step = callers.step();
+
+    if (machine.census().revision != revision) {
+      check(machine.census().revision > revision, "tokens only grow");
+      check_entitled(step, before);
+      check_holders(callers);
+    }
+    // A damaged request may itself publish a secret, as a value.
+    for (const Secret secret : Callers::kSecrets) {
+      check(callers.sent_damage() ||
+                wire::encode(step.result).find(wire::encode(secret)) == Bytes::npos,
+            "no result reveals a secret");
+    }
+  }
+  check_survives_snapshot(machine);
+}
+
+}  // namespace tidelock::fuzz

@@ -8,8 +8,10 @@
 #include <string_view>
 #include <vector>
 
+#include "leases/limits.h"
 #include "net/address.h"
 #include "nopaxos/settings.h"
+#include "storage/layout.h"
 
 namespace tidelock::config {
 
@@ -44,6 +46,8 @@ struct Config {
   std::vector<Sequencer> sequencers;
   std::vector<Controller> controllers;
 
+  leases::Limits limits;
+  storage::Layout layout;
   nopaxos::Settings protocol;  // Its group is the number of replicas.
   std::size_t doors = 0;       // A sequencer's threads for clients; zero to suit the machine.
 };

@@ -64,6 +64,7 @@ std::string format(const Config& config, const Path& file) {
     text += "\n[[controllers]]\n" + line("address", controller.address);
     text += line("sequencers", controller.sequencers);
   }
+  text += changes("limits", config, [](auto& all, auto key) { each_limit_key(all, key); });
   text += changes("tuning", config, [](auto& all, auto key) { each_tuning_key(all, key); });
   return text;
 }

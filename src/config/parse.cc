@@ -7,6 +7,7 @@
 #include "config/table.h"
 #include "config/tuning.h"
 #include "net/descriptor.h"
+#include "storage/disk.h"
 
 namespace tidelock::config {
 namespace {
@@ -23,6 +24,7 @@ class Parser {
     read_sequencers(root);
     read_controllers(root);
     if (root.has("multicast")) read_multicast(root);
+    read_limits(root.table("limits"));
     read_tuning(root.table("tuning"));
     root.reject_unknown_keys();
     return std::move(config_);
@@ -71,11 +73,19 @@ class Parser {
     }
   }
 
+  void read_limits(Table table) {
+    each_limit_key(config_, [&](auto&&... key) { table.read(key...); });
+    table.reject_unknown_keys();
+  }
+
   void read_tuning(Table table) {
     each_tuning_key(config_, [&](auto&&... key) { table.read(key...); });
     table.reject_unknown_keys();
     if (config_.protocol.failure_timeout < 3 * config_.protocol.heartbeat_interval) {
       table.reject("failure_timeout", "at least three times heartbeat_interval");
+    }
+    if (config_.layout.segment_bytes % storage::kPage != 0) {
+      table.reject("segment_bytes", fmt::format("a multiple of {}", storage::kPage));
     }
   }
 

@@ -121,6 +121,14 @@ void Table::read(std::string_view key, Duration& value, Duration least, Duration
   value = absl::ToChronoNanoseconds(parsed);
 }
 
+void Table::read(std::string_view key, std::chrono::milliseconds& value, Duration least,
+                 Duration most) {
+  Duration exact = value;
+  read(key, exact, least, most);
+  if (exact % 1ms != 0ms) reject(key, "a whole number of milliseconds");
+  value = std::chrono::duration_cast<std::chrono::milliseconds>(exact);
+}
+
 void Table::reject_unknown_keys() const {
   if (!table_) return;
   for (const auto& [key, value] : *table_) {

@@ -35,6 +35,7 @@ class Table {
   void read(std::string_view key, std::uint32_t& value, std::uint32_t least, std::uint32_t most);
   void read(std::string_view key, double& value, double least, double most);
   void read(std::string_view key, Duration& value, Duration least, Duration most);
+  void read(std::string_view key, std::chrono::milliseconds& value, Duration least, Duration most);
 
   // Call this last: a key that nobody has asked for is an error.
   void reject_unknown_keys() const;

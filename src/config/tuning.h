@@ -8,6 +8,20 @@ namespace tidelock::config {
 
 inline constexpr std::uint64_t kMaxTunedBytes = std::uint64_t{64} << 30;
 
+void each_limit_key(auto& config, auto key) {
+  constexpr Duration kYear = 365 * 24h;
+  constexpr std::uint32_t kMost = 100'000'000;
+  auto& limits = config.limits;
+  key("max_ttl", limits.max_ttl, leases::kMinTtl, kYear);
+  key("max_wait", limits.max_wait, 1ms, kYear);
+  key("confirm_within", limits.confirm_within, 10ms, 1h);
+  key("client_idle", limits.client_idle, 1s, kYear);
+  key("max_leases", limits.max_leases, 1U, kMost);
+  key("max_waiters", limits.max_waiters, 1U, kMost);
+  key("max_clients", limits.max_clients, 1U, kMost);
+  key("max_results", limits.max_results, 1U, kMost);
+}
+
 void each_tuning_key(auto& config, auto key) {
   auto& protocol = config.protocol;
   key("heartbeat_interval", protocol.heartbeat_interval, 1ms, 10s);
@@ -27,6 +41,9 @@ void each_tuning_key(auto& config, auto key) {
   key("catch_up_bytes_per_second", protocol.catch_up_bytes_per_second, 1U << 16, kMaxTunedBytes);
   key("max_clock_disagreement", protocol.max_clock_disagreement, 0.0001, 0.5);
   key("clock_check_interval", protocol.clock_check_interval, 100ms, 1h);
+  key("segment_bytes", config.layout.segment_bytes, 1U << 16, 1U << 30);
+  key("spare_segments", config.layout.spare_segments, 1U, 64U);
+  key("max_segments", config.layout.max_segments, 8U, 1U << 16);
   key("doors", config.doors, 0U, kMaxDoors);
 }
 

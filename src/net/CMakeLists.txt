@@ -1,1 +1,1 @@
-tidelock_library(net tidelock_wire absl::strings Threads::Threads)
+tidelock_library(net tidelock_wire absl::function_ref absl::strings Threads::Threads)

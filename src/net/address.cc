@@ -39,6 +39,12 @@ Address Address::resolve(std::string_view text) {
   return address.with_port(port);
 }
 
+Address Address::from_bytes(ByteView bytes) {
+  Address address;
+  bytes.copy(reinterpret_cast<char*>(&address.storage_), sizeof address.storage_);
+  return address;
+}
+
 Address Address::any() const {
   Address wildcard;
   wildcard.storage_.any.sa_family = storage_.any.sa_family;

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
+
 namespace tidelock::net {
 
 // An IPv4 or IPv6 address and a port.
@@ -22,6 +24,9 @@ class Address {
   [[nodiscard]] bool is_ipv6() const { return storage_.any.sa_family == AF_INET6; }
   [[nodiscard]] bool is_multicast() const;
   [[nodiscard]] std::string text() const;
+
+  [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const char*>(raw()), size()}; }
+  [[nodiscard]] static Address from_bytes(ByteView bytes);
 
   // For system calls. There is room for either family.
   [[nodiscard]] sockaddr* raw() { return &storage_.any; }

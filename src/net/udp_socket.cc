@@ -51,7 +51,7 @@ std::vector<UdpSocket> UdpSocket::steered(const Address& local, std::size_t coun
   while (sockets.size() < count) sockets.push_back({address, Sharing::kSteered});
 
   std::array<sock_filter, 3> steps{{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, static_cast<std::uint32_t>(steering_offset)),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(steering_offset)),
       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(count)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
@@ -69,6 +69,14 @@ UdpSocket UdpSocket::member_of(const Address& group, const Address& local) {
   require(set_option(socket.fd(), IPPROTO_IP, IP_ADD_MEMBERSHIP, membership),
           "join the multicast group " + group.text());
   return socket;
+}
+
+bool UdpSocket::is_free(const Address& local) {
+  try {
+    return UdpSocket(local).fd() >= 0;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 void UdpSocket::enlarge_buffers() {

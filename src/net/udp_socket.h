@@ -16,12 +16,14 @@ class UdpSocket {
  public:
   explicit UdpSocket(const Address& local);  // Port zero takes any free port.
 
-  // `count` sockets on one address. A datagram goes to the one whose position is its byte at
-  // `steering_offset`, modulo `count`.
+  // `count` sockets on one address. A datagram goes to the one whose position is its big-endian
+  // 32-bit word at `steering_offset`, modulo `count`.
   static std::vector<UdpSocket> steered(const Address& local, std::size_t count,
                                         std::size_t steering_offset);
   // Receives what is sent to the IPv4 multicast `group`, on the interface that has `local`.
   static UdpSocket member_of(const Address& group, const Address& local);
+
+  [[nodiscard]] static bool is_free(const Address& local);  // Whether we could listen there now.
 
   void enlarge_buffers();  // For servers: room for a pause of a good part of a second.
   void multicast_from_own_interface();

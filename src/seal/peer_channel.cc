@@ -9,8 +9,7 @@
 namespace tidelock::seal {
 namespace {
 
-constexpr std::size_t kFullPlain = wire::kMaxDatagram - sizeof(PeerHeader) - kTagSize;
-static_assert(wire::kMaxMessage + sizeof(RunId) <= kFullPlain);
+static_assert(wire::kMaxMessage + sizeof(RunId) <= PeerChannel::kFullPlain);
 
 Key run_key(const ClusterKey& cluster, const PeerHeader& header) {
   const std::array<std::uint64_t, 3> run{header.prefix.id, header.salt, header.from};

@@ -34,6 +34,9 @@ struct FromPeer {
 // most wire::kMaxMessage.
 class PeerChannel {
  public:
+  // Between two servers a message may be this long, since nothing is put around it.
+  static constexpr std::size_t kFullPlain = wire::kMaxDatagram - sizeof(PeerHeader) - kTagSize;
+
   // `self` is nothing for an operator.
   PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self);
   PeerChannel(PeerChannel&&) = default;  // A copy would repeat nonces.

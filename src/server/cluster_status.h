@@ -5,46 +5,27 @@
 #include <optional>
 #include <vector>
 
-#include "nopaxos/status.h"
+#include "seal/drop.h"
+#include "server/member.h"
+#include "server/reports.h"
 
 namespace tidelock::server {
-
-// Datagrams that a server threw away.
-struct Drops {
-  std::uint64_t oversized = 0;
-  std::uint64_t unauthentic = 0;  // Junk, truncated, forged, replayed or for another cluster.
-  std::uint64_t malformed = 0;    // Properly sealed, but not a message.
-};
-
-struct ProcessReport {
-  std::uint32_t pid = 0;
-  Drops drops;
-};
-
-struct ReplicaReport {
-  ProcessReport process;
-  nopaxos::ReplicaStatus status;
-};
-
-struct SequencerReport {
-  ProcessReport process;
-  nopaxos::SequencerStatus status;
-};
-
-struct ControllerReport {
-  ProcessReport process;
-  std::uint64_t sequencers_restarted = 0;
-};
 
 // By index in the configuration; nothing for a server that did not answer.
 struct ClusterStatus {
   std::vector<std::optional<ReplicaReport>> replicas;
   std::vector<std::optional<SequencerReport>> sequencers;
   std::vector<std::optional<ControllerReport>> controllers;
+  std::optional<seal::Complaint> complaint;  // Why some server would not answer us.
+
+  [[nodiscard]] const ProcessReport* process(Member member) const;
 
   // Of the highest view and session, should a deposed one not know yet.
   [[nodiscard]] std::optional<std::uint8_t> leader() const;
   [[nodiscard]] std::optional<std::uint8_t> active_sequencer() const;
+  // Whether `replica` votes in the leader's view.
+  [[nodiscard]] bool votes(std::uint8_t replica) const;
+  [[nodiscard]] std::size_t voters() const;
 
   // There is a leader, a majority votes in its view, and its session's sequencer is active.
   [[nodiscard]] bool serving() const;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "base/time.h"
 #include "config/config.h"
@@ -26,7 +27,7 @@ class LocalCluster {
   [[nodiscard]] static config::Config scratch_config(const config::Path& folder);
 
   // Saves `config` as `file` and initializes the cluster, unless that file exists. Then starts the
-  // replicas and controllers, which log to ROLE-INDEX.log beside the file. Throws Error.
+  // replicas and controllers, which log to files beside it. Throws Error.
   LocalCluster(const config::Path& file, const config::Config& config, Options options);
   ~LocalCluster();
 
@@ -38,8 +39,9 @@ class LocalCluster {
   // Returns the first status that `wanted` accepts; after `patience`, throws why there is none.
   ClusterStatus await(const std::function<bool(const ClusterStatus&)>& wanted,
                       Duration patience = 30s);
-  // Zero if it is not running. For a controller's sequencer: as of the last status.
-  [[nodiscard]] pid_t pid(Member member) const;
+  [[nodiscard]] pid_t pid(Member member) const;  // Zero if it is not running.
+  [[nodiscard]] config::Path log_file(Member member) const;
+  [[nodiscard]] std::string last_words(Member member) const;  // The last line of its log.
 
   void start(Member member);  // Unless it runs. Sequencers are left to their controllers.
   void kill(Member member);   // SIGKILL; returns when it is gone.

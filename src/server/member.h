@@ -2,10 +2,13 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
+#include "net/faults.h"
+#include "nopaxos/group.h"
 
 namespace tidelock::server {
 
@@ -28,9 +31,30 @@ constexpr Member controller_member(std::uint8_t index) {
   return {Member::Role::kController, index};
 }
 
+// The protocol knows only replicas and sequencers.
+constexpr Member member_at(nopaxos::Node node) {
+  return node.role == nopaxos::Role::kReplica ? replica_member(node.index)
+                                              : sequencer_member(node.index);
+}
+constexpr nopaxos::Node node_of(Member member) {
+  return member.role == Member::Role::kReplica ? nopaxos::replica_node(member.index)
+                                               : nopaxos::sequencer_node(member.index);
+}
+
+// On a fault board, each member is a station, and all clients together are one more.
+constexpr net::Station station_of(Member member) {
+  return static_cast<std::size_t>(member.role) * nopaxos::kMaxReplicas + member.index;
+}
+inline constexpr net::Station kClientStation = net::kMaxStations - 1;
+
+[[nodiscard]] bool exists(Member member, const config::Config& config);
 [[nodiscard]] std::vector<Member> members_of(const config::Config& config);
+[[nodiscard]] std::vector<nopaxos::Node> nodes_of(const config::Config& config);
 
 // Where `member` hears from other servers and from operators. Throws Error if there is no such one.
 [[nodiscard]] const net::Address& address_of(Member member, const config::Config& config);
+
+[[nodiscard]] std::optional<Member> member_with(const net::Address& address,
+                                                const config::Config& config);
 
 }  // namespace tidelock::server

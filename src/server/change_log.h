@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+
+#include "base/rate_limit.h"
+#include "base/time.h"
+
+namespace tidelock::server {
+
+// Logs a server's state whenever it has changed, but only so often. The last word always gets out.
+class ChangeLog {
+ public:
+  // Cheap enough for every turn of an event loop: it seldom calls `describe`.
+  void observe(Instant now, absl::FunctionRef<std::string()> describe);
+
+ private:
+  static constexpr Duration kLookEvery = 5ms;
+  static constexpr Rate kLines{.per_second = 2, .burst = 20};
+
+  Instant next_look_;
+  RateLimit limit_;
+  std::string logged_;
+};
+
+}  // namespace tidelock::server

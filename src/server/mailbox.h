@@ -1,0 +1,83 @@
+// How the sequencer's threads hand each other work: without locks, and with few wake-ups.
+#pragma once
+
+#include <boost/lockfree/spsc_queue.hpp>
+
+#include <atomic>
+#include <cstddef>
+
+#include "base/check.h"
+#include "net/poller.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+
+// Wakes a thread, but only if it has said that it is about to sleep.
+class Bell {
+ public:
+  void ring() {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    if (listening_.load(std::memory_order_relaxed) && listening_.exchange(false)) waker_.wake();
+  }
+
+  // The sleeper must look at its mailboxes once more after this.
+  void listen() {
+    listening_.store(true, std::memory_order_relaxed);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+  void stop_listening() { listening_.store(false, std::memory_order_relaxed); }
+
+  [[nodiscard]] const net::Waker& waker() const { return waker_; }
+
+ private:
+  alignas(64) std::atomic<bool> listening_ = false;
+  net::Waker waker_;
+};
+
+// Carries letters from one thread to one other, a batch at a time.
+template <class Letter>
+class Mailbox {
+ public:
+  static constexpr std::size_t kCapacity = 1 << 20;  // Bytes.
+
+  explicit Mailbox(Bell& readers_bell) : bell_(readers_bell) {}
+
+  // For the writer. False if the reader is too far behind.
+  [[nodiscard]] bool put(const Letter& letter) {
+    const std::size_t size = unposted_.size();
+    wire::put(unposted_, letter);
+    if (unposted_.size() > room_) room_ = queue_.write_available();
+    if (unposted_.size() <= room_) return true;
+    unposted_.resize(size);
+    return false;
+  }
+
+  // For the writer: lets the reader see all that was put, in one step.
+  void post() {
+    if (unposted_.empty()) return;
+    room_ -= queue_.push(unposted_.data(), unposted_.size());
+    unposted_.clear();
+    bell_.ring();
+  }
+
+  // For the reader.
+  [[nodiscard]] bool has_letters() const { return queue_.read_available() > 0; }
+
+  // For the reader. Views in a letter last until the next call. False if there was none.
+  bool read(std::invocable<Letter&> auto use) {
+    taken_.resize(queue_.read_available());
+    if (taken_.empty()) return false;
+    queue_.pop(taken_.data(), taken_.size());
+    check(wire::decode_each<Letter>(taken_, use), "letters are posted whole");
+    return true;
+  }
+
+ private:
+  Bell& bell_;
+  boost::lockfree::spsc_queue<char> queue_{kCapacity};
+  alignas(64) Bytes unposted_;
+  std::size_t room_ = kCapacity;  // At least.
+  alignas(64) Bytes taken_;
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,67 @@
+#include "server/member.h"
+
+#include <array>
+
+#include "base/error.h"
+
+namespace tidelock::server {
+namespace {
+
+using enum Member::Role;
+
+std::size_t count_of(Member::Role role, const config::Config& config) {
+  const std::array counts{config.replicas.size(), config.sequencers.size(),
+                          config.controllers.size()};
+  return counts.at(static_cast<std::size_t>(role));
+}
+
+void each_member(const config::Config& config, auto visit) {
+  for (const Member::Role role : {kReplica, kSequencer, kController}) {
+    for (Member member{role}; member.index < count_of(role, config); ++member.index) visit(member);
+  }
+}
+
+}  // namespace
+
+std::string Member::role_name() const {
+  return std::array{"replica", "sequencer", "controller"}.at(static_cast<std::size_t>(role));
+}
+
+std::string Member::name() const { return fmt::format("{} {}", role_name(), index); }
+
+bool exists(Member member, const config::Config& config) {
+  return member.index < count_of(member.role, config);
+}
+
+std::vector<Member> members_of(const config::Config& config) {
+  std::vector<Member> members;
+  each_member(config, [&](Member member) { members.push_back(member); });
+  return members;
+}
+
+std::vector<nopaxos::Node> nodes_of(const config::Config& config) {
+  std::vector<nopaxos::Node> nodes;
+  each_member(config, [&](Member member) {
+    if (member.role != kController) nodes.push_back(node_of(member));
+  });
+  return nodes;
+}
+
+const net::Address& address_of(Member member, const config::Config& config) {
+  if (!exists(member, config)) {
+    throw Error("there is no {}: the configuration has {}, numbered from 0", member.name(), count_of(member.role, config));
+  }
+  if (member.role == kReplica) return config.replicas[member.index].address;
+  if (member.role == kController) return config.controllers[member.index].address;
+  return config.sequencers[member.index].peer_address;
+}
+
+std::optional<Member> member_with(const net::Address& address, const config::Config& config) {
+  std::optional<Member> found;
+  each_member(config, [&](Member member) {
+    if (address_of(member, config) == address) found = member;
+  });
+  return found;
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,40 @@
+#include "server/operator_port.h"
+
+#include "base/overloaded.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+
+OperatorPort::OperatorPort(const config::Config& config, const seal::Keyring& keyring,
+                           const net::Address& local, Intake intake)
+    : config_(config), socket_(local), intake_(std::move(intake)), channel_(keyring, std::nullopt) {}
+
+void OperatorPort::send(nopaxos::Node to, const Numbered<Order>& order) {
+  Bytes datagram;
+  channel_.seal(to, wire::encode(order), datagram);
+  socket_.send(address_of(member_at(to), config_), datagram);
+}
+
+void OperatorPort::drain(Handler handle) {
+  const auto on_peer = [&](const seal::FromPeer& peer) {
+    const auto report = wire::decode<Numbered<Report>>(peer.message);
+    if (!report || !peer.from || !exists(member_at(*peer.from), config_) ||
+        std::holds_alternative<ReplicaReport>(report->body) !=
+            (peer.from->role == nopaxos::Role::kReplica)) {
+      return drops_.count(seal::Drop::kMalformed);
+    }
+    handle(peer.from->index, *report);
+  };
+  Bytes plain;
+  intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
+    std::visit(Overloaded{on_peer, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
+                          [&](const seal::Complaint& complaint) { complaint_ = complaint; }},
+               channel_.open(datagram.bytes, now, plain));
+  });
+}
+
+std::optional<seal::Complaint> OperatorPort::take_complaint() {
+  return std::exchange(complaint_, std::nullopt);
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "seal/peer_channel.h"
+#include "server/intake.h"
+#include "server/member.h"
+#include "server/reports.h"
+
+namespace tidelock::server {
+
+// Where a controller or an operator's command gives orders and hears reports.
+class OperatorPort {
+ public:
+  using Handler = absl::FunctionRef<void(std::uint8_t index, const Numbered<Report>& report)>;
+
+  OperatorPort(const config::Config& config, const seal::Keyring& keyring,
+               const net::Address& local, Intake intake);
+
+  void send(nopaxos::Node to, const Numbered<Order>& order);
+  // The index is that of a configured server, of the role that the report implies.
+  void drain(Handler handle);
+  [[nodiscard]] Instant deadline() const { return intake_.deadline(); }
+
+  [[nodiscard]] net::UdpSocket& socket() { return socket_; }
+  [[nodiscard]] const Drops& drops() const { return drops_; }
+  [[nodiscard]] std::optional<seal::Complaint> take_complaint();
+
+ private:
+  static constexpr std::size_t kMaxDrained = 1024;
+
+  const config::Config& config_;
+  net::UdpSocket socket_;
+  Intake intake_;
+  seal::PeerChannel channel_;
+  Drops drops_;
+  std::optional<seal::Complaint> complaint_;
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,129 @@
+#include "server/peer_port.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+
+static_assert(sizeof(Charter) + wire::kMaxMessage <= seal::PeerChannel::kFullPlain);
+
+PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, std::uint64_t token)
+    : setup_(setup),
+      socket_(setup.address),
+      intake_(setup.peer_intake()),
+      outbox_(socket_),
+      channel_(setup.keyring, self) {
+  socket_.enlarge_buffers();
+  poller.watch(socket_.fd(), token);
+  const bool is_replica = self.role == nopaxos::Role::kReplica;
+  if (is_replica) socket_.report_unreachable();
+  if (!setup.config.multicast) return;
+  if (is_replica) {
+    group_socket_ = net::UdpSocket::member_of(*setup.config.multicast, setup.address);
+    group_socket_->enlarge_buffers();
+    poller.watch(group_socket_->fd(), token);
+  } else {
+    socket_.multicast_from_own_interface();
+  }
+}
+
+void PeerPort::drain(Listener& listener) {
+  const auto handle = [&](const net::Datagram& datagram, Instant now) {
+    on_datagram(datagram, now, listener);
+  };
+  if (group_socket_) intake_.drain(*group_socket_, kMaxDrained, handle);
+  intake_.drain(socket_, kMaxDrained, handle);
+}
+
+void PeerPort::on_datagram(const net::Datagram& datagram, Instant now, Listener& listener) {
+  const auto opened = channel_.open(datagram.bytes, now, opened_);
+  if (const auto* peer = std::get_if<seal::FromPeer>(&opened)) {
+    return peer->from ? on_message(*peer->from, peer->message, now, listener)
+                      : on_order(datagram.peer, *peer, now, listener);
+  }
+  const auto& dropped = std::get<seal::Dropped>(opened);
+  drops_.count(dropped.why);
+  if (!dropped.rejection.empty()) outbox_.add(datagram.peer, dropped.rejection);
+}
+
+void PeerPort::on_message(nopaxos::Node from, ByteView framed, Instant now, Listener& listener) {
+  wire::Cursor in(framed);
+  if (in.fixed() != setup_.charter.value) {
+    ++drops_.other_charter;
+    if (warnings_.admit(kWarnings, now)) {
+      spdlog::warn("ignoring {}, whose configuration differs: {}", member_at(from).name(),
+                   kCharterRule);
+    }
+    return;
+  }
+  // Sequencers are no part of the charter, so another's file may list one that ours does not.
+  if (!exists(member_at(from), setup_.config)) return drops_.count(seal::Drop::kMisdirected);
+  nopaxos::Message message;
+  wire::get(in, message);
+  if (!in.ok()) return drops_.count(seal::Drop::kMalformed);
+  listener.on_message(from, message, now);
+}
+
+void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, Instant now,
+                        Listener& listener) {
+  const auto numbered = wire::decode<Numbered<Order>>(order.message);
+  if (!numbered) return drops_.count(seal::Drop::kMalformed);
+  const Numbered<Report> report{numbered->number, listener.on_order(numbered->body, now)};
+  sealed_.clear();
+  channel_.seal_for_operator(order.run, wire::encode(report), sealed_);
+  outbox_.add(from, sealed_);
+}
+
+std::optional<nopaxos::Node> PeerPort::take_unreachable() {
+  while (const auto address = socket_.take_unreachable()) {
+    const auto member = member_with(*address, setup_.config);
+    if (!member || member->role == Member::Role::kController) continue;
+    // No such news could cross a link that a fault has cut.
+    const net::Station ours = station_of(setup_.self());
+    const net::Station theirs = station_of(*member);
+    const net::FaultBoard* faults = setup_.faults();
+    if (faults && (faults->blocked(ours, theirs) || faults->blocked(theirs, ours))) continue;
+    return node_of(*member);
+  }
+  return std::nullopt;
+}
+
+ByteView PeerPort::frame(const nopaxos::Message& message) {
+  framed_.clear();
+  wire::put(framed_, setup_.charter);
+  wire::put(framed_, message);
+  check(framed_.size() <= sizeof(Charter) + wire::kMaxMessage, "a message fits a datagram");
+  if (framed_.size() >= kPaddedFrom) framed_.resize(seal::PeerChannel::kFullPlain);
+  return framed_;
+}
+
+void PeerPort::send(nopaxos::Node to, const nopaxos::Message& message) {
+  if (!exists(member_at(to), setup_.config)) return;
+  sealed_.clear();
+  channel_.seal(to, frame(message), sealed_);
+  outbox_.add(address_of(member_at(to), setup_.config), sealed_);
+}
+
+void PeerPort::multicast(const nopaxos::Message& message) {
+  Bytes& sealed = copies_[waiting_copies_];
+  sealed.clear();
+  channel_.seal_for_replicas(frame(message), sealed);
+  if (setup_.config.multicast) return outbox_.add(*setup_.config.multicast, sealed);
+  if (++waiting_copies_ == kMaxWaitingCopies) send_copies();
+}
+
+void PeerPort::send_copies() {
+  for (const config::Replica& replica : setup_.config.replicas) {
+    for (std::size_t i = 0; i < waiting_copies_; ++i) outbox_.add(replica.address, copies_[i]);
+  }
+  waiting_copies_ = 0;
+}
+
+void PeerPort::flush() {
+  send_copies();
+  outbox_.flush();
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/rate_limit.h"
+#include "net/outbox.h"
+#include "net/poller.h"
+#include "nopaxos/network.h"
+#include "seal/peer_channel.h"
+#include "server/intake.h"
+#include "server/setup.h"
+
+namespace tidelock::server {
+
+// Where a replica or a sequencer meets the other servers and the operators. A datagram between
+// servers holds the charter, one message, and perhaps padding.
+class PeerPort final : public nopaxos::Network {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) = 0;
+    virtual Report on_order(const Order& order, Instant now) = 0;
+  };
+
+  // Has `poller` watch its sockets, under `token`.
+  PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, std::uint64_t token);
+
+  void drain(Listener& listener);
+  [[nodiscard]] Instant deadline() const { return intake_.deadline(); }
+  // For a replica: the next server at whose address nothing listens. Ask when a poll says "error".
+  [[nodiscard]] std::optional<nopaxos::Node> take_unreachable();
+
+  void send(nopaxos::Node to, const nopaxos::Message& message) override;
+  void multicast(const nopaxos::Message& message) override;
+  void flush();
+
+  [[nodiscard]] const Drops& drops() const { return drops_; }
+
+ private:
+  static constexpr std::size_t kMaxDrained = 4096;
+  static constexpr std::size_t kMaxWaitingCopies = 16;
+  // A message this long is padded to the full size, so that a run of them can leave as one train.
+  static constexpr std::size_t kPaddedFrom = 1100;
+  static constexpr Rate kWarnings{.per_second = 1, .burst = 1};
+
+  ByteView frame(const nopaxos::Message& message);
+  void send_copies();
+  void on_datagram(const net::Datagram& datagram, Instant now, Listener& listener);
+  void on_message(nopaxos::Node from, ByteView framed, Instant now, Listener& listener);
+  void on_order(const net::Address& from, const seal::FromPeer& order, Instant now,
+                Listener& listener);
+
+  const Setup& setup_;
+  net::UdpSocket socket_;
+  std::optional<net::UdpSocket> group_socket_;
+  Intake intake_;
+  net::Outbox outbox_;
+  seal::PeerChannel channel_;
+  Drops drops_;
+  RateLimit warnings_;
+
+  // Without IP multicast, these wait so that each replica's copies can go out side by side.
+  std::vector<Bytes> copies_{kMaxWaitingCopies};
+  std::size_t waiting_copies_ = 0;
+  Bytes opened_, framed_, sealed_;  // Kept for their capacity.
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,99 @@
+// A replica's process: one thread for the network, the protocol and the leases. The disk has its own.
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "leases/lease_machine.h"
+#include "net/clock.h"
+#include "net/entropy.h"
+#include "nopaxos/replica.h"
+#include "server/change_log.h"
+#include "server/peer_port.h"
+#include "server/words.h"
+#include "storage/posix_disk.h"
+#include "storage/storage.h"
+
+namespace tidelock::server {
+namespace {
+
+std::string describe(const nopaxos::ReplicaStatus& status) {
+  const nopaxos::View& view = status.standing.promised;
+  return fmt::format("{}; view {} of replica {}, session {}, disk {}", name(status.phase),
+                     view.number.value, view.leader, status.session.number.value,
+                     name(status.standing.trust));
+}
+
+class ReplicaServer final : PeerPort::Listener {
+ public:
+  explicit ReplicaServer(const Setup& setup)
+      : setup_(setup),
+        owner_{setup.charter, setup.self().index},
+        port_(setup, node_of(setup.self()), poller_, kPeers),
+        disk_({.directory = setup.config.replicas[owner_.replica].data,
+               .owner = owner_,
+               .wake = [this] { disk_progress_.wake(); }}),
+        storage_(disk_, owner_, net::system_entropy, setup.config.layout),
+        machine_(setup.config.limits),
+        replica_(owner_.replica, setup.config.protocol,
+                 {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
+                 storage_.take_recovered(), net::now()) {
+    poller_.watch(disk_progress_.fd(), kDisk);
+    spdlog::info("listening on {}, with data in {}", setup.address.text(), disk_.name());
+    if (!storage_.doubt().empty()) spdlog::warn("{}", storage_.doubt());
+  }
+
+  [[noreturn]] void run() {
+    for (Instant next = net::now();;) {
+      wait_until(std::min(next, port_.deadline()));
+      port_.drain(*this);  // First, or a pause of our own would look like the others' silence.
+      if (setup_.board) disk_.delay_syncs(setup_.board->sync_delay(station_of(setup_.self())));
+      storage_.poll();
+      const Instant now = net::now();
+      next = replica_.advance(now);
+      port_.flush();
+      log_.observe(now, [&] { return describe(replica_.status()); });
+    }
+  }
+
+ private:
+  enum Token : std::uint8_t { kPeers, kDisk };
+
+  void wait_until(Instant deadline) {
+    for (const net::Ready ready : poller_.wait_until(deadline)) {
+      if (ready.token == kDisk) disk_progress_.clear();
+      if (!ready.error) continue;
+      while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
+    }
+  }
+
+  void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
+    replica_.receive(from, message, now);
+  }
+
+  Report on_order(const Order& order, Instant /*now*/) override {
+    const auto* vouch = std::get_if<Vouch>(&order);
+    if (vouch && vouch->incarnation == replica_.status().incarnation) {
+      spdlog::warn("an operator vouches for this disk");
+      replica_.vouch();
+    }
+    const leases::Census census = machine_.census();
+    return ReplicaReport{setup_.report(port_.drops()), replica_.status(), census.leases,
+                         census.waiters, census.clients};
+  }
+
+  const Setup& setup_;
+  const storage::Owner owner_;
+  net::Poller poller_;
+  net::Waker disk_progress_;
+  PeerPort port_;
+  storage::PosixDisk disk_;
+  storage::Storage storage_;
+  leases::LeaseMachine machine_;
+  nopaxos::Replica replica_;
+  ChangeLog log_;
+};
+
+}  // namespace
+
+void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
+
+}  // namespace tidelock::server

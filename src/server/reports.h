@@ -1,0 +1,83 @@
+// What operators and controllers say to servers, and what they answer.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "nopaxos/status.h"
+#include "seal/drop.h"
+#include "server/charter.h"
+
+namespace tidelock::server {
+
+// Datagrams that a server threw away. Truncated and oversized ones are malformed or forged.
+struct Drops {
+  std::array<std::uint64_t, static_cast<std::size_t>(seal::Drop::kLast) + 1> by_cause{};
+  std::uint64_t other_charter = 0;
+
+  void count(seal::Drop why) { ++by_cause[static_cast<std::size_t>(why)]; }
+  std::uint64_t operator[](seal::Drop why) const { return by_cause[static_cast<std::size_t>(why)]; }
+  [[nodiscard]] std::uint64_t total() const;
+  Drops& operator+=(const Drops& more);
+};
+
+struct ProcessReport {
+  std::uint32_t pid = 0;
+  Charter charter;
+  Drops drops;
+};
+
+struct ReplicaReport {
+  ProcessReport process;
+  nopaxos::ReplicaStatus status;
+  std::uint64_t leases = 0;
+  std::uint64_t waiters = 0;
+  std::uint64_t clients = 0;
+};
+
+// A controller answers nobody. It tells the sequencers that it is there, and they pass that on.
+struct ControllerReport {
+  ProcessReport process;
+  std::uint8_t index = 0;
+  std::uint64_t sequencers_started = 0;
+};
+
+struct DoorCounts {
+  std::uint64_t connections = 0;
+  std::uint64_t retries_held_back = 0;  // The call was still in flight.
+  std::uint64_t retries_answered = 0;   // From memory, without a stamp.
+};
+
+struct SequencerReport {
+  ProcessReport process;
+  nopaxos::SequencerStatus status;
+  DoorCounts doors;
+  std::vector<ControllerReport> controllers;  // Those heard from just now.
+};
+
+using Report = std::variant<ReplicaReport, SequencerReport>;
+
+// A replay of an order does no harm, since each names the session or the run that it is meant for.
+struct Inquire {
+  std::optional<ControllerReport> from;
+};
+struct TakeOver {
+  nopaxos::SessionNumber replaces;
+};
+struct Vouch {
+  nopaxos::Incarnation incarnation;
+};
+using Order = std::variant<Inquire, TakeOver, Vouch>;
+
+// Every order is answered with a report, under the same number.
+using OrderNumber = Ordinal<struct OrderNumberTag>;
+template <class Body>
+struct Numbered {
+  OrderNumber number;
+  Body body;
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,119 @@
+// A sequencer's process. This thread, the core, stamps requests and collects votes. Talking to the
+// clients costs several times as much, and is spread over the doors.
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "net/clock.h"
+#include "net/entropy.h"
+#include "nopaxos/sequencer.h"
+#include "server/change_log.h"
+#include "server/doors.h"
+#include "server/nameplate.h"
+#include "server/peer_port.h"
+
+namespace tidelock::server {
+namespace {
+
+std::string describe(const nopaxos::SequencerStatus& status) {
+  const std::uint64_t session = status.session.number.value;
+  if (status.active) return fmt::format("stamping session {}", session);
+  if (session == 0) return "standing by";
+  return fmt::format("standing by; session {} is sequencer {}'s", session,
+                     status.session.sequencer_index);
+}
+
+class SequencerServer final : PeerPort::Listener {
+ public:
+  explicit SequencerServer(const Setup& setup)
+      : setup_(setup),
+        port_(setup, node_of(setup.self()), poller_, kPeers),
+        nameplate_(setup.address),
+        doors_(setup, bell_),
+        sequencer_(setup.config.protocol, port_, doors_, net::system_entropy) {
+    poller_.watch(bell_.waker().fd(), kBell);
+    spdlog::info("listening for clients on {}, with {} doors",
+                 setup.config.sequencers[setup.self().index].client_address.text(), doors_.size());
+  }
+
+  [[noreturn]] void run() {
+    Instant next = net::now();
+    for (bool busy = false;;) {
+      wait_until(std::min(next, port_.deadline()), busy);
+      port_.drain(*this);
+      busy = doors_.pass_requests_to(sequencer_);
+      const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
+      next = sequencer_.advance(now);
+      port_.flush();
+      note_session(now);
+      doors_.post();
+    }
+  }
+
+ private:
+  enum Token : std::uint8_t { kPeers, kBell };
+
+  struct Visit {
+    ControllerReport controller;
+    Instant at;
+  };
+
+  // Nothing is stamped while the sequencer lingers, so then the doors need not wake us.
+  void wait_until(Instant deadline, bool busy) {
+    if (busy) {
+      deadline = std::min(deadline, net::now() + setup_.config.protocol.linger);
+    } else {
+      bell_.listen();
+      if (doors_.have_requests()) deadline = {};
+    }
+    for (const net::Ready ready : poller_.wait_until(deadline)) {
+      if (ready.token == kBell) bell_.waker().clear();
+    }
+    bell_.stop_listening();
+  }
+
+  void note_session(Instant now) {
+    const nopaxos::SequencerStatus status = sequencer_.status();
+    if (std::exchange(session_, status.session) != status.session) doors_.announce_session_change();
+    log_.observe(now, [&] { return describe(status); });
+  }
+
+  void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
+    sequencer_.receive(from, message, now);
+  }
+
+  Report on_order(const Order& order, Instant now) override {
+    if (const auto* take_over = std::get_if<TakeOver>(&order)) {
+      sequencer_.take_over(take_over->replaces);
+    }
+    const auto* inquire = std::get_if<Inquire>(&order);
+    if (inquire && inquire->from && inquire->from->index < config::kMaxControllers) {
+      visits_[inquire->from->index] = {*inquire->from, now};
+    }
+
+    SequencerReport report{setup_.report(port_.drops()), sequencer_.status()};
+    doors_.add_counts_to(report);
+    for (const auto& [index, visit] : visits_) {
+      const bool recent = now - visit.at < 4 * setup_.config.protocol.failure_timeout;
+      if (recent) report.controllers.push_back(visit.controller);
+    }
+    return report;
+  }
+
+  const Setup& setup_;
+  net::Poller poller_;
+  Bell bell_;
+  PeerPort port_;
+  Nameplate nameplate_;
+  Doors doors_;
+  nopaxos::Sequencer sequencer_;
+  nopaxos::Session session_;
+  std::map<std::uint8_t, Visit> visits_;  // The latest from each controller.
+  ChangeLog log_;
+};
+
+}  // namespace
+
+void run_sequencer(const Setup& setup) { SequencerServer(setup).run(); }
+
+}  // namespace tidelock::server

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "config/config.h"
+#include "net/faults.h"
+#include "seal/keys.h"
+#include "server/intake.h"
+#include "server/member.h"
+#include "server/process.h"
+#include "server/reports.h"
+
+namespace tidelock::server {
+
+// What a server's command line says.
+struct Invocation {
+  Member member;
+  config::Path config_file;
+  std::string fault_board;  // Empty, except under the bench and the tests.
+
+  [[nodiscard]] Launch launch() const;
+};
+
+// What every server reads before it starts. It also names the process and its log. Throws Error.
+struct Setup {
+  explicit Setup(const Invocation& given);
+
+  [[nodiscard]] Member self() const { return invocation.member; }
+  [[nodiscard]] const net::FaultBoard* faults() const { return board ? &*board : nullptr; }
+  [[nodiscard]] Intake peer_intake() const;  // For `address`.
+  [[nodiscard]] ProcessReport report(const Drops& drops) const;
+
+  Invocation invocation;
+  config::Config config;
+  net::Address address;
+  Charter charter;
+  seal::Keyring keyring;
+  std::optional<net::FaultBoard> board;
+};
+
+// These serve until the process is killed, which is always safe. They throw Error if they cannot.
+[[noreturn]] void run_replica(const Setup& setup);
+[[noreturn]] void run_sequencer(const Setup& setup);
+[[noreturn]] void run_controller(const Setup& setup);
+
+}  // namespace tidelock::server

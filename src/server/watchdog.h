@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "config/config.h"
+#include "nopaxos/status.h"
+
+namespace tidelock::server {
+
+// The controller's judgement, with no I/O: when to have a sequencer replaced, and when to kill one.
+//
+// It measures silence in rounds of its own probes and not in time, so a pause of its own looks like
+// nobody's silence. Whatever it decides is safe, since only the group can move a session.
+class Watchdog {
+ public:
+  class Actions {
+   public:
+    virtual ~Actions() = default;
+    virtual void probe(nopaxos::Node node) = 0;
+    virtual void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) = 0;
+    virtual void kill(std::uint8_t sequencer) = 0;
+  };
+
+  // The group replaces a silent sequencer after one failure timeout. We leave it the first word.
+  static constexpr unsigned kRoundsPerTimeout = 4;
+  static constexpr unsigned kRoundsBeforeReplacing = 3 * kRoundsPerTimeout;
+  static constexpr unsigned kRoundsBeforeKilling = 8 * kRoundsPerTimeout;
+
+  Watchdog(const config::Config& config, std::uint8_t controller, Actions& actions);
+
+  void begin_round();
+  void heard(std::uint8_t sequencer, const nopaxos::SequencerStatus& status);
+  void heard_replica() { rounds_since_any_answer_ = 0; }
+  void exited(std::uint8_t sequencer);
+
+ private:
+  static constexpr unsigned kRoundsBeforeDoubt = kRoundsPerTimeout;
+  static constexpr unsigned kMaxPatience = 64 * kRoundsBeforeKilling;
+
+  struct Watched {
+    bool ours = false;
+    std::optional<nopaxos::SequencerStatus> status;  // Nothing until this process has answered.
+    unsigned silent_rounds = 0;
+    unsigned patience = 2 * kRoundsBeforeKilling;  // More for one that may be slow to start.
+  };
+
+  void judge(std::uint8_t sequencer);
+  void press_for_take_over();
+
+  Actions& actions_;
+  std::uint8_t replicas_;
+  std::vector<Watched> sequencers_;
+  nopaxos::Session latest_;  // The latest session that any sequencer knows of.
+  bool latest_must_go_ = false;
+  unsigned rounds_since_any_answer_ = kRoundsBeforeDoubt;
+};
+
+}  // namespace tidelock::server

@@ -45,19 +45,19 @@ Exit Commands::run(int argc, char** argv) {
     app_.exit(help_or_version);
     return Exit::kDone;
   } catch (const CLI::ParseError& error) {
-    return report(fmt::format("{}; see --help", error.what()));
+    report_error(options_, fmt::format("{}; see --help", error.what()));
   } catch (const std::runtime_error& error) {
-    return report(error.what());
+    report_error(options_, error.what());
   }
+  return Exit::kError;
 }
 
-Exit Commands::report(std::string_view error) const {
-  if (options_.json) {
+void report_error(const Options& options, std::string_view error) {
+  if (options.json) {
     const nlohmann::json object{{"error", error}};
     fmt::print("{}\n", object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   }
   fmt::print(stderr, "tidelock: {}\n", error);
-  return Exit::kError;
 }
 
 }  // namespace tidelock::cli

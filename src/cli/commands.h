@@ -28,6 +28,8 @@ struct Options {
   [[nodiscard]] config::Config load_config() const { return config::load(config_file); }
 };
 
+void report_error(const Options& options, std::string_view error);
+
 // A command is a struct whose fields are its arguments:
 //
 //   struct Greet {
@@ -53,7 +55,6 @@ class Commands {
 
  private:
   CLI::App& add(const std::string& name, const std::string& summary, std::function<Exit()> run);
-  [[nodiscard]] Exit report(std::string_view error) const;
 
   CLI::App app_;
   Options options_;
@@ -62,6 +63,9 @@ class Commands {
 };
 
 // One function for each family, in the file of that name; main() calls them.
+void add_up(Commands& commands);
+void add_servers(Commands& commands);
+void add_operations(Commands& commands);
 void add_lease_grants(Commands& commands);
 void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);

@@ -6,5 +6,9 @@ int main(int argc, char** argv) {
   add_lease_grants(commands);
   add_lease_changes(commands);
   add_lease_reads(commands);
+  commands.begin_family("Running a cluster");
+  add_up(commands);
+  add_operations(commands);
+  add_servers(commands);
   return static_cast<int>(commands.run(argc, argv));
 }

@@ -23,6 +23,7 @@ inline constexpr std::size_t kMaxDoors = 32;
 struct Replica {
   net::Address address;
   Path data;
+  Path marker_directory = "/dev/shm";  // Memory-backed, so that a reboot empties it.
 };
 
 struct Sequencer {

@@ -45,7 +45,8 @@ std::string changes(std::string_view name, const Config& config, auto each_key) 
 
 std::string format(const Config& config, const Path& file) {
   const auto relative = [folder = absolute(file).parent_path()](const Path& path) {
-    return absolute(path).lexically_proximate(folder).string();
+    const std::string inside = absolute(path).lexically_proximate(folder);
+    return inside.starts_with("..") ? absolute(path).string() : inside;
   };
   std::string text = "# A Tidelock cluster. Paths are relative to this file.\n";
   text += line("cluster_id", config.cluster_id);
@@ -55,6 +56,8 @@ std::string format(const Config& config, const Path& file) {
   for (const Replica& replica : config.replicas) {
     text += "\n[[replicas]]\n" + line("address", replica.address);
     text += line("data", relative(replica.data));
+    if (replica.marker_directory == Replica().marker_directory) continue;
+    text += line("marker_directory", relative(replica.marker_directory));
   }
   for (const Sequencer& sequencer : config.sequencers) {
     text += "\n[[sequencers]]\n" + line("client_address", sequencer.client_address);

@@ -33,7 +33,11 @@ class Parser {
  private:
   void read_replicas(Table& root) {
     for (Table& table : root.tables("replicas", 3, nopaxos::kMaxReplicas)) {
-      config_.replicas.push_back({peer_address(table, "address"), folder_ / table.text("data")});
+      Replica replica{peer_address(table, "address"), folder_ / table.text("data")};
+      if (table.has("marker_directory")) {
+        replica.marker_directory = folder_ / table.text("marker_directory");
+      }
+      config_.replicas.push_back(replica);
       table.reject_unknown_keys();
     }
     if (config_.replicas.size() % 2 == 0) root.reject("replicas", "3, 5 or 7 tables");

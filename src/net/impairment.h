@@ -12,8 +12,9 @@
 
 namespace tidelock::net {
 
-// Does to a stream of datagrams what a FaultBoard says. Each datagram must pass exactly one of these
-// on each hop. A stream flows to one station or from one, so its other end tells its links apart.
+// Does to a stream of datagrams what a FaultBoard says. Each datagram must pass exactly one of
+// these on each hop. A stream flows to one station or from one, so its other end tells its links
+// apart.
 class Impairment {
  public:
   using Deliver = absl::FunctionRef<void(const Datagram&)>;

@@ -6,8 +6,8 @@
 namespace tidelock::server {
 
 // A digest of what must be the same on all servers, for ever, or they would reach different results
-// from one log: the cluster's id, the size of its group and its limits. Every disk and every message
-// between servers carries it, so a server that disagrees can take no part.
+// from one log: the cluster's id, the size of its group and its limits. Every disk and every
+// message between servers carries it, so a server that disagrees can take no part.
 using Charter = storage::ClusterId;
 
 [[nodiscard]] Charter charter_of(const config::Config& config);

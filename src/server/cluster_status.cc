@@ -15,7 +15,9 @@ std::optional<std::uint8_t> highest(const auto& reports, auto has_rank, auto ran
   return best;
 }
 
-bool all_answered(const auto& reports) { return std::ranges::count(reports, false, [](auto& report) { return report.has_value(); }) == 0; }
+bool all_answered(const auto& reports) {
+  return std::ranges::count(reports, false, [](auto& report) { return report.has_value(); }) == 0;
+}
 
 }  // namespace
 
@@ -29,7 +31,8 @@ const ProcessReport* ClusterStatus::process(Member member) const {
 
 std::optional<std::uint8_t> ClusterStatus::leader() const {
   return highest(
-      replicas, [](auto& status) { return status.phase == nopaxos::ReplicaStatus::Phase::kLeading; },
+      replicas,
+      [](auto& status) { return status.phase == nopaxos::ReplicaStatus::Phase::kLeading; },
       [](auto& status) { return status.standing.last_normal; });
 }
 

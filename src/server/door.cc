@@ -70,7 +70,8 @@ void Door::from_core(const ToDoor& letter, Instant now) {
 
 void Door::on_output(const nopaxos::Output& output, Instant now) {
   const ByteView answer = encode(nopaxos::Answer{output.call, output.body});
-  if (output.call.value > 0) recent_.answered({output.connection, output.call}, proof_, answer, now);
+  if (output.call.value > 0)
+    recent_.answered({output.connection, output.call}, proof_, answer, now);
 
   Parcel& parcel = parcel_with_room(output.connection, proof_.size() + answer.size());
   if (std::exchange(parcel.proof, proof_number_) != proof_number_) parcel.messages.append(proof_);

@@ -10,8 +10,8 @@
 
 namespace tidelock::server {
 
-// Takes in a server's datagrams, through whatever faults are in force. Faults between servers strike
-// here, at the receiver, so each copy of a multicast has its own luck.
+// Takes in a server's datagrams, through whatever faults are in force. Faults between servers
+// strike here, at the receiver, so each copy of a multicast has its own luck.
 class Intake {
  public:
   using Handler = absl::FunctionRef<void(const net::Datagram&, Instant now)>;

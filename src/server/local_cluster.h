@@ -2,8 +2,9 @@
 
 #include <sys/types.h>
 
-#include <functional>
-#include <memory>
+#include <list>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -11,6 +12,8 @@
 #include "net/faults.h"
 #include "server/cluster_status.h"
 #include "server/member.h"
+#include "server/operator.h"
+#include "server/process.h"
 
 namespace tidelock::server {
 
@@ -24,21 +27,21 @@ class LocalCluster {
   };
 
   // A cluster in `folder` on a loopback address that no other uses. Change it as you like.
+  // Its markers go with its LocalCluster, so a second one finds it as if after a reboot.
   [[nodiscard]] static config::Config scratch_config(const config::Path& folder);
 
   // Saves `config` as `file` and initializes the cluster, unless that file exists. Then starts the
   // replicas and controllers, which log to files beside it. Throws Error.
-  LocalCluster(const config::Path& file, const config::Config& config, Options options);
+  LocalCluster(const config::Path& file, const config::Config& config, const Options& options);
   ~LocalCluster();
 
-  [[nodiscard]] const config::Config& config() const;
-  [[nodiscard]] const config::Path& config_file() const;
+  [[nodiscard]] const config::Config& config() const { return config_; }
+  [[nodiscard]] const config::Path& config_file() const { return file_; }
 
   // Returns as soon as all have answered. No network fault touches it.
   ClusterStatus status(Duration patience = 100ms);
   // Returns the first status that `wanted` accepts; after `patience`, throws why there is none.
-  ClusterStatus await(const std::function<bool(const ClusterStatus&)>& wanted,
-                      Duration patience = 30s);
+  ClusterStatus await(const Operator::Wanted& wanted, Duration patience = 30s);
   [[nodiscard]] pid_t pid(Member member) const;  // Zero if it is not running.
   [[nodiscard]] config::Path log_file(Member member) const;
   [[nodiscard]] std::string last_words(Member member) const;  // The last line of its log.
@@ -50,6 +53,7 @@ class LocalCluster {
 
   void back_up(std::uint8_t replica);    // Copies its disk, while it runs.
   void roll_back(std::uint8_t replica);  // Kills it and puts that copy back.
+  void reboot(std::uint8_t replica);     // Kills it and loses its marker, as a power cut does.
   void wipe(std::uint8_t replica);       // Kills it and empties its disk.
 
   // These take effect at once, and stick to the member when its process is replaced.
@@ -60,8 +64,17 @@ class LocalCluster {
   void delay_syncs(std::uint8_t replica, Duration delay);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  net::FaultBoard& board();
+  [[nodiscard]] std::optional<Process> find(Member member) const;
+
+  config::Path file_;
+  config::Config config_;
+  config::Path program_;
+  Operator operator_;
+  std::optional<net::FaultBoard> board_;
+  std::list<Tether> tethers_;  // Those of dead controllers too, whose sequencers may live on.
+  std::map<Member, Process> children_;
+  std::map<Member, Process> paused_;
 };
 
 }  // namespace tidelock::server

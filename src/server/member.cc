@@ -1,5 +1,6 @@
 #include "server/member.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/error.h"
@@ -33,6 +34,20 @@ bool exists(Member member, const config::Config& config) {
   return member.index < count_of(member.role, config);
 }
 
+void require_member(Member member, const config::Config& config) {
+  if (!exists(member, config)) {
+    throw Error("there is no {}: the configuration has {}, numbered from 0", member.name(),
+                count_of(member.role, config));
+  }
+}
+
+bool is_run_by_controller(Member member, const config::Config& config) {
+  return member.role == kSequencer &&
+         std::ranges::any_of(config.controllers, [&](const config::Controller& controller) {
+           return std::ranges::count(controller.sequencers, member.index) > 0;
+         });
+}
+
 std::vector<Member> members_of(const config::Config& config) {
   std::vector<Member> members;
   each_member(config, [&](Member member) { members.push_back(member); });
@@ -48,9 +63,7 @@ std::vector<nopaxos::Node> nodes_of(const config::Config& config) {
 }
 
 const net::Address& address_of(Member member, const config::Config& config) {
-  if (!exists(member, config)) {
-    throw Error("there is no {}: the configuration has {}, numbered from 0", member.name(), count_of(member.role, config));
-  }
+  require_member(member, config);
   if (member.role == kReplica) return config.replicas[member.index].address;
   if (member.role == kController) return config.controllers[member.index].address;
   return config.sequencers[member.index].peer_address;

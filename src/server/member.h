@@ -48,6 +48,8 @@ constexpr net::Station station_of(Member member) {
 inline constexpr net::Station kClientStation = net::kMaxStations - 1;
 
 [[nodiscard]] bool exists(Member member, const config::Config& config);
+void require_member(Member member, const config::Config& config);  // Throws Error unless it exists.
+[[nodiscard]] bool is_run_by_controller(Member member, const config::Config& config);
 [[nodiscard]] std::vector<Member> members_of(const config::Config& config);
 [[nodiscard]] std::vector<nopaxos::Node> nodes_of(const config::Config& config);
 

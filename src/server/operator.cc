@@ -41,7 +41,7 @@ ClusterStatus Operator::survey(Duration patience) {
   const Instant give_up_at = net::now() + patience;
   for (Instant ask_at = net::now(); !awaited.empty() && net::now() < give_up_at;) {
     if (net::now() >= ask_at) {
-      for (const nopaxos::Node node : awaited) order(node, Inquire{});
+      for (const nopaxos::Node node : awaited) port_.send(node, {number_, Inquire{}});
       ask_at = net::now() + kAskAgainAfter;
     }
     poller_.wait_until(std::min(ask_at, give_up_at));
@@ -51,15 +51,15 @@ ClusterStatus Operator::survey(Duration patience) {
     });
     std::erase_if(awaited, [&](nopaxos::Node node) { return status.process(member_at(node)); });
     while (const auto down = port_.socket().take_unreachable()) {
-      std::erase_if(awaited, [&](auto node) { return address_of(member_at(node), config_) == down; });
+      std::erase_if(awaited,
+                    [&](auto node) { return address_of(member_at(node), config_) == down; });
     }
   }
   status.complaint = port_.take_complaint();
   return status;
 }
 
-ClusterStatus Operator::await(const std::function<bool(const ClusterStatus&)>& wanted,
-                              Duration patience) {
+ClusterStatus Operator::await(const Wanted& wanted, Duration patience) {
   const Instant give_up_at = net::now() + patience;
   while (true) {
     ClusterStatus status = survey(kSurveyPatience);
@@ -68,6 +68,16 @@ ClusterStatus Operator::await(const std::function<bool(const ClusterStatus&)>& w
   }
 }
 
-void Operator::order(nopaxos::Node to, const Order& order) { port_.send(to, {number_, order}); }
+ClusterStatus Operator::insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
+                               Duration patience) {
+  port_.send(to, {number_, order});
+  return await(
+      [&](const ClusterStatus& status) {
+        if (wanted(status)) return true;
+        port_.send(to, {number_, order});
+        return false;
+      },
+      patience);
+}
 
 }  // namespace tidelock::server

@@ -11,14 +11,17 @@ namespace tidelock::server {
 // Asks and instructs the servers of a running cluster. It needs the cluster key.
 class Operator {
  public:
+  using Wanted = std::function<bool(const ClusterStatus&)>;
+
   explicit Operator(const config::Config& config);  // Which must outlive it. Throws Error.
 
   // Returns when every server has answered or proved to be down, or after `patience`.
   ClusterStatus survey(Duration patience);
   // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
-  ClusterStatus await(const std::function<bool(const ClusterStatus&)>& wanted, Duration patience);
-
-  void order(nopaxos::Node to, const Order& order);  // It may be lost.
+  ClusterStatus await(const Wanted& wanted, Duration patience);
+  // The same, repeating an order meanwhile.
+  ClusterStatus insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
+                       Duration patience);
 
  private:
   static constexpr Duration kAskAgainAfter = 20ms;

@@ -7,7 +7,10 @@ namespace tidelock::server {
 
 OperatorPort::OperatorPort(const config::Config& config, const seal::Keyring& keyring,
                            const net::Address& local, Intake intake)
-    : config_(config), socket_(local), intake_(std::move(intake)), channel_(keyring, std::nullopt) {}
+    : config_(config),
+      socket_(local),
+      intake_(std::move(intake)),
+      channel_(keyring, std::nullopt) {}
 
 void OperatorPort::send(nopaxos::Node to, const Numbered<Order>& order) {
   Bytes datagram;

@@ -27,7 +27,8 @@ class RecentCalls {
     kAnswered,  // See reply().
   };
 
-  // A stamp may become a no-op, so a retry is held back only for twice the usual wait, within these.
+  // A stamp may become a no-op, so a retry is held back only for twice the usual wait, within
+  // these.
   static constexpr Duration kShortestHold = 5ms;
   static constexpr Duration kLongestHold = 250ms;
 

@@ -1,12 +1,13 @@
-// A replica's process: one thread for the network, the protocol and the leases. The disk has its own.
+// A replica's process: one thread for the network, the protocol and the leases. The disk has its
+// own.
 #include <spdlog/spdlog.h>
 
-#include "base/error.h"
 #include "leases/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/replica.h"
 #include "server/change_log.h"
+#include "server/init.h"
 #include "server/peer_port.h"
 #include "server/words.h"
 #include "storage/posix_disk.h"
@@ -28,9 +29,7 @@ class ReplicaServer final : PeerPort::Listener {
       : setup_(setup),
         owner_{setup.charter, setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
-        disk_({.directory = setup.config.replicas[owner_.replica].data,
-               .owner = owner_,
-               .wake = [this] { disk_progress_.wake(); }}),
+        disk_(disk_options(setup.config, owner_.replica, [this] { disk_progress_.wake(); })),
         storage_(disk_, owner_, net::system_entropy, setup.config.layout),
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
@@ -38,6 +37,7 @@ class ReplicaServer final : PeerPort::Listener {
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_progress_.fd(), kDisk);
     spdlog::info("listening on {}, with data in {}", setup.address.text(), disk_.name());
+    if (!disk_.marker_problem().empty()) spdlog::warn("{}", disk_.marker_problem());
     if (!storage_.doubt().empty()) spdlog::warn("{}", storage_.doubt());
   }
 

@@ -15,12 +15,13 @@ void Watchdog::begin_round() {
   // If no sequencer answers, the fault may be ours. Only an answer from elsewhere rules that out.
   const bool deaf = ++rounds_since_any_answer_ > kRoundsBeforeDoubt;
   if (rounds_since_any_answer_ > 1) {
-    for (std::uint8_t index = 0; index < replicas_; ++index) actions_.probe(nopaxos::replica_node(index));
+    for (std::uint8_t index = 0; index < replicas_; ++index)
+      actions_.probe(nopaxos::replica_node(index));
   }
   for (std::size_t index = 0; index < sequencers_.size(); ++index) {
     Watched& watched = sequencers_[index];
-    watched.silent_rounds = deaf ? std::min(watched.silent_rounds, kRoundsBeforeDoubt)
-                                 : watched.silent_rounds + 1;
+    watched.silent_rounds =
+        deaf ? std::min(watched.silent_rounds, kRoundsBeforeDoubt) : watched.silent_rounds + 1;
     if (watched.ours) judge(index);
     actions_.probe(nopaxos::sequencer_node(index));
   }

@@ -1,0 +1,110 @@
+// The commands that make a cluster and run its servers.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "net/udp_socket.h"
+#include "server/init.h"
+#include "server/setup.h"
+
+namespace tidelock::cli {
+namespace {
+
+using server::Member;
+
+struct Init {
+  std::vector<unsigned> replicas;
+
+  void declare(CLI::App& app) {
+    app.add_option("--replica", replicas, "Make only this replica's data directory")
+        ->type_name("INDEX")
+        ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+    app.footer(
+        "Makes whatever is missing: the configuration (a cluster on this machine), the keys, and\n"
+        "the data directories of the replicas whose addresses are this machine's. It never\n"
+        "overwrites. To replace a replica of a live cluster, do not run it: just start the "
+        "replica.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    std::vector<std::string> made;
+    const auto note = [&](bool created, const config::Path& path) {
+      if (created) made.push_back(path);
+    };
+    const config::Path file = options.config_file;
+    if (replicas.empty() && !exists(file)) {
+      note(server::create_config(file, server::default_config(file)), file);
+    }
+    const config::Config config = options.load_config();
+    const std::vector<unsigned> chosen = replicas.empty() ? local_replicas(config) : named(config);
+    if (replicas.empty()) {
+      note(server::create_cluster_key(config), config.cluster_key);
+      note(server::create_client_key(config), config.client_key);
+    }
+    for (const unsigned index : chosen) {
+      note(server::create_disk(config, index), config.replicas[index].data);
+    }
+
+    if (made.empty()) throw Error("all of it exists already, so nothing was changed");
+    if (options.json) {
+      fmt::print("{}\n", nlohmann::json{{"created", made}}.dump());
+    } else {
+      for (const std::string& path : made) fmt::print("created {}\n", path);
+    }
+    return Exit::kDone;
+  }
+
+  static std::vector<unsigned> local_replicas(const config::Config& config) {
+    std::vector<unsigned> local;
+    for (unsigned index = 0; index < config.replicas.size(); ++index) {
+      const net::Address any_port = config.replicas[index].address.with_port(0);
+      if (net::UdpSocket::is_free(any_port)) local.push_back(index);
+    }
+    return local;
+  }
+
+  [[nodiscard]] std::vector<unsigned> named(const config::Config& config) const {
+    for (const unsigned index : replicas) require_member(server::replica_member(index), config);
+    if (!exists(config.cluster_key)) {
+      throw Error("{} is missing; copy it from the machine where `tidelock init` made it",
+                  config.cluster_key.string());
+    }
+    return replicas;
+  }
+};
+
+template <Member::Role kRole, void (*kRun)(const server::Setup&)>
+struct Serve {
+  unsigned index = 0;
+  std::string fault_board;
+
+  void declare(CLI::App& app) {
+    app.add_option("index", index, "Its place in the configuration, from 0")
+        ->required()
+        ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+    app.add_option("--faults", fault_board, "For the bench and the tests: obey this fault board")
+        ->type_name("FILE");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const Member member{kRole, static_cast<std::uint8_t>(index)};
+    kRun(server::Setup({member, options.config_file, fault_board}));
+    return Exit::kError;
+  }
+};
+
+}  // namespace
+
+void add_servers(Commands& commands) {
+  using enum Member::Role;
+  commands.add<Init>("init", "Make a new cluster's keys and data directories");
+  commands.add<Serve<kReplica, server::run_replica>>("replica", "Run one replica");
+  commands.add<Serve<kController, server::run_controller>>(
+      "controller", "Run one controller, which starts and watches its machine's sequencers");
+  commands.add<Serve<kSequencer, server::run_sequencer>>("sequencer",
+                                                         "Run one sequencer by itself");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,174 @@
+#include "cli/status_view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "server/diagnosis.h"
+#include "server/words.h"
+
+namespace tidelock::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using server::ClusterStatus;
+using server::Member;
+
+Json to_json(const nopaxos::Events& events) {
+  Json json;
+  for (std::size_t i = 0; i < events.counts.size(); ++i) {
+    json[std::string(nopaxos::kEventNames[i])] = events.counts[i];
+  }
+  return json;
+}
+
+Json to_json(const server::Drops& drops) {
+  Json json{{"other_configuration", drops.other_charter}};
+  for (std::size_t i = 0; i < drops.by_cause.size(); ++i) {
+    json[std::string(seal::name(static_cast<seal::Drop>(i)))] = drops.by_cause[i];
+  }
+  return json;
+}
+
+Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
+  const server::ReplicaReport& report = *cluster.replicas[index];
+  const nopaxos::ReplicaStatus& status = report.status;
+  const auto leader = cluster.leader();
+  return {{"state", server::name(status.phase)},
+          {"trust", server::name(status.standing.trust)},
+          {"voting", cluster.votes(index)},
+          {"lag", leader ? Json(lead(cluster.replicas[*leader]->status.end, status.end)) : Json()},
+          {"incarnation", text_of(status.incarnation)},
+          {"view", status.standing.last_normal.number.value},
+          {"promised_view", status.standing.promised.number.value},
+          {"session", status.session.number.value},
+          {"trimmed", status.trimmed.value},
+          {"sync_point", status.standing.sync_point.value},
+          {"executed", status.executed.value},
+          {"durable", status.durable.value},
+          {"end", status.end.value},
+          {"waiting_for", status.waiting_for},
+          {"leases", report.leases},
+          {"waiters", report.waiters},
+          {"clients", report.clients},
+          {"counters", to_json(status.events)}};
+}
+
+Json sequencer_json(const server::SequencerReport& report) {
+  Json counters = to_json(report.status.events);
+  counters["retries_held_back"] = report.doors.retries_held_back;
+  counters["retries_answered"] = report.doors.retries_answered;
+  return {{"state", report.status.active ? "stamping" : "standby"},
+          {"session", report.status.session.number.value},
+          {"stamped", report.status.stamped.value},
+          {"saved", report.status.saved.value},
+          {"in_flight", report.status.requests_in_flight},
+          {"connections", report.doors.connections},
+          {"counters", std::move(counters)}};
+}
+
+Json member_json(Member member, const ClusterStatus& status, const config::Config& config) {
+  Json json{{"index", member.index}, {"address", address_of(member, config).text()}};
+  const server::ProcessReport* process = status.process(member);
+  json["state"] = process ? "watching" : "silent";
+  if (!process) return json;
+
+  json["pid"] = process->pid;
+  if (member.role == Member::Role::kReplica) {
+    json.update(replica_json(status, member.index));
+  } else if (member.role == Member::Role::kSequencer) {
+    json.update(sequencer_json(*status.sequencers[member.index]));
+  } else {
+    json["counters"] = {
+        {"sequencers_started", status.controllers[member.index]->sequencers_started}};
+  }
+  json["dropped"] = to_json(process->drops);
+  return json;
+}
+
+std::string cell(const Json& object, const std::string& key) {
+  const Json value = object.value(key, Json());
+  if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string table(const Json& servers, const std::string& role, std::vector<std::string> keys) {
+  keys.insert(keys.begin(), {"index", "address", "pid", "state"});
+  std::vector<std::string> lines(1 + servers.size());
+  for (const std::string& key : keys) {
+    std::size_t indent = 0;
+    for (const std::string& line : lines)
+      indent = std::max(indent, line.empty() ? 0 : line.size() + 2);
+    for (std::size_t row = 0; row < lines.size(); ++row) {
+      lines[row].resize(indent, ' ');
+      lines[row] += row > 0 ? cell(servers[row - 1], key) : key == "index" ? role : key;
+    }
+  }
+  return servers.empty() ? "" : fmt::format("\n\n{}", fmt::join(lines, "\n"));
+}
+
+// One line for each sum, over all servers, that is not zero.
+std::string totals(const Json& cluster, const std::string& group) {
+  std::map<std::string, std::uint64_t> sums;
+  for (const char* role : {"replicas", "sequencers", "controllers"}) {
+    for (const Json& server : cluster[role]) {
+      if (!server.contains(group)) continue;
+      for (const auto& [name, count] : server[group].items())
+        sums[name] += count.get<std::uint64_t>();
+    }
+  }
+  std::string text;
+  for (const auto& [name, sum] : sums) {
+    if (sum > 0) text += fmt::format("\n{:>12}  {}", sum, name);
+  }
+  return text.empty() ? "" : fmt::format("\n\n{}, summed over the running servers{}", group, text);
+}
+
+}  // namespace
+
+std::string text_of(nopaxos::Incarnation incarnation) {
+  return fmt::format("{:016x}", incarnation.value);
+}
+
+Json status_json(const ClusterStatus& status, const config::Config& config) {
+  const auto leader = status.leader();
+  const auto sequencer = status.active_sequencer();
+  const nopaxos::ReplicaStatus* leading = leader ? &status.replicas[*leader]->status : nullptr;
+  Json json{{"serving", status.serving()},
+            {"healthy", status.healthy()},
+            {"leader", leader ? Json(*leader) : Json()},
+            {"view", leading ? Json(leading->standing.last_normal.number.value) : Json()},
+            {"sequencer", sequencer ? Json(*sequencer) : Json()},
+            {"session", leading ? Json(leading->session.number.value) : Json()}};
+  for (const char* list : {"findings", "replicas", "sequencers", "controllers"}) {
+    json[list] = Json::array();
+  }
+  for (const server::Finding& finding : diagnose(status, config)) {
+    json["findings"].push_back({{"problem", finding.problem}, {"advice", finding.advice}});
+  }
+  for (const Member member : server::members_of(config)) {
+    json[member.role_name() + "s"].push_back(member_json(member, status, config));
+  }
+  return json;
+}
+
+std::string status_text(const ClusterStatus& status, const config::Config& config) {
+  const Json json = status_json(status, config);
+  std::string text = "NOT SERVING";
+  if (status.serving()) {
+    text = fmt::format("serving: replica {} leads view {}; sequencer {} stamps session {}",
+                       cell(json, "leader"), cell(json, "view"), cell(json, "sequencer"),
+                       cell(json, "session"));
+  }
+  for (const Json& finding : json["findings"]) {
+    text += fmt::format("\n  ! {}\n    {}", cell(finding, "problem"), cell(finding, "advice"));
+  }
+  text += table(json["replicas"], "replica", {"trust", "voting", "lag", "leases", "incarnation"});
+  text += table(json["sequencers"], "sequencer", {"session", "in_flight", "connections"});
+  text += table(json["controllers"], "controller", {});
+  return text + totals(json, "counters") + totals(json, "dropped");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,18 @@
+// What `tidelock status` prints.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "server/cluster_status.h"
+
+namespace tidelock::cli {
+
+[[nodiscard]] nlohmann::ordered_json status_json(const server::ClusterStatus& status,
+                                                 const config::Config& config);
+[[nodiscard]] std::string status_text(const server::ClusterStatus& status,
+                                      const config::Config& config);
+
+[[nodiscard]] std::string text_of(nopaxos::Incarnation incarnation);
+
+}  // namespace tidelock::cli

@@ -1,0 +1,99 @@
+#include "server/init.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "net/entropy.h"
+#include "net/udp_socket.h"
+#include "seal/key_file.h"
+#include "server/charter.h"
+#include "server/member.h"
+#include "storage/storage.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint16_t kFirstPort = 7400;
+constexpr std::uint16_t kPortsEach = 10;
+constexpr std::uint16_t kLastPort = 7900;
+
+bool has_free_ports(const config::Config& config) {
+  return std::ranges::all_of(members_of(config), [&](Member member) {
+    return net::UdpSocket::is_free(address_of(member, config)) &&
+           (member.role != Member::Role::kSequencer ||
+            net::UdpSocket::is_free(config.sequencers[member.index].client_address));
+  });
+}
+
+// Whether `file` has yet to be made. If so, its folder now exists.
+bool prepare_for(const config::Path& file) {
+  if (fs::exists(file)) return false;
+  fs::create_directories(fs::absolute(file).parent_path());
+  return true;
+}
+
+}  // namespace
+
+config::Config default_config(const config::Path& file) {
+  const net::Address loopback = net::Address::resolve("127.0.0.1:0");
+  for (std::uint16_t port = kFirstPort; port < kLastPort; port += kPortsEach) {
+    config::Config config = config::on_one_machine(file.parent_path(), loopback.with_port(port));
+    if (has_free_ports(config)) return config;
+  }
+  throw Error("there are no {} free UDP ports in a row from {} to {} on 127.0.0.1", kPortsEach,
+              kFirstPort, kLastPort);
+}
+
+bool create_config(const config::Path& file, const config::Config& config) {
+  if (!prepare_for(file)) return false;
+  const std::string text = config::format(config, file);
+  const std::string action = "write " + file.string();
+  const net::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644),
+                            action);
+  if (::write(out.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(out.get()) < 0) {
+    const std::string reason = net::last_error();
+    fs::remove(file);
+    throw Error("cannot {}: {}", action, reason);
+  }
+  return true;
+}
+
+bool create_cluster_key(const config::Config& config) {
+  if (!prepare_for(config.cluster_key)) return false;
+  seal::write_key_file(config.cluster_key, seal::to_text(seal::Keyring::generate()));
+  return true;
+}
+
+bool create_client_key(const config::Config& config) {
+  if (!prepare_for(config.client_key)) return false;
+  const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+  seal::write_key_file(config.client_key, seal::to_text(keyring.issue(seal::kFirstCredential)));
+  return true;
+}
+
+bool create_disk(const config::Config& config, std::uint8_t replica) {
+  const storage::PosixDisk::Options options = disk_options(config, replica);
+  if (fs::exists(options.directory)) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(options.directory)) {
+      if (entry.is_regular_file()) return false;
+    }
+  }
+  storage::PosixDisk disk(options);
+  storage::format(disk, options.owner, net::system_entropy);
+  return true;
+}
+
+storage::PosixDisk::Options disk_options(const config::Config& config, std::uint8_t replica,
+                                         std::function<void()> wake) {
+  return {.directory = config.replicas.at(replica).data,
+          .owner = {charter_of(config), replica},
+          .marker_directory = config.replicas[replica].marker_directory,
+          .wake = std::move(wake)};
+}
+
+}  // namespace tidelock::server

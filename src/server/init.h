@@ -1,0 +1,24 @@
+// Making a cluster. Nothing here overwrites anything, and each step may be repeated.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "config/config.h"
+#include "storage/posix_disk.h"
+
+namespace tidelock::server {
+
+// A cluster on 127.0.0.1 with its data beside `file`, on the first free ports from 7400.
+[[nodiscard]] config::Config default_config(const config::Path& file);
+
+// These return false if it was there already, and throw Error if they fail.
+bool create_config(const config::Path& file, const config::Config& config);
+bool create_cluster_key(const config::Config& config);
+bool create_client_key(const config::Config& config);
+bool create_disk(const config::Config& config, std::uint8_t replica);
+
+[[nodiscard]] storage::PosixDisk::Options disk_options(
+    const config::Config& config, std::uint8_t replica, std::function<void()> wake = [] {});
+
+}  // namespace tidelock::server

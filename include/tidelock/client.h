@@ -45,7 +45,7 @@ class Client {
   ~Client();
 
   // Names are 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order
-  // that they came. It is not re-entrant: a client that holds a name is refused it.
+  // that they came. It is not re-entrant: a holder that asks again is like anybody else.
   Pending<Lease> acquire(std::string name, LeaseOptions options = {});
   // Up to 16 names, all or none, without waiting. The leases are independent, and in that order.
   Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names,

@@ -17,8 +17,9 @@ struct Failure {
     kBusy,         // Others hold the name, or are ahead in line.
     kGone,         // The lease or ticket has ended, or the handle is wrong.
     kRevoked,      // The lease runs to its deadline and no further.
-    kFull,         // One of the service's tables is at its limit.
+    kFull,         // One of the service's tables, or a quota, is at its limit.
     kInvalid,      // A bad name, TTL, limit or value.
+    kDenied,       // This client's key does not give the right to do that.
     kRejected,     // The cluster does not accept this client's key or version.
     kNotExecuted,  // The service did not answer in time. Calling again is safe.
 

@@ -20,23 +20,25 @@ Failure to_failure(const leases::Busy& busy) {
   return {Code::kBusy, std::move(message), to_public(lease)};
 }
 
-Failure to_failure(const leases::Failed& failed) {
-  const auto failure = [&](Code code, const char* otherwise) {
-    return Failure{code, failed.message.empty() ? otherwise : failed.message};
-  };
+Code to_code(leases::Failed::Reason reason) {
   using enum leases::Failed::Reason;
-  switch (failed.reason) {
+  switch (reason) {
     case kInvalid:
-      return failure(Code::kInvalid, "the request is invalid");
+      return Code::kInvalid;
     case kGone:
-      return failure(Code::kGone, "the lease or ticket has ended, or the handle is wrong");
+      return Code::kGone;
     case kRevoked:
-      return failure(Code::kRevoked, "the lease was revoked");
+      return Code::kRevoked;
     case kFull:
-      return failure(Code::kFull, "the service is full");
-    default:
-      return {Code::kUnknown, "the service no longer knows whether the request took effect"};
+      return Code::kFull;
+    case kDenied:
+      return Code::kDenied;
+    case kTooManyInFlight:
+    case kAcknowledged:
+    case kUnknownClient:
+      break;
   }
+  return Code::kUnknown;
 }
 
 }  // namespace
@@ -73,8 +75,8 @@ Revocation to_public(const leases::Revoked& revoked) {
 
 Failure to_failure(const client::Reply& reply, const Engine& engine) {
   if (const auto* busy = reply.as<leases::Busy>()) return to_failure(*busy);
-  if (reply.result && std::holds_alternative<leases::Failed>(*reply.result)) {
-    return to_failure(std::get<leases::Failed>(*reply.result));
+  if (const auto* failed = reply.result ? std::get_if<leases::Failed>(&*reply.result) : nullptr) {
+    return {to_code(failed->reason), failed->message};
   }
   const bool sent_a_write = reply.number != leases::RequestNumber{};
   return engine.explain_silence(sent_a_write && reply.outcome != client::Outcome::kNotExecuted);

@@ -63,6 +63,8 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
       return {"full", Exit::kRefused};
     case kInvalid:
       return {"invalid", Exit::kError};
+    case kDenied:
+      return {"denied", Exit::kError};
     case kRejected:
       return {"rejected", Exit::kError};
     case kNotExecuted:

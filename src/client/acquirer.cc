@@ -35,7 +35,7 @@ void Acquirer::redeem(leases::Handle ticket, Bytes name, leases::Terms terms, In
 
 void Acquirer::stop_waiting(Instant now) {
   for (Attempt& attempt : attempts_) {
-    attempt.wait_until = now;
+    attempt.wait_until = std::min(attempt.wait_until, now);
     if (attempt.timer) attempt.timer->set(now);
   }
 }
@@ -61,38 +61,44 @@ void Acquirer::ask(Attempts::iterator attempt, leases::Operation operation, Inst
 }
 
 void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
-  const Instant now = reply.ended;
   attempt->asking = false;
   if (const auto* one = reply.as<leases::Granted>()) return on_granted(attempt, one->ttl, reply);
   if (const auto* all = reply.as<leases::GrantedAll>()) return on_granted(attempt, all->ttl, reply);
   if (reply.as<leases::Queued>() != nullptr) return on_queued(attempt, reply);
-  if (!attempt->place) return end(attempt, {.ending = Ending::kNotGranted, .reply = reply});
+  if (!attempt->place) return end(attempt, {.reply = reply});
 
-  // A Confirm has failed. Unless the service says that the place is gone, it is worth another.
+  // A Confirm has failed.
+  if (reply.failed_as(leases::Failed::Reason::kGone)) {
+    return join_again_or_end(attempt, {.ending = Ending::kWaitOver, .reply = reply});
+  }
+  if (reply.outcome == Outcome::kDone) return end(attempt, {.reply = reply});
   attempt->last_reply = reply;
-  if (!reply.failed_as(leases::Failed::Reason::kGone)) return poll_later(*attempt, now);
-  forget_place(*attempt);
-  if (now >= attempt->wait_until)
-    return end(attempt, {.ending = Ending::kWaitOver, .reply = reply});
-  join(attempt, std::chrono::ceil<Millis>(attempt->wait_until - now), now);
+  poll_later(*attempt, reply.ended);
 }
 
 void Acquirer::on_granted(Attempts::iterator attempt, Millis ttl, const Reply& reply) {
   const Instant now = reply.ended;
   const Instant until = believe_until(reply.first_sent, ttl);
   const Handles handles = handles_won(attempt->operation, *reply.result);
+  if (until <= now) {
+    for (const leases::Handle handle : handles) client_.write(leases::Release{handle}, now, {});
+    return join_again_or_end(attempt, {.ending = Ending::kTooLate, .reply = reply});
+  }
 
-  Acquired acquired{.ending = now < until ? Ending::kGranted : Ending::kTooLate, .reply = reply};
+  Acquired acquired{.ending = Ending::kGranted, .reply = reply};
   for (std::size_t i = 0; i < handles.size(); ++i) {
-    if (acquired.ending == Ending::kTooLate) {
-      client_.write(leases::Release{handles[i]}, now, {});
-      continue;
-    }
     Belief belief{std::move(attempt->names[i]), handles[i].token, attempt->terms.limit, until};
     acquired.holdings.push_back(std::make_shared<Holding>(
         client_, std::move(belief), handles[i].secret, ttl, attempt->claim.upkeep, now));
   }
   end(attempt, std::move(acquired));
+}
+
+void Acquirer::join_again_or_end(Attempts::iterator attempt, Acquired&& acquired) {
+  const Instant now = acquired.reply.ended;
+  if (now >= attempt->wait_until) return end(attempt, std::move(acquired));
+  forget_place(*attempt);
+  join(attempt, std::chrono::ceil<Millis>(attempt->wait_until - now), now);
 }
 
 void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {
@@ -103,7 +109,7 @@ void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {
                            [this, attempt](Instant now) { on_timer(attempt, now); });
     connection.await_turn(place.token, *attempt->timer);
   }
-  if (!attempt->place) return end(attempt, {.ending = Ending::kNotGranted, .reply = reply});
+  if (!attempt->place) return end(attempt, {.reply = reply});
   attempt->last_reply = reply;
   poll_later(*attempt, reply.ended);
   if (const ReplyHandler tell = std::exchange(attempt->claim.on_queued, {})) tell(reply);

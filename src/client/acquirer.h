@@ -37,7 +37,8 @@ class Acquirer {
   Acquirer& operator=(const Acquirer&) = delete;
   ~Acquirer();
 
-  // Waits for up to `wait`. A waiter that misses its turn joins the line again.
+  // Waits for up to `wait`. A waiter that misses its turn, or hears of its grant too late, joins
+  // the line again.
   void acquire(Bytes name, leases::Terms terms, leases::Millis wait, Instant now, Claim claim);
   void acquire_all(std::vector<Bytes> names, leases::Terms terms, Instant now, Claim claim);
   // The ticket decides the name and the limit. Here they only label the Belief.
@@ -64,6 +65,7 @@ class Acquirer {
   Attempts::iterator begin(std::vector<Bytes> names, leases::Terms terms, Claim claim);
   void ask(Attempts::iterator attempt, leases::Operation operation, Instant now);
   void join(Attempts::iterator attempt, leases::Millis wait, Instant now);
+  void join_again_or_end(Attempts::iterator attempt, Acquired&& acquired);
   void on_reply(Attempts::iterator attempt, const Reply& reply);
   void on_granted(Attempts::iterator attempt, leases::Millis ttl, const Reply& reply);
   void on_queued(Attempts::iterator attempt, const Reply& reply);

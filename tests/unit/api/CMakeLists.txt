@@ -1,0 +1,1 @@
+tidelock_test(api tidelock_api)

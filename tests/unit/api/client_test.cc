@@ -1,0 +1,140 @@
+#include "tidelock/client.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <latch>
+
+#include "unit/api/loopback_service.h"
+
+namespace tidelock {
+namespace {
+
+using Code = Failure::Code;
+using ::testing::HasSubstr;
+
+struct Api : ::testing::Test {
+  testing::LoopbackService service;
+  Client ada{{.config_file = service.config_file}};
+  Client bob{{.config_file = service.config_file}};
+};
+
+TEST_F(Api, ALeaseKeepsOthersOutUntilItIsDestroyed) {
+  std::optional lease = ada.acquire("printer", {.ttl = 1h, .value = "ada"}).wait().value();
+  const Token token = lease->token();
+  EXPECT_TRUE(lease->safe());
+  EXPECT_TRUE(bob.validate("printer", token).wait()->current);
+
+  const Failure refusal = bob.acquire("printer").wait().failure();
+  EXPECT_EQ(refusal.code, Code::kBusy);
+  EXPECT_EQ(refusal.busy.value().holders.at(0).value, "ada");
+
+  Pending<Lease> waiting = bob.acquire("printer", {.wait = 1min});
+  lease.reset();
+  EXPECT_GT(waiting.wait()->token(), token);
+}
+
+TEST_F(Api, ALeaseThatNobodyCollectsIsReleased) {
+  std::ignore = ada.acquire("printer", {.ttl = 1h});
+  ada.acquire("scanner").wait().value();
+  EXPECT_TRUE(bob.acquire("printer", {.wait = 1min}).wait());
+}
+
+TEST_F(Api, ThousandsOfCallsCanBeInFlight) {
+  constexpr int kCalls = 2000;
+  std::vector<Lease> leases;
+  std::latch ended(kCalls);
+  for (int i = 0; i < kCalls; ++i) {
+    ada.acquire("machine/" + std::to_string(i), {.ttl = 1h}).then([&](Result<Lease> lease) {
+      if (lease) leases.push_back(std::move(lease).value());
+      ended.count_down();
+    });
+  }
+  ended.wait();
+  EXPECT_EQ(leases.size(), kCalls);
+}
+
+TEST_F(Api, ACallbackMayWaitForAnotherCall) {
+  std::promise<unsigned> holders;
+  ada.acquire_all({"a", "b"}).then([&](Result<std::vector<Lease>>) {
+    holders.set_value(ada.get("b").wait()->holder_count);
+  });
+  EXPECT_EQ(holders.get_future().get(), 1);
+}
+
+TEST_F(Api, ATransferredLeaseIsKeptForWhoeverHasTheTicket) {
+  Lease lease = ada.acquire("machine", {.ttl = 1h}).wait().value();
+  Pending<Handle> transfer = lease.transfer();
+  EXPECT_FALSE(lease.safe());
+  const Handle ticket = Handle::parse(transfer.wait()->text()).value();
+
+  EXPECT_EQ(bob.acquire("machine").wait().failure().code, Code::kBusy);
+  EXPECT_GT(bob.redeem(ticket).wait()->token(), lease.token());
+  EXPECT_EQ(bob.redeem(ticket).wait().failure().code, Code::kGone);
+}
+
+TEST_F(Api, ADetachedLeaseOutlivesItsClient) {
+  const Handle handle =
+      Client({service.config_file}).acquire("printer", {.ttl = 1h}).wait()->detach();
+  EXPECT_GT(bob.renew(handle, 2h).wait().value(), Clock::now() + 1h);
+  EXPECT_EQ(bob.revoke("printer").wait()->holders, 1);
+  EXPECT_EQ(bob.renew(handle).wait().failure().code, Code::kRevoked);
+  EXPECT_TRUE(bob.release(handle).wait());
+  EXPECT_TRUE(bob.list("").wait()->names.empty());
+}
+
+TEST_F(Api, AHolderThatIsCutOffIsTold) {
+  std::promise<void> lapsed;
+  std::once_flag once;
+  Client cyd({service.config_file});
+  const auto on_change = [&once, &lapsed](Token, Standing standing) {
+    if (standing == Standing::kLapsed) std::call_once(once, [&] { lapsed.set_value(); });
+  };
+  const Lease lease = cyd.acquire("printer", {.ttl = 2s, .on_change = on_change}).wait().value();
+  service.deaf = true;
+  lapsed.get_future().wait();
+  EXPECT_FALSE(lease.safe());
+  service.deaf = false;
+}
+
+TEST_F(Api, DestroyingAClientEndsItsCallsAndLeavesItsLeasesTruthful) {
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
+  Lease lease = cyd->acquire("printer", {.ttl = 1h}).wait().value();
+  Pending<Lease> waiting = cyd->acquire("printer", {.wait = 1h});
+  cyd.reset();
+
+  EXPECT_FALSE(waiting.wait());
+  EXPECT_TRUE(lease.safe());
+  EXPECT_EQ(lease.renew().wait().failure().code, Code::kNotExecuted);
+}
+
+TEST_F(Api, BadInputIsExplained) {
+  EXPECT_THAT(ada.acquire("two words").wait().failure().message, HasSubstr("without spaces"));
+  EXPECT_THAT(ada.acquire("x", {.ttl = 5ms}).wait().failure().message, HasSubstr("from 100"));
+  EXPECT_THAT(ada.acquire("x", {.ttl = 48h}).wait().failure().message, HasSubstr("86400000"));
+  EXPECT_EQ(ada.acquire("x", {.limit = 65537}).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(ada.acquire_all({"x"}, {.wait = 1s}).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(ada.get(std::string(5000, 'x')).wait().failure().code, Code::kInvalid);
+  EXPECT_FALSE(Handle::parse("7-abc"));
+  EXPECT_THROW(Client({service.folder / "missing.toml"}), std::runtime_error);
+}
+
+TEST_F(Api, AWrongKeyIsReportedAsSuchAndNotAsATimeout) {
+  const config::Path key = service.folder / "stranger.key";
+  seal::write_key_file(key, to_text(seal::Keyring::generate().issue(seal::kFirstCredential)));
+  Client stranger({.config_file = service.config_file, .key_file = key, .retry_for = 1h});
+  EXPECT_EQ(stranger.acquire("printer").wait().failure().code, Code::kRejected);
+}
+
+TEST_F(Api, SilenceIsUnknownOnlyForAWriteThatWasSent) {
+  Client cyd({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
+  Lease lease = cyd.acquire("printer").wait().value();
+  service.deaf = true;
+  Pending<NameInfo> read = cyd.get("printer");
+  EXPECT_EQ(lease.release().wait().failure().code, Code::kUnknown);
+  EXPECT_EQ(read.wait().failure().code, Code::kNotExecuted);
+  service.deaf = false;
+}
+
+}  // namespace
+}  // namespace tidelock

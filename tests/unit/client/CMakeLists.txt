@@ -1,0 +1,1 @@
+tidelock_test(client tidelock_client)

@@ -1,0 +1,148 @@
+#include <algorithm>
+
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+Duration latency(const Reply& reply) { return reply.ended - reply.first_sent; }
+
+void warm_up(World& world, World::User& user, int calls = 32) {
+  for (int i = 0; i < calls; ++i) world.await(user.get("x"));
+  user.datagrams = 0;
+}
+
+TEST(Connection, AnAnswerCountsOnlyUnderTheVotesOfTheLeaderAndAMajority) {
+  const std::vector<std::function<void(nopaxos::Certificate&)>> flaws{
+      [](auto& proof) { proof.votes.pop_back(); },
+      [](auto& proof) { proof.votes[0].replica = 4; },
+      [](auto& proof) { proof.votes[2].replica = 1; },
+      [](auto& proof) { proof.votes[1].mark.digest = {99}; },
+      [](auto& proof) { ++proof.votes[1].view.number; },
+      [](auto& proof) { ++proof.slot; }};
+  for (const auto& flaw : flaws) {
+    World world;
+    world.service.tamper = flaw;
+    EXPECT_EQ(world.await(world.newcomer().get("x")).outcome, Outcome::kUnknown);
+  }
+}
+
+TEST(Connection, ACertificateCoversOnlyWhatFollowsItUpToTheNext) {
+  World world;
+  auto& ada = world.newcomer();
+  const auto reply = ada.get("x");
+  const Bytes result = wire::encode<leases::Result>(leases::Lease{"x"});
+  const Bytes answer = wire::encode<nopaxos::ToClient>(nopaxos::Answer{{1}, result});
+  const Bytes good =
+      wire::encode<nopaxos::ToClient>(nopaxos::Certified{testing::certificate_for({1})});
+  nopaxos::Certificate unsaved = testing::certificate_for({2});
+  unsaved.votes.pop_back();
+  const Bytes bad = wire::encode<nopaxos::ToClient>(nopaxos::Certified{unsaved});
+
+  for (const Bytes& datagram : {good, answer, answer + good, good + bad + answer, good + "junk"}) {
+    ada.connection.receive(0, datagram, world.now);
+  }
+  EXPECT_FALSE(*reply);
+  ada.connection.receive(0, good + answer, world.now);
+  EXPECT_TRUE(*reply);
+}
+
+TEST(Connection, ClientsThatShareItShareDatagrams) {
+  World world;
+  auto& ada = world.newcomer();
+  Client bob(ada.connection);
+  bool bob_has_his = false;
+  bob.read(leases::Get{"b"}, world.now, [&](const Reply&) { bob_has_his = true; });
+  world.await(ada.get("a"));
+
+  EXPECT_TRUE(bob_has_his);
+  EXPECT_EQ(ada.datagrams, 1);
+}
+
+TEST(Connection, AStandbySendsItOnToTheActiveSequencerAtOnce) {
+  World world;
+  world.sequencers = {Mode::kStandby, Mode::kActive};
+  auto& ada = world.newcomer();
+  EXPECT_EQ(latency(world.await(ada.get("x"))), 2ms);
+  EXPECT_EQ(latency(world.await(ada.get("x"))), 1ms);
+}
+
+TEST(Connection, EveryCallFollowsWhenOneFindsTheNewSequencer) {
+  World world;
+  auto& ada = world.user();
+  warm_up(world, ada);
+  world.sequencers = {Mode::kDead, Mode::kStandby};
+  const auto first = ada.get("x");
+  const auto second = ada.get("y");
+  world.run_for(50ms);
+  world.sequencers[1] = Mode::kActive;
+
+  EXPECT_LE(latency(world.await(first)), 50ms + 21ms);
+  EXPECT_EQ(world.await(second).ended, (*first)->ended + 1ms);
+}
+
+TEST(Connection, AnOutageCostsTheSameHoweverManyCallsPileUp) {
+  World world;
+  auto& ada = world.user();
+  world.sequencers = {Mode::kStandby, Mode::kStandby};
+  std::vector<Later<Reply>> calls;
+  for (int i = 0; i < 200; ++i) calls.push_back(ada.get(Bytes(200, 'x')));
+  world.run_for(1s);
+  ada.datagrams = 0;
+  world.run_for(3s);
+  EXPECT_LE(ada.datagrams, 2 * 40);
+
+  world.sequencers[0] = Mode::kActive;
+  world.run_for(125ms);
+  EXPECT_TRUE(std::ranges::all_of(calls, [](const auto& call) { return call->has_value(); }));
+}
+
+TEST(Connection, ItBacksOffFromAnOverloadedSequencer) {
+  World world;
+  auto& ada = world.user();
+  world.sequencers[0] = Mode::kOverloaded;
+  const auto reply = ada.get("x");
+  world.run_for(12ms);
+  EXPECT_EQ(ada.datagrams, 1);
+
+  world.sequencers = {Mode::kOverloaded, Mode::kActive};  // It was deposed, and does not know.
+  EXPECT_EQ(world.await(reply).outcome, Outcome::kDone);
+}
+
+// In simulated time, so this is about the policy and not about the machine.
+TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
+  for (const Duration median : {1ms, 10ms}) {
+    World world;
+    std::lognormal_distribution<> spread(0, 0.4);
+    world.one_way = [&] { return duration_cast<Duration>(median / 2 * spread(world.random)); };
+    world.loss = 0.01;
+    auto& ada = world.user();
+    warm_up(world, ada, 8);
+
+    std::vector<Duration> latencies(20'000);
+    for (Duration& each : latencies) each = latency(world.await(ada.get("x")));
+    std::ranges::sort(latencies);
+    EXPECT_LE(ada.datagrams, latencies.size() * 11 / 10);
+    EXPECT_LE(latencies[latencies.size() * 99 / 100], median * 7 / 2);
+  }
+}
+
+TEST(Retries, OneOutlierDoesNotMoveTheDelayAndAStallAtMostDoublesIt) {
+  RetryPolicy policy;
+  for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
+  policy.record(10s, 1ms);
+  EXPECT_EQ(policy.first_delay(), 1ms);
+  for (int i = 0; i < 100; ++i) policy.record(10s, 1ms);
+  EXPECT_EQ(policy.first_delay(), 2ms);
+}
+
+TEST(Retries, HeavyLossDoesNotTeachItToWaitEverLonger) {
+  RetryPolicy policy;
+  for (int i = 0; i < 1000; ++i) {
+    policy.record(i % 4 == 0 ? policy.first_delay() + 1ms : 1ms, policy.first_delay());
+  }
+  EXPECT_LE(policy.first_delay(), 5ms);
+}
+
+}  // namespace
+}  // namespace tidelock::client

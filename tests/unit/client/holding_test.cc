@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+using enum Standing;
+using ::testing::ElementsAre;
+using Ending = Acquired::Ending;
+
+TEST(Belief, RunsFromTheFirstSendHoweverLateTheReply) {
+  World world;
+  auto& ada = world.user();
+  const Instant sent = world.now;
+  ada.deaf = true;
+  const auto acquired = ada.acquire("printer", 1s);
+  world.run_for(600ms);
+  ada.deaf = false;
+  EXPECT_EQ(world.await(acquired).holdings.at(0)->belief().until, sent + 1s - 11ms);
+}
+
+TEST(Belief, AGrantThatComesTooLateIsReleasedAndNeverBelieved) {
+  World world;
+  auto& ada = world.user();
+  ada.mute = true;
+  const auto acquired = ada.acquire("printer", 1s);
+  world.run_for(1s);
+  ada.mute = false;
+
+  EXPECT_EQ(world.await(acquired).ending, Ending::kTooLate);
+  EXPECT_TRUE((*acquired)->holdings.empty());
+  world.run_for(10ms);
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
+TEST(Belief, EndsBeforeAReleaseIsSentAndNoLateRenewalRevivesIt) {
+  World world;
+  auto& ada = world.user();
+  const auto lease = ada.hold("printer", 1s);
+  bool renewed = false;
+  lease->renew(world.now, [&](const Reply& reply) { renewed = reply.as<leases::Renewed>(); });
+  lease->release(world.now, {});
+  EXPECT_FALSE(lease->believes(world.now));
+
+  world.run_for(10ms);
+  EXPECT_TRUE(renewed);
+  EXPECT_FALSE(lease->believes(world.now));
+  EXPECT_EQ(lease->standing(world.now), kGivenUp);
+}
+
+TEST(Belief, AShortRenewalDoesNotShortenIt) {
+  World world;
+  const auto lease = world.user().hold("printer", 10s);
+  const Instant until = lease->belief().until;
+  lease->renew(world.now, {}, 100ms);
+  world.run_for(10ms);
+  EXPECT_EQ(lease->belief().until, until);
+}
+
+TEST(Belief, PassesFromHandToHandInATransfer) {
+  World world;
+  auto& bob = world.user();
+  const auto lease = world.user().hold("printer", 1s);
+  std::optional<leases::Handle> ticket;
+  lease->transfer({42}, world.now, [&](const Reply& reply) {
+    ticket = {reply.as<leases::Transferred>()->ticket, {42}};
+  });
+  EXPECT_FALSE(lease->believes(world.now));
+  world.run_until([&] { return ticket.has_value(); });
+
+  const auto redeemed = std::make_shared<std::optional<Acquired>>();
+  bob.acquirer.redeem(*ticket, "printer", {1s}, world.now, bob.claim(redeemed));
+  EXPECT_GT(world.await(redeemed).holdings.at(0)->handle().token, lease->handle().token);
+}
+
+TEST(Upkeep, ALeaseRenewsItselfThroughLoss) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  const auto lease = ada.hold("printer", 1s);
+  world.loss = 0.1;
+  world.run_for(1min);
+  EXPECT_TRUE(lease->believes(world.now));
+  EXPECT_THAT(ada.changes, ElementsAre());
+}
+
+TEST(Upkeep, AHolderThatIsCutOffStopsBelievingBeforeTheNextBegins) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  const auto lease = ada.hold("printer", 1s);
+  const auto bobs = world.user().acquire("printer", 1min, 1min);
+  world.run_for(2500ms);
+  ada.mute = true;
+
+  EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
+  EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLapsed));
+  ada.mute = false;
+  world.run_for(200ms);
+  EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLapsed, kLost));
+}
+
+TEST(Upkeep, ALeaseLapsesInAnOutageAndIsHeldAgainAfterIt) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  const auto lease = ada.hold("printer", 1s);
+  world.sequencers[0] = Mode::kDead;
+  world.run_for(30s);
+  world.sequencers[1] = Mode::kActive;
+  world.run_for(5s);
+
+  EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLapsed, kHeld));
+  EXPECT_TRUE(lease->believes(world.now));
+}
+
+TEST(Upkeep, ARevokedLeaseIsInDoubtUntilItIsLost) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  const auto lease = ada.hold("printer", 1s);
+  world.user().write(leases::Revoke{"printer"});
+  world.run_for(400ms);
+  EXPECT_THAT(ada.changes, ElementsAre(kInDoubt));
+  EXPECT_TRUE(lease->believes(world.now));
+
+  world.run_for(600ms);
+  EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLost));
+}
+
+TEST(Upkeep, AHoldingMayBeDroppedWhileItsRenewalIsOut) {
+  World world;
+  auto& ada = world.user();
+  bool answered = false;
+  ada.hold("printer", 1s)->renew(world.now, [&](const Reply&) { answered = true; });
+  world.run_for(10ms);
+  EXPECT_TRUE(answered);
+}
+
+}  // namespace
+}  // namespace tidelock::client

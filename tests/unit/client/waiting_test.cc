@@ -1,0 +1,71 @@
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+using Ending = Acquired::Ending;
+
+// Ada holds the printer, and Bob has been waiting for it for 50 ms.
+struct Waiting : ::testing::Test {
+  Waiting() { world.run_for(50ms); }
+
+  World world;
+  World::User& ada = world.user();
+  World::User& bob = world.user();
+  std::shared_ptr<Holding> adas = ada.hold("printer", 1min);
+  Later<Acquired> bobs = bob.acquire("printer", 1s, 30s);
+};
+
+TEST_F(Waiting, ANoticePromptsAConfirmAndBeliefRunsFromThat) {
+  const Instant released = world.now;
+  adas->release(released, {});
+  const Acquired acquired = world.await(bobs);
+
+  EXPECT_EQ(acquired.reply.first_sent, released + 1ms);
+  EXPECT_EQ(acquired.holdings.at(0)->belief().until, believe_until(released + 1ms, 1s));
+}
+
+TEST_F(Waiting, PollingFindsATurnWhoseNoticesWereLost) {
+  bob.deaf = true;
+  adas->release(world.now, {});
+  world.run_for(300ms);
+  EXPECT_EQ(world.service.census().waiters, 0);  // He has confirmed, without hearing a thing.
+  bob.deaf = false;
+  EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
+}
+
+TEST_F(Waiting, AWaiterThatMissesItsTurnJoinsTheLineAgain) {
+  const auto cyds = world.user().acquire("printer", 2s, 30s);
+  world.run_for(10ms);
+  bob.mute = true;
+  adas->release(world.now, {});
+  const auto cyd_holds = world.await(cyds).holdings.at(0);
+  bob.mute = false;
+
+  EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
+  EXPECT_FALSE(cyd_holds->believes(world.now));
+}
+
+TEST_F(Waiting, AWaitOutlastsAnOutageThatMakesItsGrantLate) {
+  world.sequencers[0] = Mode::kDead;
+  world.run_for(15s);
+  world.sequencers[1] = Mode::kActive;
+  adas->release(world.now, {});
+  EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
+}
+
+TEST_F(Waiting, WhenTheWaitIsOverItLeavesTheLine) {
+  EXPECT_EQ(world.await(bobs).ending, Ending::kWaitOver);
+  world.run_for(1ms);
+  EXPECT_EQ(world.service.census().waiters, 0);
+}
+
+TEST_F(Waiting, ItCanBeToldToStop) {
+  bob.acquirer.stop_waiting(world.now);
+  world.run_for(1ms);
+  EXPECT_EQ(bobs->value().ending, Ending::kWaitOver);
+  EXPECT_EQ(world.service.census().waiters, 0);
+}
+
+}  // namespace
+}  // namespace tidelock::client

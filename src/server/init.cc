@@ -88,12 +88,10 @@ bool create_disk(const config::Config& config, std::uint8_t replica) {
   return true;
 }
 
-storage::PosixDisk::Options disk_options(const config::Config& config, std::uint8_t replica,
-                                         std::function<void()> wake) {
+storage::PosixDisk::Options disk_options(const config::Config& config, std::uint8_t replica) {
   return {.directory = config.replicas.at(replica).data,
           .owner = {charter_of(config), replica},
-          .marker_directory = config.replicas[replica].marker_directory,
-          .wake = std::move(wake)};
+          .marker_directory = config.replicas[replica].marker_directory};
 }
 
 }  // namespace tidelock::server

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
 #include "config/config.h"
 #include "storage/posix_disk.h"
@@ -18,7 +17,7 @@ bool create_cluster_key(const config::Config& config);
 bool create_client_key(const config::Config& config);
 bool create_disk(const config::Config& config, std::uint8_t replica);
 
-[[nodiscard]] storage::PosixDisk::Options disk_options(
-    const config::Config& config, std::uint8_t replica, std::function<void()> wake = [] {});
+[[nodiscard]] storage::PosixDisk::Options disk_options(const config::Config& config,
+                                                       std::uint8_t replica);
 
 }  // namespace tidelock::server

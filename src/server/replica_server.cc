@@ -29,13 +29,13 @@ class ReplicaServer final : PeerPort::Listener {
       : setup_(setup),
         owner_{setup.charter, setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
-        disk_(disk_options(setup.config, owner_.replica, [this] { disk_progress_.wake(); })),
+        disk_(disk_options(setup.config, owner_.replica)),
         storage_(disk_, owner_, net::system_entropy, setup.config.layout),
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
                  {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
                  storage_.take_recovered(), net::now()) {
-    poller_.watch(disk_progress_.fd(), kDisk);
+    poller_.watch(disk_.progress().fd(), kDisk);
     spdlog::info("listening on {}, with data in {}", setup.address.text(), disk_.name());
     if (!disk_.marker_problem().empty()) spdlog::warn("{}", disk_.marker_problem());
     if (!storage_.doubt().empty()) spdlog::warn("{}", storage_.doubt());
@@ -59,7 +59,7 @@ class ReplicaServer final : PeerPort::Listener {
 
   void wait_until(Instant deadline) {
     for (const net::Ready ready : poller_.wait_until(deadline)) {
-      if (ready.token == kDisk) disk_progress_.clear();
+      if (ready.token == kDisk) disk_.progress().clear();
       if (!ready.error) continue;
       while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
     }
@@ -83,7 +83,6 @@ class ReplicaServer final : PeerPort::Listener {
   const Setup& setup_;
   const storage::Owner owner_;
   net::Poller poller_;
-  net::Waker disk_progress_;
   PeerPort port_;
   storage::PosixDisk disk_;
   storage::Storage storage_;

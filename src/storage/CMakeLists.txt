@@ -1,1 +1,2 @@
-tidelock_library(storage tidelock_nopaxos tidelock_net Threads::Threads)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
+tidelock_library(storage tidelock_nopaxos tidelock_net PkgConfig::uring Threads::Threads)

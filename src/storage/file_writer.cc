@@ -3,12 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <bit>
 #include <cerrno>
-#include <new>
-
-#include "base/error.h"
+#include <system_error>
 
 namespace tidelock::storage {
 
@@ -19,7 +15,7 @@ void FileWriter::write(const DiskWrite& write) {
   }
   const int fd = descriptor_.get();
   auto offset = static_cast<off_t>(write.offset);
-  for (ByteView rest = aligned_copy(write.bytes); !rest.empty();) {
+  for (ByteView rest = buffer_.hold(write.bytes); !rest.empty();) {
     const ssize_t written = ::pwrite(fd, rest.data(), rest.size(), offset);
     if (written > 0) {
       rest.remove_prefix(written);
@@ -27,11 +23,11 @@ void FileWriter::write(const DiskWrite& write) {
     } else if (errno == EINVAL && (::fcntl(fd, F_GETFL) & O_DIRECT) != 0) {
       ::fcntl(fd, F_SETFL, 0);  // This file system wants more than page alignment.
     } else if (errno != EINTR) {
-      fail("write to");
+      throw write_failure(directory_ / file_, errno);
     }
   }
   if (write.sync == Sync::kWholeFile) {
-    if (::fdatasync(fd) != 0) fail("sync");
+    if (::fdatasync(fd) != 0) throw write_failure(directory_ / file_, errno);
     // After an earlier process's failed sync, the cache may hold pages that the disk does not.
     ::posix_fadvise(fd, 0, 0, POSIX_FADV_DONTNEED);
   }
@@ -50,23 +46,11 @@ void FileWriter::open(const std::string& file, bool sync_each_write) {
   ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT);  // If this is refused, we are only slower.
 }
 
-ByteView FileWriter::aligned_copy(ByteView bytes) {
-  const std::size_t size = whole_pages(bytes.size());
-  if (size > buffer_size_) {
-    buffer_size_ = std::bit_ceil(size);
-    buffer_.reset(static_cast<char*>(std::aligned_alloc(kPage, buffer_size_)));
-    if (!buffer_) throw std::bad_alloc();
-  }
-  std::fill(std::ranges::copy(bytes, buffer_.get()).out, buffer_.get() + size, '\0');
-  return {buffer_.get(), size};
-}
-
-void FileWriter::fail(std::string_view action) const {
-  const std::string reason = net::last_error();
-  throw Error(
-      "cannot {} {}: {}; a replica cannot vote without its disk, so make room on it or replace it, "
-      "and start the replica again",
-      action, (directory_ / file_).string(), reason);
+Error write_failure(const std::filesystem::path& file, int error_number) {
+  return Error(
+      "cannot write {}: {}; a replica cannot vote without its disk, so make room on it or replace "
+      "it, and start the replica again",
+      file.string(), std::system_category().message(error_number));
 }
 
 void sync_directory(const std::filesystem::path& directory) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <cstdlib>
 #include <filesystem>
-#include <memory>
 #include <string>
 
+#include "base/error.h"
 #include "net/descriptor.h"
-#include "storage/disk.h"
+#include "storage/page_buffer.h"
 
 namespace tidelock::storage {
 
@@ -19,18 +18,16 @@ class FileWriter {
 
  private:
   void open(const std::string& file, bool sync_each_write);
-  [[nodiscard]] ByteView aligned_copy(ByteView bytes);
-  [[noreturn]] void fail(std::string_view action) const;
 
   std::filesystem::path directory_;
   std::string file_;  // The one that is open.
   bool syncs_each_write_ = false;
   net::Descriptor descriptor_;
   bool created_file_ = false;  // Since the directory was last synced.
-  std::unique_ptr<char, decltype(&std::free)> buffer_{nullptr, &std::free};
-  std::size_t buffer_size_ = 0;
+  PageBuffer buffer_;
 };
 
 void sync_directory(const std::filesystem::path& directory);
+[[nodiscard]] Error write_failure(const std::filesystem::path& file, int error_number);
 
 }  // namespace tidelock::storage

@@ -5,13 +5,14 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <cerrno>
+#include <thread>
 
 #include "base/error.h"
+#include "net/clock.h"
+#include "storage/journal_lane.h"
 #include "storage/marker_file.h"
-#include "storage/write_thread.h"
 
 namespace tidelock::storage {
 namespace {
@@ -22,6 +23,8 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kBackgroundBytesPerSecond = 64 << 20;
 constexpr Duration kJournalIdleAfter = 2ms;
 constexpr off_t kReadAheadFactor = 4;
+// A process that has just died keeps its lock until the kernel has finished its last write.
+constexpr Duration kLockPatience = 2s;
 
 void make_directory(const fs::path& directory) {
   std::error_code error;
@@ -36,9 +39,13 @@ net::Descriptor lock_directory(const fs::path& directory) {
   make_directory(fs::absolute(directory));
   const std::string action = "open the data directory " + directory.string();
   net::Descriptor lock(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC), action);
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw Error("another process is using {}; stop it, or choose another data directory",
-                directory.string());
+  const Instant deadline = net::now() + kLockPatience;
+  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (net::now() > deadline) {
+      throw Error("another process is using {}; stop it, or choose another data directory",
+                  directory.string());
+    }
+    std::this_thread::sleep_for(2ms);
   }
   sync_directory(directory);  // A crashed process may have created a file and not synced its name.
   return lock;
@@ -53,33 +60,38 @@ net::Descriptor open_for_reading(const fs::path& path) {
 struct PosixDisk::Parts {
   explicit Parts(Options given) : options(std::move(given)) {}
 
-  WriteThread start(const char* name, bool background) {
-    const auto pause = [this, background](const DiskWrite& write) {
+  WriteThread start(const char* name, bool paced) {
+    const auto pause = [this, paced](const DiskWrite& write) {
       Duration total = write.sync == Sync::kNothing ? 0ns : sync_delay.load();
-      const Instant now = std::chrono::steady_clock::now();
-      if (!background) {
-        last_journal_write = now;
-      } else if (now - last_journal_write.load() < kJournalIdleAfter) {
+      if (paced && net::now() - last_journal_write.load() < kJournalIdleAfter) {
         total += Duration(1s) * write.bytes.size() / kBackgroundBytesPerSecond;
       }
       return total;
     };
-    return {name, options.directory, pause, options.wake};
+    return {name, options.directory, pause, progress};
   }
+
+  WriteThread& background(Lane lane) { return lane == Lane::kSnapshot ? snapshot : preparation; }
 
   Options options;
   net::Descriptor lock = lock_directory(options.directory);
   MarkerFile marker{options.marker_directory, options.owner};
+  net::Waker progress;
   std::atomic<Duration> sync_delay{};
   std::atomic<Instant> last_journal_write{};
-  std::array<WriteThread, kLanes> lanes{start("journal", /*background=*/false),
-                                        start("preparation", /*background=*/true),
-                                        start("snapshot", /*background=*/true)};
+
+  RingWriter ring{options.directory, lock, progress};
+  WriteThread journal_thread = start("journal", /*paced=*/false);
+  JournalLane journal{ring, journal_thread};
+  WriteThread preparation = start("preparation", /*paced=*/true);
+  WriteThread snapshot = start("snapshot", /*paced=*/true);
 };
 
 PosixDisk::PosixDisk(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
 
 PosixDisk::~PosixDisk() = default;
+
+const net::Waker& PosixDisk::progress() const { return parts_->progress; }
 
 const std::string& PosixDisk::marker_problem() const { return parts_->marker.problem(); }
 
@@ -127,11 +139,13 @@ void PosixDisk::write_now(const DiskWrite& write) {
 }
 
 Ticket PosixDisk::submit(Lane lane, DiskWrite write) {
-  return parts_->lanes[static_cast<std::size_t>(lane)].submit(std::move(write));
+  if (lane != Lane::kJournal) return parts_->background(lane).submit(std::move(write));
+  parts_->last_journal_write = net::now();
+  return parts_->journal.submit(std::move(write), parts_->sync_delay.load() > 0ns);
 }
 
 Ticket PosixDisk::finished(Lane lane) {
-  return parts_->lanes[static_cast<std::size_t>(lane)].finished();
+  return lane == Lane::kJournal ? parts_->journal.finished() : parts_->background(lane).finished();
 }
 
 std::optional<Marker> PosixDisk::marker() { return parts_->marker.get(); }

@@ -1,16 +1,16 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <memory>
 
 #include "base/time.h"
+#include "net/poller.h"
 #include "storage/disk.h"
 #include "storage/owner.h"
 
 namespace tidelock::storage {
 
-// A real directory, written by one thread for each lane.
+// A real directory, written in the background.
 class PosixDisk final : public Disk {
  public:
   struct Options {
@@ -18,14 +18,14 @@ class PosixDisk final : public Disk {
     Owner owner;
     // Must be memory-backed, or there is no marker. Replicas and users may share it.
     std::filesystem::path marker_directory = "/dev/shm";
-    // Called on another thread when a write has finished or failed: time for Storage::poll().
-    std::function<void()> wake = [] {};
   };
 
   // Throws an Error if the directory is unusable, or another process has it or runs this replica.
   explicit PosixDisk(Options options);
   ~PosixDisk() override;
 
+  // Wakes when a write has finished or failed: time to clear it and call Storage::poll().
+  [[nodiscard]] const net::Waker& progress() const;
   // For the log: why no marker can be kept, or empty if one can.
   [[nodiscard]] const std::string& marker_problem() const;
   // For fault tests: every later sync takes this much longer. Any thread may call it.

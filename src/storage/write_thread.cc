@@ -5,10 +5,10 @@
 namespace tidelock::storage {
 
 WriteThread::WriteThread(const char* name, std::filesystem::path directory, Pause pause,
-                         std::function<void()> wake)
+                         const net::Waker& waker)
     : writer_(std::move(directory)),
       pause_(std::move(pause)),
-      wake_(std::move(wake)),
+      waker_(waker),
       thread_([this] { run(); }) {
   ::pthread_setname_np(thread_.native_handle(), name);
 }
@@ -41,13 +41,13 @@ void WriteThread::run() {
     while (const std::optional<DiskWrite> write = next()) {
       writer_.write(*write);
       finished_ = finished_.load().next();
-      wake_();
+      waker_.wake();
     }
   } catch (const std::exception&) {
     // Never try again: after a failed sync, the kernel may report success for data that it dropped.
     failure_ = std::current_exception();
     failed_ = true;
-    wake_();
+    waker_.wake();
   }
 }
 

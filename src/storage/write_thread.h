@@ -9,17 +9,18 @@
 #include <thread>
 
 #include "base/time.h"
+#include "net/poller.h"
 #include "storage/file_writer.h"
 
 namespace tidelock::storage {
 
-// One lane of a real disk. Whatever is still queued when it is destroyed is dropped, as in a crash.
+// Does writes in order. Whatever is still queued when it is destroyed is dropped, as in a crash.
 class WriteThread {
  public:
   using Pause = std::function<Duration(const DiskWrite&)>;  // How long to wait before this write.
 
   WriteThread(const char* name, std::filesystem::path directory, Pause pause,
-              std::function<void()> wake);
+              const net::Waker& waker);
   ~WriteThread();
 
   Ticket submit(DiskWrite write);
@@ -31,7 +32,7 @@ class WriteThread {
 
   FileWriter writer_;
   Pause pause_;
-  std::function<void()> wake_;
+  const net::Waker& waker_;
   Ticket submitted_;
   std::atomic<Ticket> finished_{};
   std::atomic<bool> failed_ = false;

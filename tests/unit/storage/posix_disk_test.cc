@@ -6,7 +6,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <semaphore>
 
 #include "unit/storage/machine.h"
 
@@ -43,7 +42,12 @@ class RealDisk : public testing::Test {
     return recovered.standing.trust;
   }
   void wait_until(const std::function<bool()>& done) {
-    for (storage->poll(); !done(); storage->poll()) woken.acquire();
+    net::Poller poller;
+    poller.watch(disk->progress().fd());
+    for (storage->poll(); !done(); storage->poll()) {
+      poller.wait_until(kNever);
+      disk->progress().clear();
+    }
   }
   void append(std::uint64_t count) {
     const Slot keep = last;
@@ -56,8 +60,7 @@ class RealDisk : public testing::Test {
 
   fs::path data = new_folder(fs::temp_directory_path());
   fs::path markers = new_folder("/dev/shm");
-  std::counting_semaphore<> woken{0};
-  PosixDisk::Options options{data / "new" / "replica", kOwner, markers, [&] { woken.release(); }};
+  PosixDisk::Options options{data / "new" / "replica", kOwner, markers};
   Entropy entropy = seeded(1);
   std::optional<PosixDisk> disk;
   std::optional<Storage> storage;

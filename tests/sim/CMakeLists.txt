@@ -1,0 +1,6 @@
+tidelock_library(sim tidelock_client tidelock_support absl::flat_hash_map absl::node_hash_map
+                 Threads::Threads)
+
+find_package(CLI11 REQUIRED)
+add_executable(tidelock-sim main.cc)
+target_link_libraries(tidelock-sim PRIVATE tidelock_sim CLI11::CLI11)

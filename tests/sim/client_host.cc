@@ -1,0 +1,157 @@
+#include "sim/client_host.h"
+
+#include "sim/world.h"
+
+namespace tidelock::sim {
+namespace {
+
+leases::Terms terms_of(const Wish& wish) { return {wish.ttl, wish.limit, wish.value}; }
+
+}  // namespace
+
+struct ClientHost::Running {
+  Running(ClientHost& host, World& world)
+      : id{world.random.bits()},
+        connection({world.plan.settings.group, world.plan.sequencers}, host, world.random.entropy(),
+                   &host),
+        client(connection, host.settings_) {}
+
+  nopaxos::ConnectionId id;
+  client::Connection connection;
+  client::Client client;
+  client::Acquirer acquirer{client};
+  Holdings holdings;
+  std::size_t open_calls = 0;
+};
+
+ClientHost::ClientHost(World& world, std::uint16_t index, const client::Settings& settings)
+    : Process(world, {Address::Kind::kClient, index}), settings_(settings) {
+  restart();
+}
+
+ClientHost::~ClientHost() = default;
+
+void ClientHost::restart() {
+  world_.trace("started", address());
+  exited();
+  running_ = std::make_unique<Running>(*this, world_);
+}
+
+CallPtr ClientHost::acquire(Bytes name, const Wish& wish) {
+  const auto call = open_call();
+  running_->acquirer.acquire(std::move(name), terms_of(wish), wish.wait, now(),
+                             claim_for(call, wish.auto_renew));
+  return call;
+}
+
+CallPtr ClientHost::acquire_all(std::vector<Bytes> names, const Wish& wish) {
+  const auto call = open_call();
+  running_->acquirer.acquire_all(std::move(names), terms_of(wish), now(),
+                                 claim_for(call, wish.auto_renew));
+  return call;
+}
+
+CallPtr ClientHost::redeem(leases::Handle ticket, const client::Belief& former,
+                           leases::Millis ttl) {
+  const auto call = open_call();
+  running_->acquirer.redeem(ticket, former.name, {ttl, former.limit}, now(),
+                            claim_for(call, /*auto_renew=*/false));
+  return call;
+}
+
+CallPtr ClientHost::renew(client::Holding& holding, leases::Millis ttl) {
+  const auto call = open_call();
+  holding.renew(now(), ends(call), ttl);
+  return call;
+}
+
+CallPtr ClientHost::release(client::Holding& holding) {
+  const auto call = open_call();
+  holding.release(now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::transfer(client::Holding& holding, leases::Secret ticket_secret) {
+  const auto call = open_call();
+  holding.transfer(ticket_secret, now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::write(leases::Operation operation) {
+  const auto call = open_call();
+  running_->client.write(std::move(operation), now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::read(leases::Request request) {
+  const auto call = open_call();
+  running_->client.read(std::move(request), now(), ends(call));
+  return call;
+}
+
+ClientHost::Holdings& ClientHost::holdings() { return running_->holdings; }
+
+std::size_t ClientHost::open_calls() const { return running_->open_calls; }
+
+std::shared_ptr<Call> ClientHost::open_call() {
+  ++running_->open_calls;
+  wake();
+  return std::make_shared<Call>();
+}
+
+client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
+  return [this, call](const client::Reply& reply) {
+    require(!call->ended(), "a call ends once");
+    world_.invariants.on_reply(reply);
+    call->reply = reply;
+    --running_->open_calls;
+  };
+}
+
+client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto_renew) {
+  const auto on_change = [this, last = client::Standing::kHeld](
+                             client::Holding&, client::Standing standing, Instant) mutable {
+    if (std::exchange(last, standing) == client::Standing::kLapsed && standing < client::Standing::kLapsed) {
+      world_.probes.hit("lapsed lease renewed");
+    }
+  };
+  const auto on_end = [this, call](client::Acquired&& acquired) {
+    if (acquired.ending == client::Acquired::Ending::kTooLate) world_.probes.hit("granted too late");
+    for (const auto& holding : acquired.holdings) {
+      call->holdings.push_back(holding);
+      holdings().push_back(holding);
+    }
+    ends(call)(acquired.reply);
+  };
+  return {.upkeep = {auto_renew, on_change}, .on_end = on_end};
+}
+
+void ClientHost::receive(const Packet& packet, Instant now) {
+  if (packet.connection != running_->id) return;
+  running_->connection.receive(packet.from.node().index, *packet.bytes, now);
+}
+
+Instant ClientHost::advance(Instant now) { return running_->connection.advance(now); }
+
+void ClientHost::send(client::SequencerIndex to, ByteView datagram) {
+  send_bytes(Address::of(nopaxos::sequencer_node(to)), Bytes(datagram), running_->id);
+}
+
+void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, Instant) {
+  world_.trace("called", address(), call, request);
+  world_.invariants.on_call(running_->id, call);
+}
+
+void ClientHost::on_answer(nopaxos::CallId call, const leases::Result& result,
+                           const nopaxos::Certificate& certificate, Instant) {
+  world_.trace("accepted", address(), call, result);
+  world_.invariants.on_answer(running_->id, call, result, certificate.slot);
+}
+
+void ClientHost::on_belief(const client::Belief& belief, Instant now) {
+  const TrueTime until = belief.until <= now ? world_.now() : clock().reaches(belief.until);
+  world_.trace("believes", address(), belief.name, belief.token, until);
+  world_.invariants.on_belief(belief, until);
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/acquirer.h"
+#include "sim/process.h"
+
+namespace tidelock::sim {
+
+// A call, as its caller sees it.
+struct Call {
+  std::optional<client::Reply> reply;                    // Once it has ended.
+  std::vector<std::weak_ptr<client::Holding>> holdings;  // What it won.
+
+  [[nodiscard]] bool ended() const { return reply.has_value(); }
+  [[nodiscard]] bool granted() const { return !holdings.empty(); }
+  [[nodiscard]] client::Holding& holding() const { return *holdings.at(0).lock(); }
+  template <class Result>
+  [[nodiscard]] const Result* as() const {
+    return reply ? reply->as<Result>() : nullptr;
+  }
+};
+using CallPtr = std::shared_ptr<const Call>;
+
+struct Wish {
+  leases::Millis ttl = 10s;
+  leases::Millis wait{};
+  std::uint16_t limit = leases::kExclusive;
+  bool auto_renew = false;
+  Bytes value;
+};
+
+// A machine that runs the real client core, with one connection and one identity.
+class ClientHost final : public Process, private client::Link, private client::Observer {
+ public:
+  using Holdings = std::vector<std::shared_ptr<client::Holding>>;
+
+  ClientHost(World& world, std::uint16_t index, const client::Settings& settings);
+  ~ClientHost() override;
+
+  // It forgets everything, and comes back at once as a stranger.
+  void restart();
+
+  CallPtr acquire(Bytes name, const Wish& wish = {});
+  CallPtr acquire_all(std::vector<Bytes> names, const Wish& wish);
+  CallPtr redeem(leases::Handle ticket, const client::Belief& former, leases::Millis ttl);
+  CallPtr renew(client::Holding& holding, leases::Millis ttl = {});
+  CallPtr release(client::Holding& holding);
+  CallPtr transfer(client::Holding& holding, leases::Secret ticket_secret);
+  CallPtr write(leases::Operation operation);
+  CallPtr read(leases::Request request);
+
+  [[nodiscard]] Holdings& holdings();  // Erasing one stops its renewals.
+  [[nodiscard]] bool believes(const Call& call) const {
+    return call.granted() && call.holding().believes(now());
+  }
+  [[nodiscard]] std::size_t open_calls() const;
+  [[nodiscard]] bool up() const override { return true; }
+
+ private:
+  struct Running;
+
+  std::shared_ptr<Call> open_call();
+  client::ReplyHandler ends(const std::shared_ptr<Call>& call);
+  client::Claim claim_for(const std::shared_ptr<Call>& call, bool auto_renew);
+
+  void receive(const Packet& packet, Instant now) override;
+  Instant advance(Instant now) override;
+  void send(client::SequencerIndex to, ByteView datagram) override;
+  void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
+  void on_answer(nopaxos::CallId call, const leases::Result& result,
+                 const nopaxos::Certificate& certificate, Instant now) override;
+  void on_belief(const client::Belief& belief, Instant now) override;
+
+  client::Settings settings_;
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,265 @@
+#include "sim/invariants.h"
+
+#include "sim/violation.h"
+
+namespace tidelock::sim {
+
+using namespace nopaxos;
+
+Invariants::Invariants(const Plan& plan, const Timeline& timeline, Probes& probes)
+    : plan_(plan), timeline_(timeline), probes_(probes), reference_(plan.limits) {}
+
+bool Invariants::only_leader_since(View view) const {
+  return std::all_of(views_.find(view), views_.end(),
+                     [&](const auto& later) { return later.first.leader == view.leader; });
+}
+
+// ---- Disks
+
+void Invariants::on_recovery(ReplicaIndex replica, const Recovered& recovered,
+                             const Snapshot* snapshot) {
+  const Log* log = &logs_.saved(Slot{});
+  if (snapshot != nullptr) {
+    log = logs_.find(snapshot->prefix().mark);
+    require(log && logs_.is_saved(*log), "a snapshot is of saved slots", snapshot->prefix());
+  }
+  if (!recovered.entries.empty()) {
+    const Log* found = logs_.find(recovered.entries.back().prefix.mark);
+    require(found, "a disk gives back only what was written", replica);
+    if (logs_.contains(*found, *log)) log = found;
+  }
+  replicas_[replica] = {.disk = {{.standing = recovered.standing, .log = log}}};
+}
+
+void Invariants::on_write(ReplicaIndex replica, WriteNumber number, const Standing& standing,
+                          Slot keep, std::span<const LoggedEntry* const> entries, Slot snapshot) {
+  const DiskState& before = replicas_[replica].disk.back();
+  require(standing.promised >= before.standing.promised, "a promise is never taken back", replica);
+  require(keep <= std::max(before.log->end(), snapshot), "a log has no holes", replica);
+  require(snapshot <= logs_.saved().end(), "a snapshot is of saved slots", replica, snapshot);
+
+  const Log* log = keep <= snapshot ? &logs_.saved(keep) : &logs_.cut(*before.log, keep);
+  for (const LoggedEntry* logged : entries) {
+    log = &logs_.extend(*log, logged->entry);
+    require(log->prefix.mark == logged->prefix.mark, "a digest covers the log before it", replica,
+            logged->prefix);
+  }
+  if (standing.last_normal != before.standing.last_normal) on_installed(standing.last_normal, *log);
+  replicas_[replica].disk.push_back({number, standing, log});
+}
+
+void Invariants::on_synced(ReplicaIndex replica, WriteNumber number) {
+  std::deque<DiskState>& disk = replicas_[replica].disk;
+  while (disk.size() > 1 && disk[1].write <= number) disk.pop_front();
+}
+
+// ---- P1: what is saved stays saved
+
+void Invariants::on_send(ReplicaIndex sender, const Message& message) {
+  if (const auto* votes = std::get_if<Votes>(&message)) {
+    Slot slot = votes->first;
+    for (const Digest digest : votes->digests) {
+      on_vote(sender, votes->view, {slot, digest});
+      ++slot;
+    }
+  } else if (const auto* reply = std::get_if<SyncReply>(&message); reply && reply->vote) {
+    on_vote(sender, reply->promised, *reply->vote);
+  } else if (const auto* promise = std::get_if<DoViewChange>(&message)) {
+    require(replicas_[sender].disk.front().standing.promised >= promise->view,
+            "a promise is on disk before it is sent", sender, *promise);
+  } else if (const auto* sync = std::get_if<Sync>(&message)) {
+    // A leader's vote for its own sync point need not have crossed the network before.
+    const Log* log = logs_.find(sync->saved);
+    if (!log || !logs_.is_saved(*log)) on_vote(sender, sync->view, sync->saved);
+  }
+}
+
+// A vote counts from the moment that it is sent, since it may arrive at any time after.
+void Invariants::on_vote(ReplicaIndex replica, View view, Mark mark) {
+  const Log* log = logs_.find(mark);
+  const DiskState& disk = replicas_[replica].disk.front();
+  require(log && logs_.contains(*disk.log, *log) && disk.standing.last_normal == view,
+          "a vote is for a log and a view that are on the voter's disk", replica, view, mark);
+
+  ViewRecord& record = views_[view];
+  for (const Log* part = log; !logs_.is_saved(*part); part = part->parent) {
+    auto& voters = record.voters[part];
+    if (voters[replica]) return;
+    voters.set(replica);
+    if (voters[view.leader] && voters.count() >= plan_.settings.group.majority()) {
+      return on_saved(view, *part);
+    }
+  }
+}
+
+void Invariants::on_saved(View view, const Log& log) {
+  const Log& before = logs_.saved();
+  require(logs_.contains(log, before), "a saved slot never changes", view, log.prefix,
+          before.prefix);
+  views_[view].saved = &log;
+  for (auto later = views_.upper_bound(view); later != views_.end(); ++later) {
+    for (const Log* installed : later->second.installed) {
+      require(logs_.contains(*installed, log), "no view saves what a later one began without", view,
+              later->first, log.prefix);
+    }
+  }
+
+  logs_.save(log);
+  for (Slot slot = before.end().next(); slot <= log.end(); ++slot) {
+    const Reference::Step& step = reference_.execute(logs_.saved(slot).entry);
+    check_origin(logs_.saved(slot), step.lease_time);
+    for (const Reference::Execution& execution : step.executions) check_execution(execution);
+  }
+}
+
+void Invariants::on_installed(View view, const Log& log) {
+  views_[view].installed.push_back(&log);
+  for (auto earlier = views_.begin(); earlier->first < view; ++earlier) {
+    const Log* saved = earlier->second.saved;
+    if (saved == nullptr) continue;
+    require(logs_.contains(log, *saved), "a view begins with all that earlier ones saved", view,
+            log.prefix, earlier->first, saved->prefix);
+  }
+}
+
+// ---- Sessions and lease time
+
+void Invariants::on_stamp(SequencerId sequencer, const Stamp& stamp) {
+  const Log* log = &logs_.saved();
+  while (log->prefix.session.number > stamp.session) {
+    log = &logs_.saved(log->prefix.session.opened_at.previous());
+  }
+  const Session& session = log->prefix.session;
+  require(session.number == stamp.session && session.sequencer == sequencer,
+          "a sequencer stamps only in a session that was saved as its own", stamp, session);
+
+  const auto [known, is_new] = stamps_.try_emplace({stamp.session, stamp.slot});
+  if (is_new) known->second = {Bytes(stamp.batch), timeline_.now()};
+  require(known->second.batch == stamp.batch, "a session stamps each slot once", stamp);
+}
+
+// All logs that are saved are one log, so this also shows that every replica switches session at
+// the same slot.
+void Invariants::check_origin(const Log& log, Duration lease_time) {
+  const Session& session = log.parent->prefix.session;
+  if (const auto* opened = std::get_if<Session>(&log.entry)) {
+    require(opened->number == session.number.next() && opened->opened_at == log.end(),
+            "each session follows the one before", *opened, session);
+  }
+  const auto* stamped = std::get_if<Stamped>(&log.entry);
+  if (stamped == nullptr) return;
+  const auto stamp = stamps_.find({session.number, log.end()});
+  require(stamp != stamps_.end() && stamp->second.batch == stamped->batch,
+          "a slot holds what its session's sequencer stamped for it", log.prefix);
+
+  const auto allowed = std::chrono::duration_cast<Duration>(stamp->second.time * (1 + plan_.drift));
+  const Duration lead = lease_time - allowed;
+  require(time_excused_ || lead - 1us <= least_lead_,
+          "lease time never runs faster than true time", log.prefix, lead, least_lead_);
+  least_lead_ = std::min(least_lead_, lead);
+}
+
+// ---- Replicas agree
+
+void Invariants::after_turn(ReplicaIndex index, const Replica& replica,
+                            const leases::LeaseMachine& machine) {
+  const ReplicaStatus status = replica.status();
+  check_sync_point(index, replica, status);
+
+  const Slot slot = status.executed;
+  if (slot == Slot{} || slot > status.standing.sync_point) return;
+  if (std::exchange(replicas_[index].compared_at, slot) == slot) return;
+  const std::optional expected = reference_.at(slot).fingerprint;
+  require(!expected || machine.fingerprint() == expected,
+          "a replica's state is what the saved log makes it", index, slot);
+}
+
+void Invariants::check_sync_point(ReplicaIndex index, const Replica& replica,
+                                  const ReplicaStatus& status) {
+  const Slot point = status.standing.sync_point;
+  require(point >= std::exchange(replicas_[index].sync_point, point),
+          "a sync point never retreats", index, point);
+
+  const LoggedEntry* logged = replica.logged(point);
+  if (logged && point > logs_.saved().end() && status.standing.last_normal.leader == index) {
+    on_vote(index, status.standing.last_normal, logged->prefix.mark);
+  }
+  require(point <= logs_.saved().end() && (!logged || logged->prefix == logs_.saved(point).prefix),
+          "a log is the saved log up to its sync point", index, point);
+}
+
+// ---- P2: one order
+
+void Invariants::on_call(ConnectionId connection, CallId call) {
+  answered_before_[{connection, call}] = newest_answered_;
+}
+
+void Invariants::on_answer(ConnectionId connection, CallId call, const leases::Result& result,
+                           Slot slot) {
+  require(slot <= logs_.saved().end(), "a client accepts only what is saved", slot, result);
+  const Bytes accepted = wire::encode(result);
+  const auto gave_it = [&](const Reference::Execution& execution) {
+    return execution.connection == connection && execution.call == call &&
+           execution.result == accepted;
+  };
+  require(std::ranges::any_of(reference_.at(slot).executions, gave_it),
+          "an answer is what the saved log gives", slot, call, result);
+
+  const auto began = answered_before_.extract({connection, call});
+  require(began && slot > began.mapped(), "a call comes after all that ended before it began", slot);
+  newest_answered_ = std::max(newest_answered_, slot);
+}
+
+// ---- P3 and P4: at most once, and executed or not but never both
+
+void Invariants::check_execution(const Reference::Execution& execution) {
+  const std::optional result = wire::decode<leases::Result>(execution.result);
+  require(result.has_value(), "every request gets a result", execution.request);
+  const auto* write = std::get_if<leases::Write>(&execution.request);
+  const auto* failed = std::get_if<leases::Failed>(&*result);
+  if (failed && failed->reason == leases::Failed::Reason::kUnknownClient) probes_.hit("client evicted");
+  if (!write || (failed && failed->reason >= leases::Failed::Reason::kTooManyInFlight)) return;
+
+  // NotExecuted is a result like any other, so this also keeps it from meeting an execution.
+  const auto [first, is_new] =
+      first_results_.try_emplace({write->client, write->number}, execution.result);
+  require(first->second == execution.result, "every copy of a write gets the first one's result",
+          *write, *result);
+  if (!is_new) return probes_.hit("write repeated");
+
+  if (const auto* one = std::get_if<leases::Granted>(&*result)) check_token(one->token);
+  if (const auto* all = std::get_if<leases::GrantedAll>(&*result)) {
+    for (const leases::Token token : all->tokens) check_token(token);
+  }
+}
+
+void Invariants::on_reply(const client::Reply& reply) {
+  if (reply.outcome == client::Outcome::kUnknown) return probes_.hit("outcome unknown");
+  if (reply.number == leases::RequestNumber{}) return;  // A read, or never sent.
+
+  const bool done = reply.outcome == client::Outcome::kDone;
+  if (!done) probes_.hit("write not executed");
+  const auto first = first_results_.find({reply.client, reply.number});
+  require(first != first_results_.end() &&
+              first->second == wire::encode(done ? *reply.result : leases::NotExecuted{}),
+          "a write's outcome is the one in the saved log", reply.client, reply.number);
+}
+
+// ---- P6: one believer
+
+void Invariants::check_token(leases::Token token) {
+  require(token > std::exchange(highest_token_, token), "fencing tokens only grow", token);
+}
+
+void Invariants::on_belief(const client::Belief& belief, TrueTime until) {
+  std::map<leases::Token, Believer>& believers = believers_[belief.name];
+  believers[belief.token] = {belief.limit, until};
+  std::erase_if(believers, [&](const auto& each) { return each.second.until <= timeline_.now(); });
+  for (const auto& [token, believer] : believers) {
+    require(time_excused_ || believers.size() <= believer.limit,
+            "no two clients believe in conflicting leases", belief.name, believers.begin()->first,
+            believers.rbegin()->first);
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,110 @@
+// All that must hold at every step of every run. The hosts report what happens, and whatever
+// breaks a promise throws a Violation. It trusts nothing that the code under test concludes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <deque>
+#include <map>
+#include <span>
+
+#include "client/observer.h"
+#include "client/reply.h"
+#include "nopaxos/replica.h"
+#include "sim/log_tree.h"
+#include "sim/plan.h"
+#include "sim/probes.h"
+#include "sim/reference.h"
+#include "sim/timeline.h"
+
+namespace tidelock::sim {
+
+class Invariants {
+ public:
+  Invariants(const Plan& plan, const Timeline& timeline, Probes& probes);
+
+  // ---- Servers
+  void on_recovery(nopaxos::ReplicaIndex replica, const nopaxos::Recovered& recovered,
+                   const nopaxos::Snapshot* snapshot);
+  void on_write(nopaxos::ReplicaIndex replica, nopaxos::WriteNumber number,
+                const nopaxos::Standing& standing, nopaxos::Slot keep,
+                std::span<const nopaxos::LoggedEntry* const> entries, nopaxos::Slot snapshot);
+  void on_synced(nopaxos::ReplicaIndex replica, nopaxos::WriteNumber number);
+  void on_send(nopaxos::ReplicaIndex sender, const nopaxos::Message& message);
+  void on_stamp(nopaxos::SequencerId sequencer, const nopaxos::Stamp& stamp);
+  void after_turn(nopaxos::ReplicaIndex index, const nopaxos::Replica& replica,
+                  const leases::LeaseMachine& machine);
+
+  // ---- Clients
+  void on_call(nopaxos::ConnectionId connection, nopaxos::CallId call);
+  void on_answer(nopaxos::ConnectionId connection, nopaxos::CallId call,
+                 const leases::Result& result, nopaxos::Slot slot);
+  void on_reply(const client::Reply& reply);
+  void on_belief(const client::Belief& belief, TrueTime until);
+
+  // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
+  void excuse_time() { time_excused_ = true; }
+
+  [[nodiscard]] const LogTree& logs() const { return logs_; }
+  // Of the views that some replica has installed.
+  [[nodiscard]] nopaxos::View newest_view() const { return views_.rbegin()->first; }
+  [[nodiscard]] bool only_leader_since(nopaxos::View view) const;
+
+ private:
+  struct DiskState {
+    nopaxos::WriteNumber write;
+    nopaxos::Standing standing;
+    const Log* log = nullptr;
+  };
+  struct Watched {
+    std::deque<DiskState> disk;  // What is synced, and then what each later write will make of it.
+    nopaxos::Slot sync_point;
+    std::optional<nopaxos::Slot> compared_at;
+  };
+  struct ViewRecord {
+    absl::flat_hash_map<const Log*, std::bitset<nopaxos::kMaxReplicas>> voters;
+    std::vector<const Log*> installed;
+    const Log* saved = nullptr;
+  };
+  struct Believer {
+    std::uint16_t limit;
+    TrueTime until;
+  };
+  template <class First, class Second, class Value>
+  using PairMap = absl::flat_hash_map<std::pair<First, Second>, Value>;
+
+  void on_vote(nopaxos::ReplicaIndex replica, nopaxos::View view, nopaxos::Mark mark);
+  void on_saved(nopaxos::View view, const Log& log);
+  void on_installed(nopaxos::View view, const Log& log);
+  void check_sync_point(nopaxos::ReplicaIndex index, const nopaxos::Replica& replica,
+                        const nopaxos::ReplicaStatus& status);
+  void check_origin(const Log& log, Duration lease_time);
+  void check_execution(const Reference::Execution& execution);
+  void check_token(leases::Token token);
+
+  const Plan& plan_;
+  const Timeline& timeline_;
+  Probes& probes_;
+
+  LogTree logs_;
+  Reference reference_;
+  std::array<Watched, nopaxos::kMaxReplicas> replicas_;
+  std::map<nopaxos::View, ViewRecord> views_{{nopaxos::View{}, ViewRecord{}}};
+
+  struct Stamping {
+    Bytes batch;
+    TrueTime time;
+  };
+  PairMap<nopaxos::SessionNumber, nopaxos::Slot, Stamping> stamps_;
+  Duration least_lead_ = Duration::max();  // Of lease time over true time, at any saved stamp.
+  bool time_excused_ = false;
+
+  nopaxos::Slot newest_answered_;
+  PairMap<nopaxos::ConnectionId, nopaxos::CallId, nopaxos::Slot> answered_before_;
+  PairMap<leases::ClientId, leases::RequestNumber, Bytes> first_results_;
+  leases::Token highest_token_;
+  std::map<Bytes, std::map<leases::Token, Believer>> believers_;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,280 @@
+#include "sim/nemesis.h"
+
+#include <set>
+
+namespace tidelock::sim {
+
+using namespace nopaxos;
+
+std::span<const Nemesis::Fault> Nemesis::faults() {
+  static constexpr auto kFaults = std::to_array<Fault>({
+      {"partition", &Nemesis::split},
+      {"partial partition", &Nemesis::cut_links},
+      {"deaf or mute server", &Nemesis::deafen_or_mute},
+      {"one kind of message lost", &Nemesis::lose_one_kind_of_message},
+      {"leader starved of stamps", &Nemesis::starve_leader},
+      {"false hint of death", &Nemesis::lie_about_death},
+      {"pause", &Nemesis::pause},
+      {"crash", &Nemesis::crash},
+      {"power cut", &Nemesis::cut_power},
+      {"client restart", &Nemesis::restart_client},
+      {"needless take-over", &Nemesis::take_over},
+      {"slow sequencer clock", &Nemesis::slow_sequencer_clock},
+      {"ambush", &Nemesis::ambush},
+      {"wipe", &Nemesis::wipe},
+      {"rollback", &Nemesis::roll_back},
+      {"corruption", &Nemesis::corrupt},
+      {"slow disk", &Nemesis::slow_disk},
+      {"failing disk", &Nemesis::fail_disk},
+      {"vouch", &Nemesis::vouch},
+  });
+  return kFaults;
+}
+
+Nemesis::Nemesis(Cluster& cluster)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      random_(world_.random),
+      longest_fault_(random_.one_of<Duration>({100ms, 500ms, 1500ms})) {
+  const double share = random_.one_of({0.15, 0.4, 0.8});
+  while (enabled_.empty()) {
+    std::ranges::copy_if(faults(), std::back_inserter(enabled_),
+                         [&](const Fault&) { return random_.chance(share); });
+  }
+  for (const ReplicaHost& replica : cluster.replicas()) backups_.push_back(replica.copy_disk());
+}
+
+void Nemesis::rage(Duration duration) {
+  world_.network.set_weather(world_.plan.storm);
+  const auto longest_lull = random_.one_of<Duration>({60ms, 200ms, 600ms});
+  raging_ = true;
+  for (const TrueTime end = world_.now() + duration; world_.now() < end;) {
+    const Fault& fault = random_.pick(enabled_);
+    world_.trace(fmt::format("fault: {}", fault.name));
+    world_.probes.hit(fault.name);
+    (this->*fault.inject)();
+    cluster_.run_for(random_.between(0s, random_.chance(0.3) ? 2ms : longest_lull));
+  }
+  raging_ = false;
+}
+
+// ---- The network
+
+void Nemesis::split() {
+  std::set<Address> side{any_server().address()};
+  for (const Address address : everyone()) {
+    if (random_.chance(0.35)) side.insert(address);
+  }
+  block({[side, one_way = random_.chance(0.3)](const Packet& packet) {
+    return side.contains(packet.from) != side.contains(packet.to) &&
+           (!one_way || side.contains(packet.from));
+  }});
+}
+
+void Nemesis::cut_links() {
+  std::set<std::pair<Address, Address>> cut;
+  const double share = random_.one_of({0.05, 0.2, 0.4});
+  for (const Address from : everyone()) {
+    for (const Address to : everyone()) {
+      if (random_.chance(share)) cut.emplace(from, to);
+    }
+  }
+  block({[cut](const Packet& packet) { return cut.contains({packet.from, packet.to}); }});
+}
+
+void Nemesis::deafen_or_mute() {
+  const Server& server = any_server();
+  block(random_.one_of({to(server), from(server), touching(server)}));
+}
+
+void Nemesis::lose_one_kind_of_message() {
+  const Filter kind = carrying(random_.below(std::variant_size_v<Message>));
+  const Server& server = any_server();
+  block(random_.one_of({kind, kind && to(server), kind && !to(server), kind && from(server)}));
+}
+
+// The leader decides no-ops for stamps that the others hold, and some may not hear of them.
+void Nemesis::starve_leader() {
+  const auto unlucky = [phase = random_.bits(), period = 2 + random_.below(10)](const Stamp& stamp) {
+    return (stamp.slot.value + phase) % period == 0;
+  };
+  block(to(cluster_.leader()) && carrying<Stamp>(unlucky));
+  if (random_.chance(0.5)) block(carrying<GapCommit>() && !to(any_replica()));
+}
+
+void Nemesis::lie_about_death() {
+  const Address supposedly_dead = any_server().address();
+  for (ReplicaHost& replica : cluster_.replicas()) {
+    if (random_.chance(0.7)) replica.hint_unreachable(supposedly_dead);
+  }
+}
+
+// ---- Processes
+
+void Nemesis::pause() {
+  Process* process = &any_server();
+  if (!ambushed_ && random_.chance(0.2)) process = &random_.pick(cluster_.clients());
+  process->pause();
+  for_a_while([process] { process->resume(); });
+}
+
+void Nemesis::crash() {
+  do {
+    Server& server = any_server();
+    server.crash();
+    restart_later(server);
+  } while (random_.chance(0.3));
+}
+
+void Nemesis::cut_power() {
+  const double share = random_.one_of({0.0, 0.0, 0.5, 1.0});
+  const ReplicaHost& certain = any_replica();
+  for (ReplicaHost& replica : cluster_.replicas()) {
+    if (&replica != &certain && !random_.chance(share)) continue;
+    replica.cut_power();
+    restart_later(replica);
+  }
+}
+
+void Nemesis::restart_client() { random_.pick(cluster_.clients()).restart(); }
+
+void Nemesis::take_over() {
+  const SessionNumber present = cluster_.saved().prefix.session.number;
+  do {
+    any_sequencer().take_over(random_.one_of({present, present, present.previous(), present.next()}));
+  } while (random_.chance(0.5));
+}
+
+// A slow one only makes leases last longer. For a fast one, see the trials.
+void Nemesis::slow_sequencer_clock() {
+  Clock& clock = any_sequencer().clock();
+  clock.set_rate(random_.one_of({0.5, 0.95}), world_.now());
+  for_a_while([this, &clock] { clock.set_rate(1, world_.now()); });
+}
+
+// The dangerous moments are too short to hit by chance. So this waits for a message that marks one,
+// perhaps delays it, and strikes at its sender or receiver.
+void Nemesis::ambush() {
+  const Filter moment = random_.one_of(
+      {carrying<Votes>(), carrying<GapCommit>(), carrying<StartViewChange>(),
+       carrying<DoViewChange>(), carrying<DoViewChange>(), carrying<StartView>(),
+       carrying<LogEntry>(), carrying<SessionSaved>(), carrying<Chunk>()});
+  const auto strike = [this](Address victim) {
+    if (!raging_ || victim.kind != Address::Kind::kReplica) return;
+    ambushed_ = &cluster_.replicas()[victim.index];
+    (this->*random_.one_of({&Nemesis::crash, &Nemesis::cut_power, &Nemesis::wipe,
+                            &Nemesis::roll_back, &Nemesis::pause, &Nemesis::deafen_or_mute}))();
+    ambushed_ = nullptr;
+  };
+  const auto patience = std::make_shared<std::uint64_t>(1 + random_.below(8));
+  Trap& trap = cluster_.trap(moment && Filter{[=, this](const Packet& packet) {
+    if (*patience == 0 || --*patience > 0) return false;
+    const Address victim = random_.chance(0.7) ? packet.from : packet.to;
+    world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(victim); });
+    return random_.chance(0.5);
+  }});
+  world_.timeline.after(random_.spread(200ms, 2s), [this, &trap] {
+    if (raging_) trap.release();
+  });
+}
+
+// ---- Disks
+
+void Nemesis::wipe() {
+  ReplicaHost& replica = any_replica();
+  if (!may_forget(replica)) return;
+  if (random_.chance(0.5)) replica.cut_power();
+  replica.wipe();
+  restart_later(replica);
+}
+
+void Nemesis::roll_back() {
+  ReplicaHost& replica = any_replica();
+  const auto backup = std::exchange(backups_[replica.index()], replica.copy_disk());
+  if (!may_forget(replica)) return;
+  if (random_.chance(0.5)) replica.cut_power();
+  replica.roll_back(backup);
+  restart_later(replica);
+}
+
+void Nemesis::corrupt() {
+  ReplicaHost& replica = any_replica();
+  if (!may_forget(replica)) return;
+  if (random_.chance(0.5)) replica.cut_power();
+  replica.corrupt();
+  restart_later(replica);
+}
+
+void Nemesis::slow_disk() {
+  ReplicaHost& replica = any_replica();
+  replica.slow_disk(random_.spread(5ms, 2s));
+  for_a_while([&replica] { replica.slow_disk(0s); });
+}
+
+void Nemesis::fail_disk() {
+  ReplicaHost& replica = any_replica();
+  replica.fail_disk_after(random_.below(6));
+  restart_later(replica);
+  for_a_while([&replica] { replica.start(); });
+}
+
+void Nemesis::vouch() {
+  for (ReplicaHost& replica : cluster_.replicas()) {
+    if (replica.up() && !replica.paused() && !replica.has_forgotten() &&
+        replica.status().standing.trust == Trust::kUnproven) {
+      replica.vouch();
+    }
+  }
+}
+
+// ---- Helpers
+
+void Nemesis::for_a_while(std::function<void()> undo) {
+  const Duration lasts = random_.chance(0.3) ? random_.spread(100us, longest_fault_)
+                                             : random_.between(0s, longest_fault_);
+  world_.timeline.after(lasts, [this, undo = std::move(undo)] {
+    if (raging_) undo();
+  });
+}
+
+void Nemesis::block(const Filter& filter) {
+  Trap& trap = cluster_.trap(filter);
+  for_a_while([this, &trap] {
+    trap.lift();
+    if (random_.chance(0.3)) trap.replay();
+    if (random_.chance(0.2)) for_a_while([&trap] { trap.replay(); });
+  });
+}
+
+void Nemesis::restart_later(Server& server) {
+  for_a_while([&server] { server.start(); });
+}
+
+bool Nemesis::may_forget(const ReplicaHost& replica) const {
+  const auto forgetful = std::ranges::count_if(cluster_.replicas(), &ReplicaHost::has_forgotten);
+  return replica.has_forgotten() ||
+         std::cmp_less(forgetful, world_.plan.settings.group.tolerated_failures());
+}
+
+ReplicaHost& Nemesis::any_replica() {
+  if (ambushed_) return *ambushed_;
+  return random_.chance(0.3) ? cluster_.leader() : random_.pick(cluster_.replicas());
+}
+
+SequencerHost& Nemesis::any_sequencer() {
+  return random_.chance(0.3) ? cluster_.sequencer() : random_.pick(cluster_.sequencers());
+}
+
+Server& Nemesis::any_server() {
+  if (ambushed_ || random_.chance(0.7)) return any_replica();
+  return any_sequencer();
+}
+
+std::vector<Address> Nemesis::everyone() {
+  std::vector<Address> all;
+  for (const Server* server : cluster_.servers()) all.push_back(server->address());
+  for (const ClientHost& client : cluster_.clients()) all.push_back(client.address());
+  return all;
+}
+
+}  // namespace tidelock::sim

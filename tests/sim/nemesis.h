@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tidelock::sim {
+
+// Injects faults at random, within the fault model. Each ends by itself unless the storm does first.
+class Nemesis {
+ public:
+  struct Fault {
+    std::string_view name;
+    void (Nemesis::*inject)();
+  };
+  [[nodiscard]] static std::span<const Fault> faults();
+
+  explicit Nemesis(Cluster& cluster);
+  Nemesis(const Nemesis&) = delete;
+
+  // Returns with the last faults still in force.
+  void rage(Duration duration);
+
+ private:
+  // The network.
+  void split();
+  void cut_links();
+  void deafen_or_mute();
+  void lose_one_kind_of_message();
+  void starve_leader();
+  void lie_about_death();
+  // Processes.
+  void pause();
+  void crash();
+  void cut_power();
+  void restart_client();
+  void take_over();
+  void slow_sequencer_clock();
+  void ambush();
+  // Disks.
+  void wipe();
+  void roll_back();
+  void corrupt();
+  void slow_disk();
+  void fail_disk();
+  void vouch();
+
+  // Does `undo` after a while.
+  void for_a_while(std::function<void()> undo);
+  void block(const Filter& filter);
+  void restart_later(Server& server);
+  [[nodiscard]] bool may_forget(const ReplicaHost& replica) const;
+  // These favour whoever is in charge, or has just been ambushed.
+  ReplicaHost& any_replica();
+  SequencerHost& any_sequencer();
+  Server& any_server();
+  std::vector<Address> everyone();
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  std::vector<Fault> enabled_;
+  Duration longest_fault_;
+  bool raging_ = false;
+  ReplicaHost* ambushed_ = nullptr;
+  std::vector<ReplicaHost::DiskImage> backups_;  // By replica.
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "sim/packet.h"
+#include "sim/plan.h"
+
+namespace tidelock::sim {
+
+class Network;
+class Process;
+struct World;
+
+// Catches the packets that match a filter, as they are sent. Every partition is one of these.
+class Trap {
+ public:
+  Trap(Network& network, Filter filter) : network_(network), filter_(std::move(filter)) {}
+
+  // Stops catching. What it has caught stays lost, unless it is replayed.
+  void lift();
+  // Delivers now, as very late packets, those that it caught. It keeps them for another time.
+  void replay();
+  void release() {
+    lift();
+    replay();
+  }
+  [[nodiscard]] bool sprung() const { return !caught_.empty(); }
+
+ private:
+  friend Network;
+  static constexpr std::size_t kMaxCaught = 4096;
+
+  Network& network_;
+  Filter filter_;
+  std::vector<Packet> caught_;
+};
+
+class Network {
+ public:
+  explicit Network(World& world) : world_(world) {}
+
+  void attach(Process& process);
+  void send(Packet packet);
+  void set_weather(const Weather& weather) { weather_ = weather; }
+
+  // The trap lives as long as the network.
+  Trap& trap(Filter filter);
+  void lift_all_traps() { set_.clear(); }
+  // Loses every packet that is on its way and running late.
+  void drop_stragglers() { ++epoch_; }
+
+  // Equal in two runs only if they sent the same packets at the same times.
+  [[nodiscard]] std::uint64_t fingerprint() const { return fingerprint_; }
+
+ private:
+  friend Trap;
+
+  void carry(Packet packet, Duration extra_delay);
+  void arrive(const Packet& packet);
+  Process& process_at(Address address);
+
+  World& world_;
+  Weather weather_;
+  std::array<std::vector<Process*>, 3> processes_;  // By kind and index.
+  std::list<Trap> traps_;
+  std::vector<Trap*> set_;
+  std::uint64_t epoch_ = 0;
+  std::uint64_t fingerprint_ = 0;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,86 @@
+// Datagrams, and the words in which faults and stories pick them out.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "nopaxos/batch.h"
+#include "nopaxos/messages.h"
+#include "wire/codec.h"
+
+namespace tidelock::sim {
+
+struct Address {
+  enum class Kind : std::uint8_t { kReplica, kSequencer, kClient };
+  Kind kind = Kind::kReplica;
+  std::uint16_t index = 0;
+
+  [[nodiscard]] bool is_server() const { return kind != Kind::kClient; }
+  [[nodiscard]] nopaxos::Node node() const {
+    return {nopaxos::Role(kind), static_cast<std::uint8_t>(index)};
+  }
+  static Address of(nopaxos::Node node) { return {Kind(node.role), node.index}; }
+  friend auto operator<=>(Address, Address) = default;
+};
+
+struct Packet {
+  Address from;
+  Address to;
+  std::shared_ptr<const Bytes> bytes;
+  nopaxos::ConnectionId connection;  // To or from a client: whose key would have sealed it.
+
+  [[nodiscard]] bool between_servers() const { return from.is_server() && to.is_server(); }
+  // Which alternative of nopaxos::Message it holds, if it is between servers.
+  [[nodiscard]] std::size_t message_index() const { return bytes->front(); }
+};
+
+[[nodiscard]] std::string describe(Address address);
+[[nodiscard]] std::string describe(const Packet& packet);
+
+struct Filter {
+  std::function<bool(const Packet&)> matches;
+
+  friend Filter operator&&(const Filter& a, const Filter& b) {
+    return {[=](const Packet& packet) { return a.matches(packet) && b.matches(packet); }};
+  }
+  friend Filter operator||(const Filter& a, const Filter& b) {
+    return {[=](const Packet& packet) { return a.matches(packet) || b.matches(packet); }};
+  }
+  friend Filter operator!(const Filter& a) {
+    return {[=](const Packet& packet) { return !a.matches(packet); }};
+  }
+};
+
+// These take any number of processes.
+Filter from(const auto&... senders) {
+  return {[... address = senders.address()](const Packet& packet) {
+    return ((packet.from == address) || ...);
+  }};
+}
+Filter to(const auto&... receivers) {
+  return {[... address = receivers.address()](const Packet& packet) {
+    return ((packet.to == address) || ...);
+  }};
+}
+Filter touching(const auto&... processes) { return from(processes...) || to(processes...); }
+
+inline Filter carrying(std::size_t message_index) {
+  return {[=](const Packet& packet) {
+    return packet.between_servers() && packet.message_index() == message_index;
+  }};
+}
+
+template <class Message>
+Filter carrying() {
+  return carrying(nopaxos::Message(Message{}).index());
+}
+
+template <class Message>
+Filter carrying(std::predicate<const Message&> auto such_that) {
+  return carrying<Message>() && Filter{[=](const Packet& packet) {
+           return such_that(std::get<Message>(*wire::decode<nopaxos::Message>(*packet.bytes)));
+         }};
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,79 @@
+#include "sim/plan.h"
+
+#include "sim/random.h"
+
+namespace tidelock::sim {
+namespace {
+
+// Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
+nopaxos::Settings draw_settings(Random& random) {
+  const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
+  const auto unanswered = random.one_of<std::size_t>({2, 8, 64, 4096});
+  return {
+      .group = {random.one_of<std::uint8_t>({3, 5})},
+      .heartbeat_interval = heartbeat,
+      .failure_timeout = heartbeat * random.one_of({6, 8}),
+      .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
+      .asks_before_noop = random.one_of({1U, 1U, 2U, 6U}),
+      .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),
+      .linger = random.one_of<Duration>({10us, 80us, 1ms}),
+      .max_stamp_wait = random.one_of<Duration>({100ms, 250ms, 500ms}),
+      .max_unanswered_slots = unanswered,
+      .max_queued_bytes = random.one_of<std::size_t>({2 << 10, 4 << 20}),
+      .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
+      .fetch_window = random.one_of<std::size_t>({2, 8, 256}),
+      .max_buffered_bytes = random.one_of<std::size_t>({8 << 10, 64 << 10, 160 << 20}),
+      .snapshot_after_bytes = random.one_of<std::size_t>({1 << 10, 4 << 10, 16 << 10, 256 << 20}),
+      .log_tail_bytes = random.one_of<std::size_t>({0, 512, 4 << 10}),
+      .catch_up_bytes_per_second = random.one_of<std::uint64_t>({200 << 10, 80 << 20}),
+      .clock_check_interval = random.one_of<Duration>({2s, 4s}),
+  };
+}
+
+storage::Layout draw_layout(Random& random) {
+  return {.segment_bytes = random.one_of<std::size_t>({16 << 10, 64 << 10}),
+          .spare_segments = random.one_of<std::size_t>({1, 2}),
+          .max_segments = Plan().layout.max_segments,
+          .piece_bytes = random.one_of<std::size_t>({4 << 10, 8 << 10}),
+          .max_queued_pieces = random.one_of<std::size_t>({1, 8})};
+}
+
+leases::Limits draw_limits(Random& random) {
+  return {.confirm_within = random.one_of<leases::Millis>({100ms, 500ms}),
+          .client_idle = random.one_of<leases::Millis>({1s, 5min, 5min}),
+          .max_results = random.one_of({4U, 1'000'000U, 1'000'000U})};
+}
+
+Weather draw_storm(Random& random, Weather weather) {
+  weather.loss = random.one_of({0.0, 0.01, 0.05, 0.15, 0.3});
+  weather.duplication = random.one_of({0.0, 0.0, 0.02, 0.2});
+  weather.reordering = random.one_of({0.0, 0.0, 0.02, 0.3});
+  weather.replay = random.one_of({0.0, 0.01, 0.1});
+  return weather;
+}
+
+}  // namespace
+
+Plan Plan::draw(std::uint64_t seed) {
+  Random random(~seed);
+  const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
+  return {
+      .seed = seed,
+      .settings = draw_settings(random),
+      .layout = draw_layout(random),
+      .limits = draw_limits(random),
+      .sequencers = random.one_of<std::uint8_t>({2, 2, 3}),
+      .controllers = random.one_of<std::uint8_t>({0, 1, 2}),
+      .weather = weather,
+      .storm = draw_storm(random, weather),
+      .sync_time = random.spread(50us, 4ms),
+      .wake_time = random.spread(1us, 200us),
+      .drift = random.one_of({0.0, 0.0001, 0.001}),
+      .icmp = random.one_of({0.0, 0.3, 1.0}),
+      .clients = 2 + random.below(4),
+      .names = 1 + random.below(4),
+      .think_time = random.one_of<Duration>({10ms, 40ms, 150ms}),
+  };
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,51 @@
+// The world that a seed describes. The defaults are a calm one, in which stories make their own
+// trouble.
+#pragma once
+
+#include <cstdint>
+
+#include "leases/limits.h"
+#include "nopaxos/settings.h"
+#include "storage/layout.h"
+
+namespace tidelock::sim {
+
+struct Weather {
+  Duration delay = 100us;
+  Duration jitter = 0s;
+  // The odds for each packet.
+  double loss = 0;
+  double duplication = 0;
+  double reordering = 0;
+  double replay = 0;  // A copy arrives up to seconds later.
+};
+
+struct Plan {
+  std::uint64_t seed = 0;
+  bool trace = false;
+
+  nopaxos::Settings settings;
+  storage::Layout layout{.segment_bytes = 64 << 10,
+                         .spare_segments = 1,
+                         .max_segments = 1 << 20,
+                         .piece_bytes = 8 << 10};
+  leases::Limits limits;
+  std::uint8_t sequencers = 2;
+  std::uint8_t controllers = 0;
+
+  Weather weather;
+  Weather storm;               // While faults are being injected.
+  Duration sync_time = 300us;  // At most, on a healthy disk.
+  Duration wake_time = 10us;   // At most, from a packet's arrival to its process's turn.
+  double drift = 0;            // The most that a clock's rate differs from true time's.
+  double icmp = 0;             // The odds that a packet to a dead process is reported.
+
+  std::size_t clients = 0;  // Those that make calls at random,
+  std::size_t names = 1;    // on this many names,
+  Duration think_time{};    // at most this far apart.
+
+  // Each seed turns on its own few troubles, so that one does not always drown out another.
+  [[nodiscard]] static Plan draw(std::uint64_t seed);
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,42 @@
+// Counts of the hard cases that a run reached. One that no seed reaches is a hole in the tests.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "nopaxos/events.h"
+
+namespace tidelock::sim {
+
+// The simulator's own. Every nopaxos::Event, fault and trial is a probe too.
+inline constexpr std::array<std::string_view, 13> kProbeNames{
+    "restarted verified", "restarted unproven", "restarted lost", "stopped by its disk",
+    "vouched for",        "controller stepped in", "served by a bare majority",
+    "write repeated",     "write not executed", "outcome unknown", "client evicted",
+    "granted too late", "lapsed lease renewed"};
+
+class Probes {
+ public:
+  void hit(std::string_view name, std::uint64_t times = 1) { counts_[name] += times; }
+  void add(const nopaxos::Events& events) {
+    for (std::size_t i = 0; i < events.counts.size(); ++i) {
+      hit(nopaxos::kEventNames[i], events.counts[i]);
+    }
+  }
+  void add(const Probes& other) {
+    for (const auto& [name, times] : other.counts_) hit(name, times);
+  }
+
+  [[nodiscard]] std::uint64_t operator[](std::string_view name) const {
+    return counts_.contains(name) ? counts_.at(name) : 0;
+  }
+  [[nodiscard]] const auto& counts() const { return counts_; }
+
+ private:
+  std::map<std::string_view, std::uint64_t> counts_;  // The names are all literals.
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "nopaxos/network.h"
+#include "sim/clock.h"
+#include "sim/packet.h"
+
+namespace tidelock::sim {
+
+struct World;
+
+// What the operating system gives a program: a socket, a clock, and turns on a processor.
+class Process {
+ public:
+  Process(World& world, Address address);
+  Process(const Process&) = delete;
+  virtual ~Process() = default;
+
+  [[nodiscard]] Address address() const { return address_; }
+  [[nodiscard]] Clock& clock() { return clock_; }
+  [[nodiscard]] virtual bool up() const = 0;
+  [[nodiscard]] bool paused() const { return paused_; }
+
+  // A paused process gets no turns. Its clock runs on, and its socket fills up.
+  void pause();
+  void resume();
+
+  void enqueue(const Packet& packet);
+  void hint_unreachable(Address peer);
+
+ protected:
+  virtual void receive(const Packet& packet, Instant now) = 0;
+  virtual void unreachable(Address /*peer*/, Instant /*now*/) {}
+  virtual Instant advance(Instant now) = 0;  // Returns when it wants its next turn.
+
+  [[nodiscard]] Instant now() const;
+  void send_bytes(Address to, Bytes bytes, nopaxos::ConnectionId connection = {});
+  void wake();
+  void exited();
+
+  World& world_;
+
+ private:
+  static constexpr std::size_t kSocketBuffer = 2048;
+
+  void take_turn_by(TrueTime time);
+  void take_turn();
+
+  Address address_;
+  Clock clock_;
+  bool paused_ = false;
+  std::vector<Packet> socket_;
+  std::vector<Address> hints_;
+  std::optional<TrueTime> next_turn_;
+};
+
+// A replica's or a sequencer's process.
+class Server : public Process, protected nopaxos::Network {
+ public:
+  using Process::Process;
+
+  virtual void start() = 0;  // Unless it is up already.
+  virtual void crash() = 0;
+
+  [[nodiscard]] std::uint8_t index() const { return address().node().index; }
+
+ protected:
+  virtual void on_sending(const nopaxos::Message& message) = 0;
+  void send(nopaxos::Node to, const nopaxos::Message& message) final;
+  void multicast(const nopaxos::Message& message) final;
+  [[nodiscard]] static nopaxos::Message decode(const Packet& packet);
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,52 @@
+#include "sim/reference.h"
+
+#include "sim/violation.h"
+
+namespace tidelock::sim {
+
+Reference::Reference(const leases::Limits& limits) : machine_(limits), steps_(1) { finish_step(); }
+
+const Reference::Step& Reference::execute(const nopaxos::Entry& entry) {
+  steps_.emplace_back();
+  if (std::holds_alternative<nopaxos::Session>(entry)) machine_.begin_session();
+  if (const auto* stamped = std::get_if<nopaxos::Stamped>(&entry)) execute_batch(stamped->batch);
+  finish_step();
+  return steps_.back();
+}
+
+void Reference::execute_batch(ByteView batch) {
+  wire::Cursor in(batch);
+  nopaxos::BatchHeader header;
+  wire::get(in, header);
+  std::vector<nopaxos::Request> requests;
+  const auto add = [&](const nopaxos::Request& request) {
+    requests.push_back(request);
+    steps_.back().executions.push_back({request.caller.connection, request.call,
+                                        wire::decode<leases::Request>(request.body).value()});
+  };
+  require(in.ok() && wire::decode_each<nopaxos::Request>(in.rest(), add), "batches are whole");
+  machine_.execute(header.clock, requests, *this);
+}
+
+void Reference::emit(const nopaxos::Output& output) {
+  for (Execution& execution : steps_.back().executions) {
+    if (execution.connection == output.connection && execution.call == output.call &&
+        execution.result.empty()) {
+      execution.result = output.body;
+      return;
+    }
+  }
+  require(output.call == nopaxos::CallId{}, "a reply answers a request", output);
+}
+
+void Reference::finish_step() {
+  constexpr std::size_t kLargeState = 500;
+  constexpr std::size_t kNowAndThen = 256;
+  const leases::Census census = machine_.census();
+  steps_.back().lease_time = census.lease_time;
+  if (census.leases + census.results < kLargeState || steps_.size() % kNowAndThen == 0) {
+    steps_.back().fingerprint = machine_.fingerprint();
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "leases/lease_machine.h"
+#include "leases/operations.h"
+#include "nopaxos/entry.h"
+
+namespace tidelock::sim {
+
+// One lease machine that runs the saved log from its start, with no snapshot and no undo.
+class Reference : private nopaxos::OutputSink {
+ public:
+  struct Execution {
+    nopaxos::ConnectionId connection;
+    nopaxos::CallId call;
+    leases::Request request;
+    Bytes result;
+  };
+  struct Step {
+    std::vector<Execution> executions;
+    Duration lease_time{};
+    std::optional<std::uint64_t> fingerprint;  // Of a large state, only now and then.
+  };
+
+  explicit Reference(const leases::Limits& limits);
+
+  const Step& execute(const nopaxos::Entry& entry);
+  [[nodiscard]] const Step& at(nopaxos::Slot slot) const { return steps_.at(slot.value); }
+
+ private:
+  void execute_batch(ByteView batch);
+  void emit(const nopaxos::Output& output) override;
+  void finish_step();
+
+  leases::LeaseMachine machine_;
+  std::vector<Step> steps_;  // By slot.
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,204 @@
+#include "sim/replica_host.h"
+
+#include "sim/world.h"
+#include "storage/storage.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+storage::Owner owner_of(ReplicaIndex replica) { return {.cluster = {1}, .replica = replica}; }
+
+// Tells the invariants what is written.
+class WatchedJournal final : public Journal {
+ public:
+  WatchedJournal(storage::Storage& storage, World& world, ReplicaIndex replica)
+      : real_(storage.journal()), snapshots_(storage.snapshots()), world_(world), replica_(replica) {}
+
+  [[nodiscard]] bool ready() const override { return real_.ready(); }
+  [[nodiscard]] WriteNumber synced() const override { return real_.synced(); }
+  void trim(Slot slot) override { real_.trim(slot); }
+
+  WriteNumber write(const Standing& standing, Slot keep,
+                    std::span<const LoggedEntry* const> entries) override {
+    const WriteNumber number = real_.write(standing, keep, entries);
+    world_.trace("wrote", Address::of(replica_node(replica_)), standing, keep, entries.size());
+    const std::shared_ptr snapshot = snapshots_.latest();
+    world_.invariants.on_write(replica_, number, standing, keep, entries,
+                               snapshot ? snapshot->prefix().mark.slot : Slot{});
+    return number;
+  }
+
+ private:
+  Journal& real_;
+  SnapshotStore& snapshots_;
+  World& world_;
+  ReplicaIndex replica_;
+};
+
+}  // namespace
+
+// All that dies with the process.
+struct ReplicaHost::Running {
+  Running(ReplicaHost& host, World& world)
+      : storage(host.disk_, owner_of(host.index()), world.random.entropy(), world.plan.layout),
+        journal(storage, world, host.index()),
+        machine(world.plan.limits),
+        replica(host.index(), world.plan.settings,
+                {host, journal, storage.snapshots(), machine, world.random.entropy()},
+                recover(host, world), host.now()) {}
+
+  Recovered recover(const ReplicaHost& host, World& world) {
+    constexpr std::array kProbes{"restarted lost", "restarted unproven", "restarted verified"};
+    Recovered recovered = storage.take_recovered();
+    world.trace("started", host.address(), recovered.standing, recovered.entries.size());
+    if (world.now() > 0s) world.probes.hit(kProbes[static_cast<int>(recovered.standing.trust)]);
+    world.invariants.on_recovery(host.index(), recovered, storage.snapshots().latest().get());
+    return recovered;
+  }
+
+  storage::Storage storage;
+  WatchedJournal journal;
+  leases::LeaseMachine machine;
+  Replica replica;
+};
+
+ReplicaHost::ReplicaHost(World& world, ReplicaIndex index)
+    : Server(world, Address::of(replica_node(index))), disk_(world.random.bits()) {
+  storage::format(disk_, owner_of(index), world.random.entropy());
+}
+
+ReplicaHost::~ReplicaHost() = default;
+
+void ReplicaHost::start() {
+  if (up()) return;
+  try {
+    running_ = std::make_unique<Running>(*this, world_);
+    wake();
+  } catch (const Error& error) {
+    stop_for(error);
+  }
+}
+
+void ReplicaHost::crash() {
+  if (up()) {
+    world_.trace("crashed", address());
+    world_.probes.add(status().events);
+  }
+  running_.reset();
+  exited();
+  disk_.crash();
+  disk_failing_ = false;
+  writing_ = {};
+  ++disk_epoch_;
+}
+
+void ReplicaHost::cut_power() {
+  crash();
+  world_.trace("lost power", address());
+  disk_.cut_power();
+  clock().set(Instant(world_.random.spread(1ms, 30s)), world_.now());
+}
+
+void ReplicaHost::wipe() {
+  forget("wiped");
+  disk_.wipe();
+}
+
+void ReplicaHost::roll_back(const DiskImage& image) {
+  forget("rolled back");
+  disk_.restore(image);
+}
+
+void ReplicaHost::corrupt() {
+  forget("corrupted");
+  disk_.corrupt();
+}
+
+void ReplicaHost::forget(std::string_view how) {
+  crash();
+  world_.trace(how, address());
+  forgotten_ = true;
+}
+
+void ReplicaHost::slow_disk(Duration extra) {
+  world_.trace("disk slowed", address(), extra);
+  disk_slowness_ = extra;
+  writing_ = {};
+  ++disk_epoch_;
+  keep_disk_busy();
+}
+
+void ReplicaHost::fail_disk_after(std::size_t writes) {
+  disk_failing_ = true;
+  disk_.fail_after(writes);
+}
+
+// A disk that has begun to fail cannot be mended under a running process.
+void ReplicaHost::mend_disk() {
+  if (disk_slowness_ > 0s) slow_disk(0s);
+  if (disk_failing_) crash();
+}
+
+void ReplicaHost::vouch() {
+  check(up() && !forgotten_, "an operator vouches only for a disk that has forgotten nothing");
+  world_.trace("vouched for", address());
+  world_.probes.hit("vouched for");
+  running_->replica.vouch();
+  wake();
+}
+
+ReplicaStatus ReplicaHost::status() const { return running_->replica.status(); }
+
+const LoggedEntry* ReplicaHost::logged(Slot slot) const { return running_->replica.logged(slot); }
+
+void ReplicaHost::receive(const Packet& packet, Instant now) {
+  running_->replica.receive(packet.from.node(), decode(packet), now);
+}
+
+void ReplicaHost::unreachable(Address peer, Instant now) {
+  running_->replica.unreachable(peer.node(), now);
+}
+
+Instant ReplicaHost::advance(Instant now) {
+  try {
+    running_->storage.poll();
+    world_.invariants.on_synced(index(), running_->journal.synced());
+    const Instant next = running_->replica.advance(now);
+    world_.invariants.after_turn(index(), running_->replica, running_->machine);
+    if (forgotten_ && status().voting) forgotten_ = false;
+    keep_disk_busy();
+    return next;
+  } catch (const Error& error) {
+    stop_for(error);
+    return kNever;
+  }
+}
+
+void ReplicaHost::on_sending(const Message& message) {
+  world_.invariants.on_send(index(), message);
+}
+
+void ReplicaHost::keep_disk_busy() {
+  for (const storage::Lane lane : disk_.busy_lanes()) {
+    if (std::exchange(writing_[static_cast<std::size_t>(lane)], true)) continue;
+    const Duration time = world_.random.between(world_.plan.sync_time / 4, world_.plan.sync_time);
+    world_.timeline.after(time + disk_slowness_, [this, lane, epoch = disk_epoch_] {
+      if (epoch != disk_epoch_) return;
+      writing_[static_cast<std::size_t>(lane)] = false;
+      disk_.finish_next(lane);
+      keep_disk_busy();
+      wake();
+    });
+  }
+}
+
+void ReplicaHost::stop_for(const Error& error) {
+  require(disk_failing_ || forgotten_,
+          fmt::format("only a bad disk stops a replica, not: {}", error.what()), address());
+  world_.probes.hit("stopped by its disk");
+  crash();
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "nopaxos/replica.h"
+#include "sim/process.h"
+#include "support/simulated_disk.h"
+
+namespace tidelock::sim {
+
+// A machine that runs the real replica, lease machine and storage, on a simulated disk.
+class ReplicaHost final : public Server {
+ public:
+  using DiskImage = storage::SimulatedDisk::Image;
+
+  ReplicaHost(World& world, nopaxos::ReplicaIndex index);
+  ~ReplicaHost() override;
+
+  void start() override;
+  void crash() override;
+  void cut_power();
+
+  // These crash it too. No more than f disks may have forgotten something at any one time.
+  void wipe();
+  void roll_back(const DiskImage& image);
+  void corrupt();
+  // From one of those faults until it votes again.
+  [[nodiscard]] bool has_forgotten() const { return forgotten_; }
+
+  [[nodiscard]] DiskImage copy_disk() const { return disk_.copy(); }
+  void slow_disk(Duration extra);  // For each write, those under way included.
+  void fail_disk_after(std::size_t writes);
+  void mend_disk();
+  void vouch();
+
+  [[nodiscard]] bool up() const override { return running_ != nullptr; }
+  // Only while it is up.
+  [[nodiscard]] nopaxos::ReplicaStatus status() const;
+  [[nodiscard]] const nopaxos::LoggedEntry* logged(nopaxos::Slot slot) const;
+
+ private:
+  struct Running;
+
+  void receive(const Packet& packet, Instant now) override;
+  void unreachable(Address peer, Instant now) override;
+  Instant advance(Instant now) override;
+  void on_sending(const nopaxos::Message& message) override;
+
+  void keep_disk_busy();
+  void forget(std::string_view how);
+  void stop_for(const Error& error);
+
+  storage::SimulatedDisk disk_;
+  Duration disk_slowness_{};
+  // The lanes with a write that is due to finish. A new epoch calls those off.
+  std::array<bool, storage::kLanes> writing_{};
+  std::uint64_t disk_epoch_ = 0;
+  bool disk_failing_ = false;
+  bool forgotten_ = false;
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,99 @@
+#include "sim/sweep.h"
+
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "sim/nemesis.h"
+#include "sim/trials.h"
+#include "sim/workload.h"
+
+namespace tidelock::sim {
+namespace {
+
+thread_local std::uint64_t running_seed = 0;
+
+void report_crash(int signal) {
+  fmt::print(stderr, "seed {}: crashed with signal {}\n", running_seed, signal);
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+const Trial& draw_trial(Random& random) {
+  std::vector<const Trial*> lots;
+  for (const Trial& trial : trials()) lots.insert(lots.end(), trial.weight, &trial);
+  return *random.pick(lots);
+}
+
+void live_through(Cluster& cluster) {
+  World& world = cluster.world();
+  Workload workload(cluster);
+  Nemesis nemesis(cluster);
+  nemesis.rage(world.random.between(500ms, 3s));
+
+  recover_with_a_majority(cluster);
+  cluster.heal();
+  cluster.settle();
+
+  // The storm's last replays are still on their way, and must not count as the trial's trouble.
+  world.network.drop_stragglers();
+  if (world.random.chance(0.7)) workload.stop();
+  cluster.run_for(2 * world.plan.settings.failure_timeout);
+  cluster.settle();
+  const Trial& trial = draw_trial(world.random);
+  world.trace(trial.name);
+  world.probes.hit(trial.name);
+  trial.run(cluster);
+
+  workload.stop();
+  cluster.heal();
+  cluster.settle();
+  cluster.eventually("every call ends", [&] { return workload.all_calls_ended(); });
+}
+
+}  // namespace
+
+Run run(const Plan& plan) {
+  running_seed = plan.seed;
+  try {
+    Cluster cluster(plan);
+    live_through(cluster);
+    return {{}, cluster.probes(), cluster.world().network.fingerprint(), cluster.world().now()};
+  } catch (const std::exception& violation) {
+    return {.violation = violation.what()};
+  }
+}
+
+Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads) {
+  for (const int signal : {SIGABRT, SIGFPE, SIGSEGV}) std::signal(signal, report_crash);
+  Sweep result;
+  std::mutex mutex;
+  std::atomic<std::uint64_t> taken = 0;
+  const auto work = [&] {
+    for (std::uint64_t index = taken++; index < count; index = taken++) {
+      const Run one = run(Plan::draw(first_seed + index));
+      const std::scoped_lock lock(mutex);
+      ++result.seeds;
+      result.simulated += one.simulated;
+      result.probes.add(one.probes);
+      if (one.violation) result.violations[first_seed + index] = *one.violation;
+      if (result.violations.size() >= Sweep::kMaxViolations) return;
+    }
+  };
+  std::vector<std::jthread> workers;
+  for (unsigned i = 0; i < threads; ++i) workers.emplace_back(work);
+  workers.clear();
+  return result;
+}
+
+std::vector<std::string_view> Sweep::silent_probes() const {
+  std::vector<std::string_view> names(kProbeNames.begin(), kProbeNames.end());
+  names.insert(names.end(), nopaxos::kEventNames.begin(), nopaxos::kEventNames.end());
+  for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
+  for (const Trial& trial : trials()) names.push_back(trial.name);
+  std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });
+  return names;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,37 @@
+// Runs seeds. Each is a storm, a recovery with a bare majority, a full recovery, and one trial.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/plan.h"
+#include "sim/probes.h"
+
+namespace tidelock::sim {
+
+struct Run {
+  std::optional<std::string> violation;
+  Probes probes;
+  std::uint64_t fingerprint = 0;  // Of every packet and its time.
+  Duration simulated{};
+};
+
+[[nodiscard]] Run run(const Plan& plan);
+
+struct Sweep {
+  static constexpr std::size_t kMaxViolations = 50;  // Then it stops early.
+
+  std::uint64_t seeds = 0;
+  Duration simulated{};
+  std::map<std::uint64_t, std::string> violations;  // By seed.
+  Probes probes;
+
+  [[nodiscard]] std::vector<std::string_view> silent_probes() const;
+};
+
+[[nodiscard]] Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads);
+
+}  // namespace tidelock::sim

@@ -1,0 +1,214 @@
+#include "sim/trials.h"
+
+#include <set>
+
+namespace tidelock::sim {
+namespace {
+
+using nopaxos::Trust;
+
+constexpr client::Settings kPatient{.retry_for = 1h};
+
+// A newcomer can register, acquire and read.
+void expect_service(Cluster& cluster, std::string_view despite) {
+  ClientHost& newcomer = cluster.add_client(kPatient);
+  const Bytes name = describe(newcomer.address());
+  const CallPtr write = newcomer.write(leases::Acquire{name, {}, {.ttl = 100ms}});
+  const CallPtr read = newcomer.read(leases::Get{name});
+  cluster.eventually(fmt::format("calls complete despite {}", despite),
+                     [&] { return write->ended() && read->ended(); });
+}
+
+// And goes on doing so, rather than now and then between elections.
+void expect_steady_service(Cluster& cluster, std::string_view despite) {
+  const Duration steady_for = 8 * cluster.world().plan.settings.failure_timeout;
+  nopaxos::View view;
+  TrueTime since{};
+  expect_service(cluster, despite);
+  cluster.eventually(fmt::format("one view lasts despite {}", despite), [&] {
+    const nopaxos::View newest = cluster.world().invariants.newest_view();
+    if (std::exchange(view, newest) != newest) since = cluster.world().now();
+    return cluster.world().now() - since > steady_for;
+  });
+  expect_service(cluster, despite);
+}
+
+std::vector<ReplicaHost*> shuffled_replicas(Cluster& cluster) {
+  std::vector<ReplicaHost*> replicas;
+  for (ReplicaHost& replica : cluster.replicas()) replicas.push_back(&replica);
+  cluster.world().random.shuffle(replicas);
+  return replicas;
+}
+
+// Whichever disks have forgotten something, a majority of these has not.
+bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
+  const auto with = [&](Trust trust) -> std::size_t {
+    return std::ranges::count(replicas, trust,
+                              [](ReplicaHost* replica) { return replica->status().standing.trust; });
+  };
+  const std::size_t suspects = replicas.size() - with(Trust::kVerified);
+  return replicas.size() >= group.majority() + std::min(suspects, group.tolerated_failures());
+}
+
+void trouble(Cluster& cluster, Server& server) {
+  switch (cluster.world().random.below(5)) {
+    case 0:
+      return void(cluster.trap(to(server)));
+    case 1:
+      return void(cluster.trap(from(server)));
+    case 2:
+      return void(cluster.trap(touching(server)));
+    case 3:
+      return server.pause();
+    default:
+      return server.crash();
+  }
+}
+
+void troubled_follower(Cluster& cluster) {
+  Random& random = cluster.world().random;
+  const nopaxos::View view = cluster.world().invariants.newest_view();
+  ReplicaHost& follower = cluster.follower(random.below(cluster.replicas().size() - 1));
+  const std::uint64_t roll = random.below(8);
+  if (roll == 0) follower.slow_disk(random.spread(20ms, 2s));
+  if (roll == 1) follower.cut_power();
+  if (roll == 2) follower.wipe();
+  if (roll > 2) trouble(cluster, follower);
+
+  cluster.run_for(random.spread(10ms, 1500ms));
+  expect_service(cluster, "a troubled follower");
+  cluster.heal();
+  cluster.settle();
+  require(cluster.world().invariants.only_leader_since(view),
+          "one troubled follower never changes the leader", follower.address());
+}
+
+void troubled_leader(Cluster& cluster) {
+  Random& random = cluster.world().random;
+  ReplicaHost& leader = cluster.leader();
+  if (random.chance(0.7)) {
+    trouble(cluster, leader);
+    return expect_steady_service(cluster, "a troubled leader");
+  }
+  leader.slow_disk(cluster.world().plan.settings.failure_timeout * random.one_of({4, 40}));
+  cluster.eventually("a leader with a slow disk is replaced",
+                     [&] { return &cluster.leader() != &leader; });
+  expect_steady_service(cluster, "a replica with a slow disk");
+}
+
+void troubled_sequencer(Cluster& cluster) {
+  trouble(cluster, cluster.sequencer());
+  expect_steady_service(cluster, "a troubled sequencer");
+}
+
+// A majority and a sequencer can all talk to each other. Any other link between servers may be cut.
+void partial_partition(Cluster& cluster) {
+  Random& random = cluster.world().random;
+  std::set<Address> core{random.pick(cluster.sequencers()).address()};
+  for (const ReplicaHost* replica : shuffled_replicas(cluster)) {
+    if (core.size() <= cluster.world().plan.settings.group.majority()) core.insert(replica->address());
+  }
+  const double share = random.one_of({0.1, 0.3, 0.6});
+  const bool both_ways = random.chance(0.5);
+  for (const Server* one : cluster.servers()) {
+    for (const Server* other : cluster.servers()) {
+      if (one == other || (core.contains(one->address()) && core.contains(other->address())) ||
+          !random.chance(share)) {
+        continue;
+      }
+      cluster.world().trace("cut", one->address(), other->address(), both_ways);
+      cluster.trap(from(*one) && to(*other));
+      if (both_ways) cluster.trap(from(*other) && to(*one));
+    }
+  }
+  expect_steady_service(cluster, "a partial partition");
+}
+
+void outage_expires_nothing(Cluster& cluster) {
+  constexpr leases::Millis kTtl = 2s;
+  ClientHost& holder = cluster.add_client(kPatient);
+  const CallPtr lease = cluster.await(holder.acquire("survivor", {.ttl = kTtl}));
+  const std::uint64_t roll = cluster.world().random.below(4);
+  for (ReplicaHost& replica : cluster.replicas()) {
+    if (roll == 0) replica.cut_power();
+    if (roll == 1) replica.pause();
+    if (roll == 2 && replica.index() % 2 == 0) replica.crash();
+  }
+  for (SequencerHost& sequencer : cluster.sequencers()) {
+    if (roll == 3) sequencer.crash();
+  }
+  cluster.run_for(kTtl + 500ms);
+  cluster.heal();
+
+  // Its identity may have been evicted, but the handle works for anyone.
+  const leases::Renew renew{lease->holding().handle()};
+  const CallPtr renewal = cluster.await(cluster.add_client(kPatient).write(renew));
+  require(renewal->as<leases::Renewed>(), "an outage expires no lease");
+}
+
+void failovers_revive_nothing(Cluster& cluster) {
+  constexpr leases::Millis kTtl = 600ms;
+  ClientHost& heir = cluster.add_client(kPatient);
+  cluster.await(cluster.add_client(kPatient).acquire("orphan", {.ttl = kTtl}));
+
+  // Each spell of service is much shorter than the TTL, and together they are twice as long.
+  for (Duration served = 0s; served < 2 * kTtl; served += kTtl / 3) {
+    Server& victim = cluster.world().random.one_of<std::reference_wrapper<Server>>(
+        {cluster.sequencer(), cluster.leader()});
+    victim.crash();
+    victim.start();
+    expect_service(cluster, "a failover");
+    cluster.run_for(kTtl / 3);
+  }
+  const CallPtr lease = cluster.await(heir.read(leases::Get{"orphan"}));
+  require(lease->as<leases::Lease>()->holder_count == 0, "failovers keep no lease alive");
+}
+
+void bad_clock_is_replaced(Cluster& cluster) {
+  World& world = cluster.world();
+  SequencerHost& sequencer = cluster.sequencer();
+  const double rate = world.random.one_of({0.5, 0.98, 1.02, 2.0});
+  if (rate > 1) world.invariants.excuse_time();
+  sequencer.clock().set_rate(rate, world.now());
+  cluster.eventually(
+      "a sequencer with a bad clock is replaced",
+      [&] { return &cluster.sequencer() != &sequencer; },
+      4 * world.plan.settings.clock_check_interval);
+  expect_service(cluster, "a bad clock");
+}
+
+}  // namespace
+
+void recover_with_a_majority(Cluster& cluster) {
+  World& world = cluster.world();
+  cluster.calm();
+  std::vector<ReplicaHost*> replicas = shuffled_replicas(cluster);
+  std::size_t living = 0;
+  while (living < replicas.size() &&
+         !suffice(std::span(replicas).first(living), world.plan.settings.group)) {
+    replicas[living++]->start();
+  }
+  for (ReplicaHost* replica : std::span(replicas).subspan(living)) replica->crash();
+  if (living == world.plan.settings.group.majority()) world.probes.hit("served by a bare majority");
+
+  SequencerHost& survivor = world.random.pick(cluster.sequencers());
+  for (SequencerHost& sequencer : cluster.sequencers()) {
+    &sequencer == &survivor ? sequencer.start() : sequencer.crash();
+  }
+  expect_service(cluster, "a storm that has passed");
+}
+
+std::span<const Trial> trials() {
+  static constexpr auto kTrials = std::to_array<Trial>({
+      {"trial: troubled follower", troubled_follower, 8},
+      {"trial: troubled leader", troubled_leader, 6},
+      {"trial: troubled sequencer", troubled_sequencer, 3},
+      {"trial: partial partition", partial_partition, 8},
+      {"trial: outage", outage_expires_nothing, 3},
+      {"trial: repeated failovers", failovers_revive_nothing, 2},
+      {"trial: bad clock", bad_clock_is_replaced, 1},
+  });
+  return kTrials;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,99 @@
+#include "sim/workload.h"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr std::size_t kMaxOpenCalls = 6;
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.random) {
+  for (std::size_t i = 0; i < world_.plan.clients; ++i) {
+    clients_.push_back(&cluster.add_client({
+        .retry_for = random_.one_of<Duration>({30ms, 300ms, 5s}),
+        .resolve_for = random_.one_of<Duration>({100ms, 5s}),
+    }));
+    think(*clients_.back());
+  }
+}
+
+void Workload::stop() {
+  stopped_ = true;
+  for (ClientHost* client : clients_) client->holdings().clear();
+}
+
+bool Workload::all_calls_ended() const {
+  return std::ranges::all_of(clients_, [](ClientHost* client) { return client->open_calls() == 0; });
+}
+
+void Workload::think(ClientHost& client) {
+  world_.timeline.after(random_.between(0s, world_.plan.think_time), [this, &client] {
+    if (stopped_) return;
+    if (!client.paused() && client.open_calls() < kMaxOpenCalls) act(client);
+    think(client);
+  });
+}
+
+void Workload::act(ClientHost& client) {
+  const std::uint64_t roll = random_.below(100);
+  if (roll < 35 && !client.holdings().empty()) return use_holding(client);
+  if (roll < 45 && !handovers_.empty()) return redeem_ticket(client);
+  if (roll < 60) return read(client);
+
+  const Bytes name = any_name();
+  if (roll < 62) {
+    client.write(leases::Revoke{name});
+  } else if (roll < 70) {
+    client.acquire_all({name, name + "/beside"}, any_wish());
+  } else {
+    client.acquire(name, any_wish());
+  }
+}
+
+void Workload::use_holding(ClientHost& client) {
+  ClientHost::Holdings& holdings = client.holdings();
+  const auto chosen = holdings.begin() + random_.below(holdings.size());
+  client::Holding& holding = **chosen;
+  const std::uint64_t roll = random_.below(10);
+  if (roll < 3) {
+    client.renew(holding, random_.one_of<leases::Millis>({0ms, 100ms, 700ms}));
+    return;
+  }
+  if (roll < 7) {
+    client.release(holding);
+  } else if (roll < 8) {
+    const leases::Secret secret{random_.bits()};
+    handovers_.push_back({client.transfer(holding, secret), secret, holding.belief()});
+  }
+  holdings.erase(chosen);  // If it did neither, it believes to the end.
+}
+
+void Workload::redeem_ticket(ClientHost& client) {
+  const auto chosen = handovers_.begin() + random_.below(handovers_.size());
+  if (const auto* transferred = chosen->transfer->as<leases::Transferred>()) {
+    client.redeem({transferred->ticket, chosen->secret}, chosen->belief, any_wish().ttl);
+  }
+  if (random_.chance(0.7)) handovers_.erase(chosen);  // Otherwise another may try it too.
+}
+
+void Workload::read(ClientHost& client) {
+  const Bytes name = any_name();
+  if (!client.holdings().empty() && random_.chance(0.3)) {
+    const client::Belief& belief = client.holdings().front()->belief();
+    client.read(leases::Validate{belief.name, belief.token});
+  } else {
+    client.read(random_.one_of<leases::Request>({leases::Get{name}, leases::List{"n"}}));
+  }
+}
+
+Bytes Workload::any_name() { return fmt::format("n{}", random_.below(world_.plan.names)); }
+
+Wish Workload::any_wish() {
+  return {.ttl = random_.one_of<leases::Millis>({100ms, 100ms, 250ms, 800ms}),
+          .wait = random_.one_of<leases::Millis>({0ms, 0ms, 200ms, 600ms}),
+          .limit = random_.one_of<std::uint16_t>({1, 1, 1, 1, 2, leases::kShared}),
+          .auto_renew = random_.chance(0.3),
+          .value = Bytes(random_.one_of<std::size_t>({0, 8, leases::kMaxValue}), 'v')};
+}
+
+}  // namespace tidelock::sim

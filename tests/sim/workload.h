@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tidelock::sim {
+
+// Clients that fight over a few names with every operation. The invariants judge the answers.
+class Workload {
+ public:
+  explicit Workload(Cluster& cluster);
+  Workload(const Workload&) = delete;
+
+  // No new calls, and no more renewals.
+  void stop();
+  [[nodiscard]] bool all_calls_ended() const;
+
+ private:
+  struct Handover {
+    CallPtr transfer;
+    leases::Secret secret;
+    client::Belief belief;
+  };
+
+  void think(ClientHost& client);
+  void act(ClientHost& client);
+  void use_holding(ClientHost& client);
+  void redeem_ticket(ClientHost& client);
+  void read(ClientHost& client);
+  Bytes any_name();
+  Wish any_wish();
+
+  World& world_;
+  Random& random_;
+  std::vector<ClientHost*> clients_;
+  std::vector<Handover> handovers_;
+  bool stopped_ = false;
+};
+
+}  // namespace tidelock::sim

@@ -69,5 +69,6 @@ void add_operations(Commands& commands);
 void add_lease_grants(Commands& commands);
 void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);
+void add_bench(Commands& commands);
 
 }  // namespace tidelock::cli

@@ -1,0 +1,70 @@
+// Checks every answer of a run against the promises. It knows only what clients sent and got, and
+// when: an operation took effect, if at all, between its first send and its answer. So it reports
+// only what no order of the operations could explain.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "bench/history/operation.h"
+
+namespace tidelock::bench {
+
+enum class Breach : std::uint8_t {
+  kOverlappingBeliefs,
+  kDoubleGrant,  // A name was granted while a lease that excludes it was certainly held.
+  kTokenReused,
+  kTokenOutOfOrder,  // A grant's token is below that of one that was answered before it was asked.
+  kEarlyExpiry,      // A renewal or release found a lease gone that was certainly held.
+  kRevival,          // A renewal or release succeeded on a lease that had certainly ended.
+  kMissedLease,      // An answer did not show a lease that was certainly held.
+  kPhantomLease,     // An answer showed a lease, value or waiter that cannot have been there.
+  kGroundlessRefusal,
+  kQueueJumped,
+};
+inline constexpr std::array<std::string_view, 10> kBreachNames{
+    "overlapping_beliefs", "double_grant", "token_reused", "token_out_of_order",
+    "early_expiry",        "revival",      "missed_lease", "phantom_lease",
+    "groundless_refusal",  "queue_jumped"};
+
+struct Violation {
+  Breach breach = Breach::kOverlappingBeliefs;
+  const Operation* operation = nullptr;
+  const Operation* contradicts = nullptr;  // Null if no single operation does.
+};
+
+// A waiter came to know that it holds, `delay` after the name was given up or fell due.
+struct Succession {
+  Instant known;
+  Duration delay{};
+};
+
+struct Findings {
+  static constexpr std::size_t kMaxExamples = 10;
+
+  std::array<std::uint64_t, kBreachNames.size()> counts{};
+  std::vector<Violation> examples;
+  std::uint64_t live_leases_lost = 0;
+  std::vector<Succession> handovers;
+  std::vector<Succession> expiries;
+
+  void add(const Violation& violation);
+  void add(const Findings& more);
+  [[nodiscard]] std::uint64_t violations() const;
+};
+
+// Compares moments that may have been read from clocks which differ by up to `uncertainty`.
+struct Clocks {
+  Duration uncertainty{};
+
+  // The moments before this one are certainly before `time`.
+  [[nodiscard]] Instant earliest(Instant time) const { return time - uncertainty; }
+  [[nodiscard]] bool before(Instant one, Instant other) const { return one < earliest(other); }
+};
+
+// The findings point into `history`, whose names must be below `names`.
+[[nodiscard]] Findings check_history(const History& history, NameId names, Clocks clocks = {});
+
+}  // namespace tidelock::bench

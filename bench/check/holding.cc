@@ -1,0 +1,84 @@
+// The rules on who holds a name, and for how long.
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "bench/check/rules.h"
+
+namespace tidelock::bench {
+namespace {
+
+// Reports each lease that begins while the name is full, if each lasts from its grant's answer to
+// what `end_of` says.
+void check_limits(const Story& story, auto end_of, Breach breach, Findings& findings) {
+  if (story.tenures.size() < 2) return;
+  std::vector<const Tenure*> by_start;
+  for (const Tenure& tenure : story.tenures) by_start.push_back(&tenure);
+  std::ranges::sort(by_start, {}, [](const Tenure* tenure) { return tenure->grant->answered; });
+
+  std::multimap<Instant, const Operation*> present;  // By their end.
+  std::multiset<std::uint16_t> limits;
+  for (const Tenure* tenure : by_start) {
+    const Operation& grant = *tenure->grant;
+    while (!present.empty() && !story.clocks.before(grant.answered, present.begin()->first)) {
+      limits.erase(limits.find(present.begin()->second->limit));
+      present.erase(present.begin());
+    }
+    if (!story.clocks.before(grant.answered, end_of(*tenure))) continue;
+    limits.insert(grant.limit);
+    if (!present.empty() && present.size() >= *limits.begin()) {
+      findings.add({breach, &grant, present.rbegin()->second});
+    }
+    present.emplace(end_of(*tenure), &grant);
+  }
+}
+
+// Names the contradiction in a lease that outlived the evidence of its end.
+Violation blame(const Tenure& tenure, Clocks clocks) {
+  const Operation& end = *tenure.gone.witness;
+  const Operation* life = tenure.alive.witness;
+  if (end.outcome == Outcome::kGranted) return {Breach::kDoubleGrant, &end, life};
+  if (clocks.before(tenure.gone.time, std::min(tenure.deadline, tenure.given_up())) &&
+      !clocks.before(tenure.gone.time, tenure.alive.time)) {
+    return {end.saw_the_name() ? Breach::kMissedLease : Breach::kEarlyExpiry, &end, life};
+  }
+  return {life->saw_the_name() ? Breach::kPhantomLease : Breach::kRevival, life, &end};
+}
+
+}  // namespace
+
+void check_beliefs(const Story& story, Findings& findings) {
+  const auto belief_ends = [](const Tenure& tenure) { return tenure.grant->believed_until; };
+  check_limits(story, belief_ends, Breach::kOverlappingBeliefs, findings);
+}
+
+void check_lifetimes(const Story& story, Findings& findings) {
+  bool contradicted = false;
+  for (const Tenure& tenure : story.tenures) {
+    if (!story.clocks.before(tenure.gone.time, tenure.held_until())) continue;
+    findings.add(blame(tenure, story.clocks));
+    contradicted = true;
+  }
+  // That has dealt with exclusive leases. This finds one holder too many under a higher limit.
+  if (contradicted) return;
+  check_limits(story, std::mem_fn(&Tenure::held_until), Breach::kDoubleGrant, findings);
+}
+
+// A lease was lost if it ended, other than by its release, although a renewal had begun in good
+// time. A renewal that was never answered counts as having come too late.
+void count_lost_leases(const Story& story, Findings& findings) {
+  constexpr Duration kGoodTime = 500ms;
+  std::set<const Tenure*> lost;
+  for (const Operation* each : story.operations) {
+    if (each->kind != Kind::kRenew || each->outcome == Outcome::kRenewed) continue;
+    const Tenure* tenure = story.tenure(each->token);
+    if (!tenure || each->began + kGoodTime > tenure->deadline) continue;
+    const bool expired = tenure->gone.time < tenure->given_up() ||
+                         (tenure->release && tenure->release->outcome == Outcome::kGone);
+    const bool renewed_later = tenure->deadline > each->sent + each->ttl;
+    if (expired && !renewed_later && !each->interrupted) lost.insert(tenure);
+  }
+  findings.live_leases_lost += lost.size();
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,108 @@
+// The rules on waiting in line, and how long a name takes to pass on.
+#include <algorithm>
+
+#include "bench/check/rules.h"
+
+namespace tidelock::bench {
+namespace {
+
+// Among the leases that were asked for from some moment on: the first to be granted.
+class Latecomers {
+ public:
+  Latecomers(const Story& story, bool only_exclusive) {
+    for (const Tenure& tenure : story.tenures) {
+      if (tenure.exclusive() || !only_exclusive) firsts_.push_back({tenure.asked, tenure.grant});
+    }
+    std::ranges::sort(firsts_, {}, &Entry::asked);
+    for (std::size_t i = firsts_.size(); i-- > 1;) {
+      if (firsts_[i].grant->token < firsts_[i - 1].grant->token) {
+        firsts_[i - 1].grant = firsts_[i].grant;
+      }
+    }
+  }
+
+  [[nodiscard]] const Operation* first_after(Instant time, Clocks clocks) const {
+    const auto found = std::ranges::partition_point(
+        firsts_, [&](const Entry& entry) { return !clocks.before(time, entry.asked); });
+    return found == firsts_.end() ? nullptr : found->grant;
+  }
+
+ private:
+  struct Entry {
+    Instant asked;
+    const Operation* grant;
+  };
+
+  std::vector<Entry> firsts_;
+};
+
+// Even a waiter that falls silent keeps its place until its wait, or its turn, has run out.
+Instant in_line_until(const Waiter& waiter) {
+  const Duration kept = std::min<Duration>(waiter.request->wait, leases::Limits{}.confirm_within);
+  return std::min(waiter.request->sent + kept, waiter.gave_up);
+}
+
+// When each lease left the name to others: at its release, or else at its deadline.
+struct Vacating {
+  Instant time;
+  bool expired = false;
+
+  friend auto operator<=>(const Vacating&, const Vacating&) = default;
+};
+
+std::vector<Vacating> vacatings(const Story& story) {
+  std::vector<Vacating> ends;
+  for (const Tenure& tenure : story.tenures) {
+    const bool released = tenure.release && tenure.release->outcome != Outcome::kGone &&
+                          tenure.given_up() < tenure.gone.time;
+    ends.push_back(released ? Vacating{tenure.given_up()} : Vacating{tenure.deadline, true});
+  }
+  // A holder that died with a renewal on its way may have moved its deadline without knowing.
+  for (const Operation* each : story.operations) {
+    const bool in_doubt = each->kind == Kind::kRenew && !each->known();
+    const Tenure* tenure = in_doubt ? story.tenure(each->token) : nullptr;
+    if (!tenure || each->sent + each->ttl > tenure->gone.time) continue;
+    Vacating& end = ends[tenure - story.tenures.data()];
+    if (end.expired) end.time = std::max(end.time, each->sent + each->ttl);
+  }
+  return ends;
+}
+
+}  // namespace
+
+void check_line(const Story& story, Findings& findings) {
+  if (story.waiters.empty()) return;
+  const Latecomers all(story, false);
+  const Latecomers exclusive(story, true);
+  for (const Waiter& waiter : story.waiters) {
+    const Operation& request = *waiter.request;
+    if (request.outcome != Outcome::kQueued) continue;
+    const Latecomers& rivals = request.limit == leases::kExclusive ? all : exclusive;
+    const Operation* rival = rivals.first_after(request.answered, story.clocks);
+    if (!rival) continue;
+    if (waiter.grant ? rival->token < waiter.grant->token
+                     : story.clocks.before(rival->answered, in_line_until(waiter))) {
+      findings.add({Breach::kQueueJumped, rival, &request});
+    }
+  }
+}
+
+void measure_successions(const Story& story, Findings& findings) {
+  if (story.waiters.empty()) return;
+  const std::vector<Vacating> ends = vacatings(story);
+  Vacating any;  // The last among the leases so far.
+  Vacating exclusive;
+  for (std::size_t i = 0; i < ends.size(); ++i) {
+    const Tenure& tenure = story.tenures[i];
+    const Vacating way_cleared = tenure.exclusive() ? any : exclusive;
+    const Instant known = tenure.grant->answered;
+    if (tenure.grant->kind == Kind::kConfirm && tenure.asked < way_cleared.time) {
+      auto& samples = way_cleared.expired ? findings.expiries : findings.handovers;
+      samples.push_back({known, std::max(known - way_cleared.time, 0ns)});
+    }
+    any = std::max(any, ends[i]);
+    if (tenure.exclusive()) exclusive = std::max(exclusive, ends[i]);
+  }
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,120 @@
+// The rules on what gets and refusals show.
+#include <algorithm>
+
+#include "bench/check/rules.h"
+
+namespace tidelock::bench {
+namespace {
+
+// Counts how many of some intervals touch an operation.
+class Intervals {
+ public:
+  void add(Instant begin, Instant end) {
+    begins_.push_back(begin);
+    ends_.push_back(end);
+  }
+  void sort() {
+    std::ranges::sort(begins_);
+    std::ranges::sort(ends_);
+  }
+  [[nodiscard]] std::int64_t touching(const Operation& operation, Clocks clocks) const {
+    const auto begun = std::ranges::partition_point(
+        begins_, [&](Instant begin) { return !clocks.before(operation.answered, begin); });
+    const auto over = std::ranges::lower_bound(ends_, clocks.earliest(operation.sent));
+    return (begun - begins_.begin()) - (over - ends_.begin());
+  }
+
+ private:
+  std::vector<Instant> begins_;
+  std::vector<Instant> ends_;
+};
+
+Intervals possible_holders(const Story& story) {
+  Intervals holders;
+  for (const Tenure& tenure : story.tenures) holders.add(tenure.grant->sent, tenure.gone.time);
+  for (const Operation* acquire : story.doubtful) holders.add(acquire->sent, kNever);
+  holders.sort();
+  return holders;
+}
+
+Intervals possible_waiters(const Story& story) {
+  Intervals waiters;
+  for (const Waiter& waiter : story.waiters) waiters.add(waiter.request->sent, waiter.gone);
+  waiters.sort();
+  return waiters;
+}
+
+// Whether somebody asked in time for the lease that `sighting` shows as the oldest.
+bool was_asked_for(const Story& story, const Operation& sighting) {
+  const auto explains = [&](const Operation* acquire) {
+    return !story.clocks.before(sighting.answered, acquire->sent) &&
+           acquire->value == sighting.seen.value && acquire->limit == sighting.seen.limit;
+  };
+  const Tenure* tenure = story.tenure(sighting.token);
+  return tenure ? explains(tenure->grant) : std::ranges::any_of(story.doubtful, explains);
+}
+
+// A lease is not re-entrant, so a client's own can be what stands in its way.
+bool may_hold_already(const Story& story, const Operation& refused) {
+  const auto is_own = [&](const Operation* acquire) {
+    return acquire->client == refused.client && acquire->sent <= refused.answered;
+  };
+  return std::ranges::any_of(story.doubtful, is_own) ||
+         std::ranges::any_of(story.tenures, [&](const Tenure& tenure) {
+           return is_own(tenure.grant) && !story.clocks.before(tenure.gone.time, refused.sent);
+         });
+}
+
+bool has_grounds(const Story& story, const Operation& refused) {
+  const Sighting& seen = refused.seen;
+  if (refused.kind == Kind::kAcquireAll && !refused.saw_the_name()) return true;  // Not this name.
+  if (seen.waiters > 0) return true;
+  if (seen.holders == 0) return false;
+  const bool full = seen.holders >= std::min(seen.limit, refused.limit);
+  return (full && refused.wait == 0ms) || may_hold_already(story, refused);
+}
+
+// The oldest holder has been held against each lease already; see Story. Of the others an answer
+// gives only the number.
+void check_holder_counts(const Story& story, Findings& findings) {
+  std::vector<const Tenure*> pending;  // The latest grant first.
+  for (const Tenure& tenure : story.tenures) pending.push_back(&tenure);
+  std::ranges::sort(pending, std::greater(),
+                    [](const Tenure* one) { return one->grant->answered; });
+
+  std::vector<const Tenure*> held;
+  for (const Operation* each : story.operations) {
+    if (!each->saw_the_name() || each->seen.holders == 0) continue;
+    for (; !pending.empty() && story.clocks.before(pending.back()->grant->answered, each->sent);
+         pending.pop_back()) {
+      held.push_back(pending.back());
+    }
+    std::erase_if(held, [&](const Tenure* tenure) { return tenure->held_until() < each->sent; });
+    const auto certain = std::ranges::count_if(held, [&](const Tenure* tenure) {
+      return story.clocks.before(each->answered, tenure->held_until());
+    });
+    if (certain > each->seen.holders) findings.add({Breach::kMissedLease, each});
+  }
+}
+
+}  // namespace
+
+void check_sightings(const Story& story, Findings& findings) {
+  const Intervals holders = possible_holders(story);
+  const Intervals waiters = possible_waiters(story);
+  for (const Operation* each : story.operations) {
+    if (each->outcome == Outcome::kBusy && !has_grounds(story, *each)) {
+      findings.add({Breach::kGroundlessRefusal, each});
+    }
+    if (!each->saw_the_name()) continue;
+    const Sighting& seen = each->seen;
+    if ((seen.holders > 0 && !was_asked_for(story, *each)) ||
+        (seen.holders > 1 && seen.holders > holders.touching(*each, story.clocks)) ||
+        (seen.waiters > 0 && seen.waiters > waiters.touching(*each, story.clocks))) {
+      findings.add({Breach::kPhantomLease, each});
+    }
+  }
+  check_holder_counts(story, findings);
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,35 @@
+// All that the clients of a run, or of one of its load machines, have written down.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "bench/history/operation.h"
+#include "bench/plan/plan.h"
+
+namespace tidelock::bench {
+
+struct Recording {
+  struct Facts {
+    Recipe recipe;
+    Share machine;
+    Instant start;  // Of the measured time.
+    Instant ended;  // The last worker stopped waiting for answers.
+    std::uint64_t datagrams = 0;
+    std::vector<Duration> worker_cpu;
+  };
+
+  Facts facts;
+  History history;
+  Offers offers;
+  std::vector<std::shared_ptr<const void>> memory;  // What those two point into.
+};
+
+// The file is meant only for merge() in the same build. These throw Error.
+void save(const Recording& recording, const std::filesystem::path& file);
+// Takes one file from each load machine, and moves all times to the clock of the first.
+[[nodiscard]] Recording merge(std::span<const std::filesystem::path> files);
+
+}  // namespace tidelock::bench

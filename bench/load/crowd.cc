@@ -1,0 +1,112 @@
+#include "bench/load/crowd.h"
+
+#include <algorithm>
+
+#include "net/clock.h"
+
+namespace tidelock::bench {
+namespace {
+
+constexpr std::size_t kExpectedAlarms = 200'000;
+constexpr Duration kFarthestAlarm = 500ms;  // Bounds how long a stale one takes up room.
+constexpr Duration kLongestWait = 5ms;
+
+}  // namespace
+
+Household::Household(const Script& script, std::uint32_t index, std::uint32_t members)
+    : index(index), script(script), endpoint(script.around), actors(members) {
+  for (std::optional<Actor>& actor : actors) actor.emplace(endpoint, this->script);
+  if (members > 1) endpoint.socket().enlarge_buffers();
+}
+
+Crowd::Crowd() : alarms_(net::now(), kExpectedAlarms) {}
+
+Household& Crowd::add(const Script& script, std::uint32_t members) {
+  Household& household = households_.emplace_back(script, households_.size(), members);
+  poller_.watch(household.endpoint.socket().fd(), household.index);
+  return household;
+}
+
+void Crowd::revive(Household& household) {
+  if (!std::exchange(household.watched, true)) {
+    poller_.watch(household.endpoint.socket().fd(), household.index);
+  }
+  if (!std::exchange(household.killed, false)) return;
+  for (std::optional<Actor>& actor : household.actors) {
+    actor.emplace(household.endpoint, household.script);
+  }
+}
+
+// Members that share a socket send together, at the end of this turn.
+void Crowd::attend(Household& household) {
+  if (household.actors.size() == 1) return advance(household);
+  if (!std::exchange(household.stirred, true)) stirred_.push_back(&household);
+}
+
+void Crowd::advance(Household& household) {
+  if (household.silent()) return;
+  const Instant now = net::now();
+  household.next_work = household.endpoint.advance(now);
+  set_alarm(household, now);
+}
+
+void Crowd::set_alarm(Household& household, Instant now) {
+  if (household.next_work >= household.alarm) return;
+  const Instant time = std::min(household.next_work, now + kFarthestAlarm);
+  if (time < household.alarm) alarms_.set(household.alarm = time, {household.index, time});
+}
+
+void Crowd::silence(Household& household, bool kill) {
+  ++household.silences;
+  household.killed |= kill;
+  household.endpoint.recorder().interrupt();
+}
+
+void Crowd::wake(Household& household, Instant when) {
+  if (--household.silences > 0) return;
+  household.script.awake_since = when;
+  household.next_work = when;
+  household.alarm = kNever;
+  set_alarm(household, when);
+}
+
+void Crowd::on_alarm(const Alarm& alarm, Instant now) {
+  Household& household = households_[alarm.household];
+  if (alarm.time != household.alarm) return;
+  household.alarm = kNever;
+  if (household.silent()) return;
+  if (household.next_work > now) return set_alarm(household, now);
+  revive(household);
+  advance(household);
+}
+
+void Crowd::on_readable(Household& household) {
+  if (household.silent()) {
+    household.watched = false;
+    return poller_.forget(household.endpoint.socket().fd());
+  }
+  revive(household);
+  household.endpoint.receive(inbox_);
+  attend(household);
+}
+
+void Crowd::advance_stirred() {
+  for (Household* household : stirred_) {
+    household->stirred = false;
+    advance(*household);
+  }
+  stirred_.clear();
+}
+
+// Datagrams come before timers, so that a late worker does not retry what has been answered.
+void Crowd::turn(Instant limit) {
+  advance_stirred();
+  limit = std::min(limit, net::now() + kLongestWait);
+  const Instant until = std::min(limit, alarms_.quiet_until(limit));
+  const std::span<const net::Ready> ready = poller_.wait_until(until);
+  const Instant polled = net::now();
+  for (const net::Ready& each : ready) on_readable(households_[each.token]);
+  alarms_.fire(polled, [&](const Alarm& alarm) { on_alarm(alarm, polled); });
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "bench/load/actor.h"
+#include "bench/load/timing_wheel.h"
+#include "net/poller.h"
+
+namespace tidelock::bench {
+
+// The members of a population that share one socket. They live, die and sleep together.
+struct Household {
+  Household(const Script& script, std::uint32_t index, std::uint32_t members);
+
+  [[nodiscard]] bool silent() const { return silences > 0; }
+
+  Instant next_work = kNever;  // What the connection last asked for.
+  Instant alarm = kNever;      // The timer that counts; any other is stale.
+  std::uint32_t index = 0;     // In its Crowd.
+  std::uint16_t silences = 0;  // The faults now in force on it.
+  bool killed = false;         // Its actors are yet to be replaced.
+  bool watched = true;
+  bool stirred = false;
+  Script script;
+  Endpoint endpoint;
+  std::vector<std::optional<Actor>> actors;
+};
+
+// The event loop of a worker: it gives each household its datagrams and its timers.
+class Crowd {
+ public:
+  Crowd();
+
+  Household& add(const Script& script, std::uint32_t members);
+  [[nodiscard]] std::deque<Household>& households() { return households_; }
+
+  // Call this before giving an actor work, and attend() afterwards.
+  void revive(Household& household);
+  void attend(Household& household);
+
+  // These only set flags, so that thousands can die or return without holding up the others.
+  void silence(Household& household, bool kill);
+  void wake(Household& household, Instant when);
+
+  // Does what there is to do. If there is nothing, waits for it, but not beyond `limit`.
+  void turn(Instant limit);
+
+ private:
+  struct Alarm {
+    std::uint32_t household = 0;
+    Instant time;
+  };
+
+  void advance(Household& household);
+  void set_alarm(Household& household, Instant now);
+  void on_alarm(const Alarm& alarm, Instant now);
+  void on_readable(Household& household);
+  void advance_stirred();
+
+  std::deque<Household> households_;
+  std::vector<Household*> stirred_;
+  TimingWheel<Alarm> alarms_;
+  net::Poller poller_;
+  net::Inbox inbox_;
+};
+
+}  // namespace tidelock::bench

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+
+#include "bench/load/recorder.h"
+#include "bench/plan/draws.h"
+#include "client/sealed_connection.h"
+#include "config/config.h"
+#include "net/inbox.h"
+
+namespace tidelock::bench {
+
+// What all the clients of one worker share.
+struct Surroundings {
+  const Plan& plan;
+  const config::Config& config;
+  seal::PrincipalKey key;
+  Ledger& ledger;
+  net::Address source;
+  Random choices;  // For the workload.
+  Random entropy;  // For the client library.
+  std::uint64_t datagrams_sent = 0;
+};
+
+// One socket, and the client library's connection over it.
+class Endpoint final : private client::Link {
+ public:
+  explicit Endpoint(Surroundings& around);
+
+  void receive(net::Inbox& inbox);
+  Instant advance(Instant now) { return sealed_.advance(now); }
+
+  [[nodiscard]] client::Connection& connection() { return sealed_.connection(); }
+  [[nodiscard]] net::UdpSocket& socket() { return socket_; }
+  [[nodiscard]] Recorder& recorder() { return recorder_; }
+  [[nodiscard]] const seal::ClientChannel& channel() const { return sealed_.channel(); }
+
+ private:
+  void send(client::SequencerIndex to, ByteView datagram) override;
+
+  Surroundings& around_;
+  net::UdpSocket socket_;
+  Recorder recorder_;
+  client::SealedConnection sealed_;
+};
+
+}  // namespace tidelock::bench

@@ -1,0 +1,174 @@
+#include "bench/load/fleet.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+
+#include "bench/load/worker.h"
+#include "net/clock.h"
+#include "seal/key_file.h"
+
+namespace tidelock::bench {
+namespace {
+
+// A worker at this rate is busy for about half of its time.
+constexpr double kRatePerWorker = 35'000;
+constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
+constexpr double kShareOfCores = 0.625;     // The servers need the rest.
+constexpr double kRecordsPerArrival = 1.2;
+constexpr std::size_t kMaxPreparedRecords = 8 << 20;
+constexpr std::size_t kMaxRecords = 512 << 20;
+
+// Bounded by the descriptors of a process, and by the ports of an address.
+double most_sockets_per_worker() {
+  constexpr rlim_t kPorts = 25'000;
+  constexpr double kSpare = 64;
+  rlimit limit{};
+  net::require(::getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
+  limit.rlim_cur = limit.rlim_max;
+  net::require(::setrlimit(RLIMIT_NOFILE, &limit), "raise the limit on descriptors");
+  return std::max(static_cast<double>(std::min(limit.rlim_cur, kPorts)) - kSpare, kSpare);
+}
+
+int usable_cores() {
+  cpu_set_t cores;
+  net::require(::sched_getaffinity(0, sizeof cores, &cores), "count the cores");
+  return CPU_COUNT(&cores);
+}
+
+std::uint32_t count_workers(const Workload& workload, Share machine) {
+  double sockets = 0;
+  for (const Population& each : workload.populations) sockets += machine.of(each.sockets());
+  const double wanted =
+      std::max(workload.peak_rate() / machine.among / kRatePerWorker, sockets / kSocketsPerWorker);
+  const double affordable = std::floor(usable_cores() * kShareOfCores);
+  return static_cast<std::uint32_t>(std::ceil(std::max(
+      {std::min({wanted, affordable, sockets}), sockets / most_sockets_per_worker(), 1.0})));
+}
+
+// On loopback each worker has an address of its own, and so its own supply of ports.
+net::Address source_for(const net::Address& sequencer) {
+  if (!sequencer.text().starts_with("127.")) return sequencer.any();
+  const pid_t pid = ::getpid();
+  return net::Address::resolve(
+      fmt::format("127.{}.{}.{}:0", 128 + pid / 65536 % 64, pid / 256 % 256, pid % 256));
+}
+
+// Gives the allocator memory that has been touched, and has it keep that.
+void warm_heap(std::size_t bytes) {
+  ::mallopt(M_MMAP_MAX, 0);
+  ::mallopt(M_TRIM_THRESHOLD, -1);
+  const auto block = std::make_unique_for_overwrite<std::byte[]>(bytes);
+  touch_pages(block.get(), bytes);
+}
+
+void work(Surroundings& around, std::span<const Draws> draws, Share share, Instant latest_start) {
+  const Workload& workload = around.plan.workload;
+  const auto records = std::min(
+      static_cast<std::size_t>(workload.expected_arrivals() / share.among * kRecordsPerArrival),
+      kMaxPreparedRecords);
+  around.ledger.operations.prepare(records + share.of(workload.preload));
+  around.ledger.offers.prepare(records);
+
+  // It is never destroyed: exiting is a quicker way to close its sockets.
+  Worker& worker = *new Worker(around, draws, share);
+  worker.set_up(latest_start - net::now() + workload.length + 2min);
+  warm_heap(std::min<std::size_t>(records * 64, 64 << 20));
+  worker.run();
+}
+
+[[noreturn]] void become_worker(const std::function<void()>& work, Ledger::Header& header) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_NAME, "tidelock-load");
+  try {
+    work();
+  } catch (const std::exception& error) {
+    std::string_view(error.what()).copy(header.failure.data(), header.failure.size() - 1);
+  }
+  ::_exit(0);
+}
+
+}  // namespace
+
+Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start)
+    : plan_(plan), machine_(machine) {
+  const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
+  std::vector<Draws> draws;
+  for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
+
+  const std::uint32_t workers = count_workers(plan.workload, machine);
+  // Timed releases, gangs, waiting and the library's own renewals all add to the arrivals.
+  const double capacity = plan.workload.expected_arrivals() * 32 / workers + (32 << 20);
+  for (std::uint32_t index = 0; index < workers; ++index) {
+    Process& process = workers_.emplace_back(std::min<double>(capacity, kMaxRecords));
+    const pid_t pid = ::fork();
+    net::require(pid, "start a worker");
+    process.pid = pid;
+    if (pid > 0) continue;
+
+    const Share share = machine.split({index, workers});
+    const auto as_worker = [&] {
+      Surroundings around{.plan = plan,
+                          .config = config,
+                          .key = key,
+                          .ledger = process.ledger,
+                          .source = source_for(config.sequencers.front().client_address),
+                          .choices = random_for(plan.recipe.seed, {0, share.index}),
+                          .entropy = random_for(plan.recipe.seed, {1, share.index})};
+      work(around, draws, share, latest_start);
+    };
+    become_worker(as_worker, *process.ledger.header);
+  }
+}
+
+Fleet::Process::~Process() {
+  if (pid <= 0) return;
+  ::kill(pid, SIGKILL);
+  ::waitpid(pid, nullptr, 0);
+}
+
+void Fleet::start_at(Instant start) {
+  for (const Process& worker : workers_) worker.ledger.header->start = start;
+}
+
+bool Fleet::all_reached(Ledger::Stage stage) {
+  bool all = true;
+  for (Process& worker : workers_) {
+    int status = 0;
+    if (worker.pid > 0 && ::waitpid(worker.pid, &status, WNOHANG) == worker.pid) worker.pid = 0;
+    const Ledger::Header& header = *worker.ledger.header;
+    if (worker.pid == 0 && header.stage != Ledger::Stage::kFinished) {
+      if (header.failure.front() != '\0') throw Error("{}", header.failure.data());
+      throw Error("a worker of the load generator died, with wait status {}", status);
+    }
+    all &= header.stage >= stage;
+  }
+  return all;
+}
+
+Recording Fleet::recording() const {
+  Recording recording;
+  recording.facts.recipe = plan_.recipe;
+  recording.facts.machine = machine_;
+  for (const Process& worker : workers_) {
+    const Ledger::Header& header = *worker.ledger.header;
+    recording.facts.start = header.start;
+    recording.facts.ended = std::max(recording.facts.ended, header.ended);
+    recording.facts.datagrams += header.datagrams;
+    recording.facts.worker_cpu.push_back(header.cpu);
+    recording.history.push_back(worker.ledger.operations.records());
+    recording.offers.push_back(worker.ledger.offers.records());
+    recording.memory.push_back(std::make_shared<Ledger>(worker.ledger));
+  }
+  return recording;
+}
+
+}  // namespace tidelock::bench

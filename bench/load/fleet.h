@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+
+#include "bench/history/recording.h"
+#include "bench/load/ledger.h"
+#include "bench/plan/draws.h"
+#include "config/config.h"
+
+namespace tidelock::bench {
+
+// The load generator of one machine: as many worker processes as its sockets and its rate need.
+// No worker outlives this object. A worker's failure is thrown, as an Error, by the next question.
+class Fleet {
+ public:
+  // The workers begin to set up at once. They will be told to start by `latest_start`.
+  Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start);
+
+  [[nodiscard]] bool ready() { return all_reached(Ledger::Stage::kReady); }
+  void start_at(Instant start);  // Of the measured time; the warm-up comes before it.
+  [[nodiscard]] bool finished() { return all_reached(Ledger::Stage::kFinished); }
+
+  [[nodiscard]] Recording recording() const;  // Once it has finished.
+
+ private:
+  struct Process {
+    explicit Process(std::size_t capacity) : ledger(capacity) {}
+    Process(const Process&) = delete;
+    ~Process();
+
+    Ledger ledger;
+    pid_t pid = 0;
+  };
+
+  [[nodiscard]] bool all_reached(Ledger::Stage stage);
+
+  const Plan& plan_;
+  Share machine_;
+  std::deque<Process> workers_;
+};
+
+}  // namespace tidelock::bench

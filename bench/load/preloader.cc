@@ -1,0 +1,61 @@
+#include "bench/load/preloader.h"
+
+#include "net/clock.h"
+
+namespace tidelock::bench {
+namespace {
+
+constexpr std::size_t kWindow = 16;
+constexpr std::uint32_t kSampleSize = 2000;  // Over all workers.
+
+void require_granted(const client::Reply& reply) {
+  if (reply.as<leases::GrantedAll>()) return;
+  const auto* failed = reply.as<leases::Failed>();
+  throw Error("cannot preload the leases: {}", failed                     ? failed->message
+                                               : reply.as<leases::Busy>() ? "one is held already"
+                                                                          : "no answer came");
+}
+
+}  // namespace
+
+Preloader::Preloader(Crowd& crowd, const Script& script, Share share)
+    : crowd_(crowd),
+      household_(crowd.add(script, 1)),
+      share_(share),
+      count_(share.of(script.around.plan.workload.preload)) {}
+
+void Preloader::load(Duration ttl) {
+  for (std::uint32_t next = 0; next < count_; wait_until_at_most(kWindow)) {
+    leases::AcquireAll all{.terms = {.ttl = std::chrono::ceil<leases::Millis>(ttl)}};
+    while (next < count_ && all.members.size() < leases::kMaxMembers) {
+      all.members.push_back({name(next++), {household_.script.around.entropy()}});
+    }
+    ++in_flight_;
+    client().write(std::move(all), net::now(), [this](const client::Reply& reply) {
+      require_granted(reply);
+      --in_flight_;
+    });
+  }
+  wait_until_at_most(0);
+}
+
+void Preloader::look_at_sample() {
+  for (std::uint32_t left = std::min(share_.of(kSampleSize), count_); left > 0; --left) {
+    ++in_flight_;
+    const std::size_t position = draw_below(count_, household_.script.around.choices);
+    client().read(leases::Get{name(position)}, net::now(), [this](const auto&) { --in_flight_; });
+  }
+  wait_until_at_most(0);
+}
+
+Bytes Preloader::name(std::uint32_t position) const {
+  const Names& names = household_.script.around.plan.names;
+  return names.text(names.first(kPreloadPrefix) + position * share_.among + share_.index);
+}
+
+void Preloader::wait_until_at_most(std::size_t requests) {
+  if (in_flight_ > requests) crowd_.attend(household_);
+  while (in_flight_ > requests) crowd_.turn(kNever);
+}
+
+}  // namespace tidelock::bench

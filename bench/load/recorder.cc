@@ -1,0 +1,191 @@
+#include "bench/load/recorder.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tidelock::bench {
+namespace {
+
+std::uint32_t hash_of(ByteView value) { return XXH32(value.data(), value.size(), 0); }
+
+Operation with_terms(Operation operation, Kind kind, const leases::Terms& terms) {
+  operation.kind = kind;
+  operation.ttl = ShortMillis(terms.ttl.count());
+  operation.limit = terms.limit;
+  operation.value = hash_of(terms.value);
+  return operation;
+}
+
+void note_sighting(Operation& operation, const leases::Lease& lease) {
+  operation.seen = {.waiters = lease.waiter_count,
+                    .holders = static_cast<std::uint16_t>(lease.holder_count)};
+  if (lease.holders.empty()) return;
+  operation.token = lease.holders.front().token;
+  operation.seen.value = hash_of(lease.holders.front().value);
+  operation.seen.limit = lease.holders.front().limit;
+}
+
+Outcome outcome_of(const leases::Failed& failed) {
+  using Reason = leases::Failed::Reason;
+  if (failed.reason == Reason::kGone) return Outcome::kGone;
+  return failed.reason <= Reason::kFull ? Outcome::kNotExecuted : Outcome::kUnknown;
+}
+
+Outcome outcome_of(const leases::Result& result) {
+  using enum Outcome;
+  return std::visit(Overloaded{[](const leases::Granted&) { return kGranted; },
+                               [](const leases::GrantedAll&) { return kGranted; },
+                               [](const leases::Queued&) { return kQueued; },
+                               [](const leases::Busy&) { return kBusy; },
+                               [](const leases::Renewed&) { return kRenewed; },
+                               [](const leases::Released&) { return kReleased; },
+                               [](const leases::Lease&) { return kRead; },
+                               [](const leases::NotExecuted&) { return kNotExecuted; },
+                               [](const leases::Failed& failed) { return outcome_of(failed); },
+                               [](const auto&) { return kUnknown; }},
+                    result);
+}
+
+}  // namespace
+
+void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Instant now) {
+  Pending pending;
+  if (const auto* write = std::get_if<leases::Write>(&request)) {
+    pending = record(*write, now);
+    pending.number = write->number;
+  } else if (const auto* get = std::get_if<leases::Get>(&request)) {
+    const Operation operation{.began = now, .sent = now, .name = names_.id(get->name)};
+    pending.records = {&ledger_.operations.append(operation), 1};
+  }
+  if (!pending.records.empty()) pending_.emplace_hint(pending_.end(), call, pending);
+}
+
+Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
+  Operation next{
+      .began = now, .sent = now, .client = static_cast<std::uint32_t>(write.client.value)};
+  const auto use = [&](Kind kind, const leases::Handle& handle) {
+    next.kind = kind;
+    return record_use(handle.token, next);
+  };
+  const Overloaded note{
+      [&](const leases::Acquire& acquire) {
+        next.name = names_.id(acquire.name);
+        next.wait = ShortMillis(acquire.wait.count());
+        return Pending{
+            {&ledger_.operations.append(with_terms(next, Kind::kAcquire, acquire.terms)), 1}};
+      },
+      [&](const leases::AcquireAll& all) {
+        next = with_terms(next, Kind::kAcquireAll, all.terms);
+        Operation* first = nullptr;
+        for (; next.member < all.members.size(); ++next.member) {
+          next.name = names_.id(all.members[next.member].name);
+          first = &ledger_.operations.append(next) - next.member;
+        }
+        return Pending{{first, all.members.size()}};
+      },
+      [&](const leases::Confirm& confirm) { return use(Kind::kConfirm, confirm.place); },
+      [&](const leases::Renew& renew) { return use(Kind::kRenew, renew.lease); },
+      [&](const leases::Release& release) { return use(Kind::kRelease, release.handle); },
+      [&](const leases::Resolve&) { return take_unresolved(write); },
+      [](const auto&) { return Pending{}; }};
+  return std::visit(note, write.operation);
+}
+
+Recorder::Pending Recorder::record_use(Token token, Operation operation) {
+  const auto found = claims_.find(token);
+  if (found == claims_.end()) return {};  // It was found gone while this request waited its turn.
+  Claim& claim = found->second;
+  operation.name = claim.origin->name;
+  operation.ttl = claim.origin->ttl;
+  operation.limit = claim.origin->limit;
+  operation.value = claim.origin->value;
+  (operation.kind == Kind::kConfirm ? operation.place : operation.token) = token;
+
+  Offer* offer = nullptr;
+  if (operation.kind == Kind::kRenew && claim.renewals_expected > 0) {
+    --claim.renewals_expected;
+    operation.began = std::exchange(claim.renewal_began, operation.sent);
+  } else if (operation.kind == Kind::kRenew) {
+    offer = &ledger_.offers.append({operation.sent, operation.sent});
+  }
+  return {.records = {&ledger_.operations.append(operation), 1}, .offer = offer};
+}
+
+// The answer to a Resolve is that of the write that it asks about.
+Recorder::Pending Recorder::take_unresolved(const leases::Write& resolve) {
+  const auto found = std::ranges::find_if(pending_, [&](const auto& entry) {
+    return entry.second.number == resolve.number &&
+           entry.second.records.front().client == static_cast<std::uint32_t>(resolve.client.value);
+  });
+  return found == pending_.end() ? Pending{} : pending_.extract(found).mapped();
+}
+
+void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
+                         const nopaxos::Certificate& /*proof*/, Instant now) {
+  const auto found = pending_.find(call);
+  if (found == pending_.end()) return;
+  const Pending pending = found->second;
+  pending_.erase(found);
+
+  const Outcome outcome = outcome_of(result);
+  if (outcome == Outcome::kUnknown) return;
+  if (pending.offer && outcome != Outcome::kNotExecuted) pending.offer->completed = now;
+  for (Operation& operation : pending.records) {
+    operation.outcome = outcome;
+    operation.answered = now;
+  }
+  conclude(pending.records, result);
+}
+
+void Recorder::conclude(std::span<Operation> records, const leases::Result& result) {
+  Operation& first = records.front();
+  const Overloaded note{
+      [&](const leases::Granted& granted) { grant(first, granted.token, granted.ttl); },
+      [&](const leases::GrantedAll& all) {
+        for (Operation& each : records) grant(each, all.tokens.at(each.member), all.ttl);
+      },
+      [&](const leases::Queued& queued) {
+        if (first.kind == Kind::kAcquire) claims_[first.place = queued.place] = {&first};
+      },
+      [&](const leases::Busy& busy) {
+        for (Operation& each : records) {
+          if (names_.text(each.name) == busy.lease.name) note_sighting(each, busy.lease);
+        }
+      },
+      [&](const leases::Renewed& renewed) { first.ttl = ShortMillis(renewed.ttl.count()); },
+      [&](const leases::Lease& lease) { note_sighting(first, lease); },
+      [](const auto&) {}};
+  std::visit(note, result);
+
+  if (first.outcome == Outcome::kReleased || first.outcome == Outcome::kGone) {
+    forget(first.kind == Kind::kConfirm ? first.place : first.token);
+  }
+}
+
+void Recorder::grant(Operation& operation, Token token, leases::Millis ttl) {
+  operation.token = token;
+  operation.ttl = ShortMillis(ttl.count());
+  if (operation.kind == Kind::kConfirm) forget(operation.place);
+  claims_[token] = {&operation};
+}
+
+void Recorder::on_belief(const client::Belief& belief, Instant /*now*/) {
+  const auto found = claims_.find(belief.token);
+  if (found != claims_.end()) found->second.origin->believed_until = belief.until;
+}
+
+void Recorder::expect_renewal(Token lease, Instant now) {
+  const auto found = claims_.find(lease);
+  if (found != claims_.end() && found->second.renewals_expected++ == 0) {
+    found->second.renewal_began = now;
+  }
+}
+
+void Recorder::interrupt() {
+  for (auto& [call, pending] : pending_) pending.records.front().interrupted = true;
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,178 @@
+#include "bench/load/worker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ctime>
+
+#include "net/clock.h"
+
+namespace tidelock::bench {
+namespace {
+
+enum Purpose : std::uint8_t { kArrivals = 2, kVictims };  // Surroundings has the first two.
+
+constexpr std::size_t kEnrolWindow = 64;
+constexpr Duration kEnrolPatience = 30s;  // For any one client.
+constexpr Duration kDrainPatience = 10s;
+constexpr int kArrivalsInARow = 64;  // Then even a late worker reads its sockets.
+constexpr Duration kWakeSpacing = 20us;
+
+Duration cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return 1s * time.tv_sec + 1ns * time.tv_nsec;
+}
+
+}  // namespace
+
+Worker::Worker(Surroundings& around, std::span<const Draws> draws, Share share)
+    : around_(around),
+      workload_(around.plan.workload),
+      share_(share),
+      preloader_(crowd_, {around, workload_.populations.front(), draws.front()}, share) {
+  for (std::size_t i = 0; i < draws.size(); ++i) add_troupe(i, draws[i]);
+  plan_changes();
+}
+
+void Worker::add_troupe(std::size_t index, const Draws& draws) {
+  const Population& population = workload_.populations[index];
+  std::vector<Household*> households;
+  std::uint32_t members = 0;
+  for (std::uint32_t socket = share_.index; socket < population.sockets(); socket += share_.among) {
+    const std::uint32_t size = std::min(population.clients_per_socket,
+                                        population.count - socket * population.clients_per_socket);
+    households.push_back(&crowd_.add({around_, population, draws}, size));
+    members += size;
+  }
+  Random random = random_for(around_.plan.recipe.seed, {kArrivals, share_.index, index});
+  const Arrivals arrivals(population, 1.0 * members / population.count, -workload_.warmup, random);
+  troupes_.push_back({&draws, std::move(households), members, random, arrivals});
+}
+
+// Every worker draws the same run of sockets for a fault, and strikes those that are its own.
+void Worker::plan_changes() {
+  Random random = random_for(around_.plan.recipe.seed, {kVictims});
+  for (const Fault& fault : workload_.faults) {
+    if (fault.target.kind != Target::Kind::kClients) continue;
+    const std::uint32_t sockets = workload_.populations[fault.target.population].sockets();
+    const std::size_t shift = draw_below(sockets, random);
+    const std::size_t struck = std::lround(sockets * fault.target.percent / 100);
+    std::vector<Household*> victims;
+    std::size_t socket = share_.index;
+    for (Household* household : troupes_[fault.target.population].households) {
+      if ((socket + shift) % sockets < struck) victims.push_back(household);
+      socket += share_.among;
+    }
+    changes_.push_back({fault.at, victims, fault.action});
+    if (fault.length) changes_.push_back({fault.at + *fault.length, victims, fault.action, true});
+  }
+  std::ranges::stable_sort(changes_, {}, &Change::at);
+  std::ranges::reverse(changes_);
+}
+
+void Worker::set_up(Duration preload_ttl) {
+  enrol_everyone();
+  preloader_.load(preload_ttl);
+}
+
+void Worker::enrol_everyone() {
+  std::deque<std::pair<Household*, client::Client*>> enrolling;
+  const auto wait_until_at_most = [&](std::size_t clients) {
+    for (; enrolling.size() > clients; enrolling.pop_front()) {
+      const auto [household, client] = enrolling.front();
+      const Instant deadline = net::now() + kEnrolPatience;
+      for (; client->identity() == leases::ClientId{}; crowd_.turn(deadline)) {
+        if (net::now() < deadline) continue;
+        throw Error("cannot register the clients: {}",
+                    household->endpoint.channel().complaint()
+                        ? "the sequencer rejects their key"
+                        : "the cluster does not answer, or is full; see `tidelock status`");
+      }
+    }
+  };
+  for (Household& household : crowd_.households()) {
+    for (std::optional<Actor>& actor : household.actors) {
+      actor->client().enrol(net::now());
+      crowd_.attend(household);
+      enrolling.emplace_back(&household, &actor->client());
+      wait_until_at_most(kEnrolWindow);
+    }
+  }
+  wait_until_at_most(0);
+}
+
+void Worker::run() {
+  Ledger::Header& header = *around_.ledger.header;
+  header.stage = Ledger::Stage::kReady;
+  while ((start_ = header.start) == kNever) crowd_.turn(kNever);
+
+  offer_until(0s);
+  const std::uint64_t datagrams_before = around_.datagrams_sent;
+  const Duration cpu_before = cpu_time();
+  offer_until(workload_.length);
+  header.cpu = cpu_time() - cpu_before;
+  drain();
+  header.datagrams = around_.datagrams_sent - datagrams_before;
+  header.ended = net::now();
+  preloader_.look_at_sample();
+  header.stage = Ledger::Stage::kFinished;
+}
+
+// Open loop: every arrival before `end` is offered, however late the worker or the service is.
+void Worker::offer_until(Duration end) {
+  const auto next_arrival = [](const Troupe& troupe) { return troupe.arrivals.next(); };
+  for (int in_a_row = 0;;) {
+    Troupe& troupe = *std::ranges::min_element(troupes_, {}, next_arrival);
+    const Duration change = changes_.empty() ? end : changes_.back().at;
+    const Duration next = std::min({next_arrival(troupe), change, end});
+    if (start_ + next > net::now() || ++in_a_row > kArrivalsInARow) {
+      crowd_.turn(start_ + next);
+      in_a_row = 0;
+    } else if (next == end) {
+      return;
+    } else if (next == change) {
+      apply(changes_.back());
+      changes_.pop_back();
+    } else {
+      arrive(troupe);
+    }
+  }
+}
+
+void Worker::arrive(Troupe& troupe) {
+  const Instant due = start_ + troupe.arrivals.next();
+  const std::size_t member = draw_below(troupe.members, troupe.random);
+  const Verb verb = troupe.draws->verb(troupe.random);
+  troupe.arrivals.advance(troupe.random);
+
+  const std::size_t per_socket = troupe.households.front()->actors.size();
+  Household& household = *troupe.households[member / per_socket];
+  if (household.silent()) return;
+  crowd_.revive(household);
+  household.actors[member % per_socket]->perform(verb, due, net::now());
+  crowd_.attend(household);
+}
+
+void Worker::apply(const Change& change) {
+  Instant when = start_ + change.at;
+  for (Household* household : change.households) {
+    if (change.undo) {
+      crowd_.wake(*household, when += kWakeSpacing);
+    } else {
+      crowd_.silence(*household, change.action == Action::kKill);
+    }
+  }
+}
+
+void Worker::drain() {
+  const Instant deadline = std::max(start_ + workload_.length, net::now()) + kDrainPatience;
+  crowd_.turn(net::now());
+  for (Household& household : crowd_.households()) {
+    if (household.silent() || household.killed) continue;
+    for (std::optional<Actor>& actor : household.actors) {
+      while (!actor->client().idle() && net::now() < deadline) crowd_.turn(deadline);
+    }
+  }
+}
+
+}  // namespace tidelock::bench

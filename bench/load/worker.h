@@ -1,0 +1,58 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "bench/load/crowd.h"
+#include "bench/load/preloader.h"
+
+namespace tidelock::bench {
+
+// One process of the load generator, with its share of every population.
+class Worker {
+ public:
+  // `draws` has one for each population.
+  Worker(Surroundings& around, std::span<const Draws> draws, Share share);
+
+  // Connects and registers every client, and preloads leases that last for `preload_ttl`.
+  void set_up(Duration preload_ttl);
+  // Waits to be told the start, offers the load, and waits a while for the last answers.
+  void run();
+
+ private:
+  // This worker's part of a population.
+  struct Troupe {
+    const Draws* draws = nullptr;
+    std::vector<Household*> households;
+    std::uint32_t members = 0;
+    Random random;
+    Arrivals arrivals;
+  };
+  // Clients fall silent, or return.
+  struct Change {
+    Duration at{};
+    std::vector<Household*> households;
+    Action action = Action::kKill;
+    bool undo = false;
+  };
+
+  void add_troupe(std::size_t population, const Draws& draws);
+  void plan_changes();
+  void enrol_everyone();
+
+  void offer_until(Duration end);
+  void arrive(Troupe& troupe);
+  void apply(const Change& change);
+  void drain();
+
+  Surroundings& around_;
+  const Workload& workload_;
+  Share share_;
+  Crowd crowd_;
+  std::vector<Troupe> troupes_;
+  std::vector<Change> changes_;  // The latest first.
+  Preloader preloader_;
+  Instant start_;
+};
+
+}  // namespace tidelock::bench

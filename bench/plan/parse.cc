@@ -1,0 +1,205 @@
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/error.h"
+#include "bench/plan/names.h"
+#include "bench/plan/workload.h"
+#include "config/table.h"
+#include "leases/validation.h"
+
+namespace tidelock::bench {
+namespace {
+
+using config::Table;
+using Words = std::initializer_list<std::string_view>;
+
+constexpr leases::Limits kLimits;
+constexpr double kMaxSeconds = 12 * 3600;
+constexpr std::uint32_t kMaxNames = 20'000'000;
+constexpr std::size_t kMaxPopulations = 64;
+constexpr std::size_t kMaxEvents = 1000;  // Of bursts, and of faults.
+constexpr std::size_t kMaxPrefix =
+    leases::kMaxMemberBytes / leases::kMaxMembers - Names::kDigits - Names::kMaxTag;
+
+// This comes first, so that a misspelt key is named, rather than the one that it was meant to be.
+void allow_only(Table& in, const auto& keys) {
+  for (const std::string_view key : keys) static_cast<void>(in.has(key));
+  in.reject_unknown_keys();
+}
+
+// The key is required unless there is a value to use `otherwise`.
+template <class T>
+T number(Table& in, std::string_view key, T least, T most, std::optional<T> otherwise = {}) {
+  if (!otherwise && !in.has(key)) in.reject(key, fmt::format("from {} to {}", least, most));
+  T value = otherwise.value_or(T{});
+  in.read(key, value, least, most);
+  return value;
+}
+constexpr auto& real = number<double>;
+constexpr auto& whole = number<std::uint32_t>;
+
+Range<Duration> millis(Table& in, std::string_view key, double least, double most) {
+  const auto [from, to] = in.range(key, least, most);
+  return {from_seconds(from / 1e3), from_seconds(to / 1e3)};
+}
+
+Range<std::uint32_t> whole_range(Table& in, std::string_view key, double least, double most) {
+  const auto [from, to] = in.range(key, least, most);
+  if (std::floor(from) != from || std::floor(to) != to) in.reject(key, "two whole numbers");
+  return {static_cast<std::uint32_t>(from), static_cast<std::uint32_t>(to)};
+}
+
+Keys parse_keys(Table in) {
+  allow_only(in, Words{"prefix", "count", "zipf"});
+  Keys keys{in.text("prefix"), whole(in, "count", 1, kMaxNames, {}), real(in, "zipf", 0, 10, 0)};
+  if (keys.prefix.size() > kMaxPrefix) {
+    in.reject("prefix", fmt::format("at most {} bytes long", kMaxPrefix));
+  }
+  if (const auto problem = find_problem(leases::Request(leases::Get{keys.prefix}), kLimits)) {
+    in.reject("prefix", "the start of a valid name: " + *problem);
+  }
+  return keys;
+}
+
+Population parse_population(Table& in) {
+  allow_only(in, Words{"name", "count", "ops_per_second", "mix", "keys", "ttl_ms", "value_bytes",
+                       "wait_ms", "hold_ms", "gang", "shared_percent", "auto_renew",
+                       "clients_per_socket"});
+  Table mix = in.table("mix");
+  allow_only(mix, kVerbNames);
+  Population out{.name = in.text("name"),
+                 .count = whole(in, "count", 1, kLimits.max_clients, {}),
+                 .ops_per_second = real(in, "ops_per_second", 0, 1e8, {}),
+                 .keys = parse_keys(in.table("keys")),
+                 .ttl = millis(in, "ttl_ms", leases::kMinTtl / 1ms, kLimits.max_ttl / 1ms),
+                 .wait = from_seconds(real(in, "wait_ms", 1, kLimits.max_wait / 1ms, 2000) / 1e3),
+                 .gang = {2, 6},
+                 .shared_percent = real(in, "shared_percent", 0, 100, 0),
+                 .clients_per_socket = whole(in, "clients_per_socket", 1, kLimits.max_clients, 1)};
+  in.read("auto_renew", out.auto_renew);
+  std::ranges::transform(kVerbNames, out.mix.begin(),
+                         [&](auto verb) { return real(mix, verb, 0, 1e9, 0); });
+  if (std::ranges::max(out.mix) == 0) in.reject("mix", "a table with a weight above zero");
+  if (in.has("value_bytes")) out.value_bytes = whole_range(in, "value_bytes", 0, leases::kMaxValue);
+  if (in.has("hold_ms")) out.hold = millis(in, "hold_ms", 0, kMaxSeconds * 1e3);
+  if (in.has("gang")) out.gang = whole_range(in, "gang", 1, leases::kMaxMembers);
+  if (out.share_of(Verb::kAcquireAll) > 0 && out.gang.most > out.keys.count) {
+    in.reject("gang", "no larger than keys.count");
+  }
+  return out;
+}
+
+std::optional<std::size_t> find_population(const Workload& workload, std::string_view name) {
+  const auto found = std::ranges::find(workload.populations, name, &Population::name);
+  if (found == workload.populations.end()) return std::nullopt;
+  return found - workload.populations.begin();
+}
+
+Target parse_target(const Workload& workload, Table& in, std::string_view key) {
+  constexpr std::array<std::string_view, 5> kServers{"sequencer", "controller", "leader",
+                                                     "follower", "all-replicas"};
+  constexpr std::string_view kClients = "clients:";
+  const std::string text = in.text(key);
+  if (const auto* server = std::ranges::find(kServers, text); server != kServers.end()) {
+    return {static_cast<Target::Kind>(server - kServers.begin()), text};
+  }
+  const std::size_t colon = text.rfind(':');
+  if (text.starts_with(kClients) && colon >= kClients.size()) {
+    const auto which = find_population(workload, text.substr(0, colon).substr(kClients.size()));
+    double percent = 0;
+    if (which && absl::SimpleAtod(text.substr(colon + 1), &percent) && percent >= 0 &&
+        percent <= 100) {
+      return {Target::Kind::kClients, text, *which, percent};
+    }
+  }
+  in.reject(key, fmt::format("{}, or clients:NAME:PERCENT with the name of a [[clients]] table",
+                             fmt::join(kServers, ", ")));
+}
+
+Duration parse_start(const Workload& workload, Table& in) {
+  return from_seconds(real(in, "at_s", 0, in_seconds(workload.length), {}));
+}
+
+Fault parse_fault(const Workload& workload, Table& in) {
+  using enum Action;
+  allow_only(in, Words{"at_s", "do", "target", "from", "for_s"});
+  const auto* name = std::ranges::find(kActionNames, in.text("do"));
+  if (name == kActionNames.end()) in.reject("do", fmt::to_string(fmt::join(kActionNames, ", ")));
+  const auto action = static_cast<Action>(name - kActionNames.begin());
+  Fault fault{.at = parse_start(workload, in),
+              .action = action,
+              .target = parse_target(workload, in, "target")};
+  if (in.has("for_s")) fault.length = from_seconds(real(in, "for_s", 0, kMaxSeconds, {}));
+
+  if (fault.target.kind == Target::Kind::kClients && action != kKill && action != kPause) {
+    in.reject("do", "kill or pause when the target is clients");
+  }
+  if ((action == kSlowDisk || action == kWipe || action == kRollback) && !fault.target.replicas()) {
+    in.reject("target", "one that has a disk: leader, follower or all-replicas");
+  }
+  if (action == kCut) {
+    fault.from = parse_target(workload, in, "from");
+    if (fault.from->kind == Target::Kind::kClients) in.reject("from", "a server");
+  } else if (in.has("from")) {
+    in.reject("from", "left out unless do = \"cut\"");
+  }
+  return fault;
+}
+
+net::Weather parse_network(Table in) {
+  allow_only(in, Words{"loss_percent", "loss_run", "duplicate_percent", "reorder_percent"});
+  return {.loss_percent = real(in, "loss_percent", 0, 100, 0),
+          .loss_run = real(in, "loss_run", 1, 1e6, 1),
+          .duplicate_percent = real(in, "duplicate_percent", 0, 100, 0),
+          .reorder_percent = real(in, "reorder_percent", 0, 100, 0)};
+}
+
+void parse_burst(Workload& workload, Table& in) {
+  allow_only(in, Words{"clients", "at_s", "for_s", "factor"});
+  const auto population = find_population(workload, in.text("clients"));
+  if (!population) in.reject("clients", "the name of a [[clients]] table");
+  workload.populations[*population].bursts.push_back(
+      {.at = parse_start(workload, in),
+       .length = from_seconds(real(in, "for_s", 0, kMaxSeconds, {})),
+       .factor = real(in, "factor", 0, 1000, {})});
+}
+
+Workload parse_file(Table top) {
+  allow_only(top, Words{"name", "seconds", "warmup_seconds", "preload", "clients", "bursts",
+                        "network", "faults"});
+  Table preload = top.table("preload");
+  allow_only(preload, Words{"leases"});
+  Workload workload{.name = top.text("name"),
+                    .length = from_seconds(real(top, "seconds", 0.1, kMaxSeconds, {})),
+                    .warmup = from_seconds(real(top, "warmup_seconds", 0, 3600, 0)),
+                    .preload = whole(preload, "leases", 0, kLimits.max_leases, 0),
+                    .network = parse_network(top.table("network"))};
+  for (Table& in : top.tables("clients", 1, kMaxPopulations)) {
+    Population population = parse_population(in);
+    if (find_population(workload, population.name)) in.reject("name", "unlike the earlier ones");
+    workload.populations.push_back(std::move(population));
+  }
+  for (Table& in : top.tables("bursts", 0, kMaxEvents)) parse_burst(workload, in);
+  for (Table& in : top.tables("faults", 0, kMaxEvents)) {
+    workload.faults.push_back(parse_fault(workload, in));
+  }
+  return workload;
+}
+
+}  // namespace
+
+Workload parse_workload(std::string_view text, const std::string& source) {
+  try {
+    const toml::table root = toml::parse(text);
+    return parse_file({&root, ""});
+  } catch (const toml::parse_error& error) {
+    throw Error("{}, line {}: {}", source, error.source().begin.line, error.description());
+  } catch (const Error& error) {
+    throw Error("{}: {}", source, error.what());
+  }
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,60 @@
+#include "bench/plan/workload.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace tidelock::bench {
+
+double Population::share_of(Verb verb) const {
+  return mix[static_cast<std::size_t>(verb)] / std::accumulate(mix.begin(), mix.end(), 0.0);
+}
+
+double Population::rate_at(Duration time) const {
+  double rate = ops_per_second;
+  for (const Burst& burst : bursts) {
+    if (burst.at <= time && time < burst.at + burst.length) rate *= burst.factor;
+  }
+  return rate;
+}
+
+Duration Population::next_rate_change(Duration time) const {
+  Duration next = Duration::max();
+  for (const Burst& burst : bursts) {
+    for (const Duration edge : {burst.at, burst.at + burst.length}) {
+      if (edge > time) next = std::min(next, edge);
+    }
+  }
+  return next;
+}
+
+std::string Fault::label() const {
+  return fmt::format("{} {}{}", kActionNames[static_cast<std::size_t>(action)], target.text,
+                     from ? " from " + from->text : "");
+}
+
+double Workload::peak_rate() const {
+  double total = 0;
+  for (const Population& population : populations) {
+    double peak = population.ops_per_second;
+    for (Duration time{}; time < length; time = population.next_rate_change(time)) {
+      peak = std::max(peak, population.rate_at(time));
+    }
+    total += peak;
+  }
+  return total;
+}
+
+double Workload::expected_arrivals() const {
+  double total = 0;
+  for (const Population& population : populations) {
+    for (Duration from = -warmup, to{}; from < length; from = to) {
+      to = std::min(population.next_rate_change(from), length);
+      total += population.rate_at(from) * in_seconds(to - from);
+    }
+  }
+  return total;
+}
+
+}  // namespace tidelock::bench

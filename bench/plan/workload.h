@@ -1,0 +1,130 @@
+// A workload file, as bench/workloads/README.md describes it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "net/faults.h"
+
+namespace tidelock::bench {
+
+inline double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+inline Duration from_seconds(double count) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(count));
+}
+
+// Both ends are included.
+template <class T>
+struct Range {
+  T least{};
+  T most{};
+};
+
+// What an arrival asks its client to do.
+enum class Verb : std::uint8_t { kRenew, kAcquire, kRelease, kGet, kAcquireWait, kAcquireAll };
+inline constexpr std::array<std::string_view, 6> kVerbNames{"renew", "acquire",      "release",
+                                                            "get",   "acquire_wait", "acquire_all"};
+
+struct Keys {
+  std::string prefix;
+  std::uint32_t count = 0;
+  double zipf = 0;
+};
+
+struct Burst {
+  Duration at{};
+  Duration length{};
+  double factor = 1;
+};
+
+struct Population {
+  std::string name;
+  std::uint32_t count = 0;
+  double ops_per_second = 0;
+  std::array<double, kVerbNames.size()> mix{};
+  Keys keys;
+  Range<Duration> ttl;
+  Range<std::uint32_t> value_bytes;
+  Duration wait{};
+  std::optional<Range<Duration>> hold;
+  Range<std::uint32_t> gang;
+  double shared_percent = 0;
+  bool auto_renew = false;
+  std::uint32_t clients_per_socket = 1;
+  std::vector<Burst> bursts;
+
+  [[nodiscard]] std::uint32_t sockets() const {
+    return (count + clients_per_socket - 1) / clients_per_socket;
+  }
+  [[nodiscard]] double share_of(Verb verb) const;
+  // Operations a second at `time`, which counts from the end of the warm-up.
+  [[nodiscard]] double rate_at(Duration time) const;
+  // The first moment after `time` at which a burst begins or ends, or Duration::max().
+  [[nodiscard]] Duration next_rate_change(Duration time) const;
+};
+
+struct Target {
+  enum class Kind : std::uint8_t {
+    kSequencer,
+    kController,
+    kLeader,
+    kFollower,
+    kAllReplicas,
+    kClients,
+  };
+
+  Kind kind = Kind::kSequencer;
+  std::string text;            // As the file has it.
+  std::size_t population = 0;  // These two are for kClients.
+  double percent = 0;
+
+  [[nodiscard]] bool replicas() const {
+    return kind == Kind::kLeader || kind == Kind::kFollower || kind == Kind::kAllReplicas;
+  }
+};
+
+enum class Action : std::uint8_t {
+  kKill,
+  kPause,
+  kIsolate,
+  kDeafen,
+  kCut,
+  kSlowDisk,
+  kWipe,
+  kRollback,
+};
+inline constexpr std::array<std::string_view, 8> kActionNames{
+    "kill", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback"};
+
+struct Fault {
+  Duration at{};
+  std::optional<Duration> length;  // Without one it is never undone.
+  Action action = Action::kKill;
+  Target target;
+  std::optional<Target> from;
+
+  [[nodiscard]] std::string label() const;
+};
+
+struct Workload {
+  std::string name;
+  Duration length{};
+  Duration warmup{};
+  std::uint32_t preload = 0;
+  std::vector<Population> populations;
+  net::Weather network;
+  std::vector<Fault> faults;
+
+  [[nodiscard]] double peak_rate() const;
+  [[nodiscard]] double expected_arrivals() const;  // Those of the warm-up too.
+};
+
+// Throws an Error that names any key that is unknown, missing or out of range.
+Workload parse_workload(std::string_view text, const std::string& source);
+
+}  // namespace tidelock::bench

@@ -1,0 +1,61 @@
+// The numbers of a run, as bench/workloads/README.md defines them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/history/recording.h"
+
+namespace tidelock::bench {
+
+// Exact, by nearest rank. All zero if there is no sample.
+struct Quantiles {
+  std::uint64_t count = 0;
+  Duration p50{}, p99{}, p999{}, max{};
+};
+[[nodiscard]] Quantiles quantiles_of(std::vector<Duration> samples);
+
+// A tenth of a second of the measured time.
+struct Window {
+  static constexpr Duration kLength = 100ms;
+
+  Quantiles latency;              // Of the operations that were due in it.
+  std::uint64_t completions = 0;  // That happened in it.
+};
+
+// A fault as it really happened. Times count from the start of the measured time.
+struct Strike {
+  std::string label;
+  std::string victims;
+  Duration at{};
+  std::optional<Duration> undone;
+  std::optional<Duration> catch_up;  // For replicas that returned.
+  bool caught_up = true;             // If not, `catch_up` runs until the run ended.
+};
+
+// What only the owner of the cluster can see, over the measured time.
+struct ServerFigures {
+  std::uint64_t gaps = 0;
+  std::uint64_t noops = 0;
+  std::uint64_t views = 0;
+  Duration cpu{};
+  std::uint64_t peak_rss = 0;  // These two are in bytes, and of the whole run.
+  std::uint64_t peak_disk = 0;
+};
+
+struct LoadFigures {
+  std::uint64_t completed = 0;
+  Quantiles latency;  // Of all offered operations.
+  Quantiles lateness;
+  Duration longest_stall{};
+  std::vector<Window> timeline;
+};
+[[nodiscard]] LoadFigures measure_load(const Recording& recording, Duration length);
+
+// Until the end of the last slow window that follows `strike`, and comes before the next one.
+[[nodiscard]] Duration recovery_from(const Strike& strike, std::span<const Strike> all,
+                                     std::span<const Window> timeline);
+
+}  // namespace tidelock::bench

@@ -1,0 +1,228 @@
+#include "bench/report/report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+#include <numeric>
+#include <ranges>
+
+#include "bench/history/json_lines.h"
+
+namespace tidelock::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+double in_ms(Duration time) { return rounded(in_seconds(time) * 1e3); }
+std::int64_t in_us(Duration time) {
+  return std::chrono::ceil<std::chrono::microseconds>(time).count();
+}
+double in_mb(std::uint64_t bytes) { return rounded(static_cast<double>(bytes) / (1 << 20)); }
+double per(double total, std::uint64_t count) {
+  return rounded(total / static_cast<double>(std::max<std::uint64_t>(count, 1)));
+}
+
+Quantiles delays_since(Instant start, const std::vector<Succession>& successions) {
+  std::vector<Duration> delays;
+  for (const Succession& each : successions) {
+    if (each.known >= start) delays.push_back(each.delay);
+  }
+  return quantiles_of(std::move(delays));
+}
+
+void add_load(const Report& report, Json& out) {
+  const LoadFigures& load = report.load;
+  out["offered"] = load.latency.count;
+  out["completed"] = load.completed;
+  out["ops_per_second"] =
+      rounded(static_cast<double>(load.completed) / in_seconds(report.plan.workload.length));
+  out["p50_us"] = in_us(load.latency.p50);
+  out["p99_us"] = in_us(load.latency.p99);
+  out["p999_us"] = in_us(load.latency.p999);
+  out["max_us"] = in_us(load.latency.max);
+  out["longest_stall_ms"] = in_ms(load.longest_stall);
+  out["client_datagrams_per_op"] =
+      per(static_cast<double>(report.recording.facts.datagrams), load.latency.count);
+}
+
+void add_findings(const Report& report, Json& out) {
+  const Findings& findings = report.findings;
+  out["violations"] = findings.violations();
+  out["violations_by_kind"] = Json::object();
+  for (std::size_t i = 0; i < kBreachNames.size(); ++i) {
+    if (findings.counts[i] > 0) out["violations_by_kind"][kBreachNames[i]] = findings.counts[i];
+  }
+  out["live_leases_lost"] = findings.live_leases_lost;
+  out["records_checked"] = std::ranges::distance(std::views::join(report.recording.history));
+  out["preloads_seen_held"] = report.preloads_seen_held;
+  out["handovers"] = report.handover.count;
+  out["handover_p99_us"] = in_us(report.handover.p99);
+  out["expiries_awaited"] = report.expiry_lag.count;
+  out["expiry_lag_p99_ms"] = in_ms(report.expiry_lag.p99);
+}
+
+void add_faults(const Report& report, Json& out) {
+  Duration worst_recovery{};
+  Duration worst_catch_up{};
+  out["faults"] = Json::array();
+  for (const Strike& strike : report.strikes) {
+    worst_recovery = std::max(worst_recovery, report.recovery(strike));
+    worst_catch_up = std::max(worst_catch_up, strike.catch_up.value_or(0s));
+    Json& fault = out["faults"].emplace_back(Json{{"fault", strike.label},
+                                                  {"victims", strike.victims},
+                                                  {"at_s", rounded(in_seconds(strike.at))},
+                                                  {"recovery_ms", in_ms(report.recovery(strike))}});
+    if (!strike.catch_up) continue;
+    fault["catch_up_s"] = rounded(in_seconds(*strike.catch_up));
+    fault["caught_up"] = strike.caught_up;
+  }
+  out["recovery_ms"] = in_ms(worst_recovery);
+  out["catch_up_s"] = report.servers ? Json(rounded(in_seconds(worst_catch_up))) : Json();
+}
+
+void add_servers(const Report& report, Json& out) {
+  const ServerFigures servers = report.servers.value_or(ServerFigures{});
+  const double seconds = in_seconds(report.plan.workload.length);
+  const Json figures{
+      {"gaps_per_second", rounded(static_cast<double>(servers.gaps) / seconds)},
+      {"noops", servers.noops},
+      {"view_changes", servers.views},
+      {"server_cpu_us_per_op", per(in_seconds(servers.cpu) * 1e6, report.load.completed)},
+      {"peak_rss_mb", in_mb(servers.peak_rss)},
+      {"peak_disk_mb", in_mb(servers.peak_disk)}};
+  out["own_cluster"] = report.servers.has_value();
+  for (const auto& each : figures.items()) out[each.key()] = report.servers ? each.value() : Json();
+}
+
+void add_generator(const Report& report, Json& out) {
+  const std::vector<Duration>& cpu = report.recording.facts.worker_cpu;
+  out["generator_workers"] = cpu.size();
+  out["generator_late_p50_us"] = in_us(report.load.lateness.p50);
+  out["generator_late_p99_us"] = in_us(report.load.lateness.p99);
+  out["generator_late_max_us"] = in_us(report.load.lateness.max);
+  out["generator_cpu_us_per_op"] =
+      per(in_seconds(std::reduce(cpu.begin(), cpu.end())) * 1e6, report.load.latency.count);
+  out["generator_busiest_percent"] = 100 * std::ranges::max(cpu) / report.plan.workload.length;
+}
+
+Json to_json(const Report& report) {
+  Json out{{"workload", report.plan.workload.name},
+           {"seed", report.plan.recipe.seed},
+           {"rate_factor", report.plan.recipe.rate_factor}};
+  for (const auto add : {add_load, add_findings, add_faults, add_servers, add_generator}) {
+    add(report, out);
+  }
+  return out;
+}
+
+// Replaces each {key} in `text` with that value of `values`.
+std::string fill(std::string text, const Json& values) {
+  for (std::size_t open = 0; (open = text.find('{', open)) != std::string::npos;) {
+    const std::size_t length = text.find('}', open) - open + 1;
+    const Json& value = values.at(text.substr(open + 1, length - 2));
+    const std::string shown = value.is_string()         ? value.get<std::string>()
+                              : value.is_number_float() ? fmt::format("{:.7g}", value.get<double>())
+                                                        : value.dump();
+    text.replace(open, length, shown);
+    open += shown.size();
+  }
+  return text;
+}
+
+std::string describe(const Violation& violation, const Report& report) {
+  std::string text =
+      fmt::format("VIOLATION   {}\n", kBreachNames[static_cast<int>(violation.breach)]);
+  for (const Operation* operation : {violation.operation, violation.contradicts}) {
+    if (!operation) continue;
+    text += "            ";
+    append_json({operation, 1}, report.plan.names, report.recording.facts.start, text);
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+Report::Report(const Plan& plan, const Recording& recording, Clocks clocks)
+    : plan(plan), recording(recording) {
+  auto measuring =
+      std::async(std::launch::async, measure_load, std::cref(recording), plan.workload.length);
+  findings = check_history(recording.history, plan.names.count(), clocks);
+  load = measuring.get();
+  handover = delays_since(recording.facts.start, findings.handovers);
+  expiry_lag = delays_since(recording.facts.start, findings.expiries);
+
+  const NameId first_preload = plan.names.first(kPreloadPrefix);
+  for (const Operation& each : std::views::join(recording.history)) {
+    preloads_seen_held +=
+        each.seen.holders > 0 && each.name - first_preload < plan.workload.preload;
+  }
+  for (const Fault& fault : plan.workload.faults) {
+    strikes.push_back({fault.label(), "as planned", fault.at});
+    if (fault.length) strikes.back().undone = fault.at + *fault.length;
+  }
+}
+
+std::string Report::json() const { return to_json(*this).dump(); }
+
+std::string Report::summary() const {
+  const Json values = to_json(*this);
+  std::string text = fill(
+      "operations  {completed} of {offered} completed, {ops_per_second} a second, "
+      "{client_datagrams_per_op} datagrams each\n"
+      "latency     p50 {p50_us} us, p99 {p99_us} us, p99.9 {p999_us} us, max {max_us} us; "
+      "longest stall {longest_stall_ms} ms\n"
+      "waiters     p99 {handover_p99_us} us after {handovers} releases, "
+      "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
+      values);
+  for (const Json& fault : values["faults"]) {
+    text +=
+        fill("fault       {fault} ({victims}) at {at_s} s: recovered in {recovery_ms} ms", fault);
+    if (fault.contains("catch_up_s")) {
+      text += fill(fault["caught_up"] ? ", voting {catch_up_s} s after its return"
+                                      : ", STILL NOT VOTING {catch_up_s} s after its return",
+                   fault);
+    }
+    text += '\n';
+  }
+  if (servers) {
+    text += fill(
+        "protocol    {gaps_per_second} gaps a second, {noops} no-ops, {view_changes} view changes\n"
+        "servers     {server_cpu_us_per_op} us of CPU an operation; at most {peak_rss_mb} MiB of "
+        "memory and {peak_disk_mb} MiB of disk\n",
+        values);
+  }
+  text += fill(
+      "generator   {generator_workers} workers, the busiest {generator_busiest_percent}% busy; "
+      "late "
+      "by {generator_late_p50_us} us at p50 and {generator_late_p99_us} us at p99\n"
+      "checked     {records_checked} records: {violations} violations, {live_leases_lost} live "
+      "leases lost; {preloads_seen_held} sampled preloads still held\n",
+      values);
+  for (const Violation& violation : findings.examples) text += describe(violation, *this);
+  return text;
+}
+
+std::string Report::timeline_csv() const {
+  std::string text = "at_s,offered,completed,p50_us,p99_us,max_us,faults\n";
+  for (std::int64_t i = 0; const Window& window : load.timeline) {
+    std::vector<std::string> faults;
+    for (const Strike& strike : strikes) {
+      if (strike.at / Window::kLength == i) faults.push_back(strike.label);
+      if (strike.undone && *strike.undone / Window::kLength == i)
+        faults.push_back("undo " + strike.label);
+    }
+    text +=
+        fmt::format("{},{},{},{},{},{},{}\n", in_seconds(Window::kLength * i++),
+                    window.latency.count, window.completions, in_us(window.latency.p50),
+                    in_us(window.latency.p99), in_us(window.latency.max), fmt::join(faults, "; "));
+  }
+  return text;
+}
+
+}  // namespace tidelock::bench

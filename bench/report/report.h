@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/check/checker.h"
+#include "bench/report/figures.h"
+
+namespace tidelock::bench {
+
+// A run, judged and measured. It refers to its plan and its recording.
+struct Report {
+  Report(const Plan& plan, const Recording& recording, Clocks clocks);
+
+  [[nodiscard]] std::string summary() const;  // For a person.
+  [[nodiscard]] std::string json() const;     // One line.
+  [[nodiscard]] std::string timeline_svg() const;
+  [[nodiscard]] std::string timeline_csv() const;
+
+  [[nodiscard]] Duration recovery(const Strike& strike) const {
+    return recovery_from(strike, strikes, load.timeline);
+  }
+
+  const Plan& plan;
+  const Recording& recording;
+  Findings findings;
+  LoadFigures load;
+  Quantiles handover;
+  Quantiles expiry_lag;
+  std::uint64_t preloads_seen_held = 0;
+  std::vector<Strike> strikes;           // As planned, unless the bench struck them itself.
+  std::optional<ServerFigures> servers;  // Only if it ran the cluster itself.
+};
+
+}  // namespace tidelock::bench

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "bench/report/figures.h"
+#include "server/local_cluster.h"
+
+namespace tidelock::bench {
+
+// Adds up what the servers count and use, across their deaths and restarts. What a process did
+// between the last reading and its death is missed, so take one just before killing it.
+class Meter {
+ public:
+  explicit Meter(server::LocalCluster& cluster) : cluster_(cluster) {}
+
+  // Counters and CPU time count only for `measured` readings, each since the reading before.
+  void read(const server::ClusterStatus& status, bool measured);
+  void weigh_disks();
+
+  [[nodiscard]] const ServerFigures& figures() const { return figures_; }
+
+ private:
+  server::LocalCluster& cluster_;
+  std::map<nopaxos::Incarnation, nopaxos::Events> events_;
+  std::map<pid_t, Duration> cpu_;
+  ServerFigures figures_;
+};
+
+}  // namespace tidelock::bench

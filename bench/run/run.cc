@@ -1,0 +1,133 @@
+#include "bench/run/run.h"
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "bench/load/fleet.h"
+#include "bench/run/meter.h"
+#include "bench/run/saboteur.h"
+#include "net/clock.h"
+
+namespace tidelock::bench {
+namespace {
+
+constexpr Duration kLongestSetup = 10min;
+constexpr Duration kNotice = 20ms;  // For the workers to learn of the start.
+constexpr Duration kStatusPatience = 20ms;
+constexpr Duration kStatusInterval = 50ms;
+constexpr Duration kReturnInterval = 10ms;  // While a replica's return is being timed.
+constexpr Duration kDiskInterval = 250ms;
+constexpr Duration kLastReturnPatience = 30s;
+
+volatile std::sig_atomic_t interrupted = 0;
+
+// While it lives, Ctrl-C becomes an Error, so that processes and files are cleared away.
+class Sleeper {
+ public:
+  Sleeper() {
+    for (const int signal : kSignals) std::signal(signal, [](int) { interrupted = 1; });
+  }
+  Sleeper(const Sleeper&) = delete;
+  ~Sleeper() {
+    for (const int signal : kSignals) std::signal(signal, SIG_DFL);
+  }
+
+  void until(Instant time) const {
+    std::this_thread::sleep_for(time - net::now());
+    if (interrupted) throw Error("interrupted");
+  }
+  void until(std::predicate auto done) const {
+    while (!done()) until(net::now() + kReturnInterval);
+  }
+
+ private:
+  static constexpr std::array kSignals{SIGINT, SIGTERM};
+};
+
+// Watches the cluster and strikes its faults until the fleet has finished, and every replica that
+// has been let back votes again.
+Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workload, Instant start,
+              const Sleeper& sleeper) {
+  Meter meter(cluster);
+  Saboteur saboteur(cluster, workload, start);
+  const Instant end = start + workload.length;
+  Instant last_read;
+  Instant weigh_at;
+  while (!fleet.finished() ||
+         (saboteur.awaits_return() && net::now() < end + kLastReturnPatience)) {
+    // Asking may take all its patience, which must not make the next step late.
+    const Instant now = net::now();
+    const Instant edge = now < start ? start : now < end ? end : kNever;
+    const Instant step = std::min(saboteur.next_step(), edge);
+    const bool hurried = step > now && step < now + kStatusPatience;
+    const server::ClusterStatus status = cluster.status(hurried ? step - now : kStatusPatience);
+    saboteur.observe(status);
+    meter.read(status, last_read >= start - kStatusPatience && last_read < end - kStatusPatience);
+    last_read = now;
+    if (hurried) sleeper.until(step);
+    saboteur.act();
+
+    if (now >= weigh_at && !hurried) {
+      meter.weigh_disks();
+      weigh_at = now + kDiskInterval;
+    }
+    const Instant next = now + (saboteur.awaits_return() ? kReturnInterval : kStatusInterval);
+    const Instant just_before_step = std::min(saboteur.next_step(), edge) - 2ms;
+    sleeper.until(std::clamp(just_before_step, now + 1ms, next));
+  }
+  return {.recording = fleet.recording(),
+          .strikes = saboteur.strikes(net::now()),
+          .servers = meter.figures()};
+}
+
+}  // namespace
+
+Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
+                       const std::filesystem::path& program) {
+  if (std::filesystem::exists(folder) && !std::filesystem::is_empty(folder)) {
+    throw Error("{} is not empty; the bench needs a fresh folder for its cluster", folder.string());
+  }
+  std::filesystem::create_directories(folder);
+  const Instant began = net::now();
+  const Sleeper sleeper;
+  server::LocalCluster cluster(folder / "tidelock.toml",
+                               server::LocalCluster::scratch_config(folder),
+                               {.program = program, .with_faults = true});
+  cluster.await(&server::ClusterStatus::healthy);
+  Fleet fleet(plan, cluster.config(), {}, net::now() + kLongestSetup + plan.workload.warmup);
+  sleeper.until([&] { return fleet.ready(); });
+  cluster.await(&server::ClusterStatus::healthy);
+
+  net::Weather weather = plan.workload.network;
+  weather.seed = plan.recipe.seed;
+  cluster.set_weather(weather);
+  const Instant ready = net::now();
+  const Instant start = ready + kNotice + plan.workload.warmup;
+  fleet.start_at(start);
+  Run run = supervise(cluster, fleet, plan.workload, start, sleeper);
+  run.setup = ready - began;
+  return run;
+}
+
+Run run_on_existing_cluster(const Plan& plan, const config::Config& config, Share machine,
+                            std::optional<std::chrono::system_clock::time_point> start) {
+  const Instant began = net::now();
+  const Duration warmup = kNotice + plan.workload.warmup;
+  const Instant latest =
+      start ? began + (*start - std::chrono::system_clock::now()) : began + kLongestSetup + warmup;
+  const Sleeper sleeper;
+  const auto require_time = [&] {
+    if (net::now() + warmup < latest) return;
+    throw Error("there is no time to set up and warm up before the start; choose a later one");
+  };
+  require_time();
+  Fleet fleet(plan, config, machine, latest);
+  sleeper.until([&] { return require_time(), fleet.ready(); });
+  const Instant ready = net::now();
+  fleet.start_at(start ? latest : ready + warmup);
+  sleeper.until([&] { return fleet.finished(); });
+  return {.recording = fleet.recording(), .setup = ready - began};
+}
+
+}  // namespace tidelock::bench

@@ -1,0 +1,32 @@
+// The two ways to run a workload. Both throw Error, also when they are interrupted.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "bench/report/figures.h"
+#include "config/config.h"
+
+namespace tidelock::bench {
+
+struct Run {
+  Recording recording;
+  Duration setup{};
+  std::vector<Strike> strikes;
+  std::optional<ServerFigures> servers;
+};
+
+// Starts a cluster with default settings in `folder`, which must be new or empty, and imposes the
+// workload's network and faults on it. `program` is the tidelock binary.
+[[nodiscard]] Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
+                                     const std::filesystem::path& program = "/proc/self/exe");
+
+// Drives this machine's share of the clients, and leaves the servers and the network alone. The
+// measured time begins at `start`; without one, as soon as it can.
+[[nodiscard]] Run run_on_existing_cluster(
+    const Plan& plan, const config::Config& config, Share machine,
+    std::optional<std::chrono::system_clock::time_point> start);
+
+}  // namespace tidelock::bench

@@ -34,8 +34,8 @@ typedef Replica {
   byte asked      /* Its deciding round would count an answer. */
 };
 
-#define has(views, v)    ((views) >> (v) & 1)
-#define add(views, v)    views = views | 1 << (v)
+#define has(views, v)                  ((views) >> (v) & 1)
+#define add(views, v)                  views = views | 1 << (v)
 #define remove_if(views, v, condition) views = views & ~((condition) << (v))
 
 mtype = { Gathering, Confirming, Started, Abandoned };
@@ -54,13 +54,20 @@ byte saved;
 
 hidden byte r, v, count, rank, saved_write_changed;
 
-#define started(v) (v == 1 || view[v].phase == Started)
+#define started(v)  (v == 1 || view[v].phase == Started)
 #define write_of(v) (view[v].start == EMPTY -> v : view[v].start)
-#define normal     (me.promised == V && me.last_normal == V)
+#define normal      (me.promised == V && me.last_normal == V)
 
 inline tell_trust() { printf(" ("); printm(me.trust); printf(")\n") }
 
 /* ---- The normal path. Everybody follows, but only the verified vote. */
+
+inline save() {
+  printf("    View %d has saved write %d\n", V, me.log);
+  saved_write_changed = saved != EMPTY && saved != me.log;
+  assert(!saved_write_changed);
+  saved = me.log
+}
 
 inline vote() {
   if
@@ -69,11 +76,7 @@ inline vote() {
      add(me.voted, V);
      count_replicas(has(replica[r].voted, V));
      if
-     :: count >= MAJORITY ->
-        printf("    View %d has saved write %d\n", V, me.log);
-        saved_write_changed = saved != EMPTY && saved != me.log;
-        assert(!saved_write_changed);
-        saved = me.log
+     :: count >= MAJORITY -> save()
      :: else
      fi
   :: else
@@ -169,7 +172,8 @@ inline start_view() {
   install()
 }
 
-/* ---- Faults. A mere process crash only takes possibilities away, so it needs no rule. */
+/* ---- Faults. A mere process crash only takes possibilities away, so it needs no rule. A
+ * power cut to the whole group is one to each replica. */
 
 inline restart(new_trust) {
   me.trust = new_trust;

@@ -1,0 +1,2 @@
+add_executable(lease_costs EXCLUDE_FROM_ALL lease_costs.cc)
+target_link_libraries(lease_costs PRIVATE tidelock_leases)

@@ -36,7 +36,7 @@ struct ClaimState {
   std::uint16_t limit = kExclusive;
   Millis ttl{};
   LeaseTime deadline;
-  LeaseTime alarm;  // Never after the deadline.
+  LeaseTime alarm;  // When to look at a place in line again: at its deadline, or sooner.
   nopaxos::Caller caller;
   Bytes value;
 

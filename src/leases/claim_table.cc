@@ -16,16 +16,21 @@ auto position_of(Token token, Name& name) {
 
 }  // namespace
 
-void save(Bytes& out, const Claim& claim) {
+void save(Bytes& out, Position position, const Claim& claim) {
   wire::put(out, RecordKind::kClaim);
+  wire::put(out, position);
   wire::put(out, claim.name->text);
   wire::put<ClaimState>(out, claim);
 }
 
 const Claim& ClaimTable::add(Name& name, ClaimState state) {
-  const Claim& claim = rows_.add({std::move(state), &name});
-  by_token_.insert(claim.token, claim);
-  alarms_for(claim).set(claim.alarm, claim.token);
+  return index(rows_.add({std::move(state), &name}));
+}
+
+const Claim& ClaimTable::index(const Claim& claim) {
+  Name& name = *claim.name;
+  by_token_.insert(claim);
+  if (!claim.granted()) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
   by_owner_.add(claim.caller.credential);
   if (!claim.granted()) waiters_by_owner_.add(claim.caller.credential);
   if (claim.stage == Stage::kWaiting) {
@@ -47,12 +52,12 @@ void ClaimTable::remove(const Claim& claim) {
   }
   by_owner_.remove(claim.caller.credential);
   if (!claim.granted()) waiters_by_owner_.remove(claim.caller.credential);
-  alarms_for(claim).cancel(claim.alarm, claim.token);
-  by_token_.erase(claim.token);
+  if (!claim.granted()) alarms_.erase({claim.alarm, claim.token});
+  by_token_.erase(claim);
   rows_.remove(claim);
 }
 
-void ClaimTable::forget_if_unused(const Name& name) {
+void ClaimTable::forget_if_unused(Name& name) {
   if (name.occupants.empty() && !name.line) names_.erase(name);
 }
 
@@ -60,33 +65,25 @@ void ClaimTable::extend(const Claim& claim, LeaseTime deadline) {
   if (deadline > claim.deadline) rows_.edit(claim).deadline = deadline;
 }
 
-void ClaimTable::set_alarm(const Claim& claim, LeaseTime alarm) {
-  if (alarm == claim.alarm) return;
-  alarms_for(claim).cancel(claim.alarm, claim.token);
-  rows_.edit(claim).alarm = alarm;
-  alarms_for(claim).set(claim.alarm, claim.token);
+void ClaimTable::set_alarm(const Claim& place, LeaseTime alarm) {
+  if (alarm == place.alarm) return;
+  alarms_.erase({place.alarm, place.token});
+  rows_.edit(place).alarm = alarm;
+  alarms_.emplace(std::pair(place.alarm, place.token), &place);
 }
 
-const Claim* ClaimTable::ringing_place(LeaseTime now) const {
-  const auto token = place_alarms_.ringing(now);
-  return token ? find(*token) : nullptr;
+const Claim* ClaimTable::ringing(LeaseTime now) const {
+  const Claim* first = alarms_.empty() ? nullptr : alarms_.begin()->second;
+  return first != nullptr && first->alarm <= now ? first : nullptr;
 }
 
-const Claim* ClaimTable::ringing_lease(LeaseTime now) const {
-  const auto token = lease_alarms_.ringing(now);
-  return token ? find(*token) : nullptr;
-}
-
-bool ClaimTable::restore(ByteView name, ClaimState state) {
+bool ClaimTable::restore(Position position, ByteView name, ClaimState state) {
   const bool fits = name.size() <= kMaxName && state.value.size() <= kMaxValue &&
                     state.limit >= kExclusive && state.limit <= kShared &&
                     state.ttl <= kWidestLimits.max_ttl && state.alarm <= state.deadline;
   if (!fits || find(state.token) != nullptr) return false;
-  return add(names_.find_or_add(name), std::move(state)).name->occupants.size() <= kShared;
-}
-
-Alarms<Token>& ClaimTable::alarms_for(const Claim& claim) {
-  return claim.granted() ? lease_alarms_ : place_alarms_;
+  const Claim* claim = rows_.restore(position, {std::move(state), &names_.find_or_add(name)});
+  return claim != nullptr && index(*claim).name->occupants.size() <= kShared;
 }
 
 }  // namespace tidelock::leases

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <cstddef>
+#include <absl/container/btree_map.h>
 
-#include "leases/alarms.h"
+#include <cstddef>
+#include <utility>
+
 #include "leases/claim.h"
 #include "leases/hash_index.h"
 #include "leases/name_index.h"
@@ -11,7 +13,7 @@
 
 namespace tidelock::leases {
 
-void save(Bytes& out, const Claim& claim);
+void save(Bytes& out, Position position, const Claim& claim);
 
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
@@ -19,18 +21,17 @@ class ClaimTable {
   const Claim& add(Name& name, ClaimState state);
   // Leaves the name, even with no claim, until forget_if_unused().
   void remove(const Claim& claim);
-  void forget_if_unused(const Name& name);
+  void forget_if_unused(Name& name);
 
   void extend(const Claim& claim, LeaseTime deadline);
   void revoke(const Claim& claim) { rows_.edit(claim).revoked = true; }
-  void set_alarm(const Claim& claim, LeaseTime alarm);
+  void set_alarm(const Claim& place, LeaseTime alarm);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
-  void prefetch(Token token) const { by_token_.prefetch(token); }
+  void prefetch(Token token, Depth depth) const { by_token_.prefetch(token, depth); }
 
-  // Places in line have their own alarms, so that no heap of expired leases can delay a waiter.
-  [[nodiscard]] const Claim* ringing_place(LeaseTime now) const;
-  [[nodiscard]] const Claim* ringing_lease(LeaseTime now) const;
+  // The place in line with the earliest alarm, if that is due.
+  [[nodiscard]] const Claim* ringing(LeaseTime now) const;
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
@@ -38,19 +39,18 @@ class ClaimTable {
   [[nodiscard]] const Tally& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
-  [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
+  [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For the patrol and for snapshots.
 
   // Adds a claim from a snapshot, unless no machine could have saved it.
-  [[nodiscard]] bool restore(ByteView name, ClaimState state);
+  [[nodiscard]] bool restore(Position position, ByteView name, ClaimState state);
 
  private:
-  Alarms<Token>& alarms_for(const Claim& claim);
+  const Claim& index(const Claim& claim);
 
   Table<Claim> rows_;
-  HashIndex<Token, Claim> by_token_;
+  HashIndex<Token, const Claim, &Claim::token> by_token_;
   NameIndex names_;
-  Alarms<Token> place_alarms_;
-  Alarms<Token> lease_alarms_;
+  absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   Tally by_owner_;
   Tally waiters_by_owner_;
 };

@@ -9,8 +9,9 @@
 
 namespace tidelock::leases {
 
-void save(Bytes& out, const Client& client) {
+void save(Bytes& out, Position position, const Client& client) {
   wire::put(out, RecordKind::kClient);
+  wire::put(out, position);
   wire::put(out, client);
 }
 
@@ -22,8 +23,7 @@ Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quo
     if (by_owner_.of(caller.credential) >= quota.clients) {
       return over_quota("clients", quota.clients);
     }
-    const LeaseTime deadline = now_ + limits_.client_idle;
-    client = &add({++last_id_, caller, nonce, deadline, deadline});
+    client = &index(rows_.add({++last_id_, caller, nonce, now_ + limits_.client_idle}));
   }
   return Registered{client->id, limits_.client_idle};
 }
@@ -52,31 +52,23 @@ void ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
   reply.append(stored->reply);
 }
 
-void ClientTable::sweep(std::size_t budget) {
-  for (; budget > 0; --budget) {
-    const auto id = alarms_.ringing(now_);
-    if (!id) return;
-    const Client& client = *by_id_.find(*id);
-    if (client.deadline <= now_) {
-      remove(client);
-    } else {
-      alarms_.cancel(client.alarm, client.id);
-      rows_.edit(client).alarm = client.deadline;
-      alarms_.set(client.alarm, client.id);
-    }
-  }
+void ClientTable::patrol(std::size_t steps) {
+  rows_.patrol(steps, [&](const Client& client) {
+    if (client.deadline <= now_) remove(client);
+  });
 }
 
-bool ClientTable::restore(Client client) {
+bool ClientTable::restore(Position position, Client client) {
   RequestNumber previous = client.acknowledged;
   for (const auto& [number, reply] : client.results) {
     if (number <= std::exchange(previous, number)) return false;
     if (reply.size() > nopaxos::kMaxOutputBody) return false;
   }
   if (client.id > last_id_ || by_id_.find(client.id) != nullptr) return false;
-  if (by_origin_.find(origin(client.caller, client.nonce)) != nullptr) return false;
-  add(std::move(client));
-  return true;
+  if (by_origin_.find(origin_of(client)) != nullptr) return false;
+  const Client* row = rows_.restore(position, std::move(client));
+  if (row != nullptr) index(*row);
+  return row != nullptr;
 }
 
 ClientTable::Origin ClientTable::origin(const nopaxos::Caller& caller, Nonce nonce) {
@@ -103,22 +95,19 @@ void ClientTable::acknowledge(Client& client, RequestNumber number) {
   results_ += client.results.size();
 }
 
-const Client& ClientTable::add(Client client) {
-  const Client& row = rows_.add(std::move(client));
-  by_id_.insert(row.id, row);
-  by_origin_.insert(origin(row.caller, row.nonce), row);
-  alarms_.set(row.alarm, row.id);
-  by_owner_.add(row.caller.credential);
-  results_ += row.results.size();
-  return row;
+const Client& ClientTable::index(const Client& client) {
+  by_id_.insert(client);
+  by_origin_.insert(client);
+  by_owner_.add(client.caller.credential);
+  results_ += client.results.size();
+  return client;
 }
 
 void ClientTable::remove(const Client& client) {
   results_ -= client.results.size();
   by_owner_.remove(client.caller.credential);
-  alarms_.cancel(client.alarm, client.id);
-  by_origin_.erase(origin(client.caller, client.nonce));
-  by_id_.erase(client.id);
+  by_origin_.erase(client);
+  by_id_.erase(client);
   rows_.remove(client);
 }
 

@@ -6,8 +6,8 @@
 #include <cstddef>
 #include <tuple>
 
-#include "leases/alarms.h"
 #include "leases/hash_index.h"
+#include "leases/lease_clock.h"
 #include "leases/operations.h"
 #include "leases/table.h"
 #include "leases/tally.h"
@@ -25,12 +25,11 @@ struct Client {
   nopaxos::Caller caller;
   Nonce nonce;
   LeaseTime deadline;  // For its next write.
-  LeaseTime alarm;
   RequestNumber acknowledged;
   absl::InlinedVector<StoredResult, 1> results;  // In order, all above `acknowledged`.
 };
 
-void save(Bytes& out, const Client& client);
+void save(Bytes& out, Position position, const Client& client);
 
 // Makes writes happen at most once. It knows nothing of leases, so eviction cannot free one.
 class ClientTable {
@@ -45,10 +44,10 @@ class ClientTable {
   void run_once(const nopaxos::Caller& caller, const Write& write,
                 absl::FunctionRef<Result()> execute, Bytes& reply);
 
-  // Answers at most `budget` alarms, evicting the clients that have been idle for too long.
-  void sweep(std::size_t budget);
+  // Evicts the idle clients among the next `steps` rows.
+  void patrol(std::size_t steps);
 
-  void prefetch(ClientId id) const { by_id_.prefetch(id); }
+  void prefetch(ClientId id, Depth depth) const { by_id_.prefetch(id, depth); }
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t results() const { return results_; }
@@ -58,25 +57,25 @@ class ClientTable {
 
   void restore_last_id(ClientId id) { last_id_ = id; }
   // Adds a client from a snapshot, unless no machine could have saved it.
-  [[nodiscard]] bool restore(Client client);
+  [[nodiscard]] bool restore(Position position, Client client);
 
  private:
   // By principal and not by credential, so that a client outlives the rotation of its key.
   using Origin = std::tuple<nopaxos::ConnectionId, PrincipalId, Nonce>;
   static Origin origin(const nopaxos::Caller& caller, Nonce nonce);
+  static Origin origin_of(const Client& client) { return origin(client.caller, client.nonce); }
 
   [[nodiscard]] const Client* find(const nopaxos::Caller& caller, ClientId id) const;
   [[nodiscard]] bool has_room(const Client& client, RequestNumber number) const;
   void acknowledge(Client& client, RequestNumber number);
-  const Client& add(Client client);
+  const Client& index(const Client& client);
   void remove(const Client& client);
 
   const LeaseTime& now_;
   const Limits& limits_;
   Table<Client> rows_;
-  HashIndex<ClientId, Client> by_id_;
-  HashIndex<Origin, Client> by_origin_;
-  Alarms<ClientId> alarms_;
+  HashIndex<ClientId, const Client, &Client::id> by_id_;
+  HashIndex<Origin, const Client, &origin_of> by_origin_;
   Tally by_owner_;
   ClientId last_id_;
   std::size_t results_ = 0;

@@ -24,13 +24,10 @@ struct LeaseClock {
   // No reading of a new sequencer can be compared with the old one's, so its first is a zero step.
   void begin_session() { highest_reading.reset(); }
 
-  // Returns the step taken.
-  Duration advance(Duration reading) {
+  void advance(Duration reading) {
     const Duration from = highest_reading.value_or(reading);
     highest_reading = std::max(from, reading);
-    const Duration step = std::min(*highest_reading - from, kMaxTimeStep);
-    now += step;
-    return step;
+    now += std::min(*highest_reading - from, kMaxTimeStep);
   }
 };
 

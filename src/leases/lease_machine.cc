@@ -13,6 +13,38 @@
 #include "wire/codec.h"
 
 namespace tidelock::leases {
+namespace {
+
+// Upkeep is paced by lease time. So it comes in small pieces while batches are frequent and someone
+// is waiting for each, and in larger ones when there are only ticks.
+constexpr Duration kAlarmBeat = 6us;   // Enough to call 12,000 waiters in four ticks.
+constexpr Duration kPatrolBeat = 8us;  // Round a million rows in eight seconds.
+constexpr Duration kLongestCatchUp = 20ms;
+constexpr std::size_t kAlarmsPerBatch = 16;
+constexpr std::size_t kPatrolPerRow = 16;  // For each row added, so dead rows cannot pile up.
+
+std::size_t beats(Duration beat, LeaseTime from, LeaseTime to) {
+  return std::min(to.time_since_epoch() / beat - from.time_since_epoch() / beat,
+                  kLongestCatchUp / beat);
+}
+
+// Starts to load what the common requests will need.
+void prefetch(const State& state, const Request& request, Depth depth) {
+  const ClaimTable& claims = state.claims;
+  if (const auto* get = std::get_if<Get>(&request)) claims.names().prefetch(get->name, depth);
+  const auto* write = std::get_if<Write>(&request);
+  if (write == nullptr) return;
+  state.clients.prefetch(write->client, depth);
+  std::visit(Overloaded{
+                 [&](const Renew& renew) { claims.prefetch(renew.lease.token, depth); },
+                 [&](const Release& release) { claims.prefetch(release.handle.token, depth); },
+                 [&](const Acquire& acquire) { claims.names().prefetch(acquire.name, depth); },
+                 [](const auto&) {},
+             },
+             write->operation);
+}
+
+}  // namespace
 
 LeaseMachine::LeaseMachine(const Limits& limits) : state_(std::make_unique<State>(limits)) {}
 
@@ -22,13 +54,33 @@ void LeaseMachine::begin_session() { state_->clock.begin_session(); }
 
 void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> requests,
                            nopaxos::OutputSink& out) {
-  sweep(state_->clock.advance(clock), requests.size());
+  State& state = *state_;
+  const LeaseTime before = state.clock.now;
+  state.clock.advance(clock);
+  state.lines.answer_alarms(kAlarmsPerBatch + beats(kAlarmBeat, before, state.clock.now));
 
+  const Token revision = state.registrar.revision();
+  const ClientId last_client = state.clients.last_id();
+  answer_all(requests, out);
+
+  const std::size_t steps = beats(kPatrolBeat, before, state.clock.now);
+  state.lines.patrol(steps + kPatrolPerRow * lead(state.registrar.revision(), revision));
+  state.clients.patrol(steps + kPatrolPerRow * lead(state.clients.last_id(), last_client));
+
+  for (const auto& [connection, place] : state.lines.wakeups()) {
+    out.emit({connection, nopaxos::CallId{}, wire::encode<Notice>(YourTurn{place})});
+  }
+  state.lines.wakeups().clear();
+}
+
+void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
+                              nopaxos::OutputSink& out) {
   batch_.clear();
   for (const auto& request : requests) batch_.push_back(wire::decode<Request>(request.body));
-  // In a loop of its own, so that the cache misses of the whole batch overlap.
-  for (const auto& request : batch_) {
-    if (request) prefetch(*request);
+  for (const Depth depth : {Depth::kIndex, Depth::kRow}) {
+    for (const auto& request : batch_) {
+      if (request) prefetch(*state_, *request, depth);
+    }
   }
   for (std::size_t i = 0; i < requests.size(); ++i) {
     reply_.clear();
@@ -36,29 +88,6 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
     check(reply_.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");
     out.emit({requests[i].caller.connection, requests[i].call, reply_});
   }
-
-  for (const auto& [connection, place] : state_->lines.wakeups()) {
-    out.emit({connection, nopaxos::CallId{}, wire::encode<Notice>(YourTurn{place})});
-  }
-  state_->lines.wakeups().clear();
-}
-
-// The budgets grow with the time since the last batch: small sweeps when batches are frequent and
-// someone is waiting for each, larger ones when there are only ticks. Lines get enough to call
-// 12,000 waiters in four ticks. The rest only reclaims memory, faster than requests can fill it.
-void LeaseMachine::sweep(Duration step, std::size_t requests) {
-  const Duration quiet = std::min<Duration>(step, 20ms);
-  state_->lines.sweep_places(16 + quiet / 6us);
-  state_->lines.sweep_leases(2 * requests + quiet / 200us);
-  state_->clients.sweep(requests + quiet / 200us);
-}
-
-void LeaseMachine::prefetch(const Request& request) const {
-  const auto* write = std::get_if<Write>(&request);
-  if (write == nullptr) return;
-  state_->clients.prefetch(write->client);
-  const auto* renew = std::get_if<Renew>(&write->operation);
-  if (renew != nullptr) state_->claims.prefetch(renew->lease.token);
 }
 
 // Every request passes through here. Whatever refuses one before run_once() must refuse every copy
@@ -119,7 +148,7 @@ bool LeaseMachine::restore(ByteView piece) {
 
 bool LeaseMachine::finish_restore() {
   const auto reader = std::move(reader_);
-  return reader && reader->complete();
+  return reader && reader->finish();
 }
 
 Census LeaseMachine::census() const {

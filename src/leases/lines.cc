@@ -7,7 +7,7 @@ namespace tidelock::leases {
 namespace {
 
 constexpr Duration kFirstReminder = 5ms;
-constexpr int kMaxStepsAlongLine = 32;          // In one go. The sweep does the rest.
+constexpr int kMaxStepsAlongLine = 32;          // In one go. An alarm brings the rest.
 constexpr std::size_t kOccupantsPerAlarm = 32;  // Reading this many costs about one alarm.
 
 }  // namespace
@@ -42,37 +42,29 @@ void Lines::settle(Name& name) {
   claims_.forget_if_unused(name);
 }
 
-void Lines::sweep_places(std::size_t budget) {
-  for (work_ = 0; work_ < budget;) {
-    const Claim* place = claims_.ringing_place(now_);
+void Lines::answer_alarms(std::size_t budget) {
+  for (work_ = 0; work_ < budget; ++work_) {
+    const Claim* place = claims_.ringing(now_);
     if (place == nullptr) return;
     Name& name = *place->name;
-    const std::size_t work_before = work_;
     if (place->expired(now_)) {
       claims_.remove(*place);
       settle(name);
     } else if (place->stage == Stage::kCalled) {
       remind(*place);
     } else {
-      claims_.set_alarm(*place, place->deadline);
-      settle(name);
+      settle(name);  // It is first in line, so this calls it or sets its alarm anew.
     }
-    work_ = std::max(work_, work_before + 1);
   }
 }
 
-void Lines::sweep_leases(std::size_t budget) {
-  for (work_ = 0; work_ < budget; ++work_) {
-    const Claim* lease = claims_.ringing_lease(now_);
-    if (lease == nullptr) return;
-    Name& name = *lease->name;
-    if (lease->expired(now_)) {
-      claims_.remove(*lease);
-      settle(name);
-    } else {
-      claims_.set_alarm(*lease, lease->deadline);
-    }
-  }
+void Lines::patrol(std::size_t steps) {
+  claims_.rows().patrol(steps, [&](const Claim& claim) {
+    if (!claim.granted() || !claim.expired(now_)) return;
+    Name& name = *claim.name;
+    claims_.remove(claim);
+    settle(name);
+  });
 }
 
 Lines::Occupancy Lines::drop_expired_occupants(Name& name) {
@@ -92,7 +84,8 @@ Lines::Occupancy Lines::drop_expired_occupants(Name& name) {
 // Calls as many waiters as there is room for, and leaves the next one watching.
 Lines::Occupancy Lines::advance(Name& name) {
   Occupancy occupancy = drop_expired_occupants(name);
-  for (int steps = 0; const Claim* first = name.first_waiter(); ++steps, ++work_) {
+  for (int steps = 0; const Claim* first = name.first_waiter(); ++steps) {
+    if (steps > 0) ++work_;
     if (steps == kMaxStepsAlongLine) {
       claims_.set_alarm(*first, std::min(first->deadline, now_));
       break;

@@ -16,7 +16,7 @@ struct Wakeup {
 // Decides whose turn it is, and clears away what has expired.
 //
 // The first waiter in each line watches the name: its alarm is no later than any occupant's
-// deadline. Nothing else depends on the sweep, since every rule compares deadlines for itself.
+// deadline. Nothing waits for the patrol, since every rule compares deadlines for itself.
 class Lines {
  public:
   Lines(ClaimTable& claims, const LeaseTime& now, Millis confirm_within)
@@ -29,9 +29,10 @@ class Lines {
   // left, that is the end of `name`.
   void settle(Name& name);
 
-  // Each answers about `budget` alarms, the earliest first.
-  void sweep_places(std::size_t budget);
-  void sweep_leases(std::size_t budget);
+  // Answers about `budget` alarms, the earliest first.
+  void answer_alarms(std::size_t budget);
+  // Reclaims the expired leases among the next `steps` rows.
+  void patrol(std::size_t steps);
 
   [[nodiscard]] std::vector<Wakeup>& wakeups() { return wakeups_; }
 
@@ -47,7 +48,7 @@ class Lines {
   const LeaseTime& now_;
   Millis confirm_within_;
   std::vector<Wakeup> wakeups_;
-  std::size_t work_ = 0;  // Done by the present sweep, in alarms' worth.
+  std::size_t work_ = 0;  // In alarms' worth, since answer_alarms() began.
 };
 
 }  // namespace tidelock::leases

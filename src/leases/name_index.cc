@@ -1,31 +1,68 @@
 #include "leases/name_index.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include <algorithm>
-#include <array>
+#include <functional>
+#include <iterator>
+#include <utility>
 
 namespace tidelock::leases {
+namespace {
 
-NameIndex::Key::Key(ByteView text) : whole(text) {
-  std::array<unsigned char, sizeof(Head)> padded{};
-  std::copy_n(text.begin(), std::min(text.size(), padded.size()), padded.begin());
-  head = {boost::endian::load_big_u64(&padded[0]), boost::endian::load_big_u64(&padded[8])};
-}
+constexpr std::size_t kMaxBucket = 256;
+
+auto bucket_for(const Bytes& text, auto& buckets) { return std::prev(buckets.upper_bound(text)); }
+
+}  // namespace
 
 Name& NameIndex::find_or_add(ByteView text) {
-  const Key key(text);
-  const auto next = entries_.lower_bound(key);
-  if (next != entries_.end() && !Less{}(key, *next)) return *next->name;
-  return *entries_.insert(next, {key.head, std::make_unique<Name>(Name{.text = Bytes(text)})})
-              ->name;
+  if (Name* found = find(text)) return *found;
+  if (free_.empty()) free_.push_back(&names_[end_++]);
+  Name& name = *free_.back();
+  free_.pop_back();
+  name.text = text;
+  by_text_.insert(name);
+  Bucket& bucket = bucket_for(name.text, buckets_)->second;
+  bucket.push_back(&name);
+  if (bucket.size() == kMaxBucket) split(bucket);
+  return name;
 }
 
-void NameIndex::erase(const Name& name) { entries_.erase(entries_.find(Key(name.text))); }
+void NameIndex::erase(Name& name) {
+  const auto range = bucket_for(name.text, buckets_);
+  Bucket& bucket = range->second;
+  *std::ranges::find(bucket, &name) = bucket.back();
+  bucket.pop_back();
+  if (bucket.empty() && range != buckets_.begin()) {
+    buckets_.erase(range);
+  } else if (bucket.size() < bucket.capacity() / 8) {
+    bucket.shrink_to_fit();
+  }
+  by_text_.erase(name);
+  names_.clear(name);
+  free_.push_back(&name);
+}
 
-Name* NameIndex::find(ByteView text) const {
-  const auto entry = entries_.find(Key(text));
-  return entry == entries_.end() ? nullptr : entry->name.get();
+void NameIndex::scan(const Bytes& first, absl::FunctionRef<bool(const Name&)> visit) const {
+  for (auto range = bucket_for(first, buckets_); range != buckets_.end(); ++range) {
+    // A heap sorts no more of the bucket than is visited.
+    Bucket heap = range->second;
+    std::erase_if(heap, [&](const Name* name) { return name->text < first; });
+    std::ranges::make_heap(heap, std::greater{}, &Name::text);
+    for (; !heap.empty(); heap.pop_back()) {
+      std::ranges::pop_heap(heap, std::greater{}, &Name::text);
+      if (!visit(*heap.back())) return;
+    }
+  }
+}
+
+void NameIndex::split(Bucket& bucket) {
+  for (const Name* name : bucket) __builtin_prefetch(name);
+  const auto middle = bucket.begin() + kMaxBucket / 2;
+  std::ranges::nth_element(bucket, middle, {}, &Name::text);
+  Bucket upper(middle, bucket.end());
+  bucket.erase(middle, bucket.end());
+  const Bytes& start = upper.front()->text;
+  buckets_.emplace(start, std::move(upper));
 }
 
 }  // namespace tidelock::leases

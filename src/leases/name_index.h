@@ -1,57 +1,43 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
-#include <cstdint>
-#include <memory>
-#include <utility>
+#include <deque>
+#include <vector>
 
 #include "base/bytes.h"
+#include "leases/chunked_array.h"
 #include "leases/claim.h"
+#include "leases/hash_index.h"
 
 namespace tidelock::leases {
 
-// Owns the names, in byte order.
+// Owns the names. Only List needs them in order, and it is rare, so they are kept just roughly in
+// order: in unsorted buckets that each cover a range. See journal/lease-tables.md.
 class NameIndex {
  public:
   Name& find_or_add(ByteView text);
-  void erase(const Name& name);
+  void erase(Name& name);
 
-  [[nodiscard]] Name* find(ByteView text) const;
-  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] Name* find(ByteView text) const { return by_text_.find(text); }
+  void prefetch(ByteView text, Depth depth) const { by_text_.prefetch(text, depth); }
+  [[nodiscard]] std::size_t size() const { return end_ - free_.size(); }
 
-  // Calls `visit` with each name from `first` on, for as long as it returns true.
-  void scan(ByteView first, auto visit) const {
-    auto entry = entries_.lower_bound(Key(first));
-    while (entry != entries_.end() && visit(*entry->name)) ++entry;
-  }
+  // Calls `visit` with each name from `first` on, in byte order, for as long as it returns true.
+  void scan(const Bytes& first, absl::FunctionRef<bool(const Name&)> visit) const;
 
  private:
-  // The tree holds the first 16 bytes of each name, so most comparisons follow no pointer.
-  using Head = std::pair<std::uint64_t, std::uint64_t>;
+  using Bucket = std::vector<const Name*>;
 
-  struct Key {
-    explicit Key(ByteView text);
-    Head head;
-    ByteView whole;
-    [[nodiscard]] ByteView text() const { return whole; }
-  };
+  void split(Bucket& bucket);
 
-  struct Entry {
-    Head head;
-    std::unique_ptr<Name> name;
-    [[nodiscard]] ByteView text() const { return name->text; }
-  };
-
-  struct Less {
-    using is_transparent = void;
-    bool operator()(const auto& a, const auto& b) const {
-      return a.head != b.head ? a.head < b.head : a.text() < b.text();
-    }
-  };
-
-  absl::btree_set<Entry, Less> entries_;
+  ChunkedArray<Name> names_;
+  std::size_t end_ = 0;
+  std::deque<Name*> free_;
+  HashIndex<ByteView, Name, &Name::text> by_text_;
+  absl::btree_map<Bytes, Bucket> buckets_{{"", {}}};  // By the start of their range.
 };
 
 }  // namespace tidelock::leases

@@ -17,8 +17,9 @@ Policy everything() { return {.permits = {{Right::kAdmin, ""}}}; }
 
 }  // namespace
 
-void save(Bytes& out, const Account& account) {
+void save(Bytes& out, Position position, const Account& account) {
   wire::put(out, RecordKind::kAccount);
+  wire::put(out, position);
   wire::put(out, account);
 }
 
@@ -79,7 +80,7 @@ Result PrincipalTable::enroll(const Bytes& name, const Policy& policy) {
   constexpr PrincipalId kLastId = std::numeric_limits<PrincipalId>::max();
   if (size() >= kMaxPrincipals) return full("principals", kMaxPrincipals);
   if (last_id_ == kLastId) return full("principals in its lifetime", kLastId);
-  return describe(add({.name = name, .credential = {++last_id_}, .policy = policy}));
+  return describe(index(rows_.add({.name = name, .credential = {++last_id_}, .policy = policy})));
 }
 
 Result PrincipalTable::rotate(const Account& account, Millis grace) {
@@ -97,21 +98,21 @@ void PrincipalTable::begin_restore(PrincipalId last_id) {
   last_id_ = last_id;
 }
 
-bool PrincipalTable::restore(Account account) {
+bool PrincipalTable::restore(Position position, Account account) {
   const PrincipalId id = principal_of(account.credential);
   if (id == principal_of(kOperator) || id > last_id_ || account.credential > kLastCredential ||
       by_id_.contains(id) || by_name_.contains(account.name) ||
       find_problem(Administer{account.name, Administer::Add{account.policy}}, kWidestLimits)) {
     return false;
   }
-  add(std::move(account));
-  return true;
+  const Account* row = rows_.restore(position, std::move(account));
+  if (row != nullptr) index(*row);
+  return row != nullptr;
 }
 
-const Account& PrincipalTable::add(Account account) {
-  const Account& row = rows_.add(std::move(account));
-  by_id_[principal_of(row.credential)] = by_name_[row.name] = &row;
-  return row;
+const Account& PrincipalTable::index(const Account& account) {
+  by_id_[principal_of(account.credential)] = by_name_[account.name] = &account;
+  return account;
 }
 
 // Its leases run to their deadlines, since their holders may go on believing until then.

@@ -20,7 +20,7 @@ struct Account {
   Policy policy;
 };
 
-void save(Bytes& out, const Account& account);
+void save(Bytes& out, Position position, const Account& account);
 
 // The principals. It holds no key: a sequencer derives a principal's key from its credential.
 class PrincipalTable {
@@ -40,12 +40,12 @@ class PrincipalTable {
   // Takes out the default principal, since a snapshot says for itself whether that is still there.
   void begin_restore(PrincipalId last_id);
   // Adds an account from a snapshot, unless no machine could have saved it.
-  [[nodiscard]] bool restore(Account account);
+  [[nodiscard]] bool restore(Position position, Account account);
 
  private:
   Result enroll(const Bytes& name, const Policy& policy);
   Result rotate(const Account& account, Millis grace);
-  const Account& add(Account account);
+  const Account& index(const Account& account);
   Result remove(const Account& account);
   [[nodiscard]] Principal describe(const Account& account) const;
 

@@ -157,7 +157,8 @@ std::optional<Failed> Registrar::lack_of_room(const nopaxos::Caller& caller, con
 Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime) {
   state.token = ++revision_;
   state.stage = stage;
-  state.alarm = state.deadline = now_ + lifetime;
+  state.deadline = now_ + lifetime;
+  state.alarm = state.granted() ? LeaseTime{} : state.deadline;
   return claims_.add(name, std::move(state)).token;
 }
 

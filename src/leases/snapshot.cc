@@ -15,15 +15,15 @@ constexpr std::size_t kMaxRecord = 2 * kMaxInFlight * nopaxos::kMaxOutputBody;
 // No real count or time comes near this, and below it none can overflow.
 constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
 
-void save(Bytes& out, const State& state) {
+void save(Bytes& out, State& state) {
   wire::put(out, RecordKind::kHeader);
   wire::put(out, SnapshotHeader{.clock = state.clock,
                                 .revision = state.registrar.revision(),
                                 .last_client = state.clients.last_id(),
                                 .last_principal = state.principals.last_id(),
-                                .claims = state.claims.size(),
-                                .clients = state.clients.size(),
-                                .principals = state.principals.size()});
+                                .claims = state.claims.rows().shape(),
+                                .clients = state.clients.rows().shape(),
+                                .principals = state.principals.rows().shape()});
 }
 
 }  // namespace
@@ -72,10 +72,9 @@ bool SnapshotReader::read(ByteView piece) {
   return !malformed_;
 }
 
-bool SnapshotReader::complete() const {
-  return !malformed_ && unread_.empty() && header_ && header_->claims == state_.claims.size() &&
-         header_->clients == state_.clients.size() &&
-         header_->principals == state_.principals.size();
+bool SnapshotReader::finish() {
+  return !malformed_ && unread_.empty() && header_ && state_.claims.rows().finish_restore() &&
+         state_.clients.rows().finish_restore() && state_.principals.rows().finish_restore();
 }
 
 bool SnapshotReader::read_record(wire::Cursor& in) {
@@ -83,8 +82,10 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   wire::get(in, kind);
   if (kind == RecordKind::kHeader) return !header_ && read_header(in);
   if (!header_) return false;
-  if (kind == RecordKind::kAccount) return read_account(in);
-  return kind == RecordKind::kClaim ? read_claim(in) : read_client(in);
+  Position position = 0;
+  wire::get(in, position);
+  if (kind == RecordKind::kAccount) return read_account(position, in);
+  return kind == RecordKind::kClaim ? read_claim(position, in) : read_client(position, in);
 }
 
 bool SnapshotReader::read_header(wire::Cursor& in) {
@@ -96,39 +97,42 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.registrar.restore_revision(header.revision);
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);
-  return header.clock.now < LeaseTime(Duration(kImplausible)) &&
+  return state_.claims.rows().begin_restore(header.claims, state_.limits.max_leases) &&
+         state_.clients.rows().begin_restore(header.clients, state_.limits.max_clients) &&
+         state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
+         header.clock.now < LeaseTime(Duration(kImplausible)) &&
          header.revision < Token{kImplausible} && header.last_client < ClientId{kImplausible};
 }
 
-bool SnapshotReader::read_claim(wire::Cursor& in) {
+bool SnapshotReader::read_claim(Position position, wire::Cursor& in) {
   ByteView name;
   ClaimState claim;
   wire::get(in, name);
   wire::get(in, claim);
   return in.ok() && claim.token <= header_->revision &&
          claim.deadline < LeaseTime(Duration(kImplausible)) &&
-         state_.claims.restore(name, std::move(claim));
+         state_.claims.restore(position, name, std::move(claim));
 }
 
-bool SnapshotReader::read_client(wire::Cursor& in) {
+bool SnapshotReader::read_client(Position position, wire::Cursor& in) {
   Client client;
   wire::get(in, client);
-  return in.ok() && state_.clients.restore(std::move(client));
+  return in.ok() && state_.clients.restore(position, std::move(client));
 }
 
-bool SnapshotReader::read_account(wire::Cursor& in) {
+bool SnapshotReader::read_account(Position position, wire::Cursor& in) {
   Account account;
   wire::get(in, account);
   return in.ok() && account.grace_until < LeaseTime(Duration(kImplausible)) &&
-         state_.principals.restore(std::move(account));
+         state_.principals.restore(position, std::move(account));
 }
 
 std::uint64_t fingerprint_of(State& state) {
   std::uint64_t sum = 0;
   Bytes record;
-  const auto include = [&](const auto& part) {
+  const auto include = [&](auto&... parts) {
     record.clear();
-    save(record, part);
+    save(record, parts...);
     sum += XXH3_64bits(record.data(), record.size());
   };
   include(state);

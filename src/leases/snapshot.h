@@ -33,14 +33,14 @@ class SnapshotReader {
   explicit SnapshotReader(State& state) : state_(state) {}
 
   [[nodiscard]] bool read(ByteView piece);
-  [[nodiscard]] bool complete() const;
+  [[nodiscard]] bool finish();
 
  private:
   bool read_record(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
-  bool read_claim(wire::Cursor& in);
-  bool read_client(wire::Cursor& in);
-  bool read_account(wire::Cursor& in);
+  bool read_claim(Position position, wire::Cursor& in);
+  bool read_client(Position position, wire::Cursor& in);
+  bool read_account(Position position, wire::Cursor& in);
 
   State& state_;
   std::optional<SnapshotHeader> header_;

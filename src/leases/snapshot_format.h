@@ -1,9 +1,9 @@
 // A snapshot is a run of records, each a RecordKind and then, in the wire encoding:
 //
 //   kHeader   a SnapshotHeader; first, and only once
-//   kClaim    a name and a ClaimState
-//   kClient   a Client
-//   kAccount  an Account
+//   kClaim    a Position, a name and a ClaimState
+//   kClient   a Position and a Client
+//   kAccount  a Position and an Account
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -17,14 +17,22 @@ namespace tidelock::leases {
 
 enum class RecordKind : std::uint8_t { kHeader, kClaim, kClient, kAccount, kLast = kAccount };
 
+using Position = std::uint32_t;  // Of a row in its table.
+
+struct TableShape {
+  std::uint32_t rows = 0;
+  Position end = 0;     // No row has ever been here or beyond.
+  Position patrol = 0;  // The next to be looked at.
+};
+
 struct SnapshotHeader {
   LeaseClock clock;
   Token revision;
   ClientId last_client;
   PrincipalId last_principal = 0;
-  std::uint64_t claims = 0;
-  std::uint64_t clients = 0;
-  std::uint64_t principals = 0;
+  TableShape claims;
+  TableShape clients;
+  TableShape principals;
 };
 
 }  // namespace tidelock::leases

@@ -1,101 +1,136 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
-#include <memory>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.h"
+#include "leases/chunked_array.h"
+#include "leases/snapshot_format.h"
 
 namespace tidelock::leases {
 
-// Rows that never move, and that can be saved as they were at one moment while they go on changing.
-// Everyone else holds rows by const reference, so every change passes through here: the first one
-// after begin_snapshot() saves the old row, and a scan saves those that nobody has touched.
+// Rows that can be saved as they were at one moment, while they go on changing. Everyone else holds
+// rows by const reference, so every change passes through here: the first one after
+// begin_snapshot() saves the old row, and a scan saves those that nobody has touched.
 //
-// Where a row lies, and so the order of a snapshot, differs between replicas and means nothing.
+// A new row takes the lowest free position, and snapshots keep positions. So every replica has each
+// row in the same place, and a patrol can look for expired ones with no timers at all.
 template <class Row>
 class Table {
  public:
   const Row& add(Row row) {
-    if (free_.empty()) grow();
-    Cell& cell = *free_.back();
-    free_.pop_back();
-    cell = {std::move(row), snapshot_number_};
-    return cell;
+    const Position position =
+        holes_.empty() ? shape_.end++ : holes_.extract(holes_.begin()).value();
+    return put(position, std::move(row));
   }
 
-  Row& edit(const Row& row) {
+  Row& edit(const Row& row) { return open(row); }
+
+  void remove(const Row& row) {
+    Cell& cell = open(row);
+    holes_.insert(cell.position);
+    cells_.clear(cell);
+    --shape_.rows;
+  }
+
+  // Goes on round the table, at most once. Each position costs one of the `steps`, or several if
+  // `visit` removes its row.
+  void patrol(std::size_t steps, auto visit) {
+    for (std::size_t left = shape_.end, spent = 0; left > 0 && spent < steps; --left, ++spent) {
+      if (shape_.patrol >= shape_.end) shape_.patrol = 0;
+      const Cell& cell = cells_[shape_.patrol++];
+      if (!cell.in_use()) continue;
+      visit(cell);
+      if (!cell.in_use()) spent += kStepsPerRemoval;
+    }
+  }
+
+  [[nodiscard]] std::size_t size() const { return shape_.rows; }
+  [[nodiscard]] TableShape shape() const { return shape_; }
+
+  void for_each(auto use) {
+    for (Position position = 0; position < shape_.end; ++position) {
+      if (cells_[position].in_use()) use(position, cells_[position]);
+    }
+  }
+
+  // From now on rows are appended to `out`, by save(out, position, row).
+  void begin_snapshot(Bytes& out) {
+    snapshot_ = &out;
+    ++snapshot_number_;
+    scanned_ = 0;
+    scan_end_ = shape_.end;
+  }
+
+  // Scans a few rows. Returns true once all are saved.
+  bool continue_snapshot() {
+    const Position stop = std::min(scanned_ + kScanRows, scan_end_);
+    while (scanned_ < stop && snapshot_->size() < kScanBytes) save_once(cells_[scanned_++]);
+    return scanned_ == scan_end_;
+  }
+
+  void end_snapshot() { snapshot_ = nullptr; }
+
+  // Restoring goes in three stages, on a table with no rows. Each fails on what cannot be.
+  [[nodiscard]] bool begin_restore(TableShape shape, std::size_t most_rows) {
+    shape_ = {.end = shape.end, .patrol = shape.patrol};
+    rows_to_restore_ = shape.rows;
+    holes_.clear();
+    return shape.end <= most_rows;
+  }
+  [[nodiscard]] const Row* restore(Position position, Row row) {
+    if (position >= shape_.end || cells_[position].in_use()) return nullptr;
+    return &put(position, std::move(row));
+  }
+  [[nodiscard]] bool finish_restore() {
+    for (Position position = 0; holes_.size() < shape_.end - shape_.rows; ++position) {
+      if (!cells_[position].in_use()) holes_.insert(holes_.end(), position);
+    }
+    return shape_.rows == rows_to_restore_;
+  }
+
+ private:
+  static constexpr std::size_t kStepsPerRemoval = 8;
+  static constexpr Position kScanRows = 128;
+  static constexpr std::size_t kScanBytes = 16 << 10;
+
+  struct Cell : Row {
+    Position position = 0;
+    std::uint32_t saved_for = 0;  // The latest snapshot that has this row or must not have it.
+
+    [[nodiscard]] bool in_use() const { return saved_for != 0; }
+  };
+
+  const Row& put(Position position, Row row) {
+    ++shape_.rows;
+    return cells_[position] = {std::move(row), position, snapshot_number_};
+  }
+
+  Cell& open(const Row& row) {
     auto& cell = static_cast<Cell&>(const_cast<Row&>(row));
     if (snapshot_ != nullptr) save_once(cell);
     return cell;
   }
 
-  void remove(const Row& row) {
-    auto& cell = static_cast<Cell&>(edit(row));
-    std::exchange(cell, {});  // Unlike an assignment, this frees the row's strings.
-    free_.push_back(&cell);
-  }
-
-  [[nodiscard]] std::size_t size() const { return chunks_.size() * kChunkRows - free_.size(); }
-
-  void for_each(auto use) const {
-    for (const auto& chunk : chunks_) {
-      for (const Cell& cell : *chunk) {
-        if (cell.saved_for != kFree) use(cell);
-      }
-    }
-  }
-
-  // From now on rows are appended to `out`, by save(out, row).
-  void begin_snapshot(Bytes& out) {
-    snapshot_ = &out;
-    ++snapshot_number_;
-    unscanned_ = chunks_.size() * kChunkRows;
-  }
-
-  // Scans a few rows. Returns true once all are saved.
-  bool continue_snapshot() {
-    const std::size_t stop = unscanned_ - std::min(unscanned_, kScanRows);
-    while (unscanned_ > stop && snapshot_->size() < kScanBytes) {
-      --unscanned_;
-      save_once((*chunks_[unscanned_ / kChunkRows])[unscanned_ % kChunkRows]);
-    }
-    return unscanned_ == 0;
-  }
-
-  void end_snapshot() { snapshot_ = nullptr; }
-
- private:
-  static constexpr std::size_t kChunkRows = 128;
-  static constexpr std::size_t kScanRows = 128;
-  static constexpr std::size_t kScanBytes = 256 << 10;
-  static constexpr std::uint64_t kFree = 0;
-
-  struct Cell : Row {
-    std::uint64_t saved_for = kFree;  // The latest snapshot that has this row or must not have it.
-  };
-  using Chunk = std::array<Cell, kChunkRows>;
-
-  void grow() {
-    for (Cell& cell : *chunks_.emplace_back(std::make_unique<Chunk>())) free_.push_back(&cell);
-  }
-
   void save_once(Cell& cell) {
-    if (cell.saved_for == kFree || cell.saved_for == snapshot_number_) return;
-    save(*snapshot_, cell);
+    if (!cell.in_use() || cell.saved_for == snapshot_number_) return;
+    save(*snapshot_, cell.position, cell);
     cell.saved_for = snapshot_number_;
   }
 
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  std::deque<Cell*> free_;
+  ChunkedArray<Cell> cells_;
+  TableShape shape_;
+  absl::btree_set<Position> holes_;
+
   Bytes* snapshot_ = nullptr;
-  std::uint64_t snapshot_number_ = 1;
-  std::size_t unscanned_ = 0;
+  std::uint32_t snapshot_number_ = 1;
+  Position scanned_ = 0;
+  Position scan_end_ = 0;
+  std::uint32_t rows_to_restore_ = 0;
 };
 
 }  // namespace tidelock::leases

@@ -50,7 +50,8 @@ class Fleet : nopaxos::OutputSink {
     timings.report("register");
   }
 
-  void acquire(Millis ttl) {
+  void acquire() {
+    const Millis ttl = 10min + Millis(random_() % 1'200'000);
     write(Acquire{name(), {}, {ttl, kExclusive, Bytes(random_() % 65, 'v')}});
   }
 
@@ -59,7 +60,7 @@ class Fleet : nopaxos::OutputSink {
     Handle& handle = handles_[random_() % handles_.size()];
     if (kind < 84) return write(Renew{handle});
     if (kind < 89) return send(Get{name()});
-    if (kind < 95) return acquire(1h);
+    if (kind < 95) return acquire();
     const Handle released = std::exchange(handle, handles_.back());
     handles_.pop_back();
     write(Release{released});
@@ -81,7 +82,7 @@ class Fleet : nopaxos::OutputSink {
     bodies_.push_back(wire::encode(request));
     if (bodies_.size() < kBatch) return;
     std::vector<nopaxos::Request> batch;
-    for (const Bytes& body : bodies_) batch.push_back({.call = {1}, .body = body});
+    for (const Bytes& body : bodies_) batch.push_back({{.credential = kOperator}, {1}, body});
     timings.time([&] { machine.execute(clock_ += kBatchInterval, batch, *this); });
     wire::decode_each<Result>(replies_, [&](const Result& result) {
       if (const auto* granted = std::get_if<Granted>(&result)) handles_.push_back({granted->token});
@@ -104,7 +105,7 @@ class Fleet : nopaxos::OutputSink {
 void measure(std::size_t clients, const Bytes& prefix) {
   Fleet fleet(clients, prefix);
   const std::size_t heap_before = mallinfo2().uordblks;
-  while (fleet.machine.census().leases < kLeases) fleet.acquire(1h);
+  while (fleet.machine.census().leases < kLeases) fleet.acquire();
   fleet.timings.report("20 acquires");
   fmt::print("{} bytes a lease, with a value of 0 to 64\n",
              (mallinfo2().uordblks - heap_before) / kLeases);

@@ -155,7 +155,7 @@ TEST_F(Holding, RevokingOneTokenSparesTheOtherSharers) {
 TEST_F(Holding, TicksAloneReclaimWhatHasExpired) {
   for (int i = 0; i < 1000; ++i) ada.hold(std::to_string(i), {100ms});
   service.pass(100ms);
-  EXPECT_GT(service.machine.census().leases, 800U) << "one sweep is bounded";
+  EXPECT_GT(service.machine.census().leases, 500U) << "one patrol is bounded";
   EXPECT_EQ(service.get("999").holder_count, 0U);
 
   service.pass(1s);

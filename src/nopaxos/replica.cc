@@ -64,9 +64,9 @@ Instant Replica::advance(Instant now) {
   if (normal()) extend_log();
   ledger_.write();
   if (normal()) voter_.advance(sequencer_.saved());
+  advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   executor_.advance(leader_.has_value());
-  advance_catch_up();
 
   return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
 }

@@ -115,6 +115,8 @@ void Replica::advance_as_leader() {
   if (bad_clock) sequencer_.condemn();
   if ((sequencer_.successor() || leader_->keeps_someone_out()) && leader_->may_renew()) {
     if (bad_clock) context_.events.count(Event::kSequencerClockDoubted);
+    // The renewal gives the sequencer's progress a fresh start, which must not acquit it.
+    if (sequencer_.failing()) sequencer_.condemn();
     context_.events.count(Event::kViewRenewed);
     stand(leader_->next_view_number());
   }

@@ -23,7 +23,8 @@ class SequencerWatch {
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
   [[nodiscard]] bool doubts_clock() const { return present_.clock.disagrees(); }
-  // A majority doubts its clock.
+  [[nodiscard]] bool failing() const;  // Silent, deaf or condemned.
+  // It is to be replaced, whatever it does from now on.
   void condemn() { present_.condemned = true; }
 
   // The session to open after the log, if the present one should end and a standby is at hand.
@@ -48,7 +49,6 @@ class SequencerWatch {
     Instant heard_at;
   };
 
-  [[nodiscard]] bool failing() const;
   [[nodiscard]] bool fresh(Instant heard_at) const;
 
   Context& context_;

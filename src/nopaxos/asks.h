@@ -30,8 +30,9 @@ class Asks {
   [[nodiscard]] std::vector<Request> due(std::uint64_t first, std::uint64_t last,
                                          absl::FunctionRef<bool(std::uint64_t)> have,
                                          Agenda& agenda);
-  // Returns whether it had been asked for.
+  // These return whether it had been asked for. Only the first takes it as a measure of distance.
   bool arrived(std::uint64_t item, Instant now);
+  bool close(std::uint64_t item) { return open_.erase(item) > 0; }
   // Whether `attempts` requests for it have all had time to be answered.
   [[nodiscard]] bool in_vain(std::uint64_t item, unsigned attempts, Instant now) const;
   void clear() { open_.clear(); }

@@ -29,7 +29,11 @@ void GapRepair::add(Node from, const Stamp& stamp) {
   if (stamp.session != session_ || (in_session() && stamp.slot <= log_.end())) return;
   if (!buffer_.try_emplace(stamp.slot, stamp.batch).second) return;
   buffered_bytes_ += sizeof(Buffer::value_type) + stamp.batch.size();
-  if (asks_.arrived(stamp.slot.value, context_.now()) && from.role == Role::kReplica) {
+  // Peers are asked in turn, or after the sequencer. Timing their answers from the first ask would
+  // count our own wait as distance, and so lengthen the next wait without end.
+  if (from.role == Role::kSequencer) {
+    asks_.arrived(stamp.slot.value, context_.now());
+  } else if (asks_.close(stamp.slot.value)) {
     context_.events.count(Event::kRepairedByPeer);
   }
   while (buffered_bytes_ > context_.settings.max_buffered_bytes && buffer_.size() > 1) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <future>
 #include <vector>
 
@@ -57,7 +58,9 @@ Exit keep(const Options& options, std::vector<Lease>& leases, Doorbell& doorbell
       print(options, {{"token", leases[i].token()},
                       {"standing", name_of(standing)},
                       {"safe_for_ms", millis_until(leases[i].safe_until())}});
-      if (standing >= Standing::kLapsed) return Exit::kRefused;
+      // A script may take our exit as its signal to stop, so we do not wait for the client to
+      // close.
+      if (standing >= Standing::kLapsed) std::_Exit(static_cast<int>(Exit::kRefused));
     }
   } while (doorbell.wait());
 

@@ -1,0 +1,34 @@
+# When a client sends a call again
+
+**The problem.** With 1% loss, 2% of calls lose their request or their answer, so p99 is the first
+retry delay plus one more try. Clients may send at most 1.1 datagrams an operation. A runner makes
+about seven calls a second, and a call takes 1 ms on one machine but 10 ms across sites.
+
+**Options**, in a throwaway Monte Carlo model, not on a cluster: 5,000 clients, 140 calls each with
+the first 35 left out, 1% loss each way, and a lost answer repeated from the sequencer's cache.
+Latency is log-normal; "spikes" adds up to 20 ms to 0.5% of calls. Each cell is p99 in ms, and
+datagrams for each call.
+
+| first delay | median 1 ms | with spikes | median 10 ms |
+|---|---|---|---|
+| fixed at 2 ms | 2.69, 1.032 | 3.02, 1.054 | 16.1, **5.78** |
+| TCP's mean + 4 deviations, from all calls | 2.85, 1.035 | 3.48, 1.053 | 24.3, 1.031 |
+| the same with Karn's rule and its back-off | 2.67, 1.045 | 3.09, 1.067 | 23.1, 1.039 |
+| second highest of 32, from calls sent once | 2.24, **1.363** | 2.42, **1.393** | 17.2, **3.00** |
+| second highest of 32, from all calls (chosen) | 2.52, 1.068 | 2.92, 1.087 | 22.1, 1.069 |
+
+The choice was made by reasoning, and the model came afterwards. It shows a smaller lead than
+expected: TCP's rule is only about 6% slower, and sends less. The order statistic stays because its
+share of retries (2 in 33) does not depend on the shape of the distribution, and its rank is a
+direct way to trade datagrams for p99. Leaving out retried calls, as TCP does, ruins it: the window
+then holds nothing above the delay, which can only shrink.
+
+Two guards, each with a test: a sample counts for at most twice the delay that its call had, so a
+stall cannot do more than double the delay; and the delay is at most five times the median, so that
+heavy loss cannot ratchet it up.
+
+**Outages** (reasoned, not compared). If each call backed off by itself, a stall of one second at
+the peak would leave 250,000 calls retrying ten times a second. So once a retry has brought no
+answer of any kind, a connection retries only its oldest call, at every sequencer: at doubling
+intervals up to 16 ms, and then at a quarter of the time waited, up to 90 ms. New calls are still
+sent once. When the probe is answered the rest follow.

@@ -1,0 +1,158 @@
+// The lease commands, as a shell sees them, on a cluster of real processes.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+#include "net/entropy.h"
+#include "server/local_cluster.h"
+
+namespace tidelock {
+namespace {
+
+using nlohmann::json;
+using server::ClusterStatus;
+using server::LocalCluster;
+using ::testing::HasSubstr;
+
+// A running `tidelock ... --json`.
+class Command {
+ public:
+  Command(const config::Path& config, const std::string& words)
+      : out_(::popen(fmt::format("echo $$; exec '{}' {} --json -c '{}' 2>/dev/null",
+                                 TIDELOCK_PROGRAM, words, config.string())
+                         .c_str(),
+                     "r")),
+        pid_(next_line()) {}
+  ~Command() {
+    if (out_ != nullptr) interrupt();
+  }
+
+  // Null at the end of its output.
+  json next_line() {
+    std::array<char, 4096> line{};
+    return std::fgets(line.data(), line.size(), out_) != nullptr ? json::parse(line.data())
+                                                                 : json();
+  }
+  int exit_code() {
+    while (!next_line().is_null()) continue;
+    const int status = ::pclose(std::exchange(out_, nullptr));
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+  int interrupt() {
+    ::kill(pid_, SIGTERM);
+    return exit_code();
+  }
+
+ private:
+  std::FILE* out_;
+  pid_t pid_;
+};
+
+struct Folder {
+  Folder() { create_directories(path); }
+  ~Folder() { remove_all(path); }
+
+  config::Path path =
+      std::filesystem::temp_directory_path() / fmt::format("tidelock-{}", net::system_entropy());
+};
+
+struct LeaseCommands : ::testing::Test {
+  LeaseCommands() { cluster.await(&ClusterStatus::healthy); }
+
+  Command start(const std::string& words) { return {cluster.config_file(), words}; }
+  // Returns the first line that it printed.
+  json run(const std::string& words, int expected_exit_code = 0) {
+    Command command = start(words);
+    json line = command.next_line();
+    EXPECT_EQ(command.exit_code(), expected_exit_code) << words << ": " << line;
+    return line;
+  }
+  void await_waiters(const std::string& name, int count) {
+    while (run("get " + name).at("waiter_count") != count) continue;
+  }
+
+  Folder folder;
+  LocalCluster cluster{folder.path / "tidelock.toml",
+                       LocalCluster::scratch_config(folder.path),
+                       {.program = TIDELOCK_PROGRAM}};
+};
+
+TEST_F(LeaseCommands, ALeasePassesFromOneCommandToTheNextByItsHandle) {
+  const json grant = run("acquire printer --ttl 1h --value ada");
+  const std::string handle = grant.at("handle");
+  const std::string validate = "validate printer " + grant.at("token").dump();
+  EXPECT_EQ(run("acquire printer", 1)["busy"]["holders"][0]["value"], "ada");
+  EXPECT_EQ(run("acquire printer --wait 100ms", 1)["code"], "busy");
+  EXPECT_GT(run("renew --ttl 2h " + handle)["safe_for_ms"], 3'600'000);
+  run(validate);
+
+  const std::string ticket = run("transfer " + handle).at("ticket");
+  const std::string next = run("redeem --ttl 1h " + ticket).at("handle");
+  run(validate, 1);
+  EXPECT_EQ(run("release " + handle, 1)["code"], "gone");
+  EXPECT_EQ(run("revoke printer")["revoked"], 1);
+  EXPECT_EQ(run("renew " + next, 1)["code"], "revoked");
+  run("release " + next);
+  EXPECT_EQ(run("get printer")["holder_count"], 0);
+}
+
+TEST_F(LeaseCommands, NamesCanBeSharedTakenTogetherAndListed) {
+  run("acquire pool --limit 2 --ttl 1h");
+  run("acquire pool --shared --ttl 1h");
+  run("acquire-all gang/0 pool --shared", 1);
+  run("acquire-all $(seq -f gang/%02g 16) --ttl 1h --value " + std::string(200, 'v'));
+
+  Command list = start("list gang/");
+  for (int i = 1; i <= 16; ++i) EXPECT_EQ(list.next_line()["name"], fmt::format("gang/{:02}", i));
+  EXPECT_TRUE(list.next_line().is_null());
+}
+
+TEST_F(LeaseCommands, OneHoldsAndOneWaitsThroughAFailoverAndTheDeathOfTwoReplicas) {
+  Command ada = start("acquire printer --hold --ttl 30s");
+  const json adas = ada.next_line();
+  Command bob = start("acquire printer --hold --ttl 30s --wait 1h");
+  await_waiters("printer", 1);
+
+  cluster.kill(
+      server::sequencer_member(cluster.await(&ClusterStatus::serving).active_sequencer().value()));
+  for (int i = 0; i < 2; ++i) {
+    cluster.kill(server::replica_member(cluster.await(&ClusterStatus::serving).leader().value()));
+  }
+  EXPECT_EQ(run("get printer --timeout 30s")["holders"][0]["token"], adas.at("token"));
+
+  EXPECT_EQ(ada.interrupt(), 0);
+  EXPECT_GT(bob.next_line().at("token"), adas.at("token"));
+}
+
+TEST_F(LeaseCommands, AHolderExitsWhenItsLeaseIsNoLongerSafe) {
+  Command ada = start("acquire printer --hold --ttl 2s");
+  ada.next_line();
+  run("revoke printer");
+  EXPECT_EQ(ada.exit_code(), 1);
+}
+
+TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
+  run("acquire printer --ttl 1h");
+  Command bob = start("acquire printer --wait 1h");
+  await_waiters("printer", 1);
+  EXPECT_EQ(bob.interrupt(), 4);
+  EXPECT_EQ(run("get printer")["waiter_count"], 0);
+}
+
+TEST_F(LeaseCommands, MistakesAndOutagesAreExplained) {
+  EXPECT_THAT(run("acquire printer --ttl 5", 2)["error"].dump(), HasSubstr("such as 500ms"));
+  EXPECT_THAT(run("acquire printer --ttl 5ms", 2)["error"].dump(), HasSubstr("from 100"));
+  EXPECT_THAT(run("release printer", 2)["error"].dump(), HasSubstr("must look like"));
+
+  for (std::uint8_t replica = 0; replica < 3; ++replica) {
+    cluster.kill(server::replica_member(replica));
+  }
+  EXPECT_EQ(run("acquire printer --timeout 100ms", 3)["code"], "not_executed");
+}
+
+}  // namespace
+}  // namespace tidelock

@@ -1,7 +1,6 @@
 #include "bench/load/fleet.h"
 
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -20,11 +19,14 @@ namespace tidelock::bench {
 namespace {
 
 // A worker at this rate is busy for about half of its time.
-constexpr double kRatePerWorker = 35'000;
+constexpr double kRatePerWorker = 22'000;
 constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
 constexpr double kShareOfCores = 0.625;     // The servers need the rest.
 constexpr double kRecordsPerArrival = 1.2;
 constexpr std::size_t kMaxPreparedRecords = 8 << 20;
+constexpr std::size_t kBaseHeap = 24 << 20;
+constexpr std::size_t kHeapPerClient = 6 << 10;
+constexpr std::size_t kHeapPerPreload = 48;
 constexpr std::size_t kMaxRecords = 512 << 20;
 
 // Bounded by the descriptors of a process, and by the ports of an address.
@@ -62,14 +64,6 @@ net::Address source_for(const net::Address& sequencer) {
       fmt::format("127.{}.{}.{}:0", 128 + pid / 65536 % 64, pid / 256 % 256, pid % 256));
 }
 
-// Gives the allocator memory that has been touched, and has it keep that.
-void warm_heap(std::size_t bytes) {
-  ::mallopt(M_MMAP_MAX, 0);
-  ::mallopt(M_TRIM_THRESHOLD, -1);
-  const auto block = std::make_unique_for_overwrite<std::byte[]>(bytes);
-  touch_pages(block.get(), bytes);
-}
-
 void work(Surroundings& around, std::span<const Draws> draws, Share share, Instant latest_start) {
   const Workload& workload = around.plan.workload;
   const auto records = std::min(
@@ -77,16 +71,19 @@ void work(Surroundings& around, std::span<const Draws> draws, Share share, Insta
       kMaxPreparedRecords);
   around.ledger.operations.prepare(records + share.of(workload.preload));
   around.ledger.offers.prepare(records);
+  std::size_t heap = kBaseHeap + share.of(workload.preload) * kHeapPerPreload;
+  for (const Population& each : workload.populations) heap += each.count * kHeapPerClient / share.among;
+  warm_heap(heap);
 
   // It is never destroyed: exiting is a quicker way to close its sockets.
   Worker& worker = *new Worker(around, draws, share);
   worker.set_up(latest_start - net::now() + workload.length + 2min);
-  warm_heap(std::min<std::size_t>(records * 64, 64 << 20));
   worker.run();
 }
 
 [[noreturn]] void become_worker(const std::function<void()>& work, Ledger::Header& header) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::setsid();  // The kernel may share the cores out by session, and each server has its own.
   ::prctl(PR_SET_NAME, "tidelock-load");
   try {
     work();
@@ -164,8 +161,8 @@ Recording Fleet::recording() const {
     recording.facts.ended = std::max(recording.facts.ended, header.ended);
     recording.facts.datagrams += header.datagrams;
     recording.facts.worker_cpu.push_back(header.cpu);
-    recording.history.push_back(worker.ledger.operations.records());
-    recording.offers.push_back(worker.ledger.offers.records());
+    recording.history.push_back(worker.ledger.operations.published());
+    recording.offers.push_back(worker.ledger.offers.published());
     recording.memory.push_back(std::make_shared<Ledger>(worker.ledger));
   }
   return recording;

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "bench/history/operation.h"
-#include "bench/load/shared_memory.h"
+#include "bench/load/memory.h"
 
 namespace tidelock::bench {
 

@@ -115,6 +115,8 @@ void Worker::run() {
   header.datagrams = around_.datagrams_sent - datagrams_before;
   header.ended = net::now();
   preloader_.look_at_sample();
+  around_.ledger.operations.publish();
+  around_.ledger.offers.publish();
   header.stage = Ledger::Stage::kFinished;
 }
 

@@ -33,7 +33,11 @@ void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
   Peer& peer = peers_[from];
   peer.reply = reply;
   peer.heard_at = context_.now();
-  if (supports(from)) peer.supported_at = context_.now();
+  // A deaf follower goes on reporting, but is no help. Only an answer to a new sync is support.
+  if (supports(from) && reply.sync_sent_at > peer.answered_sync) {
+    peer.answered_sync = reply.sync_sent_at;
+    peer.supported_at = context_.now();
+  }
   if (reply.promised > start_.view) return;
   if (reply.promised < start_.view || !reply.normal) return context_.send(from, start_);
 

@@ -31,6 +31,7 @@ class Leader {
     SyncReply reply;
     Instant heard_at;
     Instant supported_at;
+    Instant answered_sync;  // When the latest sync that it has answered was sent.
     Slot matched;
   };
 

@@ -151,9 +151,9 @@ void Replica::resign() {
 
 // The adopted log, the view and the trust reach the disk in one write.
 void Replica::install(const Roster& roster) {
-  if (ledger_.view().leader != ledger_.standing().last_normal.leader) {
-    context_.patience.note_failover(context_.now());
-  }
+  const View& before = ledger_.standing().last_normal;
+  if (ledger_.view().leader != before.leader) context_.patience.note_failover(context_.now());
+  if (ledger_.view().incarnation != before.incarnation) sequencer_.leader_changed();
   adoption_.reset();
   ledger_.install();
   if (roster[context_.self] == context_.incarnation &&

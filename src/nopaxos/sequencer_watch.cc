@@ -14,14 +14,15 @@ constexpr int kStalledAfter = 6;
 SequencerWatch::SequencerWatch(Context& context, const Ledger& ledger)
     : context_(context),
       ledger_(ledger),
-      present_{ledger.log().session(), context.now(), context.now(), context.now()} {}
+      present_(ledger.log().session(), context.now()),
+      progressed_at_(context.now()) {}
 
 void SequencerWatch::heard(const Heartbeat& heartbeat) {
   if (heartbeat.session != present_.session.number) return;
   present_.heard_at = context_.now();
   present_.unreachable = false;
   if (heartbeat.saved > present_.most_saved || heartbeat.saved == heartbeat.stamped) {
-    present_.progressed_at = present_.level_at = context_.now();
+    progressed_at_ = present_.level_at = context_.now();
   }
   present_.saved = heartbeat.saved;
   present_.most_saved = std::max(present_.most_saved, heartbeat.saved);
@@ -36,15 +37,20 @@ void SequencerWatch::unreachable(std::uint8_t sequencer_index) {
   if (sequencer_index == present_.session.sequencer_index) present_.unreachable = true;
 }
 
-void SequencerWatch::view_started() { present_.progressed_at = present_.level_at = context_.now(); }
+void SequencerWatch::view_started() { present_.level_at = context_.now(); }
+
+void SequencerWatch::leader_changed() { progressed_at_ = context_.now(); }
 
 void SequencerWatch::advance() {
   const Instant now = context_.now();
   const Session& session = ledger_.log().session();
-  if (session != present_.session) present_ = {session, now, now, now};
+  if (session != present_.session) present_ = Present(session, now);
   // A sequencer keeps silent until its session is saved.
   if (ledger_.sync_point() < session.opened_at && ledger_.installed()) present_.heard_at = now;
   if (ledger_.sync_point() <= present_.saved) present_.level_at = now;
+  // With no sequencer to be had, no leader could do better.
+  const auto offering = [&](const Standby& standby) { return fresh(standby.heard_at); };
+  if (!fresh(present_.heard_at) && std::ranges::none_of(standbys_, offering)) progressed_at_ = now;
 }
 
 std::optional<Session> SequencerWatch::successor() const {
@@ -66,9 +72,7 @@ std::optional<Session> SequencerWatch::successor() const {
 }
 
 bool SequencerWatch::stalled() const {
-  const bool audible = fresh(present_.heard_at) ||
-                       std::ranges::any_of(standbys_, [&](auto& it) { return fresh(it.heard_at); });
-  return audible && context_.now() - present_.progressed_at > kStalledAfter * context_.timeout();
+  return context_.now() - progressed_at_ > kStalledAfter * context_.timeout();
 }
 
 bool SequencerWatch::failing() const {

@@ -17,8 +17,10 @@ class SequencerWatch {
   void heard(const Heartbeat& heartbeat);
   void offered(std::uint8_t sequencer_index, const SessionRequest& request);
   void unreachable(std::uint8_t sequencer_index);
-  // A new leader deserves time to get the sequencer's stamps saved.
+  // The sequencer deserves time to collect a new view's votes.
   void view_started();
+  // A new leader deserves time to get stamps saved. One that only renews its view does not.
+  void leader_changed();
   void advance();
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
@@ -34,10 +36,12 @@ class SequencerWatch {
 
  private:
   struct Present {
+    Present(const Session& opened, Instant now)
+        : session(opened), heard_at(now), level_at(now), most_saved(opened.opened_at) {}
+
     Session session;
     Instant heard_at;
-    Instant progressed_at;  // It last saw a new quorum, or had nothing to wait for.
-    Instant level_at;       // Likewise, or it knew of everything that we know to be saved.
+    Instant level_at;  // It last progressed, or knew of everything that we know to be saved.
     Slot saved;
     Slot most_saved;
     ClockCheck clock;
@@ -54,6 +58,7 @@ class SequencerWatch {
   Context& context_;
   const Ledger& ledger_;
   Present present_;
+  Instant progressed_at_;  // Some sequencer last saw a new quorum, or had nothing to wait for.
   std::array<Standby, kMaxSequencers> standbys_{};
 };
 

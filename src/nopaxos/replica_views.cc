@@ -107,7 +107,8 @@ void Replica::advance_as_leader() {
   if (announced_ < session.number && ledger_.sync_point() >= session.opened_at) {
     announce_session(session.sequencer_index, std::exchange(announced_, session.number));
   }
-  if (leader_->lost_majority()) {
+  // A leader that gets its stamps only second hand is slow at best, and may skip them all.
+  if (leader_->lost_majority() || (leader_->outrun() && sequencer_.long_unheard())) {
     context_.events.count(Event::kSteppedDown);
     return resign();
   }

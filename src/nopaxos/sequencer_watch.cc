@@ -71,6 +71,10 @@ std::optional<Session> SequencerWatch::successor() const {
   return std::nullopt;
 }
 
+bool SequencerWatch::long_unheard() const {
+  return context_.now() - present_.heard_at > kDeafAfter * context_.timeout();
+}
+
 bool SequencerWatch::stalled() const {
   return context_.now() - progressed_at_ > kStalledAfter * context_.timeout();
 }

@@ -31,6 +31,8 @@ class SequencerWatch {
 
   // The session to open after the log, if the present one should end and a standby is at hand.
   [[nodiscard]] std::optional<Session> successor() const;
+  // It has been silent for so long that any standby within earshot would have replaced it.
+  [[nodiscard]] bool long_unheard() const;
   // We hear a sequencer, yet for long nothing has been saved. Perhaps the leader hears none.
   [[nodiscard]] bool stalled() const;
 

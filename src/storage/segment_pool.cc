@@ -5,6 +5,11 @@
 #include "storage/inventory.h"
 
 namespace tidelock::storage {
+namespace {
+
+constexpr std::size_t kPreparedPerTaken = 8;
+
+}  // namespace
 
 SegmentPool::SegmentPool(Disk& disk, const Layout& layout, std::vector<std::string> files)
     : disk_(disk), layout_(layout), files_(std::move(files)) {}
@@ -19,6 +24,7 @@ void SegmentPool::offer(const std::string& file) {
 }
 
 std::string SegmentPool::take() {
+  ++taken_;
   if (spare_.empty()) return new_name();
   std::string file = std::move(spare_.front());
   spare_.pop_front();
@@ -40,7 +46,7 @@ void SegmentPool::poll() {
     unfilled_.pop_front();
   }
   if (unfilled_.empty()) {
-    if (spare_.size() >= layout_.spare_segments) return;
+    if (!wants_more()) return;
     unfilled_.push_back({new_name()});
   }
   Filling& filling = unfilled_.front();
@@ -48,6 +54,13 @@ void SegmentPool::poll() {
          lead(submitted_, finished) < layout_.max_queued_pieces) {
     submitted_ = disk_.submit(Lane::kPreparation, next_zeros(filling, layout_.piece_bytes));
   }
+}
+
+// Preparing slows the syncs a little, so a busy journal gets it over with early. A quiet one never
+// takes the space.
+bool SegmentPool::wants_more() const {
+  return spare_.size() < layout_.spare_segments ||
+         files_.size() < std::min(taken_ * kPreparedPerTaken, layout_.usual_segments);
 }
 
 std::string SegmentPool::new_name() {

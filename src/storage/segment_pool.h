@@ -12,7 +12,7 @@
 namespace tidelock::storage {
 
 // The journal's spare files. A sync is quick only if it overwrites blocks that have been written
-// before, so files are reused, and new ones are filled with zeros a little ahead of need.
+// before, so files are reused, and new ones are filled with zeros ahead of need.
 class SegmentPool {
  public:
   // `files` are all the journal's files. None is spare until it is offered.
@@ -33,6 +33,7 @@ class SegmentPool {
     std::uint64_t size = 0;  // Once all that was submitted is done.
   };
 
+  [[nodiscard]] bool wants_more() const;
   [[nodiscard]] std::string new_name();
   [[nodiscard]] DiskWrite next_zeros(Filling& filling, std::size_t most) const;
   [[nodiscard]] Filling as_found(const std::string& file) const;
@@ -43,6 +44,7 @@ class SegmentPool {
   std::deque<std::string> spare_;
   std::deque<Filling> unfilled_;
   Ticket submitted_;
+  std::size_t taken_ = 0;
 };
 
 }  // namespace tidelock::storage

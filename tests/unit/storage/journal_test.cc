@@ -102,6 +102,14 @@ TEST(Journal, OnlyOverwritesWhilePreparationKeepsUp) {
   }
 }
 
+TEST(Journal, PreparesItsUsualSpaceOnlyOnceItIsBusy) {
+  Machine machine;
+  machine.append(1);
+  EXPECT_EQ(machine.disk.files().size(), 1 + kTiny.spare_segments);
+  machine.append(10);
+  EXPECT_EQ(machine.disk.files().size(), kTiny.usual_segments);
+}
+
 TEST(Journal, NeverReportsAnotherWriteAfterOneHasFailed) {
   Machine machine;
   machine.append(1);

@@ -23,7 +23,8 @@ using testing::HasSubstr;
 inline constexpr Owner kOwner{.cluster = {0xC1}, .replica = 2};
 inline constexpr Layout kTiny{.segment_bytes = 2 * kPage,
                               .spare_segments = 2,
-                              .max_segments = 100,
+                              .usual_segments = 6,
+.max_segments = 100,
                               .piece_bytes = kPage,
                               .max_queued_pieces = 2};
 

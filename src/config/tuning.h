@@ -43,6 +43,7 @@ void each_tuning_key(auto& config, auto key) {
   key("clock_check_interval", protocol.clock_check_interval, 100ms, 1h);
   key("segment_bytes", config.layout.segment_bytes, 1U << 16, 1U << 30);
   key("spare_segments", config.layout.spare_segments, 1U, 64U);
+  key("usual_segments", config.layout.usual_segments, 0U, 1U << 16);
   key("max_segments", config.layout.max_segments, 8U, 1U << 16);
   key("doors", config.doors, 0U, kMaxDoors);
 }

@@ -27,6 +27,7 @@ struct Plan {
   nopaxos::Settings settings;
   storage::Layout layout{.segment_bytes = 64 << 10,
                          .spare_segments = 1,
+                         .usual_segments = 0,
                          .max_segments = 1 << 20,
                          .piece_bytes = 8 << 10};
   leases::Limits limits;

@@ -24,7 +24,7 @@ inline constexpr Owner kOwner{.cluster = {0xC1}, .replica = 2};
 inline constexpr Layout kTiny{.segment_bytes = 2 * kPage,
                               .spare_segments = 2,
                               .usual_segments = 6,
-.max_segments = 100,
+                              .max_segments = 100,
                               .piece_bytes = kPage,
                               .max_queued_pieces = 2};
 

@@ -16,7 +16,7 @@ class ChangeLog {
   void observe(Instant now, absl::FunctionRef<std::string()> describe);
 
  private:
-  static constexpr Duration kLookEvery = 5ms;
+  static constexpr Duration kLookEvery = 25ms;
   static constexpr Rate kLines{.per_second = 2, .burst = 20};
 
   Instant next_look_;

@@ -24,8 +24,8 @@ class Watchdog {
   };
 
   // The group replaces a silent sequencer after one failure timeout. We leave it the first word.
-  static constexpr unsigned kRoundsPerTimeout = 4;
-  static constexpr unsigned kRoundsBeforeReplacing = 3 * kRoundsPerTimeout;
+  static constexpr unsigned kRoundsPerTimeout = 2;
+  static constexpr unsigned kRoundsBeforeReplacing = 4 * kRoundsPerTimeout;
   static constexpr unsigned kRoundsBeforeKilling = 8 * kRoundsPerTimeout;
 
   Watchdog(const config::Config& config, std::uint8_t controller, Actions& actions);
@@ -36,7 +36,7 @@ class Watchdog {
   void exited(std::uint8_t sequencer);
 
  private:
-  static constexpr unsigned kRoundsBeforeDoubt = kRoundsPerTimeout;
+  static constexpr unsigned kRoundsBeforeDoubt = 3;
   static constexpr unsigned kMaxPatience = 64 * kRoundsBeforeKilling;
 
   struct Watched {

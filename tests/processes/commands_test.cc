@@ -1,0 +1,112 @@
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "processes/running.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Commands : public Running {
+ protected:
+  ~Commands() override {
+    for (const auto& replica : config.replicas) fs::remove_all(replica.marker_directory);
+  }
+
+  void write_config() { std::ofstream(file) << format(config, file); }
+  nlohmann::json status() { return nlohmann::json::parse(tidelock("status --json").output); }
+
+  Process up() {
+    Process process = Process::spawn({TIDELOCK_PROGRAM, {"up", "--config", file}, "/dev/null"},
+                                     tethers.emplace_back());
+    EXPECT_TRUE(eventually([&] { return status()["healthy"] == true; }));
+    return process;
+  }
+
+  bool all_are_gone() {
+    return eventually([&] {
+      return std::ranges::all_of(members_of(config), [&](Member member) {
+        return net::UdpSocket::is_free(address_of(member, config));
+      });
+    });
+  }
+
+  std::list<Tether> tethers;
+};
+
+TEST_F(Commands, InitMakesWhatIsMissingAndNeverOverwrites) {
+  write_config();
+  EXPECT_THAT(tidelock("init --replica 1"), Exits(2, "copy it from"));
+  EXPECT_THAT(tidelock("init"), Exits(0, "cluster.key"));
+  EXPECT_EQ(fs::status(config.cluster_key).permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_THAT(tidelock("init"), Exits(2, "nothing was changed"));
+
+  fs::remove_all(config.replicas[1].data);
+  fs::remove_all(config.replicas[2].data);
+  EXPECT_THAT(tidelock("init --replica 1"), Exits(0, "replica-1"));
+  EXPECT_FALSE(fs::exists(config.replicas[2].data));
+  EXPECT_THAT(tidelock("init --replica 5"), Exits(2, "there is no replica 5"));
+}
+
+TEST_F(Commands, UpStopsEverythingHoweverItEndsAndKeepsTheData) {
+  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "cluster.key"));
+  const Process first = up();
+  EXPECT_THAT(tidelock("acquire printer --ttl 1h --timeout 60s"), Exits(0, "token=1"));
+  first.signal(SIGINT);
+  EXPECT_TRUE(eventually([&] { return !first.running(); }));
+  EXPECT_THAT(tidelock("status"), Exits(3, "no server answers"));
+
+  const Process second = up();
+  EXPECT_THAT(tidelock("acquire printer --timeout 60s"), Exits(1, "token=1"));
+  Process::adopt(status()["sequencers"][0]["pid"])->signal(SIGSTOP);
+  second.kill();
+  EXPECT_TRUE(all_are_gone());
+}
+
+TEST_F(Commands, FailoverMovesTheSession) {
+  start();
+  const int before = status()["session"];
+  EXPECT_THAT(tidelock("failover"), Exits(0, "has taken over"));
+  EXPECT_GT(status()["session"], before);
+  EXPECT_TRUE(works());
+}
+
+TEST_F(Commands, AfterAPowerCutStatusSaysForWhomItWaitsAndVouchEndsTheWait) {
+  start();
+  const Handle handle = client->acquire("printer", {.ttl = 10min}).wait()->detach();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  for (std::uint8_t replica = 0; replica < 4; ++replica) cluster->start(replica_member(replica));
+  cluster->await([](const ClusterStatus& status) {
+    return std::ranges::count(status.replicas, true, &std::optional<ReplicaReport>::has_value) == 4;
+  });
+  EXPECT_THAT(tidelock("status"), Exits(3, "waits for replica 4"));
+
+  EXPECT_THAT(tidelock("vouch 0"), Exits(1, "TWO CLIENTS MAY HOLD ONE LEASE"));
+  EXPECT_THAT(tidelock("vouch 0 --incarnation 0123456789abcdef"), Exits(1, "is not incarnation"));
+  EXPECT_EQ(status()["replicas"][0]["trust"], "unproven");
+  for (int replica = 0; replica < 3; ++replica) {
+    const std::string incarnation = status()["replicas"][replica]["incarnation"];
+    EXPECT_THAT(tidelock(fmt::format("vouch {} --incarnation {}", replica, incarnation)),
+                Exits(0, "verified"));
+  }
+  EXPECT_TRUE(client->renew(handle).wait());
+}
+
+TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {
+  EXPECT_THAT(tidelock("status"), Exits(2, "tidelock up"));
+  EXPECT_THAT(tidelock("status --json"), Exits(2, R"({"error":)"));
+  EXPECT_THAT(tidelock("replica one"), Exits(2, "--help"));
+
+  start();
+  EXPECT_THAT(tidelock("controller 1"), Exits(2, "there is no controller 1"));
+  fs::remove(config.cluster_key);
+  ASSERT_THAT(tidelock("init"), Exits(0, "cluster.key"));
+  EXPECT_THAT(tidelock("status"), Exits(3, "does not accept this key"));
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -1,0 +1,80 @@
+// Real servers on loopback, and the real command line.
+#pragma once
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <cstdio>
+#include <thread>
+
+#include "net/clock.h"
+#include "server/local_cluster.h"
+#include "support/temp_folder.h"
+#include "tidelock/client.h"
+
+namespace tidelock::server {
+
+using testing::HasSubstr;
+
+inline bool eventually(const std::function<bool()>& holds) {
+  for (const Instant limit = net::now() + 60s; net::now() < limit;) {
+    if (holds()) return true;
+    std::this_thread::sleep_for(10ms);
+  }
+  return false;
+}
+
+struct Ran {
+  int exit = 0;
+  std::string output;  // With its errors.
+};
+
+class Running : public testing::Test {
+ protected:
+  Running() {
+    config.layout.segment_bytes = 256 << 10;
+    config.doors = 3;
+  }
+
+  // Starts the cluster that `config` describes.
+  ClusterStatus start() {
+    cluster.emplace(file, config, LocalCluster::Options{TIDELOCK_PROGRAM, true});
+    client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+    return await_health();
+  }
+
+  ClusterStatus await_health() { return cluster->await(&ClusterStatus::healthy, 60s); }
+
+  // Whether a write goes through, and a read sees it.
+  bool works() {
+    const std::string name = fmt::format("lease/{}", ++leases);
+    auto lease = client->acquire(name, {.ttl = 10min}).wait();
+    return lease && client->get(name).wait()->holder_count == 1;
+  }
+
+  [[nodiscard]] Ran tidelock(const std::string& arguments) const {
+    const std::string command = fmt::format("TIDELOCK_CONFIG='{}' '{}' {} 2>&1", file.string(),
+                                            TIDELOCK_PROGRAM, arguments);
+    std::FILE* pipe = ::popen(command.c_str(), "r");
+    Ran ran;
+    for (int c = 0; (c = std::fgetc(pipe)) != EOF;) ran.output += static_cast<char>(c);
+    const int status = ::pclose(pipe);
+    ran.exit = WEXITSTATUS(status);
+    return ran;
+  }
+
+  support::TempFolder folder;
+  const config::Path file = folder.path() / "tidelock.toml";
+  config::Config config = LocalCluster::scratch_config(folder.path());
+  std::optional<LocalCluster> cluster;
+  std::optional<Client> client;
+  int leases = 0;
+};
+
+MATCHER_P2(Exits, code, words, "") {
+  *result_listener << "it exits " << arg.exit << " and says: " << arg.output;
+  return arg.exit == code && arg.output.find(words) != std::string::npos;
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,109 @@
+#include <fstream>
+
+#include "net/udp_socket.h"
+#include "processes/running.h"
+#include "seal/packet.h"
+
+namespace tidelock::server {
+namespace {
+
+using Servers = Running;
+
+TEST_F(Servers, ServeThroughBadWeatherAndTheDeathOfTwoReplicas) {
+  const std::uint8_t leader = *start().leader();
+  cluster->set_weather(
+      {.loss_percent = 5, .loss_run = 2, .duplicate_percent = 5, .reorder_percent = 5});
+  const Member doomed[] = {replica_member(leader), replica_member((leader + 1) % 5)};
+
+  for (const Member member : doomed) {
+    cluster->kill(member);
+    for (int i = 0; i < 20; ++i) ASSERT_TRUE(works());
+  }
+  cluster->wipe(leader);
+  for (const Member member : doomed) cluster->start(member);
+  await_health();
+}
+
+TEST_F(Servers, ServeOverMulticast) {
+  // Tests that run side by side must not hear each other's group.
+  config.multicast =
+      net::Address::resolve("239" + config.replicas[0].address.with_port(7411).text().substr(3));
+  start();
+  EXPECT_TRUE(works());
+}
+
+TEST_F(Servers, ReplaceAnIsolatedLeaderAndTakeItBack) {
+  const std::uint8_t leader = *start().leader();
+  cluster->isolate(replica_member(leader));
+  EXPECT_TRUE(works());
+  EXPECT_TRUE(cluster->status(10s).replicas[leader]) << "a survey passes through faults";
+  EXPECT_NE(cluster->status(10s).leader(), leader);
+
+  cluster->isolate(replica_member(leader), false);
+  await_health();
+}
+
+TEST_F(Servers, DropAndCountJunkAtEveryPort) {
+  start();
+  const Bytes forged = Bytes(seal::bytes_of(seal::PeerHeader{{.kind = seal::Kind::kPeer}})) +
+                       Bytes(seal::kTagSize, 'x');
+  const std::vector<Bytes> junk{"", "junk", forged, forged.substr(0, 20),
+                                forged + Bytes(5000, 'x')};
+  const net::UdpSocket vandal(net::Address::resolve("127.0.0.1:0"));
+  for (const Bytes& datagram : junk) {
+    for (const Member member : members_of(config))
+      vandal.send(address_of(member, config), datagram);
+    for (const auto& sequencer : config.sequencers) vandal.send(sequencer.client_address, datagram);
+  }
+
+  cluster->await([&](const ClusterStatus& status) {
+    return status.healthy() && std::ranges::all_of(members_of(config), [&](Member member) {
+             const std::size_t ports = member.role == Member::Role::kSequencer ? 2 : 1;
+             return status.process(member)->drops.total() == ports * junk.size();
+           });
+  });
+  EXPECT_TRUE(works());
+}
+
+TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPart) {
+  start();
+  cluster->kill(replica_member(4));
+  config::Config other = config;
+  other.limits.max_ttl = 1min;
+  const config::Path other_file = folder.path() / "other.toml";
+  std::ofstream(other_file) << format(other, other_file);
+
+  EXPECT_THAT(tidelock("replica 4 --config " + other_file.string()), Exits(2, "[limits]"));
+
+  cluster->wipe(4);
+  Tether tether;
+  Process::spawn({TIDELOCK_PROGRAM, {"replica", "4", "--config", other_file}, "/dev/null"}, tether);
+  const ClusterStatus status = cluster->await([](const ClusterStatus& latest) {
+    return latest.replicas[4] && latest.replicas[4]->process.drops.other_charter > 0;
+  });
+  EXPECT_EQ(status.replicas[4]->status.end, nopaxos::Slot{});
+  EXPECT_THAT(tidelock("status").output, HasSubstr("replica 4 runs with another configuration"));
+  std::filesystem::remove_all(config.replicas[4].marker_directory);
+}
+
+TEST_F(Servers, AReplicaWhoseDiskFailsExitsAndSaysWhy) {
+  start();
+  std::filesystem::remove_all(config.replicas[2].data);  // It cannot make its next file.
+
+  while (cluster->pid(replica_member(2)) != 0) ASSERT_TRUE(works());
+
+  EXPECT_THAT(cluster->last_words(replica_member(2)), HasSubstr(config.replicas[2].data));
+  EXPECT_TRUE(works());
+}
+
+TEST_F(Servers, APortInUseIsAnError) {
+  start();
+  EXPECT_THAT(tidelock("replica 0"), Exits(2, "already in use"));
+  EXPECT_THAT(tidelock("sequencer 1"), Exits(2, "already in use"));
+  EXPECT_THAT(tidelock("controller 0"), Exits(2, "already in use"));
+  EXPECT_THAT(tidelock("up"), Exits(2, "already in use"));
+  EXPECT_TRUE(works());
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -1,0 +1,1 @@
+tidelock_test(config tidelock_config)

@@ -1,0 +1,1 @@
+tidelock_test(net tidelock_net)

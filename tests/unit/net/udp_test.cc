@@ -1,0 +1,118 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "net/clock.h"
+#include "net/inbox.h"
+#include "net/outbox.h"
+#include "net/poller.h"
+
+namespace tidelock::net {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const Address kAnyPort = Address::resolve("127.0.0.1:0");
+
+std::vector<Bytes> receive(const UdpSocket& socket, std::size_t count) {
+  Poller poller;
+  poller.watch(socket.fd());
+  Inbox inbox;
+  std::vector<Bytes> all;
+  while (all.size() < count && !poller.wait_for(10s).empty()) {
+    for (const Datagram& datagram : inbox.receive(socket)) all.emplace_back(datagram.bytes);
+  }
+  return all;
+}
+
+TEST(Address, ReadsNumbersAndNames) {
+  EXPECT_EQ(Address::resolve("10.1.2.3:80").text(), "10.1.2.3:80");
+  EXPECT_EQ(Address::resolve("[::1]:80").text(), "[::1]:80");
+  EXPECT_EQ(Address::resolve("localhost:80"), Address::resolve("127.0.0.1:80"));
+  EXPECT_NE(Address::resolve("127.0.0.1:80"), Address::resolve("127.0.0.1:81"));
+  EXPECT_EQ(Address::from_bytes(Address::resolve("[::1]:80").bytes()).text(), "[::1]:80");
+}
+
+TEST(Address, SaysWhatAnAddressLooksLike) {
+  for (const char* text : {"", "host", ":80", "10.0.0.1:", "10.0.0.1:65536", "10.0.0.1:-1"}) {
+    EXPECT_THAT([&] { Address::resolve(text); }, ThrowsMessage<Error>(HasSubstr("HOST:PORT")));
+  }
+}
+
+TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {
+  UdpSocket sender(kAnyPort), receiver(kAnyPort);
+  receiver.enlarge_buffers();
+  std::vector<Bytes> sent;
+  for (const std::size_t size : {100, 100, 40, 40, 100, 1452, 1, 1}) sent.emplace_back(size, 'a');
+  for (int i = 0; i < 40; ++i) sent.emplace_back(wire::kMaxDatagram, static_cast<char>(i));
+
+  Outbox outbox(sender);
+  for (const Bytes& datagram : sent) outbox.add(receiver.address(), datagram);
+  outbox.flush();
+
+  EXPECT_EQ(receive(receiver, sent.size()), sent);
+}
+
+TEST(Outbox, ADeadPeerIsReportedAndCostsTheOthersNothing) {
+  UdpSocket sender(kAnyPort), receiver(kAnyPort);
+  sender.report_unreachable();
+  const Address dead = UdpSocket(kAnyPort).address();
+
+  Outbox outbox(sender);
+  for (const char* word : {"one", "two"}) {
+    outbox.add(receiver.address(), word);
+    outbox.add(dead, word);
+    outbox.flush();
+  }
+
+  EXPECT_THAT(receive(receiver, 2), ElementsAre("one", "two"));
+  Poller poller;
+  poller.watch(sender.fd());
+  EXPECT_TRUE(poller.wait_for(10s)[0].error);
+  EXPECT_EQ(sender.take_unreachable(), dead);
+}
+
+TEST(Inbox, AnOversizedDatagramStillLooksOversized) {
+  const UdpSocket sender(kAnyPort), receiver(kAnyPort);
+  sender.send(receiver.address(), Bytes(9000, 'x'));
+  EXPECT_GT(receive(receiver, 1).at(0).size(), wire::kMaxDatagram);
+}
+
+TEST(UdpSocket, SteersByAWordOfTheDatagram) {
+  const auto sockets = UdpSocket::steered(kAnyPort, 3, 1);
+  const UdpSocket sender(kAnyPort);
+  for (char word = 0; word < 6; ++word)
+    sender.send(sockets[0].address(), Bytes{'x', 0, 0, 0, word});
+
+  for (char index = 0; index < 3; ++index) {
+    const auto got = receive(sockets[index], 2);
+    EXPECT_EQ(got.at(0).back(), index);
+    EXPECT_EQ(got.at(1).back(), index + 3);
+  }
+}
+
+TEST(UdpSocket, SteeredSocketsDoNotJoinAnothers) {
+  const auto first = UdpSocket::steered(kAnyPort, 2, 0);
+  EXPECT_THAT([&] { UdpSocket::steered(first[0].address(), 2, 0); },
+              ThrowsMessage<Error>(HasSubstr("already in use")));
+}
+
+TEST(Poller, WaitsUntilItsDeadlineOrAWakeUp) {
+  Poller poller;
+  const Waker waker;
+  poller.watch(waker.fd(), 7);
+  const Instant deadline = now() + 300us;
+  EXPECT_TRUE(poller.wait_until(deadline).empty());
+  EXPECT_GE(now(), deadline);
+
+  const std::jthread other([&] { waker.wake(); });
+  EXPECT_EQ(poller.wait_until(kNever)[0].token, 7);
+  waker.clear();
+  EXPECT_TRUE(poller.wait_for(0s).empty());
+}
+
+}  // namespace
+}  // namespace tidelock::net

@@ -1,0 +1,1 @@
+tidelock_test(server tidelock_server)

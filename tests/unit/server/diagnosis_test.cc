@@ -1,0 +1,83 @@
+#include "server/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+namespace tidelock::server {
+namespace {
+
+using nopaxos::Trust;
+using testing::HasSubstr;
+using Phase = nopaxos::ReplicaStatus::Phase;
+
+// Begins as a healthy cluster that replica 0 leads.
+class Diagnosing : public testing::Test {
+ protected:
+  Diagnosing() {
+    const ProcessReport process{.charter = charter_of(config)};
+    const ReplicaReport follower{
+        process,
+        {.phase = Phase::kFollowing, .standing = {.trust = Trust::kVerified}, .voting = true}};
+    status.replicas.assign(5, follower);
+    status.replicas[0]->status.phase = Phase::kLeading;
+    status.sequencers = {SequencerReport{process, {.active = true}}, SequencerReport{process}};
+    status.controllers = {ControllerReport{process}};
+  }
+
+  void restart_all(Trust trust) {
+    for (auto& replica : status.replicas) replica->status = {.standing = {.trust = trust}};
+  }
+  Finding first() { return diagnose(status, config).at(0); }
+
+  config::Config config = config::on_one_machine("", net::Address::resolve("127.0.0.1:1"));
+  ClusterStatus status;
+};
+
+TEST_F(Diagnosing, AHealthyClusterHasNoFindings) {
+  EXPECT_TRUE(status.healthy());
+  EXPECT_TRUE(diagnose(status, config).empty());
+}
+
+TEST_F(Diagnosing, TwoReplicasMayBeDownButNotThree) {
+  status.replicas[3] = status.replicas[4] = std::nullopt;
+  EXPECT_TRUE(status.serving());
+  EXPECT_THAT(first().advice, HasSubstr("tidelock replica 3"));
+
+  status.replicas[1].reset();
+  EXPECT_FALSE(status.serving());
+  EXPECT_THAT(first().problem, HasSubstr("waits for replicas 1, 3, 4"));
+  EXPECT_EQ(first().advice, "bring back 1 of them");
+}
+
+TEST_F(Diagnosing, AfterAPowerCutTheGroupWaitsForTheLastReplica) {
+  restart_all(Trust::kUnproven);
+  status.replicas[2].reset();
+  EXPECT_THAT(first().problem, HasSubstr("waits for replica 2"));
+  EXPECT_THAT(first().advice, HasSubstr("vouch"));
+}
+
+TEST_F(Diagnosing, AnElectionNamesThoseItCannotHear) {
+  restart_all(Trust::kVerified);
+  status.replicas[0]->status.waiting_for = {1, 2, 3, 4};
+  status.replicas[1]->status.waiting_for = {0, 3, 4};
+  EXPECT_THAT(first().problem, HasSubstr("election waits for replicas 0, 3, 4"));
+}
+
+TEST_F(Diagnosing, ADeposedLeaderAndAZombieSequencerDoNotCount) {
+  status.replicas[4]->status.phase = Phase::kLeading;
+  for (const int index : {2, 3, 4})
+    status.replicas[index]->status.standing.last_normal.number = {2};
+  status.replicas[4]->status.session.number = {2};
+  EXPECT_EQ(status.leader(), 4);
+  EXPECT_FALSE(status.serving());
+  EXPECT_EQ(first().problem, "no sequencer has the group's session");
+}
+
+TEST_F(Diagnosing, AServerWithOtherLimitsIsNamed) {
+  config::Config other = config;
+  other.limits.max_ttl = 1min;
+  status.replicas[3]->process.charter = charter_of(other);
+  EXPECT_THAT(first().problem, HasSubstr("replica 3 runs with another configuration"));
+}
+
+}  // namespace
+}  // namespace tidelock::server

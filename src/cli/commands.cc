@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 namespace tidelock::cli {
@@ -18,6 +19,8 @@ constexpr const char* kExitCodes = R"(Exit codes:
 
 Commands::Commands(const std::string& version)
     : app_("Tidelock: replicated leases and locks.", "tidelock") {
+  // Not envname(): through the commands that were not chosen, that would override the flag.
+  if (const char* file = std::getenv("TIDELOCK_CONFIG")) options_.config_file = file;
   app_.set_version_flag("--version", version);
   app_.footer(kExitCodes);
   app_.require_subcommand(0, 1);
@@ -26,8 +29,8 @@ Commands::Commands(const std::string& version)
 CLI::App& Commands::add(const std::string& name, const std::string& summary,
                         std::function<Exit()> run) {
   CLI::App& command = *app_.add_subcommand(name, summary)->group(family_);
-  command.add_option("-c,--config", options_.config_file, "The file that describes the cluster")
-      ->envname("TIDELOCK_CONFIG")
+  command
+      .add_option("-c,--config", options_.config_file, "The cluster's file; or set TIDELOCK_CONFIG")
       ->type_name("FILE")
       ->capture_default_str();
   command.add_flag("--json", options_.json, "Print JSON instead of text");

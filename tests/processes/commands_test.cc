@@ -102,6 +102,7 @@ TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {
   EXPECT_THAT(tidelock("replica one"), Exits(2, "--help"));
 
   start();
+  EXPECT_THAT(tidelock("status --config elsewhere.toml"), Exits(2, "elsewhere.toml"));
   EXPECT_THAT(tidelock("controller 1"), Exits(2, "there is no controller 1"));
   fs::remove(config.cluster_key);
   ASSERT_THAT(tidelock("init"), Exits(0, "cluster.key"));

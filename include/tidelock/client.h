@@ -21,7 +21,9 @@ class Engine;
 
 struct ClientOptions {
   std::filesystem::path config_file;  // Describes the cluster.
-  std::filesystem::path key_file;     // By default, the client key that the configuration names.
+  // By default, the client key that the configuration names. When the file is replaced, the client
+  // moves to the new key and keeps its leases.
+  std::filesystem::path key_file;
 
   // A call is retried for this long, and takes effect at most once however often it is sent.
   Millis retry_for = std::chrono::seconds(5);

@@ -10,12 +10,16 @@ namespace {
 using api::Engine;
 using leases::Operation;
 
-const ClientOptions& checked(const ClientOptions& options) {
+std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
   for (const Millis timeout : {options.retry_for, options.resolve_for}) {
     if (timeout >= 1ms && timeout <= leases::kWidestLimits.max_wait) continue;
     throw Error("a timeout is {} ms; it must be from 1 ms to a year", timeout.count());
   }
-  return options;
+  const config::Config config = config::load(options.config_file);
+  const seal::PrincipalKeyWatch file(options.key_file.empty() ? config.client_key
+                                                              : options.key_file);
+  return std::make_shared<Engine>(config, client::Settings{options.retry_for, options.resolve_for},
+                                  file.key(), file);
 }
 
 client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
@@ -55,8 +59,7 @@ Pending<T> refuse_to_wait(Engine& engine) {
 
 }  // namespace
 
-Client::Client(const ClientOptions& options)
-    : engine_(std::make_shared<Engine>(config::load(options.config_file), checked(options))) {}
+Client::Client(const ClientOptions& options) : engine_(start_engine(options)) {}
 
 Client::~Client() { engine_->close(); }
 

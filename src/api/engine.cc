@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "net/entropy.h"
-#include "seal/key_file.h"
 
 namespace tidelock::api {
 namespace {
@@ -32,16 +31,15 @@ void set_alarm(const net::Descriptor& alarm, Instant when) {
 
 }  // namespace
 
-Engine::Engine(const config::Config& config, const ClientOptions& options)
+Engine::Engine(const config::Config& config, const client::Settings& settings,
+               const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file)
     : sequencers_(client_addresses(config)),
       socket_(sequencers_.front().any()),
       alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
-      connection_(
-          {config.protocol.group, static_cast<std::uint8_t>(sequencers_.size())},
-          seal::read_principal_key(options.key_file.empty() ? config.client_key : options.key_file),
-          *this, net::system_entropy),
-      client_(connection_.connection(),
-              {.retry_for = options.retry_for, .resolve_for = options.resolve_for}),
+      key_file_(std::move(file)),
+      connection_({config.protocol.group, static_cast<std::uint8_t>(sequencers_.size())}, key,
+                  *this, net::system_entropy),
+      client_(connection_.connection(), settings),
       acquirer_(client_) {
   for (const int fd : {socket_.fd(), waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
@@ -97,6 +95,7 @@ Instant Engine::step() {
       if (from == sequencers_.end()) continue;
       connection_.receive(from - sequencers_.begin(), datagram.bytes, now);
     }
+    if (key_file_ && key_file_->poll(now)) connection_.rekey(key_file_->key());
     run_jobs(now);
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
@@ -139,9 +138,12 @@ Failure Engine::explain_silence(bool may_have_effect) const {
 
   const std::string addresses =
       absl::StrJoin(sequencers_, " or ", [](std::string* out, auto& at) { *out += at.text(); });
-  const std::string cause =
-      complaint ? complaint->explain()
-                : fmt::format("no answer in time from {}; see `tidelock status`", addresses);
+  std::string cause = fmt::format("no answer in time from {}; see `tidelock status`", addresses);
+  if (connection_.connection().over_rate_at() >
+      net::now_counting_suspend() - client_.settings().retry_for) {
+    cause = "this client, or its principal, is over its rate of calls; see `tidelock principals`";
+  }
+  if (complaint) cause = complaint->explain();
   if (!may_have_effect) return {Failure::Code::kNotExecuted, "nothing was done: " + cause};
   return {Failure::Code::kUnknown, "the request may or may not have taken effect: " + cause};
 }

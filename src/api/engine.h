@@ -14,6 +14,7 @@
 #include "net/clock.h"
 #include "net/inbox.h"
 #include "net/poller.h"
+#include "seal/key_watch.h"
 #include "tidelock/client.h"
 
 namespace tidelock::api {
@@ -22,7 +23,9 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
  public:
   using Job = std::function<void(Instant now)>;
 
-  Engine(const config::Config& config, const ClientOptions& options);
+  // With a `file` that the key came from, it moves to whatever key replaces it there.
+  Engine(const config::Config& config, const client::Settings& settings,
+         const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file = {});
 
   // For any thread. A job runs, and is destroyed, with the core to itself.
   void post(Job job);
@@ -66,6 +69,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
   std::recursive_mutex core_mutex_;
+  std::optional<seal::PrincipalKeyWatch> key_file_;
   client::SealedConnection connection_;
   client::Client client_;
   client::Acquirer acquirer_;

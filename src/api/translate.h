@@ -22,6 +22,9 @@ namespace tidelock::api {
 [[nodiscard]] Validity to_public(const leases::Validity& validity);
 [[nodiscard]] Revocation to_public(const leases::Revoked& revoked);
 [[nodiscard]] inline Released to_public(leases::Released) { return {}; }
+// Only our own command line sees these.
+[[nodiscard]] inline leases::Principal to_public(const leases::Principal& same) { return same; }
+[[nodiscard]] inline leases::Principals to_public(const leases::Principals& same) { return same; }
 
 // For a request that did not get the result that it hoped for.
 [[nodiscard]] Failure to_failure(const client::Reply& reply, const Engine& engine);

@@ -70,5 +70,7 @@ void add_lease_grants(Commands& commands);
 void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);
 void add_bench(Commands& commands);
+void add_principals(Commands& commands);
+void add_cluster_key(Commands& commands);
 
 }  // namespace tidelock::cli

@@ -10,6 +10,9 @@ int main(int argc, char** argv) {
   add_up(commands);
   add_operations(commands);
   add_servers(commands);
+  commands.begin_family("Principals and keys");
+  add_principals(commands);
+  add_cluster_key(commands);
   commands.begin_family("Measuring");
   add_bench(commands);
   return static_cast<int>(commands.run(argc, argv));

@@ -118,7 +118,8 @@ void Connection::on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal
   if (found == calls_.end() || from != active_) return;
   Call& call = found->second;
 
-  if (refusal.reason == nopaxos::Refusal::Reason::kOverloaded) {
+  if (refusal.reason == nopaxos::Refusal::Reason::kOverRate) over_rate_at_ = now;
+  if (refusal.reason != nopaxos::Refusal::Reason::kStandby) {
     call.retry_at = now + policy_.delay_when_overloaded(now - call.began, entropy_());
     if (probing_) retry_at_ = call.retry_at;
   } else if (!std::exchange(probing_, true)) {

@@ -61,6 +61,8 @@ class Connection {
   void await_turn(leases::Token place, Timer& timer) { waiters_[place] = &timer; }
   void forget_turn(leases::Token place) { waiters_.erase(place); }
 
+  // When a call was last refused for exceeding the principal's rate.
+  [[nodiscard]] Instant over_rate_at() const { return over_rate_at_; }
   [[nodiscard]] Schedule& schedule() { return schedule_; }
   [[nodiscard]] std::uint64_t random() const { return entropy_(); }
   [[nodiscard]] Observer* observer() const { return observer_; }
@@ -100,6 +102,7 @@ class Connection {
   SequencerIndex active_ = 0;  // The one that brought the newest slot.
   nopaxos::Slot newest_slot_;
   Instant last_heard_ = Instant::min();
+  Instant over_rate_at_ = Instant::min();
   // While nobody answers, only the oldest call is retried, at every sequencer. So an outage costs
   // the same however many calls pile up.
   bool probing_ = false;

@@ -25,7 +25,7 @@ void SealedConnection::send(SequencerIndex to, ByteView messages) {
     channel_.hello(datagram);
     link_.send(to, datagram);
   }
-  if (channel_.connected()) {
+  if (channel_.ready()) {
     datagram.clear();
     channel_.seal(messages, datagram);
     link_.send(to, datagram);

@@ -17,7 +17,10 @@ class SealedConnection : private Link {
   void receive(SequencerIndex from, ByteView datagram, Instant now);
   Instant advance(Instant now) { return connection_.advance(now); }
 
+  void rekey(const seal::PrincipalKey& key) { channel_.rekey(key); }
+
   [[nodiscard]] Connection& connection() { return connection_; }  // For the clients.
+  [[nodiscard]] const Connection& connection() const { return connection_; }
   [[nodiscard]] const seal::ClientChannel& channel() const { return channel_; }
 
  private:

@@ -16,7 +16,7 @@ struct Guard {
     if (account.policy.allows(right, name)) return {};
     return Failed{Failed::Reason::kDenied,
                   fmt::format("the principal {} has no right to {} \"{}\"; an operator can grant "
-                              "it with `tidelock principal set`",
+                              "it with `tidelock set-principal`",
                               account.name, leases::name(right), name)};
   }
 

@@ -47,7 +47,7 @@ struct Answer {
 
 // This copy of the call was not stamped. That proves nothing about any other copy.
 struct Refusal {
-  enum class Reason : std::uint8_t { kStandby, kOverloaded, kLast = kOverloaded };
+  enum class Reason : std::uint8_t { kStandby, kOverloaded, kOverRate, kLast = kOverRate };
   CallId call;
   Reason reason = Reason::kStandby;
 };

@@ -20,7 +20,7 @@ void ClientChannel::rekey(const PrincipalKey& key) {
   key_ = key;
   welcome_key_ = welcome_key(key.secret, *agreed, pair_.public_key());
   settled_hello_ = last_hello_;
-  rekeyed_ = true;
+  key_is_ = KeyIs::kUntried;
 }
 
 void ClientChannel::hello(Bytes& out) {
@@ -48,6 +48,7 @@ std::optional<ByteView> ClientChannel::open(ByteView datagram, Bytes& plain) {
   const bool our_connection = connected() && prefix->id == current_->grant.connection.value;
   if (prefix->kind == Kind::kRejection) {
     if (our_connection || awaits(prefix->id)) complaint_ = read_rejection(datagram);
+    if (awaits(prefix->id) && key_is_ == KeyIs::kUntried) key_is_ = KeyIs::kRejected;
     return std::nullopt;
   }
 
@@ -74,7 +75,7 @@ void ClientChannel::on_welcome(const ToClientHeader& header, ByteView datagram, 
   if (!grant) return;
   previous_ = std::exchange(current_, Session{key_.epoch, key_.credential, *grant});
   settled_hello_ = last_hello_;
-  rekeyed_ = false;
+  key_is_ = KeyIs::kWelcomed;
   complaint_.reset();
 }
 

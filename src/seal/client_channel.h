@@ -16,7 +16,7 @@ namespace tidelock::seal {
 //
 // Use it from one thread, with one socket:
 //   - while wants_hello(), send hello() now and then;
-//   - while connected(), send what seal() makes, even if it also wants a hello;
+//   - while ready(), send what seal() makes, even if it also wants a hello;
 //   - give every datagram that arrives to open().
 class ClientChannel {
  public:
@@ -24,7 +24,8 @@ class ClientChannel {
   ClientChannel(ClientChannel&&) = default;  // A copy would repeat nonces.
 
   [[nodiscard]] bool connected() const { return current_.has_value(); }
-  [[nodiscard]] bool wants_hello() const { return !connected() || rekeyed_ || complaint_; }
+  [[nodiscard]] bool ready() const { return connected() && key_is_ != KeyIs::kUntried; }
+  [[nodiscard]] bool wants_hello() const { return key_is_ != KeyIs::kWelcomed || complaint_; }
 
   // These append one datagram to `out`. Make a new one for each retry: copies are dropped.
   void hello(Bytes& out);
@@ -37,10 +38,13 @@ class ClientChannel {
   // Why a sequencer says that it turned us away, if nothing authentic has come since.
   [[nodiscard]] const std::optional<Complaint>& complaint() const { return complaint_; }
 
-  // Moves to a rotated key. The old one stays in use until the new one is welcomed.
+  // Moves to a rotated key. The old one may no longer be in force, so it is used again only if the
+  // new one is rejected.
   void rekey(const PrincipalKey& key);
 
  private:
+  enum class KeyIs : std::uint8_t { kUntried, kRejected, kWelcomed };
+
   struct Session {
     Epoch epoch = 0;
     nopaxos::Credential credential;
@@ -53,7 +57,7 @@ class ClientChannel {
   KeyPair pair_;
   PrincipalKey key_;
   Key welcome_key_{};
-  bool rekeyed_ = false;
+  KeyIs key_is_ = KeyIs::kUntried;
   std::uint64_t last_hello_;
   std::uint64_t settled_hello_;  // Answers to this hello and earlier ones no longer count.
   std::optional<Session> current_;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/rate_limit.h"
 #include "base/time.h"
 #include "nopaxos/batch.h"
 #include "seal/keys.h"
@@ -34,6 +35,7 @@ struct Connection {
   Source source;
   ReplayWindow<256> window;
   Instant heard_at;
+  RateLimit pace;
 };
 
 // A cache of connections: all but the replay window can be derived again from a client's next

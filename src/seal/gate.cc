@@ -15,9 +15,10 @@ Key connection_key(const ClusterKey& cluster, nopaxos::Caller caller, ByteView s
 
 }  // namespace
 
-Gate::Gate(Keyring keyring)
+Gate::Gate(Keyring keyring, HelloQuota quota)
     : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
              .counter = random_word()},
+      hello_quota_(std::move(quota)),
       recent_hellos_(kRememberedHellos) {
   rekey(std::move(keyring));
 }
@@ -55,7 +56,9 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   if (std::exchange(recent_hellos_[proof % kRememberedHellos], proof) == proof) {
     return Dropped{Drop::kReplayed};
   }
-  if (!hello_limit_.admit(kHellos, now)) return Dropped{Drop::kTooManyHellos};
+  if ((hello_quota_ && !hello_quota_(credential, now)) || !hello_limit_.admit(kHellos, now)) {
+    return Dropped{Drop::kTooManyHellos};
+  }
 
   const auto client = std::bit_cast<PublicKey>(hello.client);
   const auto agreed = identities_.at(cluster->epoch).agree(client);
@@ -89,6 +92,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   if (!connection) connection = &table_.add(caller.connection);
   connection->window.record(header->counter);
   connection->heard_at = now;
+  if (header->epoch != keyring_.current) old_key_used_at_ = now;
   // Replies follow the newest datagram, so a straggler cannot bring back an old key or address.
   if (!cached && header->counter == connection->window.highest()) {
     connection->key = key;
@@ -96,7 +100,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
-  return FromClient{caller, plain};
+  return FromClient{caller, plain, connection->pace};
 }
 
 std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {

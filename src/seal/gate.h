@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <variant>
@@ -29,6 +30,7 @@ constexpr std::size_t door_of(nopaxos::ConnectionId connection, std::size_t door
 struct FromClient {
   nopaxos::Caller caller;
   ByteView messages;
+  RateLimit& pace;  // Kept with the connection, for the door's use.
 };
 
 // The answer to a hello, to be sent back to its source. It is no longer than the hello.
@@ -43,7 +45,10 @@ struct Welcome {
 // address: a replay cannot redirect replies, and nobody can aim them at a third party.
 class Gate {
  public:
-  explicit Gate(Keyring keyring);
+  // Asked about each authentic hello before the costly part, so that no one key can take all turns.
+  using HelloQuota = std::function<bool(nopaxos::Credential, Instant now)>;
+
+  explicit Gate(Keyring keyring, HelloQuota quota = {});
   Gate(Gate&&) = default;  // A copy would repeat nonces.
 
   // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
@@ -56,6 +61,8 @@ class Gate {
 
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
+  // When a client last used a cluster key other than the current one.
+  [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 
  private:
   using Opened = std::variant<FromClient, Welcome, Dropped>;
@@ -73,10 +80,12 @@ class Gate {
   ConnectionTable table_;
   // Every sequencer seals under the same keys, so each Gate counts from its own random 95 bits.
   Nonce nonce_;
+  HelloQuota hello_quota_;
   RateLimit hello_limit_;
   std::vector<std::uint64_t> recent_hellos_;  // Their proofs, so that a replay costs little.
   Bytes welcome_;
   Rejector rejector_;
+  std::optional<Instant> old_key_used_at_;
 };
 
 }  // namespace tidelock::seal

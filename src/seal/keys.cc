@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/codec.h"
+
 namespace tidelock::seal {
 
 Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
@@ -17,6 +19,10 @@ Keyring Keyring::generate() {
 const ClusterKey* Keyring::find(Epoch epoch) const {
   const auto found = std::ranges::find(keys, epoch, &ClusterKey::epoch);
   return found == keys.end() ? nullptr : &*found;
+}
+
+Fingerprint Keyring::fingerprint() const {
+  return {derive(naming, "fingerprint", {wire::encode(*this)})[0].value};
 }
 
 PrincipalKey Keyring::issue(nopaxos::Credential credential) const {

@@ -35,6 +35,8 @@ struct ClusterKey {
   friend bool operator==(const ClusterKey&, const ClusterKey&) = default;
 };
 
+using Fingerprint = Opaque<struct FingerprintTag>;  // Tells rings apart, and reveals nothing.
+
 // What servers and operators hold. They accept every key on the ring, and seal with the current
 // one. So a rotation is three changes, each made everywhere before the next: add a key, make it
 // current, and drop the old one.
@@ -50,6 +52,12 @@ struct Keyring {
 
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
+  [[nodiscard]] Fingerprint fingerprint() const;
+
+  // The three changes.
+  void add_key() { keys.push_back({keys.back().epoch + 1, random_key()}); }
+  void use_newest_key() { current = keys.back().epoch; }
+  void drop_older_keys() { keys = {keys.back()}; }
 
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };

@@ -191,22 +191,31 @@ TEST_F(Connections, HellosAreAnsweredOnceAndOnlySoFast) {
 
 TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {
   const nopaxos::Caller before = caller;
-  keyring.keys.push_back({2, random_key()});
-  keyring.current = 2;
+  keyring.add_key();
+  keyring.use_newest_key();
   gate.rekey(keyring);
-  ada.rekey(keyring.issue(kFirstCredential));
   const Bytes under_old_key = request_of(ada);
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
   const Bytes late_reply = reply_from(gate);
+  EXPECT_EQ(gate.old_key_used_at(), now);
+  ada.rekey(keyring.issue(kFirstCredential));
+  EXPECT_FALSE(ada.ready());
   shake_hands(ada);
   EXPECT_EQ(ada.open(late_reply, plain), "reply");
 
-  keyring.keys.erase(keyring.keys.begin());
+  keyring.drop_older_keys();
   gate.rekey(keyring);
   EXPECT_EQ(knock(gate, under_old_key), "unknown_epoch");
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
   EXPECT_EQ(caller, before);
   EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
+}
+
+TEST_F(Connections, AClientThatIsGivenABadKeyGoesOnWithTheOneThatWorks) {
+  ada.rekey(Keyring::generate().issue(kFirstCredential));
+  shake_hands(ada);
+  ASSERT_TRUE(ada.ready());
+  EXPECT_EQ(knock(gate, request_of(ada)), "request");
 }
 
 TEST(ConnectionTable, AFullSetForgetsWhoeverWasSilentLongest) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "seal/key_watch.h"
 
 namespace tidelock::seal {
 namespace {
@@ -40,6 +41,22 @@ TEST_F(KeyFile, TheWrongKindADamagedOneAndAMissingOneAreEachNamed) {
   EXPECT_THAT([&] { read_principal_key(file); }, ThrowsMessage<Error>(HasSubstr("for servers")));
   write_key_file(file, to_text(keyring).substr(0, 60));
   EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("damaged")));
+}
+
+TEST_F(KeyFile, AWatchFollowsAReplacementButKeepsItsKeyThroughDamage) {
+  write_key_file(file, to_text(keyring));
+  KeyringWatch watch(file);
+  Instant now;
+  EXPECT_FALSE(watch.poll(now += 1s));
+
+  Keyring longer = keyring;
+  longer.add_key();
+  write_key_file(file, to_text(longer));
+  EXPECT_TRUE(watch.poll(now += 1s));
+  write_key_file(file, "half a cop");
+  EXPECT_TRUE(watch.poll(now += 1s));
+  EXPECT_THAT(watch.problem(), HasSubstr("damaged"));
+  EXPECT_EQ(watch.key(), longer);
 }
 
 }  // namespace

@@ -119,11 +119,11 @@ TEST_F(Peers, ServersOneStageApartInARotationStillHearEachOther) {
       EXPECT_EQ(heard(sequencer, sealed(replica, sequencer_node(0))), "message");
     }
   };
-  keyring.keys.push_back({2, random_key()});
+  keyring.add_key();
   roll_out();
-  keyring.current = 2;
+  keyring.use_newest_key();
   roll_out();
-  keyring.keys.erase(keyring.keys.begin());
+  keyring.drop_older_keys();
   roll_out();
   EXPECT_EQ(heard(replica, sealed(thief, replica_node(0))), "unknown_epoch");
 }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <string>
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "seal/key_file.h"
+
+namespace tidelock::seal {
+
+// Follows a key file, so that replacing the file is all that a rotation takes.
+template <class Content, Content (*kRead)(const std::filesystem::path&)>
+class KeyWatch {
+ public:
+  static constexpr Duration kInterval = 250ms;
+
+  // Throws an Error if the file is unusable.
+  explicit KeyWatch(std::filesystem::path file)
+      : file_(std::move(file)), read_version_(version()), key_(kRead(file_)) {}
+
+  [[nodiscard]] const Content& key() const { return key_; }
+  // Why the file as it is now was ignored, or empty.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+
+  // True if the file has changed. It looks at the file's status once in each interval.
+  [[nodiscard]] bool poll(Instant now) {
+    if (now < next_look_) return false;
+    next_look_ = now + kInterval;
+    const Version found = version();
+    if (std::exchange(read_version_, found) == found) return false;
+    try {
+      key_ = kRead(file_);
+      problem_.clear();
+    } catch (const Error& error) {
+      problem_ = error.what();
+    }
+    return true;
+  }
+
+ private:
+  using Version = std::tuple<ino_t, time_t, long>;
+
+  [[nodiscard]] Version version() const {
+    struct stat status {};
+    if (::stat(file_.c_str(), &status) != 0) return {};
+    return {status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  }
+
+  std::filesystem::path file_;
+  Version read_version_;
+  Content key_;
+  std::string problem_;
+  Instant next_look_;
+};
+
+using KeyringWatch = KeyWatch<Keyring, read_keyring>;
+using PrincipalKeyWatch = KeyWatch<PrincipalKey, read_principal_key>;
+
+}  // namespace tidelock::seal

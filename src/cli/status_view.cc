@@ -59,6 +59,7 @@ Json sequencer_json(const server::SequencerReport& report) {
   Json counters = to_json(report.status.events);
   counters["retries_held_back"] = report.doors.retries_held_back;
   counters["retries_answered"] = report.doors.retries_answered;
+  counters["calls_over_rate"] = report.doors.calls_over_rate;
   return {{"state", report.status.active ? "stamping" : "standby"},
           {"session", report.status.session.number.value},
           {"stamped", report.status.stamped.value},

@@ -22,7 +22,7 @@ class ControllerServer final : Watchdog::Actions {
  public:
   explicit ControllerServer(const Setup& setup)
       : setup_(setup),
-        port_(setup.config, setup.keyring, setup.address, setup.peer_intake()),
+        port_(setup.config, setup.keys, setup.address, setup.peer_intake()),
         watchdog_(setup.config, setup.self().index, *this) {
     poller_.watch(port_.socket().fd(), kPort);
     for (const auto index : setup.config.controllers[setup.self().index].sequencers) wards_[index];
@@ -85,7 +85,7 @@ class ControllerServer final : Watchdog::Actions {
   }
 
   void probe(nopaxos::Node node) override {
-    const ControllerReport us{setup_.report(port_.drops()), setup_.self().index,
+    const ControllerReport us{setup_.report(port_.drops(), port_.keyring()), setup_.self().index,
                               sequencers_started_};
     port_.send(node, {.body = Inquire{us}});
   }

@@ -1,11 +1,17 @@
 #include "server/door.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/overloaded.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
+
+Door::Door(const seal::Keyring& keyring, Throttle& throttle, Outlet& outlet)
+    : gate_(keyring, std::bind_front(&Throttle::admit_hello, &throttle)),
+      throttle_(throttle),
+      outlet_(outlet) {}
 
 void Door::from_client(const net::Datagram& datagram, Instant now) {
   std::visit(Overloaded{
@@ -33,7 +39,14 @@ void Door::on_calls(const seal::FromClient& client, Instant now) {
   if (!decoded || !std::ranges::all_of(calls_, is_valid)) {
     return drops_.count(seal::Drop::kMalformed);
   }
-  for (const nopaxos::Call& call : calls_) on_call({client.caller, call.id, call.body}, now);
+  for (const nopaxos::Call& call : calls_) {
+    if (throttle_.admit_call(client.caller.credential, client.pace, now)) {
+      on_call({client.caller, call.id, call.body}, now);
+    } else {
+      ++counts_.calls_over_rate;
+      refuse({client.caller.connection, {call.id, nopaxos::Refusal::Reason::kOverRate}});
+    }
+  }
 }
 
 void Door::on_call(const nopaxos::Request& request, Instant now) {

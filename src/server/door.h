@@ -10,6 +10,7 @@
 #include "seal/gate.h"
 #include "server/recent_calls.h"
 #include "server/reports.h"
+#include "server/throttle.h"
 
 namespace tidelock::server {
 
@@ -35,14 +36,16 @@ class Door {
     virtual void to_client(const net::Datagram& datagram) = 0;
   };
 
-  Door(const seal::Keyring& keyring, Outlet& outlet) : gate_(keyring), outlet_(outlet) {}
+  Door(const seal::Keyring& keyring, Throttle& throttle, Outlet& outlet);
 
   void from_client(const net::Datagram& datagram, Instant now);
   void from_core(const ToDoor& letter, Instant now);
   void flush();  // Until then, messages for one connection may wait to share a datagram.
+  void rekey(const seal::Keyring& keyring) { gate_.rekey(keyring); }
 
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] DoorCounts counts() const;
+  [[nodiscard]] std::optional<Instant> old_key_used_at() const { return gate_.old_key_used_at(); }
 
  private:
   static constexpr std::size_t kParcels = 256;
@@ -63,6 +66,7 @@ class Door {
   void send(Parcel& parcel);
 
   seal::Gate gate_;
+  Throttle& throttle_;
   Outlet& outlet_;
   RecentCalls recent_;
   Bytes proof_;

@@ -7,13 +7,14 @@
 namespace tidelock::server {
 
 DoorThread::DoorThread(const Setup& setup, std::size_t number, net::UdpSocket socket,
-                       Bell& cores_bell)
+                       Bell& cores_bell, Throttle& throttle)
     : station_(station_of(setup.self())),
       socket_(std::move(socket)),
       requests_(cores_bell),
       intake_(setup.faults(), station_, 1 + number, [](auto&) { return kClientStation; }),
       way_out_(setup.faults(), ~(number * net::kMaxStations + station_)),
-      door_(setup.keyring, *this) {
+      keys_(setup.keys),
+      door_(keys_.key(), throttle, *this) {
   socket_.enlarge_buffers();
   poller_.watch(socket_.fd(), kClients);
   poller_.watch(bell_.waker().fd(), kBell);
@@ -30,6 +31,7 @@ void DoorThread::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     wait();
     now_ = net::now();
+    if (keys_.poll(now_)) door_.rekey(keys_.key());
     letters_.read([&](const ToDoor& letter) { door_.from_core(letter, now_); });
     intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
       door_.from_client(datagram, now);
@@ -43,6 +45,7 @@ void DoorThread::run(const std::stop_token& stop) {
     const std::scoped_lock lock(published_mutex_);
     published_drops_ = door_.drops();
     published_counts_ = door_.counts();
+    published_old_key_use_ = door_.old_key_used_at();
   }
 }
 
@@ -68,6 +71,10 @@ void DoorThread::add_counts_to(SequencerReport& report) const {
   report.doors.connections += published_counts_.connections;
   report.doors.retries_held_back += published_counts_.retries_held_back;
   report.doors.retries_answered += published_counts_.retries_answered;
+  report.doors.calls_over_rate += published_counts_.calls_over_rate;
+  if (!published_old_key_use_) return;
+  report.doors.old_key_unused_for =
+      std::min(report.doors.old_key_unused_for, net::now() - *published_old_key_use_);
 }
 
 }  // namespace tidelock::server

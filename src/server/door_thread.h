@@ -14,7 +14,8 @@ namespace tidelock::server {
 // Runs a Door on a thread and a socket of its own. The public part is for the core's thread.
 class DoorThread final : Door::Outlet {
  public:
-  DoorThread(const Setup& setup, std::size_t number, net::UdpSocket socket, Bell& cores_bell);
+  DoorThread(const Setup& setup, std::size_t number, net::UdpSocket socket, Bell& cores_bell,
+             Throttle& throttle);
   ~DoorThread() override;
 
   [[nodiscard]] Mailbox<nopaxos::Request>& requests() { return requests_; }
@@ -39,12 +40,14 @@ class DoorThread final : Door::Outlet {
   Intake intake_;
   net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
   net::Outbox outbox_{socket_};
+  seal::KeyringWatch keys_;
   Door door_;
   Instant now_;
 
   mutable std::mutex published_mutex_;  // Contended only when someone asks for a report.
   Drops published_drops_;
   DoorCounts published_counts_;
+  std::optional<Instant> published_old_key_use_;
 
   std::jthread thread_;
 };

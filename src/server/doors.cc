@@ -4,6 +4,8 @@
 #include <bitset>
 #include <tuple>
 
+#include "net/clock.h"
+
 namespace tidelock::server {
 namespace {
 
@@ -22,7 +24,8 @@ Doors::Doors(const Setup& setup, Bell& cores_bell) {
   const net::Address& address = setup.config.sequencers[setup.self().index].client_address;
   for (net::UdpSocket& socket :
        net::UdpSocket::steered(address, door_count(setup.config), seal::kSteeringOffset)) {
-    doors_.push_back(std::make_unique<DoorThread>(setup, size(), std::move(socket), cores_bell));
+    doors_.push_back(
+        std::make_unique<DoorThread>(setup, size(), std::move(socket), cores_bell, throttle_));
   }
 }
 
@@ -31,6 +34,7 @@ bool Doors::have_requests() const {
 }
 
 bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
+  quota_reader_.ask_if_due(sequencer, net::now());
   bool any = false;
   for (const auto& door : doors_) {
     any |= door->requests().read([&](const nopaxos::Request& request) {
@@ -47,6 +51,7 @@ void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
   wire::put(certified_, nopaxos::ToClient(nopaxos::Certified{certificate}));
   std::bitset<config::kMaxDoors> has_proof;
   wire::decode_each<nopaxos::Output>(outputs, [&](const nopaxos::Output& output) {
+    if (output.connection == QuotaReader::kConnection) return quota_reader_.on_answer(output);
     const std::size_t door = seal::door_of(output.connection, size());
     Mailbox<ToDoor>& letters = doors_[door]->letters();
     if (!has_proof[door]) has_proof[door] = letters.put(Proof{certified_});
@@ -55,6 +60,7 @@ void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
 }
 
 void Doors::announce_session_change() {
+  quota_reader_.start_over();
   for (const auto& door : doors_) std::ignore = door->letters().put(SessionChanged{});
 }
 

@@ -5,6 +5,7 @@
 
 #include "nopaxos/sequencer.h"
 #include "server/door_thread.h"
+#include "server/quota_reader.h"
 
 namespace tidelock::server {
 
@@ -26,6 +27,8 @@ class Doors final : public nopaxos::Courier {
   [[nodiscard]] std::size_t size() const { return doors_.size(); }
 
  private:
+  Throttle throttle_;
+  QuotaReader quota_reader_{throttle_};
   std::vector<std::unique_ptr<DoorThread>> doors_;
   Bytes certified_;
 };

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "net/clock.h"
-#include "seal/key_file.h"
 
 namespace tidelock::server {
 namespace {
@@ -24,7 +23,7 @@ void record(ClusterStatus& status, std::uint8_t index, const SequencerReport& re
 
 Operator::Operator(const config::Config& config)
     : config_(config),
-      port_(config, seal::read_keyring(config.cluster_key), config.replicas[0].address.any(), {}) {
+      port_(config, seal::KeyringWatch(config.cluster_key), config.replicas[0].address.any(), {}) {
   port_.socket().report_unreachable();
   poller_.watch(port_.socket().fd());
 }

@@ -1,18 +1,21 @@
 #include "server/operator_port.h"
 
 #include "base/overloaded.h"
+#include "net/clock.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
 
-OperatorPort::OperatorPort(const config::Config& config, const seal::Keyring& keyring,
+OperatorPort::OperatorPort(const config::Config& config, seal::KeyringWatch keys,
                            const net::Address& local, Intake intake)
     : config_(config),
       socket_(local),
       intake_(std::move(intake)),
-      channel_(keyring, std::nullopt) {}
+      keys_(std::move(keys)),
+      channel_(keys_.key(), std::nullopt) {}
 
 void OperatorPort::send(nopaxos::Node to, const Numbered<Order>& order) {
+  if (keys_.poll(net::now())) channel_.rekey(keys_.key());
   Bytes datagram;
   channel_.seal(to, wire::encode(order), datagram);
   socket_.send(address_of(member_at(to), config_), datagram);

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "seal/key_watch.h"
 #include "seal/peer_channel.h"
 #include "server/intake.h"
 #include "server/member.h"
@@ -16,8 +17,8 @@ class OperatorPort {
  public:
   using Handler = absl::FunctionRef<void(std::uint8_t index, const Numbered<Report>& report)>;
 
-  OperatorPort(const config::Config& config, const seal::Keyring& keyring,
-               const net::Address& local, Intake intake);
+  OperatorPort(const config::Config& config, seal::KeyringWatch keys, const net::Address& local,
+               Intake intake);
 
   void send(nopaxos::Node to, const Numbered<Order>& order);
   // The index is that of a configured server, of the role that the report implies.
@@ -26,6 +27,7 @@ class OperatorPort {
 
   [[nodiscard]] net::UdpSocket& socket() { return socket_; }
   [[nodiscard]] const Drops& drops() const { return drops_; }
+  [[nodiscard]] const seal::Keyring& keyring() const { return keys_.key(); }
   [[nodiscard]] std::optional<seal::Complaint> take_complaint();
 
  private:
@@ -34,6 +36,7 @@ class OperatorPort {
   const config::Config& config_;
   net::UdpSocket socket_;
   Intake intake_;
+  seal::KeyringWatch keys_;
   seal::PeerChannel channel_;
   Drops drops_;
   std::optional<seal::Complaint> complaint_;

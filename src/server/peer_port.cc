@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "net/clock.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
@@ -14,7 +15,8 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
       socket_(setup.address),
       intake_(setup.peer_intake()),
       outbox_(socket_),
-      channel_(setup.keyring, self) {
+      keys_(setup.keys),
+      channel_(keys_.key(), self) {
   socket_.enlarge_buffers();
   poller.watch(socket_.fd(), token);
   const bool is_replica = self.role == nopaxos::Role::kReplica;
@@ -29,7 +31,16 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
   }
 }
 
+void PeerPort::follow_key_file() {
+  if (!keys_.poll(net::now())) return;
+  if (!keys_.problem().empty()) return spdlog::error("keeping our keys: {}", keys_.problem());
+  channel_.rekey(keys_.key());
+  spdlog::info("sealing with cluster key {}, and accepting {} to {}", keys_.key().current,
+               keys_.key().keys.front().epoch, keys_.key().keys.back().epoch);
+}
+
 void PeerPort::drain(Listener& listener) {
+  follow_key_file();
   const auto handle = [&](const net::Datagram& datagram, Instant now) {
     on_datagram(datagram, now, listener);
   };

@@ -36,7 +36,7 @@ class PeerPort final : public nopaxos::Network {
   void multicast(const nopaxos::Message& message) override;
   void flush();
 
-  [[nodiscard]] const Drops& drops() const { return drops_; }
+  [[nodiscard]] ProcessReport report() const { return setup_.report(drops_, keys_.key()); }
 
  private:
   static constexpr std::size_t kMaxDrained = 4096;
@@ -46,6 +46,7 @@ class PeerPort final : public nopaxos::Network {
   static constexpr Rate kWarnings{.per_second = 1, .burst = 1};
 
   ByteView frame(const nopaxos::Message& message);
+  void follow_key_file();
   void send_copies();
   void on_datagram(const net::Datagram& datagram, Instant now, Listener& listener);
   void on_message(nopaxos::Node from, ByteView framed, Instant now, Listener& listener);
@@ -57,6 +58,7 @@ class PeerPort final : public nopaxos::Network {
   std::optional<net::UdpSocket> group_socket_;
   Intake intake_;
   net::Outbox outbox_;
+  seal::KeyringWatch keys_;
   seal::PeerChannel channel_;
   Drops drops_;
   RateLimit warnings_;

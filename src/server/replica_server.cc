@@ -76,8 +76,8 @@ class ReplicaServer final : PeerPort::Listener {
       replica_.vouch();
     }
     const leases::Census census = machine_.census();
-    return ReplicaReport{setup_.report(port_.drops()), replica_.status(), census.leases,
-                         census.waiters, census.clients};
+    return ReplicaReport{port_.report(), replica_.status(), census.leases, census.waiters,
+                         census.clients};
   }
 
   const Setup& setup_;

@@ -9,6 +9,7 @@
 
 #include "nopaxos/status.h"
 #include "seal/drop.h"
+#include "seal/keys.h"
 #include "server/charter.h"
 
 namespace tidelock::server {
@@ -27,6 +28,7 @@ struct Drops {
 struct ProcessReport {
   std::uint32_t pid = 0;
   Charter charter;
+  seal::Fingerprint keys;
   Drops drops;
 };
 
@@ -49,6 +51,8 @@ struct DoorCounts {
   std::uint64_t connections = 0;
   std::uint64_t retries_held_back = 0;  // The call was still in flight.
   std::uint64_t retries_answered = 0;   // From memory, without a stamp.
+  std::uint64_t calls_over_rate = 0;
+  Duration old_key_unused_for = Duration::max();  // By clients, during a rotation.
 };
 
 struct SequencerReport {

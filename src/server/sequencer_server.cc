@@ -91,7 +91,7 @@ class SequencerServer final : PeerPort::Listener {
       visits_[inquire->from->index] = {*inquire->from, now};
     }
 
-    SequencerReport report{setup_.report(port_.drops()), sequencer_.status()};
+    SequencerReport report{port_.report(), sequencer_.status()};
     doors_.add_counts_to(report);
     for (const auto& [index, visit] : visits_) {
       const bool recent = now - visit.at < 4 * setup_.config.protocol.failure_timeout;

@@ -7,8 +7,6 @@
 
 #include <csignal>
 
-#include "seal/key_file.h"
-
 namespace tidelock::server {
 
 Launch Invocation::launch() const {
@@ -23,7 +21,7 @@ Setup::Setup(const Invocation& given)
       config(config::load(given.config_file)),
       address(address_of(given.member, config)),
       charter(charter_of(config)),
-      keyring(seal::read_keyring(config.cluster_key)) {
+      keys(config.cluster_key) {
   if (!given.fault_board.empty()) board.emplace(given.fault_board);
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.
   std::signal(SIGPIPE, SIG_IGN);     // A server outlives the reader of its log.
@@ -37,8 +35,8 @@ Intake Setup::peer_intake() const {
           }};
 }
 
-ProcessReport Setup::report(const Drops& drops) const {
-  return {static_cast<std::uint32_t>(::getpid()), charter, drops};
+ProcessReport Setup::report(const Drops& drops, const seal::Keyring& keyring) const {
+  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint(), drops};
 }
 
 }  // namespace tidelock::server

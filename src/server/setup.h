@@ -5,7 +5,7 @@
 
 #include "config/config.h"
 #include "net/faults.h"
-#include "seal/keys.h"
+#include "seal/key_watch.h"
 #include "server/intake.h"
 #include "server/member.h"
 #include "server/process.h"
@@ -29,13 +29,13 @@ struct Setup {
   [[nodiscard]] Member self() const { return invocation.member; }
   [[nodiscard]] const net::FaultBoard* faults() const { return board ? &*board : nullptr; }
   [[nodiscard]] Intake peer_intake() const;  // For `address`.
-  [[nodiscard]] ProcessReport report(const Drops& drops) const;
+  [[nodiscard]] ProcessReport report(const Drops& drops, const seal::Keyring& keyring) const;
 
   Invocation invocation;
   config::Config config;
   net::Address address;
   Charter charter;
-  seal::Keyring keyring;
+  seal::KeyringWatch keys;  // Each port and door follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;
 };
 

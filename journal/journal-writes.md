@@ -43,7 +43,8 @@ until a descriptor closed, five times each:
 | 600 MB | 93 to 111 ms | 125 to 159 ms | 72 to 78 ms |
 
 A ring is torn down after its process has gone, so it holds the directory's lock until then, and a
-restarted replica waits for that lock.
+restarted replica waits for that lock: 48 ms at the median and 120 ms at most, over 100 kills in
+mid-write, each of which came back verified with every synced entry.
 
 **The price.** The replica's own thread now enters the file system. `Journal::write` took about 30 us
 at the median and 0.1 ms at p99 in the quietest runs, and 60 us and 1 ms in the busiest. By reasoning,

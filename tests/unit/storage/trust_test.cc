@@ -46,6 +46,28 @@ TEST(Trust, ACrashBetweenASyncAndItsMarkerIsStillVerified) {
   EXPECT_EQ(machine.last, Slot{2});
 }
 
+TEST(Trust, TheMarkedWriteIsNeverTrimmedAway) {
+  Machine machine;
+  machine.append(3);
+  machine.snapshot({100}, "from a donor");
+  machine.begin_append(30);  // Starts several segments, each a chance to trim.
+  machine.disk.finish_all();
+
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+}
+
+TEST(Trust, ALossSticksEvenIfTheDiskCannotRecordIt) {
+  Machine machine;
+  machine.append(1);
+  const SimulatedDisk::Image current = machine.disk.copy();
+  machine.tamper([](auto& image) { image.clear(); });
+  machine.disk.fail_after(0);
+  EXPECT_THAT([&] { machine.start(); }, fails_saying("cannot write"));
+
+  machine.tamper([&](auto& image) { image = current; });
+  EXPECT_EQ(machine.start(), Trust::kLost);
+}
+
 TEST(Trust, APowerCutLeavesTheDiskUnprovenUntilItIsVerified) {
   Machine machine;
   machine.append(1);

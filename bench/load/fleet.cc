@@ -72,7 +72,8 @@ void work(Surroundings& around, std::span<const Draws> draws, Share share, Insta
   around.ledger.operations.prepare(records + share.of(workload.preload));
   around.ledger.offers.prepare(records);
   std::size_t heap = kBaseHeap + share.of(workload.preload) * kHeapPerPreload;
-  for (const Population& each : workload.populations) heap += each.count * kHeapPerClient / share.among;
+  for (const Population& each : workload.populations)
+    heap += each.count * kHeapPerClient / share.among;
   warm_heap(heap);
 
   // It is never destroyed: exiting is a quicker way to close its sockets.

@@ -1,0 +1,71 @@
+#include "bench/report/figures.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/bench/notebook.h"
+
+namespace tidelock::bench {
+namespace {
+
+// A second of warm-up and a measured second, with an operation each millisecond that takes one.
+class Figures : public testing::Test {
+ protected:
+  Figures() {
+    for (int ms = -1000; ms < 1000; ++ms) offers_.push_back({at(ms), at(ms), at(ms + 1)});
+  }
+
+  Offer& due_at(int ms) { return offers_.at(ms + 1000); }
+  void stall(int from, int to) {
+    for (int ms = from; ms < std::min(to, 1000); ++ms) due_at(ms).completed = at(to);
+  }
+  LoadFigures measure() {
+    return measure_load({.facts = {.start = at(0), .ended = at(3000)}, .offers = {offers_}}, 1s);
+  }
+
+ private:
+  std::vector<Offer> offers_;
+};
+
+TEST_F(Figures, TheWarmUpIsNotMeasured) {
+  stall(-500, -100);
+  const LoadFigures figures = measure();
+  EXPECT_EQ(figures.latency.count, 1000);
+  EXPECT_EQ(figures.latency.max, 1ms);
+  EXPECT_EQ(figures.longest_stall, 1ms);
+}
+
+TEST_F(Figures, LatencyRunsFromWhenAnOperationWasDueHoweverLateItWasSent) {
+  due_at(10) = {at(10), at(50), at(51)};
+  EXPECT_EQ(measure().latency.max, 41ms);
+  EXPECT_EQ(measure().lateness.max, 40ms);
+}
+
+TEST_F(Figures, AnOperationThatNeverCompletesCountsUntilTheRunEnded) {
+  for (int ms = 0; ms < 11; ++ms) due_at(ms * 10).completed = kNever;
+  const LoadFigures figures = measure();
+  EXPECT_EQ(figures.completed, 989);
+  EXPECT_EQ(figures.latency.p50, 1ms);
+  EXPECT_EQ(figures.latency.p99, 2900ms);
+  EXPECT_EQ(figures.latency.max, 3000ms);
+}
+
+TEST_F(Figures, AStallIsNotCutShortByTheEndOfTheMeasuredTime) {
+  stall(200, 260);
+  EXPECT_EQ(measure().longest_stall, 60ms);
+  stall(990, 1500);
+  EXPECT_EQ(measure().longest_stall, 510ms);
+}
+
+TEST_F(Figures, RecoveryLastsThroughARelapseButNotIntoTheNextFault) {
+  const std::vector<Strike> strikes{{.at = 100ms}, {.at = 700ms}, {.at = 900ms}};
+  stall(100, 150);
+  stall(310, 350);
+  stall(700, 790);
+  const std::vector<Window> timeline = measure().timeline;
+  EXPECT_EQ(recovery_from(strikes[0], strikes, timeline), 300ms);
+  EXPECT_EQ(recovery_from(strikes[1], strikes, timeline), 100ms);
+  EXPECT_EQ(recovery_from(strikes[2], strikes, timeline), 0ms);
+}
+
+}  // namespace
+}  // namespace tidelock::bench

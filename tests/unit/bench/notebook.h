@@ -1,0 +1,108 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/check/checker.h"
+
+namespace tidelock::bench {
+
+// When a request was first sent and when it was answered, in milliseconds.
+struct During {
+  int sent = 0;
+  int answered = 0;
+};
+
+inline Instant at(int millis) { return Instant(1h + 1ms * millis); }
+
+// A history of one name, written by hand. Every lease has a TTL of a second. Each method returns
+// its record, to be doctored.
+class Notebook {
+ public:
+  Notebook() { records_.reserve(100); }
+
+  Operation& granted(During when, std::uint64_t token, std::uint16_t limit = leases::kExclusive) {
+    Operation& record = add(when, Kind::kAcquire, Outcome::kGranted, token);
+    record.limit = limit;
+    record.believed_until = at(when.sent + 990);
+    return record;
+  }
+  Operation& queued(During when, std::uint64_t place) {
+    Operation& record = add(when, Kind::kAcquire, Outcome::kQueued, 0);
+    record.place = {place};
+    record.wait = ShortMillis(5000);
+    return record;
+  }
+  Operation& confirmed(During when, std::uint64_t place, std::uint64_t token) {
+    Operation& record = granted(when, token);
+    record.kind = Kind::kConfirm;
+    record.place = {place};
+    return record;
+  }
+  Operation& unanswered(int sent, Kind kind, std::uint64_t token = 0) {
+    Operation& record = add({sent}, kind, Outcome::kUnknown, token);
+    record.answered = kNever;
+    return record;
+  }
+  Operation& renewed(During when, std::uint64_t token) {
+    believe(token, at(when.sent + 990));
+    return add(when, Kind::kRenew, Outcome::kRenewed, token);
+  }
+  Operation& found_gone(During when, std::uint64_t token) {
+    believe(token, at(when.answered));
+    return add(when, Kind::kRenew, Outcome::kGone, token);
+  }
+  Operation& released(During when, std::uint64_t token) {
+    believe(token, at(when.sent));
+    return add(when, Kind::kRelease, Outcome::kReleased, token);
+  }
+  Operation& saw_free(During when) { return add(when, Kind::kGet, Outcome::kRead, 0); }
+  Operation& saw_held(During when, std::uint64_t token, std::uint16_t limit = leases::kExclusive) {
+    Operation& record = add(when, Kind::kGet, Outcome::kRead, token);
+    record.seen = {.holders = 1, .limit = limit};
+    return record;
+  }
+  Operation& busy(During when, std::uint64_t token, std::uint16_t limit = leases::kExclusive) {
+    Operation& record = saw_held(when, token, limit);
+    record.kind = Kind::kAcquire;
+    record.outcome = Outcome::kBusy;
+    return record;
+  }
+
+  [[nodiscard]] Findings check(Duration uncertainty = {}) const {
+    return check_history({records_}, 2, {uncertainty});
+  }
+  [[nodiscard]] std::vector<std::string_view> breaches(Duration uncertainty = {}) const {
+    const Findings findings = check(uncertainty);
+    std::vector<std::string_view> names;
+    for (std::size_t i = 0; i < kBreachNames.size(); ++i) {
+      names.insert(names.end(), findings.counts[i], kBreachNames[i]);
+    }
+    return names;
+  }
+
+ private:
+  Operation& add(During when, Kind kind, Outcome outcome, std::uint64_t token) {
+    return records_.emplace_back(
+        Operation{.began = at(when.sent),
+                  .sent = at(when.sent),
+                  .answered = at(when.answered),
+                  .token = {token},
+                  .client = static_cast<std::uint32_t>(records_.size() + 1),
+                  .ttl = ShortMillis(1000),
+                  .limit = leases::kExclusive,
+                  .kind = kind,
+                  .outcome = outcome});
+  }
+  void believe(std::uint64_t token, Instant until) {
+    for (Operation& record : records_) {
+      if (record.outcome == Outcome::kGranted && record.token == Token{token}) {
+        record.believed_until = until;
+      }
+    }
+  }
+
+  std::vector<Operation> records_;
+};
+
+}  // namespace tidelock::bench

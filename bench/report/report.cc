@@ -204,6 +204,10 @@ std::string Report::summary() const {
       "checked     {records_checked} records: {violations} violations, {live_leases_lost} live "
       "leases lost; {preloads_seen_held} sampled preloads still held\n",
       values);
+  if (load.lateness.p99 > load.latency.p99 / 4) {
+    text +=
+        "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
+  }
   for (const Violation& violation : findings.examples) text += describe(violation, *this);
   return text;
 }

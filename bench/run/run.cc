@@ -54,8 +54,7 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
   const Instant end = start + workload.length;
   Instant last_read;
   Instant weigh_at;
-  while (!fleet.finished() ||
-         (saboteur.awaits_return() && net::now() < end + kLastReturnPatience)) {
+  while (!fleet.finished() || (!saboteur.finished() && net::now() < end + kLastReturnPatience)) {
     // Asking may take all its patience, which must not make the next step late.
     const Instant now = net::now();
     const Instant edge = now < start ? start : now < end ? end : kNever;

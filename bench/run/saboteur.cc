@@ -37,7 +37,8 @@ void Saboteur::observe(const server::ClusterStatus& status) {
     const Member replica = server::replica_member(i);
     if (status.replicas[i]) voting_[i] = status.replicas[i]->status.voting;
     if (cluster_.pid(replica) == 0 && !afflicted(replica)) {
-      throw Error("{} has died, though no fault struck it", replica.name());
+      throw Error("{} has died, though no fault struck it: {}", replica.name(),
+                  cluster_.last_words(replica));
     }
   }
   std::erase_if(returns_, [&](Return& each) { return has_returned(each, status); });

@@ -21,6 +21,7 @@ class Saboteur {
 
   [[nodiscard]] Instant next_step() const;
   [[nodiscard]] bool awaits_return() const { return !returns_.empty(); }
+  [[nodiscard]] bool finished() const { return planned_.empty() && returns_.empty(); }
   [[nodiscard]] std::vector<Strike> strikes(Instant ended) const;
 
  private:

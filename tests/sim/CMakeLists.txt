@@ -4,3 +4,5 @@ tidelock_library(sim tidelock_client tidelock_support absl::flat_hash_map absl::
 find_package(CLI11 REQUIRED)
 add_executable(tidelock-sim main.cc)
 target_link_libraries(tidelock-sim PRIVATE tidelock_sim CLI11::CLI11)
+
+tidelock_test(sim tidelock_sim)

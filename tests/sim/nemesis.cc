@@ -14,6 +14,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"one kind of message lost", &Nemesis::lose_one_kind_of_message},
       {"leader starved of stamps", &Nemesis::starve_leader},
       {"false hint of death", &Nemesis::lie_about_death},
+      {"message for another role", &Nemesis::misdirect},
       {"pause", &Nemesis::pause},
       {"crash", &Nemesis::crash},
       {"power cut", &Nemesis::cut_power},
@@ -107,6 +108,11 @@ void Nemesis::lie_about_death() {
   for (ReplicaHost& replica : cluster_.replicas()) {
     if (random_.chance(0.7)) replica.hint_unreachable(supposedly_dead);
   }
+}
+
+void Nemesis::misdirect() {
+  const auto bytes = std::make_shared<const Bytes>(wire::encode(Message(Votes{})));
+  world_.network.send({any_server().address(), any_replica().address(), bytes});
 }
 
 // ---- Processes

@@ -30,6 +30,7 @@ class Nemesis {
   void lose_one_kind_of_message();
   void starve_leader();
   void lie_about_death();
+  void misdirect();
   // Processes.
   void pause();
   void crash();

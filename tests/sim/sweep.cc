@@ -54,7 +54,7 @@ void live_through(Cluster& cluster) {
 
 }  // namespace
 
-Run run(const Plan& plan) {
+Outcome run(const Plan& plan) {
   running_seed = plan.seed;
   try {
     Cluster cluster(plan);
@@ -72,7 +72,7 @@ Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads) {
   std::atomic<std::uint64_t> taken = 0;
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < count; index = taken++) {
-      const Run one = run(Plan::draw(first_seed + index));
+      const Outcome one = run(Plan::draw(first_seed + index));
       const std::scoped_lock lock(mutex);
       ++result.seeds;
       result.simulated += one.simulated;

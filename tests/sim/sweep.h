@@ -12,14 +12,14 @@
 
 namespace tidelock::sim {
 
-struct Run {
+struct Outcome {
   std::optional<std::string> violation;
   Probes probes;
   std::uint64_t fingerprint = 0;  // Of every packet and its time.
   Duration simulated{};
 };
 
-[[nodiscard]] Run run(const Plan& plan);
+[[nodiscard]] Outcome run(const Plan& plan);
 
 struct Sweep {
   static constexpr std::size_t kMaxViolations = 50;  // Then it stops early.

@@ -90,9 +90,12 @@ void troubled_leader(Cluster& cluster) {
     trouble(cluster, leader);
     return expect_steady_service(cluster, "a troubled leader");
   }
-  leader.slow_disk(cluster.world().plan.settings.failure_timeout * random.one_of({4, 40}));
-  cluster.eventually("a leader with a slow disk is replaced",
-                     [&] { return &cluster.leader() != &leader; });
+  // The storm may have made the followers patient. That wears off within 900 timeouts.
+  const Duration timeout = cluster.world().plan.settings.failure_timeout;
+  leader.slow_disk(timeout * random.one_of({4, 40}));
+  cluster.eventually(
+      "a leader with a slow disk is replaced", [&] { return &cluster.leader() != &leader; },
+      900 * timeout);
   expect_steady_service(cluster, "a replica with a slow disk");
 }
 

@@ -1,0 +1,111 @@
+// Time, belief and retries. The numbers are those of docs/simulator.md.
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// Counterexample 10. Today's sequencer never stamps backwards, so this log is written by hand.
+TEST(LeaseTime, GainsNothingFromReadingsThatGoBackOrFromOverlappingSessions) {
+  Reference machine({});
+  const auto time_after = [&](Duration reading) {
+    return machine.execute(Stamped{wire::encode(BatchHeader{reading})}).lease_time;
+  };
+  machine.execute(Session{});
+  time_after(0ms);
+  EXPECT_EQ(time_after(100ms), 100ms);
+  EXPECT_EQ(time_after(50ms), 100ms);
+  EXPECT_EQ(time_after(100ms), 100ms);
+
+  machine.execute(Session{});
+  EXPECT_EQ(time_after(150ms), 100ms);
+  EXPECT_EQ(time_after(160ms), 110ms);
+}
+
+// Counterexample 11.
+TEST(Belief, AWaiterThatConfirmsLateGetsAWholeTtlFromThen) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
+  const CallPtr first = cluster.await(ada.acquire("printer"));
+  const CallPtr second = bob.acquire("printer", {.ttl = 1s, .wait = 5s});
+  cluster.run_for(10ms);
+  const CallPtr third = cluster.add_client().acquire("printer", {.wait = 5s});
+
+  bob.pause();
+  ada.release(first->holding());
+  cluster.run_for(400ms);
+  bob.resume();
+  ASSERT_TRUE(cluster.await(second)->granted());
+  cluster.run_for(900ms);
+  EXPECT_TRUE(bob.believes(*second));
+
+  EXPECT_TRUE(cluster.await(third)->granted());
+  EXPECT_FALSE(bob.believes(*second));
+}
+
+TEST(Belief, EndsBeforeTheLeaseHoweverLateTheGrantArrived) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.acquire("scanner"));
+  Trap& replies = cluster.trap(to(ada));
+  const CallPtr first = ada.acquire("printer", {.ttl = 1s});
+  cluster.run_for(700ms);
+  replies.release();
+  ASSERT_TRUE(cluster.await(first)->granted());
+
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer", {.wait = 5s}))->granted());
+  EXPECT_FALSE(ada.believes(*first));
+}
+
+// Counterexample 12.
+TEST(Retries, AWriteWhoseResultWasEvictedIsUnknownRatherThanNotExecuted) {
+  Cluster cluster({.limits = {.client_idle = 1s}});
+  ClientHost& ada = cluster.add_client({.retry_for = 500ms, .resolve_for = 1h});
+  cluster.await(ada.acquire("scanner"));
+  Trap& replies = cluster.trap(to(ada));
+  const CallPtr call = ada.acquire("printer");
+  run_until_sprung(cluster, replies);
+  cluster.trap(from(ada));
+  cluster.run_for(3s);
+  cluster.calm();
+
+  EXPECT_EQ(cluster.await(call)->reply->outcome, client::Outcome::kUnknown);
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->as<leases::Busy>());
+}
+
+TEST(Retries, AWriteThatWasReportedNotExecutedIsBarredWhenItArrives) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client({.retry_for = 100ms});
+  cluster.await(ada.acquire("scanner"));
+  Trap& copies = cluster.trap(from(ada));
+  const CallPtr call = ada.acquire("printer");
+  cluster.run_for(99ms);
+  copies.lift();
+  cluster.trap(stamp_of("printer"));
+  ASSERT_EQ(cluster.await(call)->reply->outcome, client::Outcome::kNotExecuted);
+
+  cluster.calm();
+  copies.replay();
+  cluster.run_for(10ms);
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+}
+
+TEST(Retries, TheOriginalResultSurvivesInSnapshots) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 1, .log_tail_bytes = 0}});
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.acquire("scanner"));
+  Trap& replies = cluster.trap(to(ada));
+  const CallPtr call = ada.acquire("printer");
+  run_until_sprung(cluster, replies);
+  cluster.trap(from(ada));
+  cluster.run_for(200ms);
+
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  cluster.heal();
+  EXPECT_TRUE(cluster.await(call)->granted());  // A second execution would find it busy.
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,190 @@
+// Replicas that come back with less than they had. The numbers are those of docs/simulator.md.
+#include <gmock/gmock.h>
+
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+void run_until_voting(Cluster& cluster, const ReplicaHost& replica) {
+  cluster.run_until("it votes again", [&] { return replica.status().voting; });
+}
+
+// Counterexample 3.
+TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& candidate = cluster.follower(0);
+  ReplicaHost& amnesiac = cluster.follower(1);
+  ReplicaHost& waverer = cluster.follower(2);
+
+  // Three suspect the leader. The amnesiac promises, and the candidate dozes off with that promise.
+  Trap& silence = cluster.trap(from(leader) && to(candidate, amnesiac, waverer));
+  Trap& question = cluster.trap(carrying<StartViewChange>() && from(candidate) && !to(amnesiac));
+  Trap& promise = cluster.trap(carrying<DoViewChange>() && to(candidate));
+  run_until_sprung(cluster, promise);
+  promise.release();
+  cluster.run_for(1ms);
+  candidate.pause();
+  cluster.trap(touching(candidate) && !touching(waverer));
+
+  // The amnesiac is verified in a view below the one that it promised, and helps to save a write.
+  amnesiac.wipe();
+  amnesiac.start();
+  silence.lift();
+  run_until_voting(cluster, amnesiac);
+  cluster.run_for(20ms);
+  ASSERT_LT(amnesiac.status().standing.promised, candidate.status().standing.promised);
+  cluster.trap(touching(waverer) && !touching(candidate));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  cluster.run_for(300ms);
+
+  // The waverer's promise would be the third, and none of the three knows of Ada.
+  question.lift();
+  candidate.resume();
+  cluster.run_for(100ms);
+  EXPECT_EQ(waverer.status().standing.promised, candidate.status().standing.promised);
+  EXPECT_NE(candidate.status().phase, Phase::kLeading);
+
+  cluster.heal();
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+// Counterexample 4.
+TEST(Restart, AWipedVoterDoesNotRecoverFromPeersWhoMissedItsVote) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& witness = cluster.follower(0);
+  ReplicaHost& amnesiac = cluster.follower(1);
+  cluster.trap(stamp_of("Ada") && !to(leader, witness, amnesiac));
+  Trap& its_vote = cluster.trap(from(amnesiac) && carrying<Votes>());
+  const SingleAttempt ada(cluster, cluster.add_client(), "Ada");
+  cluster.run_for(20ms);
+  ASSERT_FALSE(ada.call->ended());
+
+  leader.pause();
+  witness.pause();
+  amnesiac.wipe();
+  amnesiac.start();
+  cluster.run_for(1s);
+  EXPECT_EQ(&cluster.leader(), &leader);  // The other two and the amnesiac are no quorum.
+  EXPECT_EQ(amnesiac.status().standing.trust, Trust::kLost);
+
+  its_vote.release();
+  ASSERT_TRUE(cluster.await(ada.call)->granted());  // The old vote completes her quorum.
+  cluster.heal();
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, ada.call));
+}
+
+// Counterexample 5, continued.
+TEST(Restart, MessagesForAFormerIncarnationNeitherVerifyNorDisplaceTheNext) {
+  Cluster cluster;
+  ReplicaHost& replica = cluster.follower(1);
+  Trap& promises = cluster.trap(from(replica) && carrying<DoViewChange>());
+  Trap& start_view = cluster.trap(to(replica) && carrying<StartView>());
+  cluster.leader().crash();
+  run_until_sprung(cluster, start_view);
+  ASSERT_TRUE(promises.sprung());
+  cluster.heal();
+  cluster.settle();
+
+  replica.wipe();
+  replica.start();
+  Trap& renewal = cluster.trap(from(replica) && carrying<SyncReply>());
+  start_view.replay();
+  cluster.run_for(50ms);
+  EXPECT_EQ(replica.status().standing.trust, Trust::kLost);
+
+  renewal.lift();
+  run_until_counted(cluster, Event::kViewRenewed);
+  promises.replay();
+  run_until_voting(cluster, replica);
+}
+
+// Counterexample 9.
+TEST(Restart, AnOldDirectoryIsNotTrustedThoughTheMachineNeverRebooted) {
+  Cluster cluster({.settings = {.group = {3}}});
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& restored = cluster.follower(0);
+  const ReplicaHost::DiskImage backup = restored.copy_disk();
+  cluster.trap(to(cluster.follower(1)));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+
+  leader.crash();
+  restored.roll_back(backup);
+  restored.start();
+  cluster.calm();
+  cluster.trap(stamp_of("printer"));
+  cluster.run_for(1s);
+  EXPECT_EQ(restored.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(restored.status().phase, Phase::kLeaderless);
+
+  cluster.heal();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Restart, AnyMajorityResumesByItselfAfterAllFiveProcessesCrash) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  for (const int index : {0, 2, 4}) cluster.replicas()[index].start();
+
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Restart, AfterAPowerCutFourWaitForTheFifthAndThenNothingIsLost) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+  for (const int index : {0, 1, 2, 3}) cluster.replicas()[index].start();
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.replicas()[0].status().waiting_for, testing::ElementsAre(4));
+
+  cluster.replicas()[4].start();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Restart, AnOperatorCanVouchForDisksWhenTheOthersWillNeverReturn) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+  for (const int index : {0, 1, 2}) cluster.replicas()[index].start();
+  const CallPtr bob = cluster.add_client().acquire("printer");
+  for (const int index : {0, 1, 2}) {
+    cluster.run_for(500ms);
+    EXPECT_FALSE(bob->ended());
+    cluster.replicas()[index].vouch();
+  }
+
+  EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
+}
+
+TEST(CatchUp, ALaggardFinishesThoughItsDonorDiesAndTheLeaderChanges) {
+  Cluster cluster({.settings = {.repair_window_slots = 8, .fetch_window = 2, .snapshot_after_bytes = 4096, .log_tail_bytes = 0}});
+  ReplicaHost& laggard = cluster.follower(3);
+  ReplicaHost& donor = cluster.follower(0);
+  laggard.crash();
+  ClientHost& ada = cluster.add_client();
+  for (int i = 0; i < 100; ++i) {
+    cluster.await(ada.acquire(fmt::format("job/{}", i), {.value = Bytes(200, 'v')}));
+  }
+
+  Trap& later_chunks =
+      cluster.trap(from(donor) && carrying<Chunk>([](const Chunk& it) { return it.index > 3; }));
+  laggard.start();
+  run_until_sprung(cluster, later_chunks);
+  donor.crash();
+  cluster.leader().crash();
+  run_until_voting(cluster, laggard);
+
+  EXPECT_GE(laggard.status().events[Event::kDonorChanged], 1);
+  EXPECT_EQ(laggard.status().events[Event::kSnapshotFetched], 1);
+  EXPECT_TRUE(cluster.await(ada.acquire("job/0"))->as<leases::Busy>());  // It needs all three.
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,55 @@
+// Words for telling stories. The invariants watch every step of a story, so its own expectations
+// need only show that it went as told.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "sim/cluster.h"
+
+namespace tidelock::sim {
+
+using nopaxos::Event;
+using nopaxos::Trust;
+using Phase = nopaxos::ReplicaStatus::Phase;
+
+// The stamps, first sent or repaired, of a request that has this text in it.
+inline Filter stamp_of(std::string_view text) {
+  return carrying<nopaxos::Stamp>(
+      [text](const nopaxos::Stamp& stamp) { return stamp.batch.find(text) != ByteView::npos; });
+}
+
+// Asks for "printer" once only: every retry is lost until the trap is lifted.
+struct SingleAttempt {
+  SingleAttempt(Cluster& cluster, ClientHost& client, std::string_view signature)
+      : call(client.acquire("printer", {.value = Bytes(signature)})),
+        retries(cluster.trap(from(client) && Filter{[signature, sent = false](const Packet& packet) mutable {
+          return packet.bytes->find(signature) != Bytes::npos && std::exchange(sent, true);
+        }})) {}
+
+  CallPtr call;
+  Trap& retries;
+};
+
+inline void run_until_counted(Cluster& cluster, Event event) {
+  const std::uint64_t before = cluster.count(event);
+  cluster.run_until(nopaxos::kEventNames[static_cast<std::size_t>(event)],
+                    [&] { return cluster.count(event) > before; });
+}
+
+inline void run_until_sprung(Cluster& cluster, const Trap& trap) {
+  cluster.run_until("the trap is sprung", [&] { return trap.sprung(); });
+}
+
+inline void run_until_deposed(Cluster& cluster, const ReplicaHost& leader) {
+  cluster.run_until("another leads", [&] { return &cluster.leader() != &leader; });
+}
+
+// Whether the service tells a stranger that the lease which `call` won is still current.
+inline bool still_held(Cluster& cluster, const CallPtr& call) {
+  const client::Belief& belief = call->holding().belief();
+  const CallPtr answer =
+      cluster.await(cluster.add_client().read(leases::Validate{belief.name, belief.token}));
+  return answer->as<leases::Validity>() != nullptr && answer->as<leases::Validity>()->current;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,40 @@
+#include "sim/sweep.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+namespace tidelock::sim {
+namespace {
+
+// Always the same seeds, as many as take about a minute on this machine.
+std::uint64_t seeds_for(unsigned cores) {
+#ifdef __SANITIZE_ADDRESS__
+  return std::clamp(100U * cores, 400U, 1000U);
+#else
+  return std::clamp(1000U * cores, 2000U, 8000U);
+#endif
+}
+
+TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
+  const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  const Sweep result = sweep(1, seeds_for(cores), cores);
+
+  for (const auto& [seed, violation] : result.violations) {
+    ADD_FAILURE() << "tidelock-sim --seed " << seed << " --trace\n" << violation;
+  }
+  EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
+}
+
+TEST(Sweep, ASeedReplaysExactly) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Outcome first = run(Plan::draw(seed));
+    const Outcome again = run(Plan::draw(seed));
+    EXPECT_EQ(first.fingerprint, again.fingerprint);
+    EXPECT_EQ(first.probes.counts(), again.probes.counts());
+    EXPECT_NE(first.fingerprint, run(Plan::draw(seed + 10)).fingerprint);
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,147 @@
+// From one leader, or sequencer, to the next. The numbers are those of docs/simulator.md.
+#include <set>
+
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// Counterexample 5.
+TEST(ViewChange, AReplayedStartViewDoesNotCutBackALiveLog) {
+  Cluster cluster;
+  ReplicaHost& first_leader = cluster.leader();
+  ReplicaHost& follower = cluster.follower(1);
+  Trap& start_view = cluster.trap(to(follower) && carrying<StartView>());
+  first_leader.crash();
+  run_until_sprung(cluster, start_view);
+  start_view.lift();
+  cluster.heal();
+  cluster.settle();
+
+  cluster.trap(to(follower) && carrying<Sync>());  // It votes for Ada, not knowing that it counted.
+  ASSERT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+  const Slot voted_for = cluster.saved().end();
+  cluster.trap(to(follower) && carrying<Stamp>());
+  start_view.replay();
+  cluster.run_for(5ms);
+
+  EXPECT_GE(follower.status().end, voted_for);
+}
+
+// Counterexample 6.
+TEST(ViewChange, ALaggardDoesNotClaimAViewWhoseLogItLacks) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& laggard = cluster.follower(3);
+  const View old_view = laggard.status().standing.last_normal;
+  cluster.trap(to(laggard) && carrying<Stamp>());
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+
+  Trap& entries = cluster.trap(to(laggard) && carrying<LogEntry>());
+  cluster.trap(carrying<StartView>() && !to(laggard));  // Nobody else even begins the new view.
+  leader.crash();
+  run_until_sprung(cluster, entries);
+  EXPECT_GT(laggard.status().standing.promised, old_view);
+  EXPECT_EQ(laggard.status().standing.last_normal, old_view);
+
+  cluster.leader().crash();  // Every one of the last three is needed now.
+  cluster.calm();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(ViewChange, ADeposedLeaderUndoesWhatOnlyItExecuted) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ClientHost& client = cluster.add_client();
+  cluster.await(client.acquire("scanner"));
+  cluster.trap(stamp_of("Ada") && !to(leader));
+  Trap& isolation = cluster.trap(from(leader));
+  const SingleAttempt ada(cluster, client, "Ada");
+  run_until_deposed(cluster, leader);
+  const CallPtr bob = cluster.await(cluster.add_client().acquire("printer"));
+  ASSERT_TRUE(bob->granted());
+
+  isolation.lift();
+  cluster.settle();
+  EXPECT_EQ(leader.status().events[Event::kSpeculationUndone], 1);
+}
+
+// Counterexample 13.
+TEST(ViewChange, ALeaderThatSleptForThreeTtlsExpiresNothingAndAnswersNobody) {
+  constexpr leases::Millis kTtl = 600ms;
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  const CallPtr lease = cluster.await(ada.acquire("printer", {.ttl = kTtl, .auto_renew = true}));
+  ReplicaHost& old_leader = cluster.leader();
+  SequencerHost& old_sequencer = cluster.sequencer();
+  old_leader.pause();
+  old_sequencer.pause();
+  cluster.run_for(3 * kTtl);
+  ASSERT_NE(&cluster.leader(), &old_leader);
+
+  // The two wake up in a world of their own, with Bob. To them, Ada has stopped renewing.
+  ClientHost& bob = cluster.add_client();
+  const Filter inside = from(old_leader, old_sequencer, bob);
+  const Filter inwards = to(old_leader, old_sequencer, bob);
+  Trap& partition = cluster.trap((inside && !inwards) || (inwards && !inside));
+  old_leader.resume();
+  old_sequencer.resume();
+  const CallPtr read = bob.read(leases::Get{"printer"});
+  cluster.run_for(2 * kTtl);
+  EXPECT_FALSE(read->ended());
+
+  partition.lift();
+  EXPECT_EQ(cluster.await(read)->as<leases::Lease>()->holder_count, 1);
+  EXPECT_TRUE(ada.believes(*lease));
+}
+
+TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
+  constexpr std::size_t kClients = 100;
+  constexpr std::size_t kInFlight = kClients * leases::kMaxInFlight;
+  Cluster cluster;
+  for (std::size_t i = 0; i < kClients; ++i) cluster.add_client().write(leases::Revoke{"warm-up"});
+  cluster.run_for(20ms);
+
+  // Nothing is answered, and each replica's stamps stop at a different slot.
+  SequencerHost& old_sequencer = cluster.sequencer();
+  const SequencerStatus before = old_sequencer.status();
+  cluster.trap(to(old_sequencer) && carrying<Votes>());
+  std::vector<Trap*> late;
+  for (const ReplicaHost& replica : cluster.replicas()) {
+    const auto is_late = [=, last = before.stamped + 100 * (replica.index() + 1)](const Stamp& it) {
+      return it.session == before.session.number && it.slot > last;
+    };
+    late.push_back(&cluster.trap(to(replica) && from(old_sequencer) && carrying<Stamp>(is_late)));
+  }
+  std::vector<CallPtr> calls;
+  for (std::size_t i = 0; i < kInFlight; ++i) {
+    calls.push_back(cluster.clients()[i % kClients].write(
+        leases::Acquire{fmt::format("job/{}", i), {i}, {.ttl = 1h}}));
+  }
+  cluster.run_for(4ms);  // Less than any client waits before it retries.
+  ASSERT_GE(old_sequencer.status().requests_in_flight, kInFlight);
+  ASSERT_TRUE(std::ranges::none_of(calls, &Call::ended));
+
+  old_sequencer.crash();
+  cluster.standby().take_over(before.session.number);
+  cluster.run_until("the session changes", [&] { return &cluster.sequencer() != &old_sequencer; });
+  for (Trap* stamps : late) stamps->replay();
+  cluster.eventually("every call ends", [&] { return std::ranges::all_of(calls, &Call::ended); });
+  cluster.settle();
+
+  EXPECT_GT(cluster.count(Event::kOldSessionStamp), 0);
+  const Session session = cluster.saved().prefix.session;
+  for (const ReplicaHost& replica : cluster.replicas()) {
+    EXPECT_EQ(replica.logged(session.opened_at)->entry, Entry(session));
+  }
+  std::set<leases::Token> tokens;  // A second execution would have found the name busy.
+  for (const CallPtr& call : calls) {
+    if (const auto* granted = call->as<leases::Granted>()) tokens.insert(granted->token);
+  }
+  EXPECT_EQ(tokens.size(), kInFlight);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,7 +1,7 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all up test test-plain test-sanitized test-fuzz test-spec lint format clean
+.PHONY: all up mutants test test-plain test-sanitized test-fuzz test-spec lint format clean
 
 all:
 	@tools/install build
@@ -34,6 +34,10 @@ test-fuzz:
 test-spec:
 	@tools/install build test
 	@spec/check
+
+mutants:
+	@tools/install build test
+	@tests/mutants/run
 
 lint: all
 	@tools/install lint

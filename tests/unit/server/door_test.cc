@@ -77,7 +77,8 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
 
   const seal::Keyring keyring = seal::Keyring::generate();
   const net::Address address = net::Address::resolve("127.0.0.1:5000");
-  Door door{keyring, *this};
+  Throttle throttle;
+  Door door{keyring, throttle, *this};
   seal::ClientChannel client{keyring.issue(seal::kFirstCredential)};
   nopaxos::ConnectionId connection;
   Instant now{1h};

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kExpectedAlarms = 200'000;
 constexpr Duration kFarthestAlarm = 500ms;  // Bounds how long a stale one takes up room.
+constexpr Duration kFreshFor = 100us;
 constexpr Duration kLongestWait = 5ms;
 
 }  // namespace
@@ -77,6 +78,8 @@ void Crowd::on_alarm(const Alarm& alarm, Instant now) {
   if (household.silent()) return;
   if (household.next_work > now) return set_alarm(household, now);
   revive(household);
+  // A late worker must not retry what has been answered meanwhile, and so make itself later still.
+  if (net::now() > all_read_at_ + kFreshFor) household.endpoint.receive(inbox_);
   advance(household);
 }
 
@@ -98,13 +101,13 @@ void Crowd::advance_stirred() {
   stirred_.clear();
 }
 
-// Datagrams come before timers, so that a late worker does not retry what has been answered.
 void Crowd::turn(Instant limit) {
   advance_stirred();
   limit = std::min(limit, net::now() + kLongestWait);
   const Instant until = std::min(limit, alarms_.quiet_until(limit));
   const std::span<const net::Ready> ready = poller_.wait_until(until);
   const Instant polled = net::now();
+  if (ready.size() < net::Poller::kMaxReady) all_read_at_ = polled;
   for (const net::Ready& each : ready) on_readable(households_[each.token]);
   alarms_.fire(polled, [&](const Alarm& alarm) { on_alarm(alarm, polled); });
 }

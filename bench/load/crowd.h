@@ -64,6 +64,7 @@ class Crowd {
   TimingWheel<Alarm> alarms_;
   net::Poller poller_;
   net::Inbox inbox_;
+  Instant all_read_at_;  // What had arrived by then has been read.
 };
 
 }  // namespace tidelock::bench

@@ -20,6 +20,8 @@ struct Ready {
 // Waits to the microsecond. One thread waits at a time.
 class Poller {
  public:
+  static constexpr std::size_t kMaxReady = 256;
+
   Poller();
 
   // Reports `token` for as long as `fd` is readable, until it is closed or forgotten.
@@ -31,8 +33,6 @@ class Poller {
   std::span<const Ready> wait_until(Instant deadline);  // On the clock of now(), or kNever.
 
  private:
-  static constexpr std::size_t kMaxReady = 256;
-
   Descriptor epoll_;
   std::array<epoll_event, kMaxReady> events_{};
   std::array<Ready, kMaxReady> ready_{};

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "net/udp_socket.h"
+#include "server/huge_pages.h"
 #include "server/init.h"
 #include "server/setup.h"
 
@@ -89,6 +90,7 @@ struct Serve {
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
+    if (kRole != Member::Role::kController) server::use_huge_pages();
     const Member member{kRole, static_cast<std::uint8_t>(index)};
     kRun(server::Setup({member, options.config_file, fault_board}));
     return Exit::kError;

@@ -28,11 +28,9 @@ Address Address::resolve(std::string_view text) {
   if (const int failure = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
     throw Error("cannot resolve the host \"{}\": {}", host, ::gai_strerror(failure));
   }
-  // The resolver's order differs between machines, and all must arrive at the same address.
+  // Machines differ in which family they list first, and must all choose alike: IPv4.
   const addrinfo* chosen = found;
-  for (const addrinfo* each = found; each && chosen->ai_family != AF_INET; each = each->ai_next) {
-    if (each->ai_family == AF_INET) chosen = each;
-  }
+  while (chosen->ai_family != AF_INET && chosen->ai_next) chosen = chosen->ai_next;
   Address address;
   std::memcpy(&address.storage_, chosen->ai_addr, chosen->ai_addrlen);
   ::freeaddrinfo(found);

@@ -29,6 +29,12 @@ bool becomes_readable(int fd, int wait_ms) {
 
 }  // namespace
 
+std::vector<char*> argv_of(std::vector<std::string>& words) {
+  std::vector<char*> argv(words.size() + 1);
+  for (std::size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
+  return argv;
+}
+
 // A tether is a pair of sockets. The descendants inherit one end, and the kernel is told to send
 // SIGKILL to their process group when that end becomes readable, as it does when ours shuts.
 Tether::~Tether() {
@@ -74,8 +80,7 @@ Process Process::start(const Launch& launch, std::optional<int> tether_end) {
 
   std::vector<std::string> words = launch.arguments;
   words.insert(words.begin(), "tidelock");
-  std::vector<char*> argv(words.size() + 1);
-  for (std::size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
+  const std::vector<char*> argv = argv_of(words);
   pid_t pid = 0;
   errno = ::posix_spawn(&pid, launch.program.c_str(), &files, &attributes, argv.data(), environ);
   if (errno != 0) throw Error("cannot run {}: {}", launch.program.string(), net::last_error());

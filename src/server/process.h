@@ -17,6 +17,9 @@ struct Launch {
   std::filesystem::path log;  // Its output is appended here; if empty, it goes where ours does.
 };
 
+// The words as exec takes them. They must outlive the result.
+[[nodiscard]] std::vector<char*> argv_of(std::vector<std::string>& words);
+
 // Kills a process and all its descendants, stopped ones too, when it is destroyed or when we die.
 class Tether {
  public:

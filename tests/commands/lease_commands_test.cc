@@ -7,8 +7,8 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
-#include "net/entropy.h"
 #include "server/local_cluster.h"
+#include "support/temp_folder.h"
 
 namespace tidelock {
 namespace {
@@ -52,14 +52,6 @@ class Command {
   pid_t pid_;
 };
 
-struct Folder {
-  Folder() { create_directories(path); }
-  ~Folder() { remove_all(path); }
-
-  config::Path path =
-      std::filesystem::temp_directory_path() / fmt::format("tidelock-{}", net::system_entropy());
-};
-
 struct LeaseCommands : ::testing::Test {
   LeaseCommands() { cluster.await(&ClusterStatus::healthy); }
 
@@ -75,9 +67,9 @@ struct LeaseCommands : ::testing::Test {
     while (run("get " + name).at("waiter_count") != count) continue;
   }
 
-  Folder folder;
-  LocalCluster cluster{folder.path / "tidelock.toml",
-                       LocalCluster::scratch_config(folder.path),
+  support::TempFolder folder;
+  LocalCluster cluster{folder.path() / "tidelock.toml",
+                       LocalCluster::scratch_config(folder.path()),
                        {.program = TIDELOCK_PROGRAM}};
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 namespace tidelock::server {
 namespace {
@@ -34,6 +35,7 @@ std::optional<Process> Nameplate::find(const net::Address& served) {
       ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &owner, &size) < 0) {
     return std::nullopt;
   }
+  if (owner.uid != ::geteuid()) return std::nullopt;  // Anyone could have taken the name.
   return Process::adopt(owner.pid);
 }
 

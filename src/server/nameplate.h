@@ -8,7 +8,7 @@
 
 namespace tidelock::server {
 
-// Lets others on this machine find the process that serves an address, even while it is frozen.
+// Lets a user's other programs find the process that serves an address, even while it is frozen.
 // Unlike a pid file it cannot go stale: it is a local socket, and the kernel names its owner.
 class Nameplate {
  public:

@@ -79,8 +79,7 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
 
 }  // namespace
 
-CLI::Option* add_duration(CLI::App& app, const std::string& flag, Millis& value,
-                          const std::string& help) {
+CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const std::string& help) {
   const auto parse = [&value, flag](const std::string& text) {
     absl::Duration duration;
     if (!absl::ParseDuration(text, &duration) || duration < absl::ZeroDuration()) {
@@ -93,8 +92,7 @@ CLI::Option* add_duration(CLI::App& app, const std::string& flag, Millis& value,
       ->default_str(value == 0ms ? "" : absl::FormatDuration(absl::FromChrono(value)));
 }
 
-CLI::Option* add_handle(CLI::App& app, const std::string& name, Handle& value,
-                        const std::string& help) {
+CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help) {
   const auto parse = [&value, name](const std::string& text) {
     const std::optional handle = Handle::parse(text);
     if (!handle) throw CLI::ValidationError(name, "it must look like 42-0123456789abcdef");

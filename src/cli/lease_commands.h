@@ -11,10 +11,8 @@ namespace tidelock::cli {
 
 using Json = nlohmann::ordered_json;
 
-CLI::Option* add_duration(CLI::App& app, const std::string& flag, Millis& value,
-                          const std::string& help);
-CLI::Option* add_handle(CLI::App& app, const std::string& name, Handle& value,
-                        const std::string& help);
+CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const std::string& help);
+CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help);
 
 // The flags that every such command has.
 struct Access {

@@ -169,14 +169,17 @@ void parse_burst(Workload& workload, Table& in) {
 
 Workload parse_file(Table top) {
   allow_only(top, Words{"name", "seconds", "warmup_seconds", "preload", "clients", "bursts",
-                        "network", "faults"});
+                        "network", "junk", "faults"});
+  Table junk = top.table("junk");
+  allow_only(junk, Words{"per_second"});
   Table preload = top.table("preload");
   allow_only(preload, Words{"leases"});
   Workload workload{.name = top.text("name"),
                     .length = from_seconds(real(top, "seconds", 0.1, kMaxSeconds, {})),
                     .warmup = from_seconds(real(top, "warmup_seconds", 0, 3600, 0)),
                     .preload = whole(preload, "leases", 0, kLimits.max_leases, 0),
-                    .network = parse_network(top.table("network"))};
+                    .network = parse_network(top.table("network")),
+                    .junk_per_second = real(junk, "per_second", 0, 1e6, 0)};
   for (Table& in : top.tables("clients", 1, kMaxPopulations)) {
     Population population = parse_population(in);
     if (find_population(workload, population.name)) in.reject("name", "unlike the earlier ones");

@@ -118,6 +118,7 @@ struct Workload {
   std::uint32_t preload = 0;
   std::vector<Population> populations;
   net::Weather network;
+  double junk_per_second = 0;
   std::vector<Fault> faults;
 
   [[nodiscard]] double peak_rate() const;

@@ -40,6 +40,7 @@ struct ServerFigures {
   std::uint64_t gaps = 0;
   std::uint64_t noops = 0;
   std::uint64_t views = 0;
+  std::uint64_t dropped = 0;  // Datagrams that were forged, malformed or replayed.
   Duration cpu{};
   std::uint64_t peak_rss = 0;  // These two are in bytes, and of the whole run.
   std::uint64_t peak_disk = 0;

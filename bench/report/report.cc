@@ -90,6 +90,7 @@ void add_servers(const Report& report, Json& out) {
   const double seconds = in_seconds(report.plan.workload.length);
   const Json figures{
       {"gaps_per_second", rounded(static_cast<double>(servers.gaps) / seconds)},
+      {"dropped_per_second", rounded(static_cast<double>(servers.dropped) / seconds)},
       {"noops", servers.noops},
       {"view_changes", servers.views},
       {"server_cpu_us_per_op", per(in_seconds(servers.cpu) * 1e6, report.load.completed)},
@@ -196,6 +197,10 @@ std::string Report::summary() const {
         "servers     {server_cpu_us_per_op} us of CPU an operation; at most {peak_rss_mb} MiB of "
         "memory and {peak_disk_mb} MiB of disk\n",
         values);
+  }
+  if (servers && plan.workload.junk_per_second > 0) {
+    text +=
+        fill("junk        {dropped_per_second} datagrams a second dropped and counted\n", values);
   }
   text += fill(
       "generator   {generator_workers} workers, the busiest {generator_busiest_percent}% busy; "

@@ -55,6 +55,10 @@ void Meter::read(const server::ClusterStatus& status, bool measured) {
     figures_.views += now[Event::kViewStarted] - before[Event::kViewStarted];
   }
   for (const Member member : server::members_of(cluster_.config())) {
+    if (const server::ProcessReport* process = status.process(member)) {
+      const std::uint64_t before = std::exchange(dropped_[process->pid], process->drops.total());
+      if (measured) figures_.dropped += process->drops.total() - before;
+    }
     const pid_t pid = cluster_.pid(member);
     if (pid == 0 || member.role == Member::Role::kController) continue;
     if (const auto cpu = cpu_of(pid)) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bench/load/fleet.h"
+#include "bench/run/junk.h"
 #include "bench/run/meter.h"
 #include "bench/run/saboteur.h"
 #include "net/clock.h"
@@ -104,6 +105,7 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   const Instant ready = net::now();
   const Instant start = ready + kNotice + plan.workload.warmup;
   fleet.start_at(start);
+  const Junk junk(cluster.config(), plan.workload.junk_per_second, plan.recipe.seed);
   Run run = supervise(cluster, fleet, plan.workload, start, sleeper);
   run.setup = ready - began;
   return run;

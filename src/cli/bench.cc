@@ -135,7 +135,8 @@ struct Bench {
 
   [[nodiscard]] bench::Run drive(const bench::Plan& plan, const config::Config& cluster) const {
     fmt::print(
-        "cluster     not the bench's own: [network] and faults of servers are left to you\n");
+        "cluster     not the bench's own: [network], [junk] and faults of servers are left to "
+        "you\n");
     std::optional<std::chrono::system_clock::time_point> start;
     if (start_at) start.emplace(bench::from_seconds(*start_at));
     return run_on_existing_cluster(plan, cluster, {share.first - 1, share.second}, start);

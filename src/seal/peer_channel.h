@@ -53,9 +53,11 @@ class PeerChannel {
 
   void rekey(Keyring keyring);
 
- private:
   // A node, an operator or all replicas, as a header names them.
   using Party = std::uint8_t;
+  static Party party(std::optional<nopaxos::Node> node);
+
+ private:
   static constexpr Party kOperator = nopaxos::kMaxReplicas + nopaxos::kMaxSequencers;
   static constexpr Party kAllReplicas = kOperator + 1;
   static constexpr std::size_t kMaxRunsPerSender = 16;
@@ -71,7 +73,6 @@ class PeerChannel {
     Instant heard_at;
   };
 
-  static Party party(std::optional<nopaxos::Node> node);
   static std::optional<nopaxos::Node> node(Party party);
 
   void seal_to(Party to, ByteView plain, Bytes& out);

@@ -1,0 +1,194 @@
+// Principals and keys, managed from the command line while clients work.
+#include <atomic>
+#include <fstream>
+#include <sstream>
+
+#include "processes/running.h"
+#include "seal/key_file.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Not;
+
+std::string contents_of(const fs::path& file) {
+  return (std::stringstream() << std::ifstream(file).rdbuf()).str();
+}
+
+class Access : public Running {
+ protected:
+  void SetUp() override { start(); }
+
+  Ran patiently(const std::string& arguments) const {
+    return tidelock(arguments + " --timeout 60s");
+  }
+  void add_runners(const std::string& flags) const {
+    ASSERT_THAT(patiently(fmt::format("add-principal runners {} {}", key, flags)),
+                Exits(0, "name=runners"));
+  }
+  Client runner(Millis patience = 60s) const { return Client({file, key, patience, patience}); }
+
+  const std::string key = folder.path() / "runners.key";
+};
+
+// Renews a lease again and again, and expects every renewal to succeed.
+class Renewer {
+ public:
+  explicit Renewer(Client& client)
+      : lease_(client.acquire("jobs/1", {.ttl = 10min}).wait().value()) {}
+
+  void await_more() {
+    const int before = renewals_;
+    EXPECT_TRUE(eventually([&] { return renewals_ > before + 1; }));
+  }
+
+ private:
+  Lease lease_;
+  std::atomic<int> renewals_ = 0;
+  std::jthread thread_{[this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++renewals_) {
+      const auto renewed = lease_.renew().wait();
+      EXPECT_TRUE(renewed) << renewed.failure().message;
+      std::this_thread::sleep_for(2ms);
+    }
+  }};
+};
+
+TEST_F(Access, APrincipalHasItsRightsAndNoOthersUntilItIsRevoked) {
+  add_runners("--hold jobs/ --read status/");
+  const auto as_runner = [&](const std::string& command) {
+    return patiently(command + " --key " + key);
+  };
+  EXPECT_THAT(as_runner("acquire jobs/1 --ttl 10m"), Exits(0, "token="));
+  EXPECT_THAT(as_runner("get status/x"), Exits(0, "holder_count=0"));
+  EXPECT_THAT(as_runner("acquire status/x"), Exits(2, "runners has no right to hold \"status/x\""));
+  EXPECT_THAT(as_runner("list"), Exits(2, "no right to read"));
+  EXPECT_THAT(as_runner("revoke jobs/1"), Exits(2, "no right to admin"));
+
+  EXPECT_THAT(patiently("set-principal runners --admin jobs/ --max-leases 1"),
+              Exits(0, "admin jobs/*"));
+  EXPECT_THAT(as_runner("revoke jobs/1"), Exits(0, "revoked=1"));
+  EXPECT_THAT(as_runner("acquire jobs/2"), Exits(1, "quota of 1 leases"));
+
+  EXPECT_THAT(patiently("revoke-principal runners"), Exits(0, "name=runners"));
+  EXPECT_THAT(as_runner("get jobs/1"), Exits(2, "this key was revoked"));
+  EXPECT_THAT(patiently("principals").output, Not(HasSubstr("runners")));
+}
+
+TEST_F(Access, PrincipalsOutliveARestartOfEveryReplica) {
+  add_runners("--hold jobs/");
+  for (std::uint8_t i = 0; i < 5; ++i) cluster->kill(replica_member(i));
+  for (std::uint8_t i = 0; i < 5; ++i) cluster->start(replica_member(i));
+  EXPECT_TRUE(runner().acquire("jobs/1").wait());
+  EXPECT_EQ(runner().acquire("other").wait().failure().code, Failure::Code::kDenied);
+}
+
+TEST_F(Access, AnotherClientOfThePrincipalCannotTouchALease) {
+  add_runners("--hold jobs/");
+  Client ada = runner(), bob = runner();
+  const Lease lease = ada.acquire("jobs/1", {.ttl = 10min}).wait().value();
+  const Handle guess{bob.get("jobs/1").wait()->holders.at(0).token, 0};
+  EXPECT_EQ(bob.renew(guess).wait().failure().code, Failure::Code::kGone);
+  EXPECT_EQ(bob.release(guess).wait().failure().code, Failure::Code::kGone);
+  EXPECT_EQ(bob.transfer(guess).wait().failure().code, Failure::Code::kGone);
+  EXPECT_TRUE(bob.validate("jobs/1", lease.token()).wait()->current);
+}
+
+TEST_F(Access, ARunningClientFollowsItsRotatedKeyAndTheOldOneStops) {
+  add_runners("--hold jobs/");
+  const std::string stolen = key + ".stolen";
+  fs::copy_file(key, stolen);
+  Client ada = runner();
+  Renewer renewer(ada);
+
+  EXPECT_THAT(patiently(fmt::format("rotate-principal runners {} --grace 1h", key)), Exits(0, ""));
+  EXPECT_THAT(patiently("get jobs/1 --key " + stolen), Exits(0, "holder_count=1"));
+  std::this_thread::sleep_for(2 * seal::PrincipalKeyWatch::kInterval);
+  renewer.await_more();
+
+  EXPECT_THAT(patiently(fmt::format("rotate-principal runners {}", key)), Exits(0, ""));
+  EXPECT_THAT(patiently("get jobs/1 --key " + stolen), Exits(2, "replaced by a newer one"));
+  renewer.await_more();
+}
+
+TEST_F(Access, TheClusterKeyIsRotatedWithoutOneFailedCall) {
+  add_runners("--hold jobs/");
+  Client ada = runner();
+  Renewer renewer(ada);
+
+  EXPECT_THAT(patiently("rotate-cluster-key"), Exits(0, "use the new cluster key"));
+  std::this_thread::sleep_for(2 * seal::KeyringWatch::kInterval);
+  renewer.await_more();
+  EXPECT_THAT(patiently("retire-cluster-key --unused-for 1h"), Exits(1, "clients still use"));
+
+  EXPECT_THAT(patiently("rotate-principal runners " + key), Exits(0, ""));
+  std::this_thread::sleep_for(2 * seal::PrincipalKeyWatch::kInterval);
+  renewer.await_more();
+  EXPECT_THAT(patiently("retire-cluster-key --unused-for 0"), Exits(0, "only the newest"));
+  EXPECT_TRUE(eventually([&] { return patiently("get x").exit == 2; })) << "its key is an old one";
+  EXPECT_THAT(patiently("get x"), Exits(2, "cluster key that was retired"));
+  renewer.await_more();
+  await_health();
+}
+
+TEST_F(Access, ARotationWaitsForEveryServer) {
+  cluster->kill(replica_member(3));
+  EXPECT_THAT(tidelock("rotate-cluster-key --timeout 1s"), Exits(3, "replica 3"));
+  EXPECT_THAT(patiently("retire-cluster-key"), Exits(1, "not in use yet"));
+  cluster->start(replica_member(3));
+  EXPECT_THAT(patiently("rotate-cluster-key"), Exits(0, "use the new cluster key"));
+  await_health();
+}
+
+TEST_F(Access, ARunawayIsSlowedAndToldWhyWhileItsPrincipalsOtherClientsWork) {
+  add_runners("--hold jobs/ --connection-rate 5");
+  Client runaway = runner(500ms), ada = runner();
+  EXPECT_TRUE(eventually([&] {
+    std::vector<Pending<NameInfo>> calls;
+    for (int i = 0; i < 200; ++i) calls.push_back(runaway.get("jobs/1"));
+    EXPECT_TRUE(ada.get("jobs/1").wait());
+    const auto last = calls.back().wait();
+    return !last && last.failure().message.find("over its rate") != std::string::npos;
+  }));
+}
+
+TEST_F(Access, AKeyOfAnotherClusterIsNamedAsTheProblem) {
+  const seal::Keyring foreign = seal::Keyring::generate();
+  seal::write_key_file(key, to_text(foreign.issue(seal::kFirstCredential)));
+  EXPECT_THAT(patiently("get x --key " + key), Exits(2, "does not accept this key"));
+  EXPECT_THAT(patiently("get x --key " + config.cluster_key.string()), Exits(2, "is for servers"));
+
+  config.cluster_key = folder.path() / "foreign.key";
+  seal::write_key_file(config.cluster_key, to_text(foreign));
+  const fs::path mistaken = folder.path() / "mistaken.toml";
+  std::ofstream(mistaken) << config::format(config, mistaken);
+  EXPECT_TRUE(eventually([&] {
+    return tidelock("status -c " + mistaken.string()).output.find("does not accept this key") !=
+           std::string::npos;
+  }));
+}
+
+TEST_F(Access, KeysAreForTheirOwnerAloneAndNoSecretIsEverShown) {
+  add_runners("--hold jobs/");
+  const Handle handle = runner().acquire("jobs/1", {.ttl = 10min}).wait()->detach();
+  std::vector<std::string> secrets{fmt::format("{:016x}", handle.secret),
+                                   std::to_string(handle.secret)};
+  for (const fs::path& each : {config.cluster_key, config.client_key, fs::path(key)}) {
+    EXPECT_EQ(fs::status(each).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+    secrets.push_back(contents_of(each).substr(40, 24));
+  }
+
+  std::string shown = patiently("rotate-cluster-key").output + tidelock("status --json").output;
+  for (const char* read : {"get jobs/1", "list", "principals"}) {
+    shown += patiently(read).output + patiently(read + std::string(" --json")).output;
+  }
+  for (const auto& entry : fs::directory_iterator(folder.path())) {
+    if (entry.path().extension() == ".log") shown += contents_of(entry);
+  }
+  EXPECT_THAT(shown, testing::AllOf(HasSubstr("jobs/1"), HasSubstr("sealing with cluster key")));
+  for (const std::string& secret : secrets) EXPECT_THAT(shown, Not(HasSubstr(secret)));
+}
+
+}  // namespace
+}  // namespace tidelock::server

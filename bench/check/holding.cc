@@ -12,13 +12,9 @@ namespace {
 // what `end_of` says.
 void check_limits(const Story& story, auto end_of, Breach breach, Findings& findings) {
   if (story.tenures.size() < 2) return;
-  std::vector<const Tenure*> by_start;
-  for (const Tenure& tenure : story.tenures) by_start.push_back(&tenure);
-  std::ranges::sort(by_start, {}, [](const Tenure* tenure) { return tenure->grant->answered; });
-
   std::multimap<Instant, const Operation*> present;  // By their end.
   std::multiset<std::uint16_t> limits;
-  for (const Tenure* tenure : by_start) {
+  for (const Tenure* tenure : story.by_answer) {
     const Operation& grant = *tenure->grant;
     while (!present.empty() && !story.clocks.before(grant.answered, present.begin()->first)) {
       limits.erase(limits.find(present.begin()->second->limit));

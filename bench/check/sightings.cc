@@ -77,17 +77,13 @@ bool has_grounds(const Story& story, const Operation& refused) {
 // The oldest holder has been held against each lease already; see Story. Of the others an answer
 // gives only the number.
 void check_holder_counts(const Story& story, Findings& findings) {
-  std::vector<const Tenure*> pending;  // The latest grant first.
-  for (const Tenure& tenure : story.tenures) pending.push_back(&tenure);
-  std::ranges::sort(pending, std::greater(),
-                    [](const Tenure* one) { return one->grant->answered; });
-
+  auto next = story.by_answer.begin();
   std::vector<const Tenure*> held;
   for (const Operation* each : story.operations) {
     if (!each->saw_the_name() || each->seen.holders == 0) continue;
-    for (; !pending.empty() && story.clocks.before(pending.back()->grant->answered, each->sent);
-         pending.pop_back()) {
-      held.push_back(pending.back());
+    while (next != story.by_answer.end() &&
+           story.clocks.before((*next)->grant->answered, each->sent)) {
+      held.push_back(*next++);
     }
     std::erase_if(held, [&](const Tenure* tenure) { return tenure->held_until() < each->sent; });
     const auto certain = std::ranges::count_if(held, [&](const Tenure* tenure) {

@@ -55,6 +55,9 @@ void Story::gather_claims() {
                        .alive = {each->sent, each}});
   }
   std::ranges::sort(tenures, {}, [](const Tenure& tenure) { return tenure.grant->token; });
+  by_answer.reserve(tenures.size());
+  for (const Tenure& tenure : tenures) by_answer.push_back(&tenure);
+  std::ranges::sort(by_answer, {}, [](const Tenure* tenure) { return tenure->grant->answered; });
 }
 
 void Story::hear_from_holders() {

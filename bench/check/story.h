@@ -50,13 +50,15 @@ class Story {
  public:
   // `operations` are in the order in which they were sent.
   Story(std::span<const Operation* const> operations, Clocks clocks);
+  Story(const Story&) = delete;
 
   // The lease with this token, if a client was told of one.
   [[nodiscard]] const Tenure* tenure(Token token) const;
 
   std::span<const Operation* const> operations;
   Clocks clocks;
-  std::vector<Tenure> tenures;  // By token, which is the order in which they were granted.
+  std::vector<Tenure> tenures;           // By token, which is the order in which they were granted.
+  std::vector<const Tenure*> by_answer;  // The same, in the order in which their clients knew.
   std::vector<Waiter> waiters;
   std::vector<const Operation*> doubtful;  // Acquires that may have been granted, unbeknown.
 

@@ -100,6 +100,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     : plan_(plan), machine_(machine) {
   const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
   std::vector<Draws> draws;
+  draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
 
   const std::uint32_t workers = count_workers(plan.workload, machine);

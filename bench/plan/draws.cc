@@ -25,7 +25,7 @@ std::size_t draw_below(std::size_t bound, Random& random) {
 }
 
 Duration draw(Range<Duration> range, Random& random) {
-  return Duration(draw(Range{range.least.count(), range.most.count()}, random));
+  return Duration(draw(Range<Duration::rep>{range.least.count(), range.most.count()}, random));
 }
 
 Draws::Draws(const Population& population, const Names& names)

@@ -30,6 +30,12 @@ bool has_free_ports(const config::Config& config) {
   });
 }
 
+bool holds_data(const config::Replica& replica) {
+  return fs::exists(replica.data) &&
+         std::ranges::any_of(fs::directory_iterator(replica.data),
+                             [](const auto& entry) { return entry.is_regular_file(); });
+}
+
 // Whether `file` has yet to be made. If so, its folder now exists.
 bool prepare_for(const config::Path& file) {
   if (fs::exists(file)) return false;
@@ -65,6 +71,11 @@ bool create_config(const config::Path& file, const config::Config& config) {
 
 bool create_cluster_key(const config::Config& config) {
   if (!prepare_for(config.cluster_key)) return false;
+  // Running servers follow that file, so a new key would cut them off from the rest.
+  if (std::ranges::any_of(config.replicas, holds_data)) {
+    throw Error("{} is missing, but this cluster exists already; copy it from another server",
+                config.cluster_key.string());
+  }
   seal::write_key_file(config.cluster_key, seal::to_text(seal::Keyring::generate()));
   return true;
 }
@@ -77,12 +88,8 @@ bool create_client_key(const config::Config& config) {
 }
 
 bool create_disk(const config::Config& config, std::uint8_t replica) {
+  if (holds_data(config.replicas.at(replica))) return false;
   const storage::PosixDisk::Options options = disk_options(config, replica);
-  if (fs::exists(options.directory)) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(options.directory)) {
-      if (entry.is_regular_file()) return false;
-    }
-  }
   storage::PosixDisk disk(options);
   storage::format(disk, options.owner, net::system_entropy);
   return true;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "processes/running.h"
+#include "seal/key_file.h"
 
 namespace tidelock::server {
 namespace {
@@ -104,9 +105,15 @@ TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {
   start();
   EXPECT_THAT(tidelock("status --config elsewhere.toml"), Exits(2, "elsewhere.toml"));
   EXPECT_THAT(tidelock("controller 1"), Exits(2, "there is no controller 1"));
-  fs::remove(config.cluster_key);
-  ASSERT_THAT(tidelock("init"), Exits(0, "cluster.key"));
-  EXPECT_THAT(tidelock("status"), Exits(3, "does not accept this key"));
+
+  config::Config strangers = config;
+  strangers.cluster_key = folder.path() / "stranger.key";
+  const config::Path strangers_file = folder.path() / "stranger.toml";
+  std::ofstream(strangers_file) << format(strangers, strangers_file);
+  const std::string as_stranger = " --config " + strangers_file.string();
+  EXPECT_THAT(tidelock("init" + as_stranger), Exits(2, "copy it from another server"));
+  seal::write_key_file(strangers.cluster_key, seal::to_text(seal::Keyring::generate()));
+  EXPECT_THAT(tidelock("status" + as_stranger), Exits(3, "does not accept this key"));
 }
 
 }  // namespace

@@ -124,6 +124,7 @@ void Replica::advance_as_leader() {
 }
 
 void Replica::promise(const View& view) {
+  if (view.incarnation != ledger_.view().incarnation) sequencer_.leader_changed();
   ledger_.promise(view);
   leader_.reset();
   candidacy_.reset();
@@ -167,7 +168,9 @@ void Replica::install(const Roster& roster) {
 }
 
 bool Replica::suspects_leader() const {
-  return follower_->watch().suspects() || (normal() && !fetch_ && sequencer_.stalled());
+  // Even before the view is installed: a leader that cannot hear us will never send us its log.
+  const LeaderWatch& watch = follower_->watch();
+  return watch.suspects() || (watch.established() && !fetch_ && sequencer_.stalled());
 }
 
 DoViewChange Replica::describe_log(Round round) const {

@@ -19,6 +19,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"crash", &Nemesis::crash},
       {"power cut", &Nemesis::cut_power},
       {"client restart", &Nemesis::restart_client},
+      {"flood of requests", &Nemesis::flood},
       {"needless take-over", &Nemesis::take_over},
       {"slow sequencer clock", &Nemesis::slow_sequencer_clock},
       {"ambush", &Nemesis::ambush},
@@ -143,6 +144,15 @@ void Nemesis::cut_power() {
 }
 
 void Nemesis::restart_client() { random_.pick(cluster_.clients()).restart(); }
+
+// Enough to fill batches and queues, and to split a slot's results into parts.
+void Nemesis::flood() {
+  ClientHost& client = random_.pick(cluster_.clients());
+  if (client.paused()) return;
+  for (std::size_t calls = random_.below(100); client.open_calls() < calls;) {
+    client.read(leases::List{});
+  }
+}
 
 void Nemesis::take_over() {
   const SessionNumber present = cluster_.saved().prefix.session.number;

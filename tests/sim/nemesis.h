@@ -36,6 +36,7 @@ class Nemesis {
   void crash();
   void cut_power();
   void restart_client();
+  void flood();
   void take_over();
   void slow_sequencer_clock();
   void ambush();

@@ -10,7 +10,7 @@ nopaxos::Settings draw_settings(Random& random) {
   const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
   const auto unanswered = random.one_of<std::size_t>({2, 8, 64, 4096});
   return {
-      .group = {random.one_of<std::uint8_t>({3, 5})},
+      .group = {random.one_of<std::uint8_t>({3, 3, 3, 3, 5, 5, 5, 5, 7})},
       .heartbeat_interval = heartbeat,
       .failure_timeout = heartbeat * random.one_of({6, 8}),
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
@@ -77,6 +77,7 @@ Plan Plan::draw(std::uint64_t seed) {
       .clients = 2 + random.below(4),
       .names = 1 + random.below(4),
       .think_time = std::max(random.one_of<Duration>({10ms, 40ms, 150ms}), least_think_time),
+      .ballast = random.chance(0.1) ? 80U : 0U,
   };
 }
 

@@ -44,6 +44,7 @@ struct Plan {
   std::size_t clients = 0;  // Those that make calls at random,
   std::size_t names = 1;    // on this many names,
   Duration think_time{};    // at most this far apart.
+  std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);

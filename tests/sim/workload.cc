@@ -15,6 +15,10 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     }));
     think(*clients_.back());
   }
+  for (std::size_t i = 0; i < world_.plan.ballast; ++i) {
+    const leases::Terms terms{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
+    clients_.front()->write(leases::Acquire{fmt::format("ballast/{}", i), {}, terms});
+  }
 }
 
 void Workload::stop() {

@@ -84,6 +84,7 @@ void Follower::report(ReplicaIndex leader) const {
                   .normal = ledger_.installed(),
                   .end = log.end(),
                   .last_noop = last_known_noop(),
+                  .hears_sequencer = sequencer_.hears_any(),
                   .doubts_sequencer_clock = sequencer_.doubts_clock(),
                   .sync_sent_at = sync_sent_at_};
   // The leader can compare digests only as far as its own log goes.

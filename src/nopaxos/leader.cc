@@ -46,7 +46,6 @@ void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
   // a session that is never saved would shut out those of the session that goes on.
   if (reply.end > log.end() && ledger_.sync_point() >= log.session().opened_at) {
     gaps_.note_stamped(log.session().number, reply.end);
-    outrun_at_ = context_.now();
   }
   if (reply.vote && log.holds(*reply.vote)) peer.matched = std::max(peer.matched, reply.vote->slot);
   send_noops(from);
@@ -125,7 +124,11 @@ bool Leader::lost_majority() const {
   return supporters + 1 < context_.settings.group.majority();
 }
 
-bool Leader::outrun() const { return recently(outrun_at_); }
+bool Leader::peer_hears_sequencer() const {
+  return 0 < count_peers([&](ReplicaIndex, const Peer& peer) {
+           return recently(peer.heard_at) && peer.reply.hears_sequencer;
+         });
+}
 
 bool Leader::may_renew() const {
   const std::size_t voters = count_peers([&](ReplicaIndex, const Peer& peer) {

@@ -18,8 +18,7 @@ class Leader {
   void sync();
 
   [[nodiscard]] bool lost_majority() const;
-  // Whether a follower has just had stamps that this leader had not.
-  [[nodiscard]] bool outrun() const;
+  [[nodiscard]] bool peer_hears_sequencer() const;
   // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
   // must not use a renewal to depose its successor.
   [[nodiscard]] bool may_renew() const;
@@ -51,7 +50,6 @@ class Leader {
   Instant started_at_;
   std::array<Peer, kMaxReplicas> peers_{};
   Instant heartbeat_at_;
-  Instant outrun_at_;
   Slot end_at_last_sync_;
 };
 

@@ -99,6 +99,7 @@ struct SyncReply {
   std::optional<Mark> vote;
   Slot end;
   Slot last_noop;  // It knows of every no-op up to this one.
+  bool hears_sequencer = false;
   bool doubts_sequencer_clock = false;
   Instant sync_sent_at;  // Echoed, so that a leader that was paused can tell old replies.
 };

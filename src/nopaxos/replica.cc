@@ -55,6 +55,7 @@ Instant Replica::advance(Instant now) {
   context_.patience.relax(context_.now());
   ledger_.note_syncs();
   sequencer_.advance();
+  if (follower_ || adoption_) sequencer_.excuse_stall();
 
   if (follower_) advance_as_follower();
   if (leader_) advance_as_leader();

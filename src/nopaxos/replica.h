@@ -74,7 +74,6 @@ class Replica {
   void stand(ViewNumber number);
   void resign();
   void install(const Roster& roster);
-  [[nodiscard]] bool suspects_leader() const;
   [[nodiscard]] DoViewChange describe_log(Round round) const;
 
   Context context_;

@@ -27,8 +27,8 @@ void Replica::on_suspicion(ReplicaIndex from, const Suspicion& suspicion) {
 void Replica::on_start_view_change(const StartViewChange& question) {
   if (question.view < ledger_.view()) return;
   if (question.view > ledger_.view()) {
-    const bool has_working_leader =
-        leader_ || (follower_ && follower_->watch().established() && !suspects_leader());
+    const bool has_working_leader = leader_ || (follower_ && follower_->watch().established() &&
+                                                !follower_->watch().suspects());
     if (has_working_leader && question.view.leader != ledger_.view().leader) return;
     promise(question.view);
   }
@@ -58,7 +58,7 @@ void Replica::advance_as_follower() {
   }
   follower_->advance();
 
-  if (!suspects_leader()) return election_.withdraw();
+  if (!follower_->watch().suspects()) return election_.withdraw();
   // A replica with a slow disk would make a slow leader, however far it has executed.
   const Slot readiness = std::min(executor_.executed(), ledger_.durable_end());
   const std::optional<ViewNumber> number = election_.advance(
@@ -107,8 +107,10 @@ void Replica::advance_as_leader() {
   if (announced_ < session.number && ledger_.sync_point() >= session.opened_at) {
     announce_session(session.sequencer_index, std::exchange(announced_, session.number));
   }
-  // A leader that gets its stamps only second hand is slow at best, and may skip them all.
-  if (leader_->lost_majority() || (leader_->outrun() && sequencer_.long_unheard())) {
+  // With no sequencer to be had, no other leader could do better. Otherwise one may: this one may
+  // be cut off from the sequencers, or from the followers that can reach them.
+  if (!sequencer_.hears_any() && !leader_->peer_hears_sequencer()) sequencer_.excuse_stall();
+  if (leader_->lost_majority() || sequencer_.stalled()) {
     context_.events.count(Event::kSteppedDown);
     return resign();
   }
@@ -124,7 +126,6 @@ void Replica::advance_as_leader() {
 }
 
 void Replica::promise(const View& view) {
-  if (view.incarnation != ledger_.view().incarnation) sequencer_.leader_changed();
   ledger_.promise(view);
   leader_.reset();
   candidacy_.reset();
@@ -153,9 +154,9 @@ void Replica::resign() {
 
 // The adopted log, the view and the trust reach the disk in one write.
 void Replica::install(const Roster& roster) {
-  const View& before = ledger_.standing().last_normal;
-  if (ledger_.view().leader != before.leader) context_.patience.note_failover(context_.now());
-  if (ledger_.view().incarnation != before.incarnation) sequencer_.leader_changed();
+  if (ledger_.view().leader != ledger_.standing().last_normal.leader) {
+    context_.patience.note_failover(context_.now());
+  }
   adoption_.reset();
   ledger_.install();
   if (roster[context_.self] == context_.incarnation &&
@@ -165,12 +166,6 @@ void Replica::install(const Roster& roster) {
   }
   sequencer_.advance();
   sequencer_.view_started();
-}
-
-bool Replica::suspects_leader() const {
-  // Even before the view is installed: a leader that cannot hear us will never send us its log.
-  const LeaderWatch& watch = follower_->watch();
-  return watch.suspects() || (watch.established() && !fetch_ && sequencer_.stalled());
 }
 
 DoViewChange Replica::describe_log(Round round) const {

@@ -5,7 +5,7 @@
 namespace tidelock::nopaxos {
 namespace {
 
-// In timeouts. The leader blames a deaf sequencer well before the followers blame the leader.
+// In timeouts. The leader tries other sequencers before it blames itself.
 constexpr int kDeafAfter = 2;
 constexpr int kStalledAfter = 6;
 
@@ -18,6 +18,7 @@ SequencerWatch::SequencerWatch(Context& context, const Ledger& ledger)
       progressed_at_(context.now()) {}
 
 void SequencerWatch::heard(const Heartbeat& heartbeat) {
+  any_heard_at_ = context_.now();
   if (heartbeat.session != present_.session.number) return;
   present_.heard_at = context_.now();
   present_.unreachable = false;
@@ -30,6 +31,7 @@ void SequencerWatch::heard(const Heartbeat& heartbeat) {
 }
 
 void SequencerWatch::offered(std::uint8_t sequencer_index, const SessionRequest& request) {
+  any_heard_at_ = context_.now();
   standbys_[sequencer_index] = {request, context_.now()};
 }
 
@@ -39,8 +41,6 @@ void SequencerWatch::unreachable(std::uint8_t sequencer_index) {
 
 void SequencerWatch::view_started() { present_.level_at = context_.now(); }
 
-void SequencerWatch::leader_changed() { progressed_at_ = context_.now(); }
-
 void SequencerWatch::advance() {
   const Instant now = context_.now();
   const Session& session = ledger_.log().session();
@@ -48,9 +48,6 @@ void SequencerWatch::advance() {
   // A sequencer keeps silent until its session is saved.
   if (ledger_.sync_point() < session.opened_at && ledger_.installed()) present_.heard_at = now;
   if (ledger_.sync_point() <= present_.saved) present_.level_at = now;
-  // With no sequencer to be had, no leader could do better.
-  const auto offering = [&](const Standby& standby) { return fresh(standby.heard_at); };
-  if (!fresh(present_.heard_at) && std::ranges::none_of(standbys_, offering)) progressed_at_ = now;
 }
 
 std::optional<Session> SequencerWatch::successor() const {
@@ -69,10 +66,6 @@ std::optional<Session> SequencerWatch::successor() const {
     }
   }
   return std::nullopt;
-}
-
-bool SequencerWatch::long_unheard() const {
-  return context_.now() - present_.heard_at > kDeafAfter * context_.timeout();
 }
 
 bool SequencerWatch::stalled() const {

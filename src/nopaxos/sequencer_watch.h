@@ -19,8 +19,8 @@ class SequencerWatch {
   void unreachable(std::uint8_t sequencer_index);
   // The sequencer deserves time to collect a new view's votes.
   void view_started();
-  // A new leader deserves time to get stamps saved. One that only renews its view does not.
-  void leader_changed();
+  // If nothing has been saved until now, that was not this replica's doing as leader.
+  void excuse_stall() { progressed_at_ = context_.now(); }
   void advance();
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
@@ -31,9 +31,9 @@ class SequencerWatch {
 
   // The session to open after the log, if the present one should end and a standby is at hand.
   [[nodiscard]] std::optional<Session> successor() const;
-  // It has been silent for so long that any standby within earshot would have replaced it.
-  [[nodiscard]] bool long_unheard() const;
-  // We hear a sequencer, yet for long nothing has been saved. Perhaps the leader hears none.
+  // Whether some sequencer, of any session or of none, can be heard.
+  [[nodiscard]] bool hears_any() const { return fresh(any_heard_at_); }
+  // For long, and through any changes of session, no sequencer has been heard to get stamps saved.
   [[nodiscard]] bool stalled() const;
 
  private:
@@ -60,6 +60,7 @@ class SequencerWatch {
   Context& context_;
   const Ledger& ledger_;
   Present present_;
+  Instant any_heard_at_;
   Instant progressed_at_;  // Some sequencer last saw a new quorum, or had nothing to wait for.
   std::array<Standby, kMaxSequencers> standbys_{};
 };

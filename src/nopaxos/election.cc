@@ -8,6 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr int kFreshForHeartbeats = 3;
+constexpr int kStandBackForTimeouts = 64;
 constexpr std::uint64_t kNotableLag = 1024;  // In slots.
 
 }  // namespace
@@ -36,8 +37,10 @@ std::optional<ViewNumber> Election::advance(const Suspicion& own) {
     return std::nullopt;
   }
   if (!quorum_since_) quorum_since_ = context_.now();
-  const Duration turn = context_.timeout() / 16;
-  if (!context_.agenda.reached(*quorum_since_ + ahead_in_line * turn)) return std::nullopt;
+  const Duration timeout = context_.timeout();
+  const bool standing_back = context_.now() - failed_at_ < kStandBackForTimeouts * timeout;
+  const Duration wait = ahead_in_line * timeout / 16 + (standing_back ? timeout : 0s);
+  if (!context_.agenda.reached(*quorum_since_ + wait)) return std::nullopt;
   return highest.next();
 }
 

@@ -20,6 +20,9 @@ class Election {
   [[nodiscard]] std::optional<ViewNumber> advance(const Suspicion& own);
   // This replica has a leader, or a candidate, again.
   void withdraw();
+  // This replica has failed as leader, so for a while it lets all the others go first. Those who
+  // cannot hear each other cannot take turns, and the same two could win for ever.
+  void stand_back() { failed_at_ = context_.now(); }
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
 
@@ -35,6 +38,7 @@ class Election {
   Context& context_;
   std::array<Heard, kMaxReplicas> heard_{};
   Instant announce_at_;
+  Instant failed_at_;
   std::optional<Instant> quorum_since_;
 };
 

@@ -112,6 +112,7 @@ void Replica::advance_as_leader() {
   if (!sequencer_.hears_any() && !leader_->peer_hears_sequencer()) sequencer_.excuse_stall();
   if (leader_->lost_majority() || sequencer_.stalled()) {
     context_.events.count(Event::kSteppedDown);
+    if (sequencer_.stalled()) election_.stand_back();
     return resign();
   }
   const bool bad_clock = leader_->majority_doubts_clock(sequencer_.doubts_clock());

@@ -5,6 +5,7 @@
 #include "leases/validation.h"
 #include "nopaxos/client_messages.h"
 #include "nopaxos/messages.h"
+#include "server/reports.h"
 #include "wire/codec.h"
 
 namespace tidelock::fuzz {
@@ -26,11 +27,18 @@ void round_trip(ByteView bytes) {
   }
 }
 
-constexpr std::array kDecoders{round_trip<nopaxos::Message>,     round_trip<nopaxos::ToSequencer>,
-                               round_trip<nopaxos::ToClient>,    round_trip<nopaxos::Certificate>,
-                               round_trip<nopaxos::BatchHeader>, round_trip<nopaxos::Request>,
-                               round_trip<nopaxos::Output>,      round_trip<leases::Request>,
-                               round_trip<leases::Result>,       round_trip<leases::Notice>};
+constexpr std::array kDecoders{round_trip<nopaxos::Message>,
+                               round_trip<nopaxos::ToSequencer>,
+                               round_trip<nopaxos::ToClient>,
+                               round_trip<nopaxos::Certificate>,
+                               round_trip<nopaxos::BatchHeader>,
+                               round_trip<nopaxos::Request>,
+                               round_trip<nopaxos::Output>,
+                               round_trip<leases::Request>,
+                               round_trip<leases::Result>,
+                               round_trip<leases::Notice>,
+                               round_trip<server::Numbered<server::Order>>,
+                               round_trip<server::Numbered<server::Report>>};
 
 }  // namespace
 

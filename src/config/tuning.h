@@ -20,6 +20,7 @@ void each_limit_key(auto& config, auto key) {
   key("max_waiters", limits.max_waiters, 1U, kMost);
   key("max_clients", limits.max_clients, 1U, kMost);
   key("max_results", limits.max_results, 1U, kMost);
+  key("max_changes", limits.max_changes, 1U, kMost);
 }
 
 void each_tuning_key(auto& config, auto key) {

@@ -30,6 +30,7 @@ const Claim& ClaimTable::add(Name& name, ClaimState state) {
 const Claim& ClaimTable::index(const Claim& claim) {
   Name& name = *claim.name;
   by_token_.insert(claim);
+  if (claim.granted()) expiries_.note(Table<Claim>::position_of(claim), claim.deadline);
   if (!claim.granted()) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
   by_owner_.add(claim.caller.credential);
   if (!claim.granted()) waiters_by_owner_.add(claim.caller.credential);
@@ -75,6 +76,14 @@ void ClaimTable::set_alarm(const Claim& place, LeaseTime alarm) {
 const Claim* ClaimTable::ringing(LeaseTime now) const {
   const Claim* first = alarms_.empty() ? nullptr : alarms_.begin()->second;
   return first != nullptr && first->alarm <= now ? first : nullptr;
+}
+
+const Claim* ClaimTable::first_expired(LeaseTime now) {
+  const std::optional position = expiries_.first_due(now, [this](Position at) {
+    const Claim* claim = rows_.at(at);
+    return claim != nullptr && claim->granted() ? claim->deadline : LeaseTime::max();
+  });
+  return position ? rows_.at(*position) : nullptr;
 }
 
 bool ClaimTable::restore(Position position, ByteView name, ClaimState state) {

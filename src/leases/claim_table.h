@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "leases/claim.h"
+#include "leases/expiry_index.h"
 #include "leases/hash_index.h"
 #include "leases/name_index.h"
 #include "leases/table.h"
@@ -32,6 +33,8 @@ class ClaimTable {
 
   // The place in line with the earliest alarm, if that is due.
   [[nodiscard]] const Claim* ringing(LeaseTime now) const;
+  // The expired lease or ticket in the lowest row, if there is one.
+  [[nodiscard]] const Claim* first_expired(LeaseTime now);
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
@@ -39,7 +42,7 @@ class ClaimTable {
   [[nodiscard]] const Tally& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
-  [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For the patrol and for snapshots.
+  [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
 
   // Adds a claim from a snapshot, unless no machine could have saved it.
   [[nodiscard]] bool restore(Position position, ByteView name, ClaimState state);
@@ -51,6 +54,7 @@ class ClaimTable {
   HashIndex<Token, const Claim, &Claim::token> by_token_;
   NameIndex names_;
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
+  ExpiryIndex expiries_;
   Tally by_owner_;
   Tally waiters_by_owner_;
 };

@@ -19,9 +19,11 @@ namespace {
 // is waiting for each, and in larger ones when there are only ticks.
 constexpr Duration kAlarmBeat = 6us;   // Enough to call 12,000 waiters in four ticks.
 constexpr Duration kPatrolBeat = 8us;  // Round a million rows in eight seconds.
+constexpr Duration kExpiryBeat = 50us;
 constexpr Duration kLongestCatchUp = 20ms;
 constexpr std::size_t kAlarmsPerBatch = 16;
-constexpr std::size_t kPatrolPerRow = 16;  // For each row added, so dead rows cannot pile up.
+constexpr std::size_t kPatrolPerRow = 16;     // For each row added, so dead rows cannot pile up.
+constexpr std::size_t kExpiriesPerToken = 2;  // Likewise.
 
 std::size_t beats(Duration beat, LeaseTime from, LeaseTime to) {
   return std::min(to.time_since_epoch() / beat - from.time_since_epoch() / beat,
@@ -63,9 +65,10 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
   const ClientId last_client = state.clients.last_id();
   answer_all(requests, out);
 
-  const std::size_t steps = beats(kPatrolBeat, before, state.clock.now);
-  state.lines.patrol(steps + kPatrolPerRow * lead(state.registrar.revision(), revision));
-  state.clients.patrol(steps + kPatrolPerRow * lead(state.clients.last_id(), last_client));
+  state.lines.sweep(beats(kExpiryBeat, before, state.clock.now) +
+                    kExpiriesPerToken * (1 + lead(state.registrar.revision(), revision)));
+  state.clients.patrol(beats(kPatrolBeat, before, state.clock.now) +
+                       kPatrolPerRow * lead(state.clients.last_id(), last_client));
 
   for (const auto& [connection, place] : state.lines.wakeups()) {
     out.emit({connection, nopaxos::CallId{}, wire::encode<Notice>(YourTurn{place})});
@@ -116,6 +119,7 @@ void LeaseMachine::answer(const nopaxos::Caller& caller, const std::optional<Req
                  },
                  [&](const Goodbye& bye) { reply(state.clients.dismiss(caller, bye.client)); },
                  [&](const ListPrincipals& list) { reply(state.principals.list(list)); },
+                 [&](const Watch& watch) { reply(state.history.read(watch)); },
                  [&](const auto& query) { reply(read(query, state.claims, state.clock.now)); },
              },
              *request);

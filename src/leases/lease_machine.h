@@ -23,7 +23,7 @@ struct Census {
   Duration lease_time{};
   std::uint64_t revision = 0;
   std::size_t names = 0;
-  std::size_t leases = 0;   // With tickets, and expired ones that the patrol has yet to reach.
+  std::size_t leases = 0;   // With tickets, and expired ones that the sweep has yet to reach.
   std::size_t waiters = 0;  // With those who have been called and have yet to confirm.
   std::size_t clients = 0;
   std::size_t results = 0;

@@ -35,6 +35,7 @@ struct Limits {
   std::uint32_t max_waiters = 200'000;
   std::uint32_t max_clients = 1'000'000;
   std::uint32_t max_results = 1'000'000;  // Beyond it, each client runs one write at a time.
+  std::uint32_t max_changes = 250'000;    // Kept for watchers; older ones are forgotten.
 
   friend bool operator==(const Limits&, const Limits&) = default;
 };

@@ -58,13 +58,19 @@ void Lines::answer_alarms(std::size_t budget) {
   }
 }
 
-void Lines::patrol(std::size_t steps) {
-  claims_.rows().patrol(steps, [&](const Claim& claim) {
-    if (!claim.granted() || !claim.expired(now_)) return;
-    Name& name = *claim.name;
-    claims_.remove(claim);
+void Lines::sweep(std::size_t budget) {
+  for (; budget > 0; --budget) {
+    const Claim* claim = claims_.first_expired(now_);
+    if (claim == nullptr) return;
+    Name& name = *claim->name;
+    expire(*claim);
     settle(name);
-  });
+  }
+}
+
+void Lines::expire(const Claim& claim) {
+  history_.record(Change::Kind::kExpired, claim);
+  claims_.remove(claim);
 }
 
 Lines::Occupancy Lines::drop_expired_occupants(Name& name) {
@@ -73,7 +79,7 @@ Lines::Occupancy Lines::drop_expired_occupants(Name& name) {
   for (std::size_t i = name.occupants.size(); i-- > 0;) {
     const Claim& occupant = *name.occupants[i];
     if (occupant.expired(now_)) {
-      claims_.remove(occupant);
+      expire(occupant);
     } else {
       occupancy.include(occupant);
     }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "leases/claim_table.h"
+#include "leases/history.h"
 
 namespace tidelock::leases {
 
@@ -16,11 +17,11 @@ struct Wakeup {
 // Decides whose turn it is, and clears away what has expired.
 //
 // The first waiter in each line watches the name: its alarm is no later than any occupant's
-// deadline. Nothing waits for the patrol, since every rule compares deadlines for itself.
+// deadline. Nothing waits for the sweep, since every rule compares deadlines for itself.
 class Lines {
  public:
-  Lines(ClaimTable& claims, const LeaseTime& now, Millis confirm_within)
-      : claims_(claims), now_(now), confirm_within_(confirm_within) {}
+  Lines(ClaimTable& claims, History& history, const LeaseTime& now, Millis confirm_within)
+      : claims_(claims), history_(history), now_(now), confirm_within_(confirm_within) {}
 
   // The name, if a newcomer with this limit cannot have it now.
   [[nodiscard]] Name* obstacle(ByteView name, std::uint16_t limit);
@@ -31,20 +32,22 @@ class Lines {
 
   // Answers about `budget` alarms, the earliest first.
   void answer_alarms(std::size_t budget);
-  // Reclaims the expired leases among the next `steps` rows.
-  void patrol(std::size_t steps);
+  // Clears away up to `budget` expired leases and tickets.
+  void sweep(std::size_t budget);
 
   [[nodiscard]] std::vector<Wakeup>& wakeups() { return wakeups_; }
 
  private:
   struct Occupancy;
 
+  void expire(const Claim& claim);
   Occupancy drop_expired_occupants(Name& name);
   Occupancy advance(Name& name);
   const Claim& call(const Claim& waiter);
   void remind(const Claim& called);
 
   ClaimTable& claims_;
+  History& history_;
   const LeaseTime& now_;
   Millis confirm_within_;
   std::vector<Wakeup> wakeups_;

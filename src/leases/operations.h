@@ -17,7 +17,8 @@ namespace tidelock::leases {
 
 using ClientId = Ordinal<struct ClientIdTag>;            // Never reused.
 using RequestNumber = Ordinal<struct RequestNumberTag>;  // Each client counts its writes from 1.
-using Token = Ordinal<struct TokenTag>;                  // From the one global, growing revision.
+using Token = Ordinal<struct TokenTag>;                  // From one global, growing counter.
+using Revision = Ordinal<struct RevisionTag>;            // Numbers all Changes, from 1.
 using Secret = Opaque<struct SecretTag>;                 // Drawn by the client; in no result.
 using Nonce = Opaque<struct NonceTag>;
 
@@ -158,7 +159,14 @@ struct ListPrincipals {  // Principals, whose names sort after `after`.
   Bytes after;
 };
 
-using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals>;
+// Changes, to the names that start with `prefix`; or HistoryGone. To go on watching, send it again
+// with `after` set to their `through`: at once if there are `more`, and otherwise after a pause.
+struct Watch {
+  Bytes prefix;
+  std::optional<Revision> after;  // By default the newest, so the answer only says where to start.
+};
+
+using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals, Watch>;
 
 // Results.
 
@@ -231,6 +239,36 @@ struct Validity {
   Millis remaining{};
 };
 
+// A change to the holders that Get would show. Renewals and waiters make none.
+struct Change {
+  enum class Kind : std::uint8_t {
+    kGranted,      // `token` is a new lease. If it was redeemed, it replaces the ticket.
+    kTransferred,  // `token` is a new ticket, which replaces the lease.
+    kRevoked,      // The lease or ticket `token` stays until it is released or expires.
+    kReleased,
+    kExpired,
+    kLast = kExpired
+  };
+  Revision revision;
+  Kind kind = Kind::kGranted;
+  Bytes name;
+  Token token;
+  Token replaces;  // Or zero.
+  Bytes value;     // Only if `token` is new.
+};
+
+struct Changes {
+  std::vector<Change> changes;  // All those up to `through`, oldest first. There may be none.
+  Revision through;
+  bool more = false;  // `through` is not the newest revision.
+};
+
+// Some of the changes asked for have been forgotten. A Watch can be after these, or any between.
+struct HistoryGone {
+  Revision earliest;
+  Revision newest;
+};
+
 struct Principal {
   Bytes name;
   nopaxos::Credential credential;  // Of its newest key.
@@ -267,7 +305,7 @@ struct Failed {
 
 using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
                             Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
-                            Failed, Principal, Principals>;
+                            Failed, Principal, Principals, Changes, HistoryGone>;
 
 // Notices.
 

@@ -99,6 +99,7 @@ Result Registrar::release(const Release& request) {
   const Claim* claim = find_live(request.handle);
   if (claim == nullptr) return gone();
   Name& name = *claim->name;
+  history_.record(Change::Kind::kReleased, *claim);
   claims_.remove(*claim);
   lines_.settle(name);
   return Released{};
@@ -134,6 +135,7 @@ Result Registrar::revoke(const Revoke& request) {
   for (const Claim* claim : name->occupants) {
     if (!claim->granted() || claim->expired(now_)) continue;
     if (request.token && *request.token != claim->token) continue;
+    if (!claim->revoked) history_.record(Change::Kind::kRevoked, *claim);
     claims_.revoke(*claim);
     ++result.holders;
     result.remaining = std::max(result.remaining, remaining(*claim, now_));
@@ -154,20 +156,25 @@ std::optional<Failed> Registrar::lack_of_room(const nopaxos::Caller& caller, con
   return over_quota("leases", quota.leases);
 }
 
-Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime) {
+Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime,
+                       Token replaces) {
   state.token = ++revision_;
   state.stage = stage;
   state.deadline = now_ + lifetime;
   state.alarm = state.granted() ? LeaseTime{} : state.deadline;
-  return claims_.add(name, std::move(state)).token;
+  const Claim& claim = claims_.add(name, std::move(state));
+  const auto kind = stage == Stage::kHeld ? Change::Kind::kGranted : Change::Kind::kTransferred;
+  history_.record(kind, claim, replaces);
+  return claim.token;
 }
 
 // Puts a new claim in the place of `old`, for a full TTL, with no moment for anyone to slip in.
 Token Registrar::reissue(const Claim& old, ClaimState state, Stage stage) {
   Name& name = *old.name;
   const Millis ttl = state.ttl;
+  const Token replaces = old.granted() ? old.token : Token{};
   claims_.remove(old);
-  const Token token = issue(name, std::move(state), stage, ttl);
+  const Token token = issue(name, std::move(state), stage, ttl, replaces);
   lines_.settle(name);
   return token;
 }

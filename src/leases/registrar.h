@@ -13,9 +13,14 @@ namespace tidelock::leases {
 // The rules of the operations that change leases, and the source of all tokens.
 class Registrar {
  public:
-  Registrar(PrincipalTable& principals, ClaimTable& claims, Lines& lines, const LeaseTime& now,
-            const Limits& limits)
-      : principals_(principals), claims_(claims), lines_(lines), now_(now), limits_(limits) {}
+  Registrar(PrincipalTable& principals, ClaimTable& claims, History& history, Lines& lines,
+            const LeaseTime& now, const Limits& limits)
+      : principals_(principals),
+        claims_(claims),
+        history_(history),
+        lines_(lines),
+        now_(now),
+        limits_(limits) {}
 
   // The operation must be valid and permitted.
   Result apply(const nopaxos::Caller& caller, const Quota& quota, const Operation& operation);
@@ -36,11 +41,12 @@ class Registrar {
   [[nodiscard]] const Claim* find_live(Handle handle) const;
   [[nodiscard]] std::optional<Failed> lack_of_room(const nopaxos::Caller& caller,
                                                    const Quota& quota, std::size_t claims) const;
-  Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime);
+  Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime, Token replaces = {});
   Token reissue(const Claim& old, ClaimState state, Stage stage);
 
   PrincipalTable& principals_;
   ClaimTable& claims_;
+  History& history_;
   Lines& lines_;
   const LeaseTime& now_;
   const Limits& limits_;

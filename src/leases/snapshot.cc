@@ -12,6 +12,8 @@ namespace {
 // More than a client with every result in flight, each as long as can be.
 constexpr std::size_t kMaxRecord = 2 * kMaxInFlight * nopaxos::kMaxOutputBody;
 
+constexpr std::size_t kHistoryPerPiece = 16 << 10;
+
 // No real count or time comes near this, and below it none can overflow.
 constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
 
@@ -23,12 +25,20 @@ void save(Bytes& out, State& state) {
                                 .last_principal = state.principals.last_id(),
                                 .claims = state.claims.rows().shape(),
                                 .clients = state.clients.rows().shape(),
-                                .principals = state.principals.rows().shape()});
+                                .principals = state.principals.rows().shape(),
+                                .forgotten = state.history.forgotten(),
+                                .newest = state.history.newest()});
+}
+
+void save(Bytes& out, const History& history, Revision revision) {
+  wire::put(out, RecordKind::kChange);
+  out.append(history.encoded(revision));
 }
 
 }  // namespace
 
-SnapshotWriter::SnapshotWriter(State& state) : state_(state) {
+SnapshotWriter::SnapshotWriter(State& state)
+    : state_(state), history_(state.history), history_saved_(history_.forgotten()) {
   save(saved_, state_);
   state_.claims.rows().begin_snapshot(saved_);
   state_.clients.rows().begin_snapshot(saved_);
@@ -49,9 +59,16 @@ bool SnapshotWriter::write(Bytes& out) {
   hand_over();  // First what changes have saved, so that the scan always has room to go on.
   const bool done = state_.claims.rows().continue_snapshot() &&
                     state_.clients.rows().continue_snapshot() &&
-                    state_.principals.rows().continue_snapshot();
+                    state_.principals.rows().continue_snapshot() && continue_history();
   hand_over();
   return done;
+}
+
+bool SnapshotWriter::continue_history() {
+  while (history_saved_ < history_.newest() && saved_.size() < kHistoryPerPiece) {
+    save(saved_, history_, ++history_saved_);
+  }
+  return history_saved_ == history_.newest();
 }
 
 // A record that is cut short looks like a malformed one, until too much has come for that.
@@ -73,8 +90,9 @@ bool SnapshotReader::read(ByteView piece) {
 }
 
 bool SnapshotReader::finish() {
-  return !malformed_ && unread_.empty() && header_ && state_.claims.rows().finish_restore() &&
-         state_.clients.rows().finish_restore() && state_.principals.rows().finish_restore();
+  return !malformed_ && unread_.empty() && header_ && state_.history.newest() == header_->newest &&
+         state_.claims.rows().finish_restore() && state_.clients.rows().finish_restore() &&
+         state_.principals.rows().finish_restore();
 }
 
 bool SnapshotReader::read_record(wire::Cursor& in) {
@@ -82,6 +100,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   wire::get(in, kind);
   if (kind == RecordKind::kHeader) return !header_ && read_header(in);
   if (!header_) return false;
+  if (kind == RecordKind::kChange) return read_change(in);
   Position position = 0;
   wire::get(in, position);
   if (kind == RecordKind::kAccount) return read_account(position, in);
@@ -95,13 +114,21 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   header_ = header;
   state_.clock = header.clock;
   state_.registrar.restore_revision(header.revision);
+  state_.history.start_after(header.forgotten);
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);
   return state_.claims.rows().begin_restore(header.claims, state_.limits.max_leases) &&
          state_.clients.rows().begin_restore(header.clients, state_.limits.max_clients) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
          header.clock.now < LeaseTime(Duration(kImplausible)) &&
-         header.revision < Token{kImplausible} && header.last_client < ClientId{kImplausible};
+         header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&
+         header.last_client < ClientId{kImplausible};
+}
+
+bool SnapshotReader::read_change(wire::Cursor& in) {
+  Change change;
+  wire::get(in, change);
+  return in.ok() && state_.history.restore(change);
 }
 
 bool SnapshotReader::read_claim(Position position, wire::Cursor& in) {
@@ -139,6 +166,10 @@ std::uint64_t fingerprint_of(State& state) {
   state.claims.rows().for_each(include);
   state.clients.rows().for_each(include);
   state.principals.rows().for_each(include);
+  for (Revision revision = state.history.newest(); revision > state.history.forgotten();
+       revision = revision.previous()) {
+    include(state.history, revision);
+  }
   return sum;
 }
 

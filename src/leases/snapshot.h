@@ -23,7 +23,11 @@ class SnapshotWriter {
   bool write(Bytes& out);
 
  private:
+  bool continue_history();
+
   State& state_;
+  const History history_;
+  Revision history_saved_;
   Bytes saved_;  // Since the last piece. It holds each row at most once.
 };
 
@@ -38,6 +42,7 @@ class SnapshotReader {
  private:
   bool read_record(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
+  bool read_change(wire::Cursor& in);
   bool read_claim(Position position, wire::Cursor& in);
   bool read_client(Position position, wire::Cursor& in);
   bool read_account(Position position, wire::Cursor& in);

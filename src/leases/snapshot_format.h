@@ -4,6 +4,7 @@
 //   kClaim    a Position, a name and a ClaimState
 //   kClient   a Position and a Client
 //   kAccount  a Position and an Account
+//   kChange   a Change; in the order of their revisions
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -15,7 +16,14 @@
 
 namespace tidelock::leases {
 
-enum class RecordKind : std::uint8_t { kHeader, kClaim, kClient, kAccount, kLast = kAccount };
+enum class RecordKind : std::uint8_t {
+  kHeader,
+  kClaim,
+  kClient,
+  kAccount,
+  kChange,
+  kLast = kChange
+};
 
 using Position = std::uint32_t;  // Of a row in its table.
 
@@ -33,6 +41,8 @@ struct SnapshotHeader {
   TableShape claims;
   TableShape clients;
   TableShape principals;
+  Revision forgotten;  // The changes kept are those after this, and up to the newest.
+  Revision newest;
 };
 
 }  // namespace tidelock::leases

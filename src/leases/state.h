@@ -2,6 +2,7 @@
 
 #include "leases/claim_table.h"
 #include "leases/client_table.h"
+#include "leases/history.h"
 #include "leases/lease_clock.h"
 #include "leases/limits.h"
 #include "leases/lines.h"
@@ -21,8 +22,9 @@ struct State {
   ClientTable clients{clock.now, limits};
   ClaimTable claims;
   PrincipalTable principals{clients, claims, clock.now};
-  Lines lines{claims, clock.now, limits.confirm_within};
-  Registrar registrar{principals, claims, lines, clock.now, limits};
+  History history{limits.max_changes};
+  Lines lines{claims, history, clock.now, limits.confirm_within};
+  Registrar registrar{principals, claims, history, lines, clock.now, limits};
 };
 
 }  // namespace tidelock::leases

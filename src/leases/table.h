@@ -18,7 +18,7 @@ namespace tidelock::leases {
 // begin_snapshot() saves the old row, and a scan saves those that nobody has touched.
 //
 // A new row takes the lowest free position, and snapshots keep positions. So every replica has each
-// row in the same place, and a patrol can look for expired ones with no timers at all.
+// row in the same place, and all can clear expired ones away in the same order with no timers.
 template <class Row>
 class Table {
  public:
@@ -49,6 +49,12 @@ class Table {
     }
   }
 
+  [[nodiscard]] const Row* at(Position position) {
+    return cells_[position].in_use() ? &cells_[position] : nullptr;
+  }
+  [[nodiscard]] static Position position_of(const Row& row) {
+    return static_cast<const Cell&>(row).position;
+  }
   [[nodiscard]] std::size_t size() const { return shape_.rows; }
   [[nodiscard]] TableShape shape() const { return shape_; }
 

@@ -119,21 +119,22 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
 }
 
 Problem find_problem(const Request& request, const Limits& limits) {
-  return std::visit(Overloaded{
-                        [&](const Write& write) -> Problem {
-                          if (write.number > write.acknowledged)
-                            return find_problem(write.operation, limits);
-                          return "a write's number must be above the one that it acknowledges";
-                        },
-                        [](const Get& get) { return in_name(get.name); },
-                        [](const Validate& validate) { return in_name(validate.name); },
-                        [](const List& list) {
-                          return first_of({in_size("prefix", list.prefix, kMaxName),
-                                           in_size("name to list after", list.after, kMaxName)});
-                        },
-                        [](const auto&) { return Problem{}; },
-                    },
-                    request);
+  return std::visit(
+      Overloaded{
+          [&](const Write& write) -> Problem {
+            if (write.number > write.acknowledged) return find_problem(write.operation, limits);
+            return "a write's number must be above the one that it acknowledges";
+          },
+          [](const Get& get) { return in_name(get.name); },
+          [](const Validate& validate) { return in_name(validate.name); },
+          [](const Watch& watch) { return in_size("prefix", watch.prefix, kMaxName); },
+          [](const List& list) {
+            return first_of({in_size("prefix", list.prefix, kMaxName),
+                             in_size("name to list after", list.after, kMaxName)});
+          },
+          [](const auto&) { return Problem{}; },
+      },
+      request);
 }
 
 }  // namespace tidelock::leases

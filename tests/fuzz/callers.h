@@ -13,8 +13,12 @@ namespace tidelock::fuzz {
 
 using namespace leases;
 
-inline constexpr Limits kSmallLimits{
-    .client_idle = 3s, .max_leases = 12, .max_waiters = 6, .max_clients = 8, .max_results = 8};
+inline constexpr Limits kSmallLimits{.client_idle = 3s,
+                                     .max_leases = 12,
+                                     .max_waiters = 6,
+                                     .max_clients = 8,
+                                     .max_results = 8,
+                                     .max_changes = 20};
 
 inline Bytes snapshot_of(LeaseMachine& machine) {
   Bytes snapshot;

@@ -111,12 +111,14 @@ client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
 client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto_renew) {
   const auto on_change = [this, last = client::Standing::kHeld](
                              client::Holding&, client::Standing standing, Instant) mutable {
-    if (std::exchange(last, standing) == client::Standing::kLapsed && standing < client::Standing::kLapsed) {
+    if (std::exchange(last, standing) == client::Standing::kLapsed &&
+        standing < client::Standing::kLapsed) {
       world_.probes.hit("lapsed lease renewed");
     }
   };
   const auto on_end = [this, call](client::Acquired&& acquired) {
-    if (acquired.ending == client::Acquired::Ending::kTooLate) world_.probes.hit("granted too late");
+    if (acquired.ending == client::Acquired::Ending::kTooLate)
+      world_.probes.hit("granted too late");
     for (const auto& holding : acquired.holdings) {
       call->holdings.push_back(holding);
       holdings().push_back(holding);

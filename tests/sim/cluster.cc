@@ -5,7 +5,8 @@ namespace tidelock::sim {
 Cluster::Cluster(const Plan& plan) : world_(plan) {
   for (std::uint8_t i = 0; i < plan.settings.group.replicas; ++i) replicas_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.sequencers; ++i) sequencers_.emplace_back(world_, i);
-  for (std::uint8_t i = 0; i < plan.controllers; ++i) controllers_.emplace_back(world_, sequencers_);
+  for (std::uint8_t i = 0; i < plan.controllers; ++i)
+    controllers_.emplace_back(world_, sequencers_);
   heal();
   settle();
 }

@@ -154,8 +154,8 @@ void Invariants::check_origin(const Log& log, Duration lease_time) {
 
   const auto allowed = std::chrono::duration_cast<Duration>(stamp->second.time * (1 + plan_.drift));
   const Duration lead = lease_time - allowed;
-  require(time_excused_ || lead - 1us <= least_lead_,
-          "lease time never runs faster than true time", log.prefix, lead, least_lead_);
+  require(time_excused_ || lead - 1us <= least_lead_, "lease time never runs faster than true time",
+          log.prefix, lead, least_lead_);
   least_lead_ = std::min(least_lead_, lead);
 }
 
@@ -177,8 +177,8 @@ void Invariants::after_turn(ReplicaIndex index, const Replica& replica,
 void Invariants::check_sync_point(ReplicaIndex index, const Replica& replica,
                                   const ReplicaStatus& status) {
   const Slot point = status.standing.sync_point;
-  require(point >= std::exchange(replicas_[index].sync_point, point),
-          "a sync point never retreats", index, point);
+  require(point >= std::exchange(replicas_[index].sync_point, point), "a sync point never retreats",
+          index, point);
 
   const LoggedEntry* logged = replica.logged(point);
   if (logged && point > logs_.saved().end() && status.standing.last_normal.leader == index) {
@@ -206,7 +206,8 @@ void Invariants::on_answer(ConnectionId connection, CallId call, const leases::R
           "an answer is what the saved log gives", slot, call, result);
 
   const auto began = answered_before_.extract({connection, call});
-  require(began && slot > began.mapped(), "a call comes after all that ended before it began", slot);
+  require(began && slot > began.mapped(), "a call comes after all that ended before it began",
+          slot);
   newest_answered_ = std::max(newest_answered_, slot);
 }
 
@@ -217,7 +218,8 @@ void Invariants::check_execution(const Reference::Execution& execution) {
   require(result.has_value(), "every request gets a result", execution.request);
   const auto* write = std::get_if<leases::Write>(&execution.request);
   const auto* failed = std::get_if<leases::Failed>(&*result);
-  if (failed && failed->reason == leases::Failed::Reason::kUnknownClient) probes_.hit("client evicted");
+  if (failed && failed->reason == leases::Failed::Reason::kUnknownClient)
+    probes_.hit("client evicted");
   if (!write || (failed && failed->reason >= leases::Failed::Reason::kTooManyInFlight)) return;
 
   // NotExecuted is a result like any other, so this also keeps it from meeting an execution.

@@ -97,9 +97,8 @@ void Nemesis::lose_one_kind_of_message() {
 
 // The leader decides no-ops for stamps that the others hold, and some may not hear of them.
 void Nemesis::starve_leader() {
-  const auto unlucky = [phase = random_.bits(), period = 2 + random_.below(10)](const Stamp& stamp) {
-    return (stamp.slot.value + phase) % period == 0;
-  };
+  const auto unlucky = [phase = random_.bits(), period = 2 + random_.below(10)](
+                           const Stamp& stamp) { return (stamp.slot.value + phase) % period == 0; };
   block(to(cluster_.leader()) && carrying<Stamp>(unlucky));
   if (random_.chance(0.5)) block(carrying<GapCommit>() && !to(any_replica()));
 }
@@ -157,7 +156,8 @@ void Nemesis::flood() {
 void Nemesis::take_over() {
   const SessionNumber present = cluster_.saved().prefix.session.number;
   do {
-    any_sequencer().take_over(random_.one_of({present, present, present.previous(), present.next()}));
+    any_sequencer().take_over(
+        random_.one_of({present, present, present.previous(), present.next()}));
   } while (random_.chance(0.5));
 }
 
@@ -171,10 +171,10 @@ void Nemesis::slow_sequencer_clock() {
 // The dangerous moments are too short to hit by chance. So this waits for a message that marks one,
 // perhaps delays it, and strikes at its sender or receiver.
 void Nemesis::ambush() {
-  const Filter moment = random_.one_of(
-      {carrying<Votes>(), carrying<GapCommit>(), carrying<StartViewChange>(),
-       carrying<DoViewChange>(), carrying<DoViewChange>(), carrying<StartView>(),
-       carrying<LogEntry>(), carrying<SessionSaved>(), carrying<Chunk>()});
+  const Filter moment =
+      random_.one_of({carrying<Votes>(), carrying<GapCommit>(), carrying<StartViewChange>(),
+                      carrying<DoViewChange>(), carrying<DoViewChange>(), carrying<StartView>(),
+                      carrying<LogEntry>(), carrying<SessionSaved>(), carrying<Chunk>()});
   const auto strike = [this](Address victim) {
     if (!raging_ || victim.kind != Address::Kind::kReplica) return;
     ambushed_ = &cluster_.replicas()[victim.index];
@@ -183,12 +183,13 @@ void Nemesis::ambush() {
     ambushed_ = nullptr;
   };
   const auto patience = std::make_shared<std::uint64_t>(1 + random_.below(8));
-  Trap& trap = cluster_.trap(moment && Filter{[=, this](const Packet& packet) {
-    if (*patience == 0 || --*patience > 0) return false;
-    const Address victim = random_.chance(0.7) ? packet.from : packet.to;
-    world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(victim); });
-    return random_.chance(0.5);
-  }});
+  Trap& trap =
+      cluster_.trap(moment && Filter{[=, this](const Packet& packet) {
+                      if (*patience == 0 || --*patience > 0) return false;
+                      const Address victim = random_.chance(0.7) ? packet.from : packet.to;
+                      world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(victim); });
+                      return random_.chance(0.5);
+                    }});
   world_.timeline.after(random_.spread(200ms, 2s), [this, &trap] {
     if (raging_) trap.release();
   });

@@ -7,7 +7,8 @@
 
 namespace tidelock::sim {
 
-// Injects faults at random, within the fault model. Each ends by itself unless the storm does first.
+// Injects faults at random, within the fault model. Each ends by itself unless the storm does
+// first.
 class Nemesis {
  public:
   struct Fault {

@@ -14,7 +14,10 @@ storage::Owner owner_of(ReplicaIndex replica) { return {.cluster = {1}, .replica
 class WatchedJournal final : public Journal {
  public:
   WatchedJournal(storage::Storage& storage, World& world, ReplicaIndex replica)
-      : real_(storage.journal()), snapshots_(storage.snapshots()), world_(world), replica_(replica) {}
+      : real_(storage.journal()),
+        snapshots_(storage.snapshots()),
+        world_(world),
+        replica_(replica) {}
 
   [[nodiscard]] bool ready() const override { return real_.ready(); }
   [[nodiscard]] WriteNumber synced() const override { return real_.synced(); }

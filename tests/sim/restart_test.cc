@@ -164,7 +164,10 @@ TEST(Restart, AnOperatorCanVouchForDisksWhenTheOthersWillNeverReturn) {
 }
 
 TEST(CatchUp, ALaggardFinishesThoughItsDonorDiesAndTheLeaderChanges) {
-  Cluster cluster({.settings = {.repair_window_slots = 8, .fetch_window = 2, .snapshot_after_bytes = 4096, .log_tail_bytes = 0}});
+  Cluster cluster({.settings = {.repair_window_slots = 8,
+                                .fetch_window = 2,
+                                .snapshot_after_bytes = 4096,
+                                .log_tail_bytes = 0}});
   ReplicaHost& laggard = cluster.follower(3);
   ReplicaHost& donor = cluster.follower(0);
   laggard.crash();

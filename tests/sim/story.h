@@ -22,9 +22,10 @@ inline Filter stamp_of(std::string_view text) {
 struct SingleAttempt {
   SingleAttempt(Cluster& cluster, ClientHost& client, std::string_view signature)
       : call(client.acquire("printer", {.value = Bytes(signature)})),
-        retries(cluster.trap(from(client) && Filter{[signature, sent = false](const Packet& packet) mutable {
-          return packet.bytes->find(signature) != Bytes::npos && std::exchange(sent, true);
-        }})) {}
+        retries(cluster.trap(
+            from(client) && Filter{[signature, sent = false](const Packet& packet) mutable {
+              return packet.bytes->find(signature) != Bytes::npos && std::exchange(sent, true);
+            }})) {}
 
   CallPtr call;
   Trap& retries;

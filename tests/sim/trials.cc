@@ -43,8 +43,8 @@ std::vector<ReplicaHost*> shuffled_replicas(Cluster& cluster) {
 // Whichever disks have forgotten something, a majority of these has not.
 bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
   const auto with = [&](Trust trust) -> std::size_t {
-    return std::ranges::count(replicas, trust,
-                              [](ReplicaHost* replica) { return replica->status().standing.trust; });
+    return std::ranges::count(
+        replicas, trust, [](ReplicaHost* replica) { return replica->status().standing.trust; });
   };
   const std::size_t suspects = replicas.size() - with(Trust::kVerified);
   return replicas.size() >= group.majority() + std::min(suspects, group.tolerated_failures());
@@ -109,7 +109,8 @@ void partial_partition(Cluster& cluster) {
   Random& random = cluster.world().random;
   std::set<Address> core{random.pick(cluster.sequencers()).address()};
   for (const ReplicaHost* replica : shuffled_replicas(cluster)) {
-    if (core.size() <= cluster.world().plan.settings.group.majority()) core.insert(replica->address());
+    if (core.size() <= cluster.world().plan.settings.group.majority())
+      core.insert(replica->address());
   }
   const double share = random.one_of({0.1, 0.3, 0.6});
   const bool both_ways = random.chance(0.5);

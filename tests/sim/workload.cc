@@ -27,7 +27,8 @@ void Workload::stop() {
 }
 
 bool Workload::all_calls_ended() const {
-  return std::ranges::all_of(clients_, [](ClientHost* client) { return client->open_calls() == 0; });
+  return std::ranges::all_of(clients_,
+                             [](ClientHost* client) { return client->open_calls() == 0; });
 }
 
 void Workload::think(ClientHost& client) {

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "leases/lease_clock.h"
+#include "leases/snapshot_format.h"
+
+namespace tidelock::leases {
+
+// Finds expired rows at once, yet costs a renewal nothing. For each run of rows, each run of runs
+// and so on, it keeps a time before which none of them is due. A renewal leaves that true, if too
+// early; it is put right when that time comes. What is found never depends on how early the bounds
+// were, so they are no part of the replicated state. See journal/watch.md.
+class ExpiryIndex {
+ public:
+  // For a new row. Later its deadline may move on, but not back.
+  void note(Position position, LeaseTime deadline) {
+    std::size_t run = position;
+    for (std::vector<LeaseTime>& level : bounds_) {
+      run /= kRun;
+      if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
+      level[run] = std::min(level[run], deadline);
+    }
+  }
+
+  // The lowest position for which `deadline_at` gives `now` or earlier.
+  [[nodiscard]] std::optional<Position> first_due(LeaseTime now, auto deadline_at) {
+    for (std::size_t run = 0; run < bounds_.back().size(); ++run) {
+      if (const auto found = search<kLevels - 1>(run, now, deadline_at)) return found;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr std::size_t kRun = 16;
+  static constexpr std::size_t kLevels = 5;  // So a run at the top has a million rows.
+
+  // If nothing in the run is due, this brings its bound up to date.
+  template <std::size_t kLevel>
+  std::optional<Position> search(std::size_t run, LeaseTime now, auto& deadline_at) {
+    if (bounds_[kLevel][run] > now) return std::nullopt;
+    LeaseTime earliest = LeaseTime::max();
+    for (std::size_t part = run * kRun; part < (run + 1) * kRun; ++part) {
+      if constexpr (kLevel == 0) {
+        earliest = std::min(earliest, deadline_at(static_cast<Position>(part)));
+        if (earliest <= now) return static_cast<Position>(part);
+      } else {
+        if (const auto found = search<kLevel - 1>(part, now, deadline_at)) return found;
+        earliest = std::min(earliest, bounds_[kLevel - 1][part]);
+      }
+    }
+    bounds_[kLevel][run] = earliest;
+    return std::nullopt;
+  }
+
+  std::array<std::vector<LeaseTime>, kLevels> bounds_;
+};
+
+}  // namespace tidelock::leases

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include "leases/claim.h"
+#include "leases/operations.h"
+
+namespace tidelock::leases {
+
+// The latest changes, for watchers. It knows nothing of them: each asks for what came after the
+// last revision that it saw. That is a read through the log, so it shows only what is saved.
+//
+// A copy is cheap, and can still be read as it was while the original moves on.
+class History {
+ public:
+  explicit History(std::uint32_t capacity) : capacity_(capacity) {}
+
+  // Does nothing for a place in line.
+  void record(Change::Kind kind, const Claim& claim, Token replaces = {});
+  [[nodiscard]] Result read(const Watch& watch) const;
+
+  // It has the changes after the first of these, up to the second.
+  [[nodiscard]] Revision forgotten() const { return forgotten_; }
+  [[nodiscard]] Revision newest() const { return newest_; }
+  [[nodiscard]] ByteView encoded(Revision revision) const;
+
+  // Forgets everything, and numbers the next change after `revision`.
+  void start_after(Revision revision);
+  // Adds a change from a snapshot, unless no machine could have saved it next.
+  [[nodiscard]] bool restore(const Change& change);
+
+ private:
+  struct Chunk;
+
+  void append(const Change& change);
+
+  std::uint32_t capacity_;
+  Revision forgotten_;
+  Revision newest_;
+  Revision chunks_after_;  // The first chunk starts with the change after this one.
+  std::deque<std::shared_ptr<Chunk>> chunks_;
+  Change draft_;  // Reused, so that recording allocates nothing.
+};
+
+}  // namespace tidelock::leases

@@ -169,7 +169,7 @@ void Nemesis::slow_sequencer_clock() {
 }
 
 // The dangerous moments are too short to hit by chance. So this waits for a message that marks one,
-// perhaps delays it, and strikes at its sender or receiver.
+// perhaps delays it, and strikes at its sender, its receiver or both.
 void Nemesis::ambush() {
   const Filter moment =
       random_.one_of({carrying<Votes>(), carrying<GapCommit>(), carrying<StartViewChange>(),
@@ -186,8 +186,10 @@ void Nemesis::ambush() {
   Trap& trap =
       cluster_.trap(moment && Filter{[=, this](const Packet& packet) {
                       if (*patience == 0 || --*patience > 0) return false;
-                      const Address victim = random_.chance(0.7) ? packet.from : packet.to;
-                      world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(victim); });
+                      for (const Address end : {packet.from, packet.to}) {
+                        if (random_.chance(0.7))
+                          world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(end); });
+                      }
                       return random_.chance(0.5);
                     }});
   world_.timeline.after(random_.spread(200ms, 2s), [this, &trap] {

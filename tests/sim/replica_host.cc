@@ -78,6 +78,8 @@ void ReplicaHost::start() {
   if (up()) return;
   try {
     running_ = std::make_unique<Running>(*this, world_);
+    require(status().standing.trust >= deserved_, "a restart costs no more trust than it must",
+            address(), deserved_);
     wake();
   } catch (const Error& error) {
     stop_for(error);
@@ -101,6 +103,7 @@ void ReplicaHost::cut_power() {
   crash();
   world_.trace("lost power", address());
   disk_.cut_power();
+  deserved_ = std::min(deserved_, Trust::kUnproven);
   clock().set(Instant(world_.random.spread(1ms, 30s)), world_.now());
 }
 
@@ -122,7 +125,7 @@ void ReplicaHost::corrupt() {
 void ReplicaHost::forget(std::string_view how) {
   crash();
   world_.trace(how, address());
-  forgotten_ = true;
+  deserved_ = Trust::kLost;
 }
 
 void ReplicaHost::slow_disk(Duration extra) {
@@ -145,7 +148,7 @@ void ReplicaHost::mend_disk() {
 }
 
 void ReplicaHost::vouch() {
-  check(up() && !forgotten_, "an operator vouches only for a disk that has forgotten nothing");
+  check(up() && !has_forgotten(), "an operator vouches only for a disk that has forgotten nothing");
   world_.trace("vouched for", address());
   world_.probes.hit("vouched for");
   running_->replica.vouch();
@@ -170,7 +173,7 @@ Instant ReplicaHost::advance(Instant now) {
     world_.invariants.on_synced(index(), running_->journal.synced());
     const Instant next = running_->replica.advance(now);
     world_.invariants.after_turn(index(), running_->replica, running_->machine);
-    if (forgotten_ && status().voting) forgotten_ = false;
+    if (deserved_ != Trust::kVerified && status().voting) deserved_ = Trust::kVerified;
     keep_disk_busy();
     return next;
   } catch (const Error& error) {
@@ -198,7 +201,7 @@ void ReplicaHost::keep_disk_busy() {
 }
 
 void ReplicaHost::stop_for(const Error& error) {
-  require(disk_failing_ || forgotten_,
+  require(disk_failing_ || has_forgotten(),
           fmt::format("only a bad disk stops a replica, not: {}", error.what()), address());
   world_.probes.hit("stopped by its disk");
   crash();

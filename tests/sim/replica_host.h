@@ -26,7 +26,7 @@ class ReplicaHost final : public Server {
   void roll_back(const DiskImage& image);
   void corrupt();
   // From one of those faults until it votes again.
-  [[nodiscard]] bool has_forgotten() const { return forgotten_; }
+  [[nodiscard]] bool has_forgotten() const { return deserved_ == nopaxos::Trust::kLost; }
 
   [[nodiscard]] DiskImage copy_disk() const { return disk_.copy(); }
   void slow_disk(Duration extra);  // For each write, those under way included.
@@ -57,7 +57,7 @@ class ReplicaHost final : public Server {
   std::array<bool, storage::kLanes> writing_{};
   std::uint64_t disk_epoch_ = 0;
   bool disk_failing_ = false;
-  bool forgotten_ = false;
+  nopaxos::Trust deserved_ = nopaxos::Trust::kUnproven;  // The least that a restart may find.
   std::unique_ptr<Running> running_;
 };
 

@@ -128,6 +128,25 @@ void partial_partition(Cluster& cluster) {
   expect_steady_service(cluster, "a partial partition");
 }
 
+void steady_loss(Cluster& cluster) {
+  World& world = cluster.world();
+  const nopaxos::View view = world.invariants.newest_view();
+  Weather weather = world.plan.weather;
+  weather.loss = world.random.one_of({0.01, 0.05});
+  world.network.set_weather(weather);
+  expect_steady_service(cluster, "steady loss");
+  require(world.invariants.only_leader_since(view), "a little loss never changes the leader");
+}
+
+// No view can do without the slow one, so elections must not starve it.
+void slow_majority(Cluster& cluster) {
+  const nopaxos::Settings& settings = cluster.world().plan.settings;
+  const std::vector<ReplicaHost*> replicas = shuffled_replicas(cluster);
+  for (std::size_t i = 0; i < settings.group.tolerated_failures(); ++i) replicas[i]->crash();
+  replicas.back()->slow_disk(settings.failure_timeout * cluster.world().random.one_of({1, 3}));
+  expect_service(cluster, "a slow disk in a bare majority");
+}
+
 void outage_expires_nothing(Cluster& cluster) {
   constexpr leases::Millis kTtl = 2s;
   ClientHost& holder = cluster.add_client(kPatient);
@@ -208,6 +227,8 @@ std::span<const Trial> trials() {
       {"trial: troubled leader", troubled_leader, 6},
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
+      {"trial: steady loss", steady_loss, 2},
+      {"trial: slow majority", slow_majority, 2},
       {"trial: outage", outage_expires_nothing, 3},
       {"trial: repeated failovers", failovers_revive_nothing, 2},
       {"trial: bad clock", bad_clock_is_replaced, 1},

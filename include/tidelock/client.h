@@ -12,7 +12,9 @@
 #include <string>
 #include <vector>
 
+#include "tidelock/election.h"
 #include "tidelock/lease.h"
+#include "tidelock/watch.h"
 
 namespace tidelock {
 namespace api {
@@ -59,6 +61,15 @@ class Client {
   Pending<NameInfo> get(std::string name);
   Pending<Page> list(std::string prefix, std::string after = {});  // The names in use.
   Pending<Validity> validate(std::string name, Token token);       // Does that token hold the name?
+
+  // Follows the changes to the names that start with `prefix`. To keep a copy of them, start the
+  // watch, then list them, and then apply every change; those that the list had already do no harm.
+  Pending<Watch> watch(std::string prefix, WatchOptions options = {});
+
+  // An election is an exclusive lease on `name`, and its candidates are those who wait for it.
+  Pending<Leadership> campaign(std::string name, CampaignOptions options = {});
+  // Follows who leads, asking once in each `interval`.
+  Pending<Observation> observe(std::string name, Millis interval = WatchOptions{}.interval);
 
   // For operators: stops the renewals of a name's holders, or of one. They may still believe, so
   // the name is free only at their deadlines.

@@ -16,9 +16,10 @@ struct LeaseState;
 struct LeaseOptions {
   static constexpr unsigned kExclusive = 1;
   static constexpr unsigned kShared = 1000;
+  static constexpr Millis kForever = Millis::max();
 
   Millis ttl = std::chrono::seconds(10);  // From 100 ms to the cluster's limit.
-  Millis wait{};                          // How long acquire() may wait in line.
+  Millis wait{};                          // How long acquire() may wait in line, or kForever.
   // The most holders, this one included, to share the name with. In between it is a semaphore.
   unsigned limit = kExclusive;
   std::string value;       // Up to 256 bytes for others to read, such as the holder's address.

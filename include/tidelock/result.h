@@ -21,6 +21,7 @@ struct Failure {
     kInvalid,      // A bad name, TTL, limit or value.
     kDenied,       // This client's key does not give the right to do that.
     kRejected,     // The cluster does not accept this client's key or version.
+    kHistoryGone,  // The service no longer has the changes that a watch needs next.
     kNotExecuted,  // The service did not answer in time. Calling again is safe.
 
     // The grant took longer than its TTL to arrive. The client is releasing it.

@@ -18,7 +18,10 @@ std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
   const config::Config config = config::load(options.config_file);
   const seal::PrincipalKeyWatch file(options.key_file.empty() ? config.client_key
                                                               : options.key_file);
-  return std::make_shared<Engine>(config, client::Settings{options.retry_for, options.resolve_for},
+  return std::make_shared<Engine>(config,
+                                  client::Settings{.retry_for = options.retry_for,
+                                                   .resolve_for = options.resolve_for,
+                                                   .max_wait = config.limits.max_wait},
                                   file.key(), file);
 }
 
@@ -43,13 +46,26 @@ client::Claim claim(Engine& engine, const LeaseOptions& options,
       leases.emplace_back(
           std::make_unique<detail::LeaseState>(engine.shared_from_this(), std::move(holding)));
     }
-    if constexpr (std::same_as<T, Lease>) {
-      meeting->finish(std::move(leases.front()));
-    } else {
+    if constexpr (std::same_as<T, std::vector<Lease>>) {
       meeting->finish(std::move(leases));
+    } else {
+      meeting->finish(T(std::move(leases.front())));
     }
   };
   return {.upkeep = upkeep(engine, options), .on_end = on_end};
+}
+
+template <class T>
+Pending<T> acquire_as(Engine& engine, std::string name, LeaseOptions options) {
+  static_assert(LeaseOptions::kForever == client::kForever);
+  const Millis wait = options.wait == LeaseOptions::kForever ? 0ms : options.wait;
+  const leases::Acquire acquire{std::move(name), {}, api::to_wire(options), wait};
+  return api::begin_if_valid<T>(
+      engine, Operation(acquire),
+      [&engine, acquire, options = std::move(options)](const auto& meeting, Instant now) {
+        engine.acquirer().acquire(acquire.name, acquire.terms, options.wait, now,
+                                  claim(engine, options, meeting));
+      });
 }
 
 template <class T>
@@ -64,14 +80,15 @@ Client::Client(const ClientOptions& options) : engine_(start_engine(options)) {}
 Client::~Client() { engine_->close(); }
 
 Pending<Lease> Client::acquire(std::string name, LeaseOptions options) {
-  Engine& engine = *engine_;
-  const leases::Acquire acquire{std::move(name), {}, api::to_wire(options), options.wait};
-  return api::begin_if_valid<Lease>(
-      engine, Operation(acquire),
-      [&engine, acquire, options = std::move(options)](const auto& meeting, Instant now) {
-        engine.acquirer().acquire(acquire.name, acquire.terms, acquire.wait, now,
-                                  claim(engine, options, meeting));
-      });
+  return acquire_as<Lease>(*engine_, std::move(name), std::move(options));
+}
+
+Pending<Leadership> Client::campaign(std::string name, CampaignOptions options) {
+  return acquire_as<Leadership>(*engine_, std::move(name),
+                                {.ttl = options.ttl,
+                                 .wait = options.wait,
+                                 .value = std::move(options.value),
+                                 .on_change = std::move(options.on_change)});
 }
 
 Pending<std::vector<Lease>> Client::acquire_all(std::vector<std::string> names,

@@ -52,6 +52,7 @@ void Engine::post(Job job) {
   }
   inspect([&](Instant now) {
     std::exchange(job, {})(now);
+    watcher_.stop_waiting(now);
     client_.abandon(now);
   });
 }
@@ -60,6 +61,7 @@ void Engine::close() {
   post([this](Instant now) {
     close_by_ = now + kClosingTime;
     acquirer_.stop_waiting(now);
+    watcher_.stop_waiting(now);
   });
   thread_.join();
   callbacks_->stop();
@@ -81,6 +83,7 @@ void Engine::serve() {
     run_jobs(now);
     // A wait ends in two moves: first its request, and then, on its timer, itself.
     acquirer_.stop_waiting(now);
+    watcher_.stop_waiting(now);
     client_.abandon(now);
     connection_.advance(now);
     client_.abandon(now);

@@ -10,6 +10,7 @@
 #include "api/callback_thread.h"
 #include "client/acquirer.h"
 #include "client/sealed_connection.h"
+#include "client/watcher.h"
 #include "config/config.h"
 #include "net/clock.h"
 #include "net/inbox.h"
@@ -47,6 +48,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   // For jobs and handlers.
   [[nodiscard]] client::Client& client() { return client_; }
   [[nodiscard]] client::Acquirer& acquirer() { return acquirer_; }
+  [[nodiscard]] client::Watcher& watcher() { return watcher_; }
   [[nodiscard]] detail::Executor& callbacks() { return *callbacks_; }
   // Why a write, or a read, that is not done got no result.
   [[nodiscard]] Failure explain_silence(bool may_have_effect) const;
@@ -73,6 +75,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   client::SealedConnection connection_;
   client::Client client_;
   client::Acquirer acquirer_;
+  client::Watcher watcher_{client_};
   Instant give_up_at_ = kNever;
   Instant close_by_ = kNever;
   bool finished_ = false;

@@ -75,6 +75,12 @@ Revocation to_public(const leases::Revoked& revoked) {
 
 Failure to_failure(const client::Reply& reply, const Engine& engine) {
   if (const auto* busy = reply.as<leases::Busy>()) return to_failure(*busy);
+  if (const auto* gone = reply.as<leases::HistoryGone>()) {
+    return {Code::kHistoryGone,
+            fmt::format("that history is gone: a watch can now resume after revisions {} to {}; "
+                        "start a new one, and list the names again",
+                        gone->earliest.value, gone->newest.value)};
+  }
   if (const auto* failed = reply.result ? std::get_if<leases::Failed>(&*reply.result) : nullptr) {
     return {to_code(failed->reason), failed->message};
   }

@@ -61,6 +61,8 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
       return {"revoked", Exit::kRefused};
     case kFull:
       return {"full", Exit::kRefused};
+    case kHistoryGone:
+      return {"history_gone", Exit::kRefused};
     case kInvalid:
       return {"invalid", Exit::kError};
     case kDenied:
@@ -102,6 +104,19 @@ CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const st
   return app.add_option_function<std::string>(name, parse, help)
       ->envname("TIDELOCK_HANDLE")
       ->required();
+}
+
+void add_terms(CLI::App& app, LeaseOptions& terms) {
+  add_duration(app, "--ttl", terms.ttl, "How long the lease lasts unless it is renewed");
+  app.add_option("--value", terms.value, "Up to 256 bytes for others to read");
+}
+
+void add_sharing(CLI::App& app, LeaseOptions& terms) {
+  CLI::Option* shared = app.add_flag_callback(
+      "--shared", [&terms] { terms.limit = LeaseOptions::kShared; }, "Share it with other sharers");
+  app.add_option("--limit", terms.limit, "Share it among at most this many: a semaphore")
+      ->check(CLI::Range(LeaseOptions::kExclusive, LeaseOptions::kShared))
+      ->excludes(shared);
 }
 
 void Access::declare(CLI::App& app) {

@@ -13,6 +13,8 @@ using Json = nlohmann::ordered_json;
 
 CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const std::string& help);
 CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help);
+void add_terms(CLI::App& app, LeaseOptions& terms);    // --ttl and --value.
+void add_sharing(CLI::App& app, LeaseOptions& terms);  // --shared and --limit.
 
 // The flags that every such command has.
 struct Access {

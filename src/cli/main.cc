@@ -4,8 +4,10 @@ int main(int argc, char** argv) {
   using namespace tidelock::cli;
   Commands commands(TIDELOCK_VERSION);
   add_lease_grants(commands);
+  add_run(commands);
   add_lease_changes(commands);
   add_lease_reads(commands);
+  add_lease_watches(commands);
   commands.begin_family("Running a cluster");
   add_up(commands);
   add_operations(commands);

@@ -16,8 +16,8 @@ Acquirer::~Acquirer() {
 
 void Acquirer::acquire(Bytes name, leases::Terms terms, Millis wait, Instant now, Claim claim) {
   const auto attempt = begin({std::move(name)}, std::move(terms), std::move(claim));
-  attempt->wait_until = now + wait;
-  join(attempt, wait, now);
+  attempt->wait_until = wait == kForever ? kNever : now + wait;
+  join(attempt, now);
 }
 
 void Acquirer::acquire_all(std::vector<Bytes> names, leases::Terms terms, Instant now,
@@ -49,7 +49,10 @@ Acquirer::Attempts::iterator Acquirer::begin(std::vector<Bytes> names, leases::T
   return attempt;
 }
 
-void Acquirer::join(Attempts::iterator attempt, Millis wait, Instant now) {
+void Acquirer::join(Attempts::iterator attempt, Instant now) {
+  const Millis wait = attempt->wait_until == kNever
+                          ? client_.settings().max_wait
+                          : std::chrono::ceil<Millis>(attempt->wait_until - now);
   ask(attempt, leases::Acquire{attempt->names.front(), new_secret(), attempt->terms, wait}, now);
 }
 
@@ -98,7 +101,7 @@ void Acquirer::join_again_or_end(Attempts::iterator attempt, Acquired&& acquired
   const Instant now = acquired.reply.ended;
   if (now >= attempt->wait_until) return end(attempt, std::move(acquired));
   forget_place(*attempt);
-  join(attempt, std::chrono::ceil<Millis>(attempt->wait_until - now), now);
+  join(attempt, now);
 }
 
 void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {

@@ -10,6 +10,9 @@
 
 namespace tidelock::client {
 
+// A wait without end. After each Settings::max_wait it goes to the back of the line.
+inline constexpr leases::Millis kForever = leases::Millis::max();
+
 struct Acquired {
   enum class Ending : std::uint8_t {
     kGranted,
@@ -64,7 +67,7 @@ class Acquirer {
 
   Attempts::iterator begin(std::vector<Bytes> names, leases::Terms terms, Claim claim);
   void ask(Attempts::iterator attempt, leases::Operation operation, Instant now);
-  void join(Attempts::iterator attempt, leases::Millis wait, Instant now);
+  void join(Attempts::iterator attempt, Instant now);
   void join_again_or_end(Attempts::iterator attempt, Acquired&& acquired);
   void on_reply(Attempts::iterator attempt, const Reply& reply);
   void on_granted(Attempts::iterator attempt, leases::Millis ttl, const Reply& reply);

@@ -14,6 +14,7 @@ struct Settings {
   // A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
   // connection that it has not heard from.
   Duration poll_interval = 200ms;
+  leases::Millis max_wait = leases::Limits{}.max_wait;  // The cluster's.
 };
 
 // One identity: it registers, numbers its writes so that each takes effect at most once, and

@@ -1,0 +1,69 @@
+// Following the changes to leases.
+//
+//   tidelock::Watch watch = client.watch("machine/").wait().value();
+//   while (auto news = watch.next().wait()) {
+//     for (const tidelock::Change& change : news->changes) apply(change);
+//   }
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tidelock/pending.h"
+
+namespace tidelock {
+namespace detail {
+struct WatchState;
+}
+
+// Numbers all the changes in a cluster, in the order that they happened. It is not a token.
+using Revision = std::uint64_t;
+
+// A change to a name's holders. Renewals and waiters make none.
+struct Change {
+  enum class Kind {
+    kGranted,      // `token` is a new lease. If it was redeemed, it replaces the ticket.
+    kTransferred,  // `token` is a new ticket, which replaces the lease.
+    kRevoked,      // The lease or ticket `token` stays until it is released or expires.
+    kReleased,
+    kExpired,
+  };
+
+  Revision revision = 0;
+  Kind kind = Kind::kGranted;
+  std::string name;
+  Token token = 0;
+  Token replaces = 0;  // Or zero.
+  std::string value;   // Only if `token` is new.
+};
+
+struct Changes {
+  std::vector<Change> changes;  // Oldest first.
+  Revision through = 0;         // Resume after this, in this process or another.
+};
+
+struct WatchOptions {
+  std::optional<Revision> after;  // By default, the newest.
+  // How often to ask, once it has caught up. Each time costs the service one read.
+  Millis interval{100};
+};
+
+// Gives each saved change once, in order, through any failover.
+class Watch {
+ public:
+  explicit Watch(std::shared_ptr<detail::WatchState> state) : state_(std::move(state)) {}
+
+  // The next few changes, or none once `wait` is over. One call at a time. After kNotExecuted, call
+  // it again: nothing is lost. It fails as kHistoryGone if it has fallen too far behind.
+  Pending<Changes> next(Millis wait = std::chrono::minutes(1));
+  // How far it has got.
+  [[nodiscard]] Revision revision() const;
+
+ private:
+  std::shared_ptr<detail::WatchState> state_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <csignal>
+#include <future>
+#include <initializer_list>
+#include <optional>
+
+#include "net/poller.h"
+#include "tidelock/pending.h"
+
+namespace tidelock::cli {
+
+// Wakes the main thread for news from the client, or for a signal. Make it before the client,
+// whose threads must inherit the signal mask.
+class Doorbell {
+ public:
+  struct Signal {
+    int number = 0;
+    bool from_keyboard = false;  // So every process in the foreground has had it.
+  };
+
+  explicit Doorbell(std::initializer_list<int> signals = {SIGINT, SIGTERM, SIGHUP});
+
+  void ring() const { news_.wake(); }
+  void ring_when_readable(int fd) { poller_.watch(fd); }
+  // Returns the signal, if that is what woke it.
+  [[nodiscard]] std::optional<Signal> wait(Instant until = kNever);
+
+  // The result of the call, unless a signal comes first.
+  template <class T>
+  [[nodiscard]] Result<T> await(Pending<T> call) {
+    const auto promise = std::make_shared<std::promise<Result<T>>>();
+    std::future<Result<T>> future = promise->get_future();
+    call.then([this, promise](Result<T> result) {
+      promise->set_value(std::move(result));
+      ring();
+    });
+    while (future.wait_for(0s) != std::future_status::ready) {
+      if (wait()) return Failure{Failure::Code::kUnknown, "interrupted"};
+    }
+    return future.get();
+  }
+
+ private:
+  net::Descriptor signals_;
+  net::Waker news_;
+  net::Poller poller_;
+};
+
+}  // namespace tidelock::cli

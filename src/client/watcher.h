@@ -1,0 +1,55 @@
+// Waiting for news: the changes under a prefix, or the next leader of an election.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/client.h"
+
+namespace tidelock::client {
+
+// The holder that leads, if the name is an election with a leader.
+[[nodiscard]] const leases::Holder* leader_of(const leases::Lease& lease);
+
+// What someone follows, and how far they have got.
+struct Bookmark {
+  leases::Request request;              // A Watch, which moves on; or the Get of an election.
+  Duration interval{};                  // Between reads, once it has caught up.
+  std::optional<leases::Token> leader;  // The last that was reported: zero if nobody led.
+  Instant read_at = Instant::min();     // The earliest time for the next read.
+  bool in_use = false;
+};
+
+// The service keeps nothing for a watcher, so this reads again and again. It reads only while
+// someone waits, and so a slow consumer fills no queue. Destroy it only together with its Client.
+class Watcher {
+ public:
+  explicit Watcher(Client& client) : client_(client) {}
+  Watcher(const Watcher&) = delete;
+  Watcher& operator=(const Watcher&) = delete;
+
+  // Ends with the first reply that has news or is a failure, or else the first after `until`.
+  // No change is lost or repeated from one call to the next. The bookmark must not be in use.
+  void next(std::shared_ptr<Bookmark> bookmark, Instant until, ReplyHandler on_reply);
+
+  // Ends every wait with its next reply.
+  void stop_waiting(Instant now);
+
+ private:
+  struct Wait {
+    std::shared_ptr<Bookmark> bookmark;
+    Instant until;
+    ReplyHandler on_reply;
+    std::optional<Timer> pause;  // Unless a read is out.
+  };
+  using Waits = std::list<Wait>;
+
+  void pause(Waits::iterator wait);
+  void read(Waits::iterator wait, Instant now);
+  void on_reply(Waits::iterator wait, const Reply& reply);
+
+  Client& client_;
+  Waits waits_;
+};
+
+}  // namespace tidelock::client

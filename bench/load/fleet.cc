@@ -18,7 +18,7 @@
 namespace tidelock::bench {
 namespace {
 
-// A worker at this rate is busy for about half of its time.
+// Leaves a worker room for retries; see journal/load-generator.md.
 constexpr double kRatePerWorker = 22'000;
 constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
 constexpr double kShareOfCores = 0.625;     // The servers need the rest.
@@ -46,14 +46,16 @@ int usable_cores() {
   return CPU_COUNT(&cores);
 }
 
-std::uint32_t count_workers(const Workload& workload, Share machine) {
+std::uint32_t count_workers(const Plan& plan, Share machine) {
+  const Workload& workload = plan.workload;
   double sockets = 0;
   for (const Population& each : workload.populations) sockets += machine.of(each.sockets());
   const double wanted =
       std::max(workload.peak_rate() / machine.among / kRatePerWorker, sockets / kSocketsPerWorker);
   const double affordable = std::floor(usable_cores() * kShareOfCores);
-  return static_cast<std::uint32_t>(std::ceil(std::max(
-      {std::min({wanted, affordable, sockets}), sockets / most_sockets_per_worker(), 1.0})));
+  const double chosen = plan.workers ? *plan.workers : std::min(wanted, affordable);
+  const double needed = std::max(sockets / most_sockets_per_worker(), 1.0);
+  return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
 }
 
 // On loopback each worker has an address of its own, and so its own supply of ports.
@@ -103,7 +105,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
   draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
 
-  const std::uint32_t workers = count_workers(plan.workload, machine);
+  const std::uint32_t workers = count_workers(plan, machine);
   // Timed releases, gangs, waiting and the library's own renewals all add to the arrivals.
   const double capacity = plan.workload.expected_arrivals() * 32 / workers + (32 << 20);
   for (std::uint32_t index = 0; index < workers; ++index) {

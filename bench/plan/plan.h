@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "bench/plan/names.h"
@@ -44,6 +45,7 @@ struct Plan {
   Recipe recipe;
   Workload workload;
   Names names;
+  std::optional<std::uint32_t> workers;  // On this machine. Otherwise as many as suit it.
 };
 
 }  // namespace tidelock::bench

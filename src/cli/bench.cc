@@ -71,6 +71,7 @@ struct Bench {
   fs::path file;
   std::optional<std::uint64_t> seed;
   double rate_factor = 1;
+  std::optional<std::uint32_t> workers;
   Outputs outputs;
   fs::path folder;
   const CLI::Option* config = nullptr;
@@ -82,6 +83,8 @@ struct Bench {
     app.add_option("file", file, "The workload; see bench/workloads/README.md")->required();
     auto* repeat = app.add_option("--seed", seed, "Repeat the run that printed this seed");
     app.add_option("--rate-factor", rate_factor, "Scale all rates")->check(CLI::Range(1e-6, 1e3));
+    app.add_option("--workers", workers, "Load processes; more if the sockets need them")
+        ->check(CLI::Range(1, 256));
     outputs.declare(app);
     auto* existing = app.get_option("--config")->envname("")->default_str("");
     config = existing->description("Drive this existing cluster instead of starting one");
@@ -109,11 +112,12 @@ struct Bench {
       throw Error("with --share, give --history and --timeline to bench-merge");
     }
     const auto run_id = start_at ? static_cast<std::uint64_t>(*start_at) : net::system_entropy();
-    const bench::Plan plan({.workload = read_text(file),
-                            .seed = seed.value_or(net::system_entropy() >> 16),
-                            .rate_factor = rate_factor,
-                            .tag = existing ? fmt::format("{:06x}/", run_id % (1 << 24)) : ""},
-                           file);
+    bench::Plan plan({.workload = read_text(file),
+                      .seed = seed.value_or(net::system_entropy() >> 16),
+                      .rate_factor = rate_factor,
+                      .tag = existing ? fmt::format("{:06x}/", run_id % (1 << 24)) : ""},
+                     file);
+    plan.workers = workers;
     outputs.try_paths();
     if (!save.empty()) bench::OutputFile{save};
     fmt::print("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);

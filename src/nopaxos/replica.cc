@@ -122,6 +122,7 @@ ReplicaStatus Replica::status() const {
                        .incarnation = context_.incarnation,
                        .standing = ledger_.standing(),
                        .voting = close_behind && ledger_.may_vote(),
+                       .failure_timeout = context_.timeout(),
                        .session = log.session(),
                        .trimmed = log.trimmed(),
                        .executed = executor_.executed(),

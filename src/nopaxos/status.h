@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/time.h"
 #include "nopaxos/entry.h"
 #include "nopaxos/events.h"
 #include "nopaxos/journal.h"
@@ -24,6 +25,7 @@ struct ReplicaStatus {
   Incarnation incarnation;
   Standing standing;
   bool voting = false;  // Verified, in a view, and close behind its leader.
+  Duration failure_timeout{};  // As false alarms have lengthened it.
   Session session;
   Slot trimmed;
   Slot executed;

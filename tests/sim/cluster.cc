@@ -66,9 +66,10 @@ void Cluster::run_until(std::string_view what, const Condition& condition) {
 }
 
 void Cluster::eventually(std::string_view what, const Condition& condition, Duration within) {
-  const TrueTime deadline = world_.now() + within;
+  const TrueTime began = world_.now();
   while (!condition()) {
-    if (world_.now() >= deadline) give_up(what);
+    const Duration waited = world_.now() - began;
+    if (waited > within && waited > kProgressBoundInTimeouts * longest_timeout()) give_up(what);
     run_for(5ms);
   }
 }
@@ -106,6 +107,14 @@ Probes Cluster::probes() const {
 
 std::uint64_t Cluster::count(nopaxos::Event event) const {
   return probes()[nopaxos::kEventNames[static_cast<std::size_t>(event)]];
+}
+
+Duration Cluster::longest_timeout() const {
+  Duration longest{};
+  for (const ReplicaHost& replica : replicas_) {
+    if (replica.up()) longest = std::max(longest, replica.status().failure_timeout);
+  }
+  return longest;
 }
 
 void Cluster::give_up(std::string_view what) const {

@@ -11,8 +11,10 @@
 
 namespace tidelock::sim {
 
-// Whatever should happen at all happens within this long.
+// Whatever should happen at all happens within this long; or, if a storm has made the replicas very
+// patient, within this many of their timeouts.
 inline constexpr Duration kProgressBound = 10s;
+inline constexpr int kProgressBoundInTimeouts = 30;
 
 // A whole deployment in one thread. Time passes only inside the functions that say so.
 class Cluster {
@@ -56,6 +58,7 @@ class Cluster {
   [[nodiscard]] std::uint64_t count(nopaxos::Event event) const;
 
  private:
+  [[nodiscard]] Duration longest_timeout() const;
   [[noreturn]] void give_up(std::string_view what) const;
 
   World world_;

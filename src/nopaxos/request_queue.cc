@@ -8,11 +8,18 @@ namespace {
 
 constexpr std::size_t kMaxBatchHeader = 10;
 constexpr std::size_t kMaxPack = kMaxBatch - kMaxBatchHeader;
+constexpr std::size_t kBacklog = 4;  // In packs.
+constexpr int kSeenBits = 16;
 
 }  // namespace
 
 void RequestQueue::push(const Request& request) {
   check(request.body.size() <= kMaxRequestBody, "a request fits a datagram");
+  Seen* last = packs_.size() < kBacklog ? nullptr : &seen(request);
+  if (last != nullptr && last->pack > packs_popped_ && last->call == request.call &&
+      last->connection == request.caller.connection) {
+    return;
+  }
   encoded_.clear();
   wire::put(encoded_, request);
   if (packs_.empty() || packs_.back().requests.size() + encoded_.size() > kMaxPack) {
@@ -22,12 +29,22 @@ void RequestQueue::push(const Request& request) {
   ++packs_.back().count;
   bytes_ += encoded_.size();
   ++count_;
+  if (last != nullptr)
+    *last = {request.caller.connection, request.call, packs_popped_ + packs_.size()};
+}
+
+RequestQueue::Seen& RequestQueue::seen(const Request& request) {
+  constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  seen_.resize(std::size_t{1} << kSeenBits);
+  const std::uint64_t hash = (request.caller.connection.value + request.call.value) * kGoldenRatio;
+  return seen_[hash >> (64 - kSeenBits)];
 }
 
 RequestQueue::Pack RequestQueue::pop() {
   if (packs_.empty()) return {};
   Pack pack = std::move(packs_.front());
   packs_.pop_front();
+  ++packs_popped_;
   bytes_ -= pack.requests.size();
   count_ -= pack.count;
   return pack;

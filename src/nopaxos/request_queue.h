@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <vector>
 
 #include "nopaxos/batch.h"
 
@@ -15,6 +16,8 @@ class RequestQueue {
     std::size_t count = 0;
   };
 
+  // Behind a backlog, it usually drops a copy of a request that is still waiting. Otherwise the
+  // retries of those who wait would lengthen the wait, and the queue might never drain.
   void push(const Request& request);
   // The oldest pack; an empty one if there is none.
   [[nodiscard]] Pack pop();
@@ -24,7 +27,17 @@ class RequestQueue {
   [[nodiscard]] std::size_t count() const { return count_; }
 
  private:
+  struct Seen {
+    ConnectionId connection;
+    CallId call;
+    std::uint64_t pack = 0;  // Counted from 1.
+  };
+
+  [[nodiscard]] Seen& seen(const Request& request);
+
   std::deque<Pack> packs_;
+  std::uint64_t packs_popped_ = 0;
+  std::vector<Seen> seen_;  // A cache, in which a request may displace another. Made on first use.
   std::size_t bytes_ = 0;
   std::size_t count_ = 0;
   Bytes encoded_;

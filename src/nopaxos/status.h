@@ -24,7 +24,7 @@ struct ReplicaStatus {
   Phase phase = Phase::kLeaderless;
   Incarnation incarnation;
   Standing standing;
-  bool voting = false;  // Verified, in a view, and close behind its leader.
+  bool voting = false;         // Verified, in a view, and close behind its leader.
   Duration failure_timeout{};  // As false alarms have lengthened it.
   Session session;
   Slot trimmed;

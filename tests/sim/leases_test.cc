@@ -92,6 +92,17 @@ TEST(Retries, AWriteThatWasReportedNotExecutedIsBarredWhenItArrives) {
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
 }
 
+TEST(Retries, DoNotMultiplyTheWorkOfASequencerThatIsBehind) {
+  constexpr std::size_t kCalls = 200;
+  Cluster cluster({.settings = {.max_unanswered_slots = 1}, .sync_time = 50ms});
+  ClientHost& ada = cluster.add_client({.retry_for = 1h});
+  for (std::size_t i = 0; i < kCalls; ++i) ada.read(leases::Get{fmt::format("{:x>200}", i)});
+  cluster.run_until("every call ends", [&] { return ada.open_calls() == 0; });
+
+  const std::uint64_t stamped = cluster.count(Event::kRequestStamped);
+  EXPECT_LT(stamped + cluster.sequencer().status().requests_in_flight, 3 * kCalls);
+}
+
 TEST(Retries, TheOriginalResultSurvivesInSnapshots) {
   Cluster cluster({.settings = {.snapshot_after_bytes = 1, .log_tail_bytes = 0}});
   ClientHost& ada = cluster.add_client();

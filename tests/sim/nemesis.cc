@@ -13,6 +13,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"deaf or mute server", &Nemesis::deafen_or_mute},
       {"one kind of message lost", &Nemesis::lose_one_kind_of_message},
       {"leader starved of stamps", &Nemesis::starve_leader},
+      {"leader alone with stamps", &Nemesis::strand_leader},
       {"false hint of death", &Nemesis::lie_about_death},
       {"message for another role", &Nemesis::misdirect},
       {"pause", &Nemesis::pause},
@@ -103,6 +104,12 @@ void Nemesis::starve_leader() {
   if (random_.chance(0.5)) block(carrying<GapCommit>() && !to(any_replica()));
 }
 
+// The leader executes stamps that its successor will skip.
+void Nemesis::strand_leader() {
+  const ReplicaHost& leader = cluster_.leader();
+  block(from(leader) || (carrying<Stamp>() && !to(leader)));
+}
+
 void Nemesis::lie_about_death() {
   const Address supposedly_dead = any_server().address();
   for (ReplicaHost& replica : cluster_.replicas()) {
@@ -183,15 +190,15 @@ void Nemesis::ambush() {
     ambushed_ = nullptr;
   };
   const auto patience = std::make_shared<std::uint64_t>(1 + random_.below(8));
-  Trap& trap =
-      cluster_.trap(moment && Filter{[=, this](const Packet& packet) {
-                      if (*patience == 0 || --*patience > 0) return false;
-                      for (const Address end : {packet.from, packet.to}) {
-                        if (random_.chance(0.7))
-                          world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(end); });
-                      }
-                      return random_.chance(0.5);
-                    }});
+  const auto spring = [=, this](const Packet& packet) {
+    if (*patience == 0 || --*patience > 0) return false;
+    for (const Address end : {packet.from, packet.to}) {
+      if (random_.chance(0.3)) continue;
+      world_.timeline.after(random_.spread(1us, 5ms), [=] { strike(end); });
+    }
+    return random_.chance(0.5);
+  };
+  Trap& trap = cluster_.trap(moment && Filter{spring});
   world_.timeline.after(random_.spread(200ms, 2s), [this, &trap] {
     if (raging_) trap.release();
   });
@@ -199,30 +206,15 @@ void Nemesis::ambush() {
 
 // ---- Disks
 
-void Nemesis::wipe() {
-  ReplicaHost& replica = any_replica();
-  if (!may_forget(replica)) return;
-  if (random_.chance(0.5)) replica.cut_power();
-  replica.wipe();
-  restart_later(replica);
-}
+void Nemesis::wipe() { make_forget(any_replica(), &ReplicaHost::wipe); }
 
 void Nemesis::roll_back() {
   ReplicaHost& replica = any_replica();
   const auto backup = std::exchange(backups_[replica.index()], replica.copy_disk());
-  if (!may_forget(replica)) return;
-  if (random_.chance(0.5)) replica.cut_power();
-  replica.roll_back(backup);
-  restart_later(replica);
+  make_forget(replica, [&](ReplicaHost& host) { host.roll_back(backup); });
 }
 
-void Nemesis::corrupt() {
-  ReplicaHost& replica = any_replica();
-  if (!may_forget(replica)) return;
-  if (random_.chance(0.5)) replica.cut_power();
-  replica.corrupt();
-  restart_later(replica);
-}
+void Nemesis::corrupt() { make_forget(any_replica(), &ReplicaHost::corrupt); }
 
 void Nemesis::slow_disk() {
   ReplicaHost& replica = any_replica();
@@ -269,10 +261,15 @@ void Nemesis::restart_later(Server& server) {
   for_a_while([&server] { server.start(); });
 }
 
-bool Nemesis::may_forget(const ReplicaHost& replica) const {
-  const auto forgetful = std::ranges::count_if(cluster_.replicas(), &ReplicaHost::has_forgotten);
-  return replica.has_forgotten() ||
-         std::cmp_less(forgetful, world_.plan.settings.group.tolerated_failures());
+// With or without a reboot, and only if no more than f disks will then have forgotten something.
+void Nemesis::make_forget(ReplicaHost& replica, const std::function<void(ReplicaHost&)>& damage) {
+  const std::size_t others = std::ranges::count_if(cluster_.replicas(), [&](const auto& other) {
+    return &other != &replica && other.has_forgotten();
+  });
+  if (others >= world_.plan.settings.group.tolerated_failures()) return;
+  if (random_.chance(0.5)) replica.cut_power();
+  damage(replica);
+  restart_later(replica);
 }
 
 ReplicaHost& Nemesis::any_replica() {

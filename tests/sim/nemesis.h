@@ -30,6 +30,7 @@ class Nemesis {
   void deafen_or_mute();
   void lose_one_kind_of_message();
   void starve_leader();
+  void strand_leader();
   void lie_about_death();
   void misdirect();
   // Processes.
@@ -53,7 +54,7 @@ class Nemesis {
   void for_a_while(std::function<void()> undo);
   void block(const Filter& filter);
   void restart_later(Server& server);
-  [[nodiscard]] bool may_forget(const ReplicaHost& replica) const;
+  void make_forget(ReplicaHost& replica, const std::function<void(ReplicaHost&)>& damage);
   // These favour whoever is in charge, or has just been ambushed.
   ReplicaHost& any_replica();
   SequencerHost& any_sequencer();

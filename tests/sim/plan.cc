@@ -41,7 +41,7 @@ storage::Layout draw_layout(Random& random) {
 
 leases::Limits draw_limits(Random& random) {
   return {.confirm_within = random.one_of<leases::Millis>({100ms, 500ms}),
-          .client_idle = random.one_of<leases::Millis>({1s, 5min, 5min}),
+          .client_idle = random.one_of<leases::Millis>({300ms, 5min, 5min}),
           .max_results = random.one_of({4U, 1'000'000U, 1'000'000U}),
           .max_changes = random.one_of({8U, 300U})};
 }

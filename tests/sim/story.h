@@ -18,14 +18,17 @@ inline Filter stamp_of(std::string_view text) {
       [text](const nopaxos::Stamp& stamp) { return stamp.batch.find(text) != ByteView::npos; });
 }
 
+inline Filter all_but_the_first_with(std::string_view text) {
+  return {[text, seen = false](const Packet& packet) mutable {
+    return packet.bytes->find(text) != Bytes::npos && std::exchange(seen, true);
+  }};
+}
+
 // Asks for "printer" once only: every retry is lost until the trap is lifted.
 struct SingleAttempt {
   SingleAttempt(Cluster& cluster, ClientHost& client, std::string_view signature)
       : call(client.acquire("printer", {.value = Bytes(signature)})),
-        retries(cluster.trap(
-            from(client) && Filter{[signature, sent = false](const Packet& packet) mutable {
-              return packet.bytes->find(signature) != Bytes::npos && std::exchange(sent, true);
-            }})) {}
+        retries(cluster.trap(from(client) && all_but_the_first_with(signature))) {}
 
   CallPtr call;
   Trap& retries;

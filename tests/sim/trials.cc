@@ -162,6 +162,7 @@ void outage_expires_nothing(Cluster& cluster) {
   }
   cluster.run_for(kTtl + 500ms);
   cluster.heal();
+  expect_service(cluster, "an outage that is over");
 
   // Its identity may have been evicted, but the handle works for anyone.
   const leases::Renew renew{lease->holding().handle()};

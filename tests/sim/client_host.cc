@@ -20,6 +20,7 @@ struct ClientHost::Running {
   client::Connection connection;
   client::Client client;
   client::Acquirer acquirer{client};
+  client::Watcher watcher{client};
   Holdings holdings;
   std::size_t open_calls = 0;
 };
@@ -87,6 +88,18 @@ CallPtr ClientHost::read(leases::Request request) {
   const auto call = open_call();
   running_->client.read(std::move(request), now(), ends(call));
   return call;
+}
+
+CallPtr ClientHost::next(const std::shared_ptr<client::Bookmark>& bookmark, Duration wait) {
+  const auto call = open_call();
+  running_->watcher.next(bookmark, now() + wait, ends(call));
+  return call;
+}
+
+void ClientHost::stop_waiting() {
+  running_->acquirer.stop_waiting(now());
+  running_->watcher.stop_waiting(now());
+  wake();
 }
 
 ClientHost::Holdings& ClientHost::holdings() { return running_->holdings; }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/acquirer.h"
+#include "client/watcher.h"
 #include "sim/process.h"
 
 namespace tidelock::sim {
@@ -50,6 +51,9 @@ class ClientHost final : public Process, private client::Link, private client::O
   CallPtr transfer(client::Holding& holding, leases::Secret ticket_secret);
   CallPtr write(leases::Operation operation);
   CallPtr read(leases::Request request);
+  // The next news for a watch or an observer.
+  CallPtr next(const std::shared_ptr<client::Bookmark>& bookmark, Duration wait = 1h);
+  void stop_waiting();
 
   [[nodiscard]] Holdings& holdings();  // Erasing one stops its renewals.
   [[nodiscard]] bool believes(const Call& call) const {

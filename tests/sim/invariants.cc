@@ -108,6 +108,7 @@ void Invariants::on_saved(View view, const Log& log) {
   for (Slot slot = before.end().next(); slot <= log.end(); ++slot) {
     const Reference::Step& step = reference_.execute(logs_.saved(slot).entry);
     check_origin(logs_.saved(slot), step.lease_time);
+    annals_.begin_slot(step.lease_time);
     for (const Reference::Execution& execution : step.executions) check_execution(execution);
   }
 }
@@ -216,6 +217,8 @@ void Invariants::on_answer(ConnectionId connection, CallId call, const leases::R
 void Invariants::check_execution(const Reference::Execution& execution) {
   const std::optional result = wire::decode<leases::Result>(execution.result);
   require(result.has_value(), "every request gets a result", execution.request);
+  if (const auto* watch = std::get_if<leases::Watch>(&execution.request))
+    annals_.on_watch(*watch, *result);
   const auto* write = std::get_if<leases::Write>(&execution.request);
   const auto* failed = std::get_if<leases::Failed>(&*result);
   if (failed && failed->reason == leases::Failed::Reason::kUnknownClient)
@@ -228,6 +231,7 @@ void Invariants::check_execution(const Reference::Execution& execution) {
   require(first->second == execution.result, "every copy of a write gets the first one's result",
           *write, *result);
   if (!is_new) return probes_.hit("write repeated");
+  annals_.on_write(write->operation, *result);
 
   if (const auto* one = std::get_if<leases::Granted>(&*result)) check_token(one->token);
   if (const auto* all = std::get_if<leases::GrantedAll>(&*result)) {

@@ -12,6 +12,7 @@
 #include "client/observer.h"
 #include "client/reply.h"
 #include "nopaxos/replica.h"
+#include "sim/annals.h"
 #include "sim/log_tree.h"
 #include "sim/plan.h"
 #include "sim/probes.h"
@@ -89,6 +90,7 @@ class Invariants {
 
   LogTree logs_;
   Reference reference_;
+  Annals annals_{probes_};
   std::array<Watched, nopaxos::kMaxReplicas> replicas_;
   std::map<nopaxos::View, ViewRecord> views_{{nopaxos::View{}, ViewRecord{}}};
 

@@ -12,12 +12,26 @@
 namespace tidelock::sim {
 
 // The simulator's own. Every nopaxos::Event, fault and trial is a probe too.
-inline constexpr std::array<std::string_view, 13> kProbeNames{
-    "restarted verified",        "restarted unproven", "restarted lost",
-    "stopped by its disk",       "vouched for",        "controller stepped in",
-    "served by a bare majority", "write repeated",     "write not executed",
-    "outcome unknown",           "client evicted",     "granted too late",
-    "lapsed lease renewed"};
+inline constexpr std::array<std::string_view, 20> kProbeNames{"restarted verified",
+                                                              "restarted unproven",
+                                                              "restarted lost",
+                                                              "stopped by its disk",
+                                                              "vouched for",
+                                                              "controller stepped in",
+                                                              "served by a bare majority",
+                                                              "write repeated",
+                                                              "write not executed",
+                                                              "outcome unknown",
+                                                              "client evicted",
+                                                              "granted too late",
+                                                              "lapsed lease renewed",
+                                                              "ticket redeemed",
+                                                              "stopped by revocation",
+                                                              "expiry watched",
+                                                              "watch resumed",
+                                                              "history gone",
+                                                              "campaign won",
+                                                              "new leader observed"};
 
 class Probes {
  public:

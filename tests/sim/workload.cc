@@ -12,9 +12,13 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     clients_.push_back(&cluster.add_client({
         .retry_for = random_.one_of<Duration>({30ms, 300ms, 5s}),
         .resolve_for = random_.one_of<Duration>({100ms, 5s}),
+        .max_wait = 300ms,
     }));
     think(*clients_.back());
   }
+  onlookers_.emplace_back(world_, *clients_.front(),
+                          leases::Watch{random_.one_of<Bytes>({"", "n0"})});
+  onlookers_.emplace_back(world_, *clients_.back(), leases::Get{"n0"});
   for (std::size_t i = 0; i < world_.plan.ballast; ++i) {
     const leases::Terms terms{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
     clients_.front()->write(leases::Acquire{fmt::format("ballast/{}", i), {}, terms});
@@ -23,7 +27,11 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
 
 void Workload::stop() {
   stopped_ = true;
-  for (ClientHost* client : clients_) client->holdings().clear();
+  for (Onlooker& onlooker : onlookers_) onlooker.stop();
+  for (ClientHost* client : clients_) {
+    client->holdings().clear();
+    client->stop_waiting();
+  }
 }
 
 bool Workload::all_calls_ended() const {
@@ -48,7 +56,9 @@ void Workload::act(ClientHost& client) {
   const Bytes name = any_name();
   if (roll < 62) {
     client.write(leases::Revoke{name});
-  } else if (roll < 70) {
+  } else if (roll < 65) {
+    campaign(client);
+  } else if (roll < 72) {
     client.acquire_all({name, name + "/beside"}, any_wish());
   } else {
     client.acquire(name, any_wish());
@@ -79,6 +89,13 @@ void Workload::redeem_ticket(ClientHost& client) {
     client.redeem({transferred->ticket, chosen->secret}, chosen->belief, any_wish().ttl);
   }
   if (random_.chance(0.7)) handovers_.erase(chosen);  // Otherwise another may try it too.
+}
+
+// The winner resigns, or is cut off, like any other holder.
+void Workload::campaign(ClientHost& client) {
+  world_.probes.hit("campaign won", std::erase_if(campaigns_, std::mem_fn(&Call::granted)));
+  campaigns_.push_back(
+      client.acquire("n0", {.ttl = 250ms, .wait = client::kForever, .auto_renew = true}));
 }
 
 void Workload::read(ClientHost& client) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sim/cluster.h"
+#include "sim/onlooker.h"
 
 namespace tidelock::sim {
 
@@ -27,6 +28,7 @@ class Workload {
   void act(ClientHost& client);
   void use_holding(ClientHost& client);
   void redeem_ticket(ClientHost& client);
+  void campaign(ClientHost& client);
   void read(ClientHost& client);
   Bytes any_name();
   Wish any_wish();
@@ -35,6 +37,8 @@ class Workload {
   Random& random_;
   std::vector<ClientHost*> clients_;
   std::vector<Handover> handovers_;
+  std::vector<CallPtr> campaigns_;
+  std::deque<Onlooker> onlookers_;
   bool stopped_ = false;
 };
 

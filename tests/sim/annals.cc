@@ -1,0 +1,154 @@
+#include "sim/annals.h"
+
+#include "base/overloaded.h"
+#include "sim/violation.h"
+
+namespace tidelock::sim {
+
+using namespace leases;
+using Kind = Change::Kind;
+
+void Annals::begin_slot(Duration lease_time) { slot_before_ = std::exchange(now_, lease_time); }
+
+void Annals::on_write(const Operation& operation, const Result& result) {
+  const Overloaded note{
+      [&](const Acquire& ask, const Queued& queued) { waiters_[queued.place] = ask; },
+      [&](const Acquire& ask, const Granted& got) {
+        begin(got.token, {ask.name, ask.terms});
+      },
+      [&](const AcquireAll& ask, const GrantedAll& got) {
+        for (std::size_t i = 0; i < got.tokens.size(); ++i) {
+          begin(got.tokens[i], {ask.members[i].name, ask.terms});
+        }
+      },
+      [&](const Confirm& ask, const Granted& got) {
+        const Acquire& waiter = waiters_.at(ask.place.token);
+        begin(got.token, {waiter.name, waiter.terms});
+      },
+      [&](const Renew& ask, const Renewed& got) {
+        Stake& lease = live(ask.lease.token);
+        require(!lease.revoked && !lease.is_ticket, "what is revoked is never renewed", ask);
+        lease.deadline = std::max<Duration>(lease.deadline, now_ + got.ttl);
+      },
+      [&](const Release& ask, const Released&) {
+        const Token token = ask.handle.token;
+        if (!waiters_.contains(token))
+          changes_.push_back({{}, Kind::kReleased, end(token).name, token});
+      },
+      [&](const Transfer& ask, const Transferred& got) {
+        begin(got.ticket, hand_on(ask.lease.token, /*is_ticket=*/false), ask.lease.token);
+      },
+      [&](const Redeem& ask, const Granted& got) {
+        Stake lease = hand_on(ask.ticket.token, /*is_ticket=*/true);
+        lease.terms = {ask.ttl, lease.terms.limit, ask.value};
+        begin(got.token, lease, ask.ticket.token);
+        probes_.hit("ticket redeemed");
+      },
+      [&](const Revoke& ask, const Revoked& got) { revoke(ask, got); },
+      [&](const auto&, const Failed& failed) {
+        if (failed.reason == Failed::Reason::kRevoked) probes_.hit("stopped by revocation");
+      },
+      [](const auto&, const auto&) {}};
+  std::visit(note, operation, result);
+}
+
+void Annals::begin(Token token, Stake stake, Token replaces) {
+  stake.deadline = now_ + stake.terms.ttl;
+  changes_.push_back({{},
+                      stake.is_ticket ? Kind::kTransferred : Kind::kGranted,
+                      stake.name,
+                      token,
+                      replaces,
+                      stake.terms.value});
+  stakes_[token] = stake;
+  std::set<Token>& holders = by_name_[stake.name];
+  holders.insert(token);
+  std::erase_if(holders, [&](Token holder) { return stakes_.at(holder).deadline <= now_; });
+  for (const Token holder : holders) {
+    require(holders.size() <= stakes_.at(holder).terms.limit,
+            "a lease or ticket, even if revoked, keeps its name until its deadline", holder, token);
+  }
+}
+
+Annals::Stake& Annals::live(Token token) {
+  const auto found = stakes_.find(token);
+  require(found != stakes_.end() && found->second.deadline > now_,
+          "what has ended is never used again", token);
+  return found->second;
+}
+
+Annals::Stake Annals::end(Token token) {
+  Stake stake = live(token);
+  by_name_[stake.name].erase(token);
+  stakes_.erase(token);
+  return stake;
+}
+
+// Turns a lease into a ticket, or a ticket into a lease.
+Annals::Stake Annals::hand_on(Token token, bool is_ticket) {
+  Stake stake = end(token);
+  require(stake.is_ticket == is_ticket && !stake.revoked,
+          "only a lease is transferred and only a ticket redeemed, and neither if revoked", token);
+  stake.is_ticket = !is_ticket;
+  return stake;
+}
+
+void Annals::revoke(const Revoke& revoke, const Revoked& revoked) {
+  std::uint32_t holders = 0;
+  for (const Token token : by_name_[revoke.name]) {
+    Stake& stake = stakes_.at(token);
+    if (stake.deadline <= now_ || revoke.token.value_or(token) != token) continue;
+    ++holders;
+    if (!std::exchange(stake.revoked, true))
+      changes_.push_back({{}, Kind::kRevoked, stake.name, token});
+  }
+  require(holders == revoked.holders, "a revocation reaches every holder", revoke, revoked);
+}
+
+void Annals::on_watch(const Watch& watch, const Result& result) {
+  if (std::holds_alternative<HistoryGone>(result)) return probes_.hit("history gone");
+  const Changes& page = std::get<Changes>(result);
+  Place place =
+      watch.after ? places_.at({watch.prefix, *watch.after}) : Place{changes_.size(), now_};
+  for (Change change : page.changes) {
+    require(change.name.starts_with(watch.prefix), "a watch keeps to its prefix", change);
+    if (change.kind == Kind::kExpired) {
+      check_expiry(change);
+      continue;
+    }
+    change.revision = {};
+    const std::size_t next = next_under(watch.prefix, place.next_change);
+    require(next < changes_.size() && wire::encode(changes_[next]) == wire::encode(change),
+            "a watch gives the saved changes, in order", change);
+    place.next_change = next + 1;
+  }
+  if (!page.more) check_caught_up(watch.prefix, place);
+  places_[{watch.prefix, page.through}] = place;
+}
+
+void Annals::check_expiry(const Change& change) {
+  const auto found = stakes_.find(change.token);
+  require(found != stakes_.end() && found->second.deadline <= now_,
+          "what is said to have expired has", change);
+  Revision& seen = found->second.seen_to_expire;
+  require(seen == Revision{} || seen == change.revision, "a lease expires once", change);
+  seen = change.revision;
+  probes_.hit("expiry watched");
+}
+
+void Annals::check_caught_up(const Bytes& prefix, Place place) {
+  constexpr Duration kPromptly = 50ms;
+  require(next_under(prefix, place.next_change) == changes_.size(), "a watch misses no change");
+  for (const auto& [token, stake] : stakes_) {
+    if (stake.deadline <= place.since || stake.deadline > slot_before_ - kPromptly) continue;
+    require(stake.seen_to_expire != Revision{} || !stake.name.starts_with(prefix),
+            "a watch is told of each expiry promptly", token);
+  }
+}
+
+std::size_t Annals::next_under(const Bytes& prefix, std::size_t from) const {
+  while (from < changes_.size() && !changes_[from].name.starts_with(prefix)) ++from;
+  return from;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "leases/operations.h"
+#include "sim/probes.h"
+
+namespace tidelock::sim {
+
+// What became of every lease and ticket, worked out from the saved writes and their results alone.
+// It holds transfers, revocations and watches to their rules.
+class Annals {
+ public:
+  explicit Annals(Probes& probes) : probes_(probes) {}
+
+  void begin_slot(Duration lease_time);
+  void on_write(const leases::Operation& operation, const leases::Result& result);  // Once each.
+  void on_watch(const leases::Watch& watch, const leases::Result& result);
+
+ private:
+  struct Stake {
+    Bytes name;
+    leases::Terms terms;
+    Duration deadline{};
+    bool is_ticket = false;
+    bool revoked = false;
+    leases::Revision seen_to_expire;
+  };
+  // Where a watch has got to.
+  struct Place {
+    std::size_t next_change = 0;
+    Duration since{};  // It must be told of every expiry after this.
+  };
+
+  void begin(leases::Token token, Stake stake, leases::Token replaces = {});
+  Stake& live(leases::Token token);
+  Stake end(leases::Token token);
+  Stake hand_on(leases::Token token, bool is_ticket);
+  void revoke(const leases::Revoke& revoke, const leases::Revoked& revoked);
+  void check_expiry(const leases::Change& change);
+  void check_caught_up(const Bytes& prefix, Place place);
+  std::size_t next_under(const Bytes& prefix, std::size_t from) const;
+
+  Probes& probes_;
+  Duration now_{};
+  Duration slot_before_{};
+  std::map<leases::Token, leases::Acquire> waiters_;
+  std::map<leases::Token, Stake> stakes_;             // Those that no write has ended.
+  std::map<Bytes, std::set<leases::Token>> by_name_;  // Likewise, until the name is next granted.
+  std::vector<leases::Change> changes_;               // All but expiries, and without revisions.
+  std::map<std::pair<Bytes, leases::Revision>, Place> places_;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "sim/client_host.h"
+
+namespace tidelock::sim {
+
+// Follows a watch or an election, now and then too slowly, and resumes when its host restarts.
+// The annals judge each answer; this judges how the client joins them up.
+class Onlooker {
+ public:
+  Onlooker(World& world, ClientHost& host, leases::Request request);
+  Onlooker(const Onlooker&) = delete;
+
+  void stop() { stopped_ = true; }
+
+ private:
+  void look();
+  void take_in(const client::Reply& reply);
+  void take_in(const leases::Changes& page, leases::Watch& watch);
+
+  World& world_;
+  ClientHost& host_;
+  leases::Request request_;  // As far as it has been told.
+  std::shared_ptr<client::Bookmark> bookmark_;
+  CallPtr call_;
+  leases::Token leader_;
+  bool stopped_ = false;
+};
+
+}  // namespace tidelock::sim

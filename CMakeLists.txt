@@ -53,7 +53,7 @@ function(tidelock_folders)
   endforeach()
 endfunction()
 
-tidelock_folders(src/* bench)
+tidelock_folders(src/* bench examples)
 
 if(TIDELOCK_TESTS)
   enable_testing()

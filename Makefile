@@ -1,12 +1,16 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all up mutants test test-plain test-sanitized test-fuzz test-spec lint format clean
+.PHONY: all install-library up mutants test test-plain test-sanitized test-fuzz test-spec lint format clean
 
 all:
 	@tools/install build
 	@test -f build/build.ninja || $(CONFIGURE) -B build -DTIDELOCK_TESTS=OFF
 	@cmake --build build --target tidelock
+
+install-library: all
+	@cmake --build build --target tidelock_archive
+	@cmake --install build --component library $(PREFIX:%=--prefix %)
 
 up: all
 	@exec build/tidelock up

@@ -92,6 +92,8 @@ class Callers : private nopaxos::OutputSink {
         return ListPrincipals{};
       case 6:
         return Write{{below(8)}, {below(8)}, {below(8)}, operation()};
+      case 7:
+        return Watch{prefix(), Revision{below(64)}};
       default:
         break;
     }

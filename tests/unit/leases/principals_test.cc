@@ -27,12 +27,14 @@ TEST_F(Access, EachRightIncludesTheLowerOnesAndEndsAtItsPrefix) {
     return std::vector{!is<Failed>(service.send(Get{name}, ada.caller)),
                        !is<Failed>(service.send(List{prefix}, ada.caller)),
                        !is<Failed>(service.send(Validate{name}, ada.caller)),
-                       !is<Failed>(ada.try_acquire(name)), !is<Failed>(ada.write(Revoke{name}))};
+                       !is<Failed>(service.send(Watch{prefix}, ada.caller)),
+                       !is<Failed>(ada.try_acquire(name)),
+                       !is<Failed>(ada.write(Revoke{name}))};
   };
-  EXPECT_THAT(allowed(""), ElementsAre(false, false, false, false, false));
-  EXPECT_THAT(allowed("r/"), ElementsAre(true, true, true, false, false));
-  EXPECT_THAT(allowed("h/"), ElementsAre(true, true, true, true, false));
-  EXPECT_THAT(allowed("a/"), ElementsAre(true, true, true, true, true));
+  EXPECT_THAT(allowed(""), ElementsAre(false, false, false, false, false, false));
+  EXPECT_THAT(allowed("r/"), ElementsAre(true, true, true, true, false, false));
+  EXPECT_THAT(allowed("h/"), ElementsAre(true, true, true, true, true, false));
+  EXPECT_THAT(allowed("a/"), ElementsAre(true, true, true, true, true, true));
 }
 
 TEST_F(Access, ADenialSaysWhoLacksWhatAndChangesNothing) {

@@ -6,7 +6,8 @@ namespace tidelock::leases {
 namespace {
 
 // Small enough that tables fill and clients are evicted.
-constexpr Limits kTight{.client_idle = 150ms, .max_leases = 900, .max_clients = 300};
+constexpr Limits kTight{
+    .client_idle = 150ms, .max_leases = 900, .max_clients = 300, .max_changes = 700};
 
 // A log of batches from clients that come, go, retry and acknowledge at random.
 class RandomLog {
@@ -45,6 +46,7 @@ class RandomLog {
     if (kind < 7) return Goodbye{client};
     if (kind < 9) return List{"name/", random_.name()};
     if (kind < 12) return Get{random_.name()};
+    if (kind < 14) return Watch{random_.name(), Revision{random_.below(revision + 1)}};
     const RequestNumber acknowledged{++writes_ / 50};
     return Write{client, acknowledged + 1 + random_.below(8), acknowledged, random_.next(revision)};
   }

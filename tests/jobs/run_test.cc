@@ -1,0 +1,189 @@
+// `tidelock run`, with real processes: as root and not, with a namespace and without.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "jobs/shell.h"
+#include "jobs/wire_to_cut.h"
+#include "processes/running.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uid_t kNobody = 65534;
+constexpr int kLeaseEnding = 75;
+
+// It outlives SIGTERM, and leaves a daemon that keeps changing its process id. All its processes
+// share one file lock, so that is free only when the last of them is dead. Any that a
+// test leaves alive end when the file is removed.
+constexpr const char* kStubborn = R"(
+  exec 9>lock; flock 9
+  trap "" TERM HUP
+  (setsid sh -c "while [ -e lock ]; do sleep 0.2; done" &)
+  hop() { sleep 0.02; [ -e lock ] && hop & }
+  hop
+  trap "echo warned" TERM
+  echo $TIDELOCK_TOKEN
+  while [ -e lock ] && [ ! -e enough ]; do sleep 0.05; done)";
+
+struct Way {
+  bool as_root;
+  bool in_namespace;
+};
+
+class Job : public Running, public testing::WithParamInterface<Way> {
+ protected:
+  void SetUp() override {
+    const Way way = GetParam();
+    if (way.as_root && ::geteuid() != 0) GTEST_SKIP() << "this needs root";
+    const uid_t user = !way.as_root && ::geteuid() == 0 ? kNobody : ::geteuid();
+    if (user != ::geteuid())
+      become = fmt::format("setpriv --reuid {0} --regid {0} --clear-groups", user);
+    if (way.in_namespace && Shell(become + " unshare -Urpf --mount-proc true").exit_code() != 0) {
+      GTEST_SKIP() << "this machine allows no namespaces";
+    }
+    start();
+    config::Config own = config;
+    wire.emplace(own);
+    own.client_key = home.path() / "key";
+    std::ofstream(home.path() / "tidelock.toml")
+        << config::format(own, home.path() / "tidelock.toml");
+    fs::copy(config.client_key, own.client_key);
+    fs::copy(TIDELOCK_PROGRAM, home.path() / "tidelock");
+    ASSERT_EQ(Shell(fmt::format("chown -R {} '{}'", user, home.path().string())).exit_code(), 0);
+  }
+
+  Shell run(const std::string& flags, const std::string& script) const {
+    return Shell(
+        fmt::format("cd '{}'; exec {} ./tidelock run job -c tidelock.toml {} {} -- sh -c '{}'",
+                    home.path().string(), become, GetParam().in_namespace ? "" : "--no-namespace",
+                    flags, script));
+  }
+
+  static pid_t reaper_of(const Shell& wrapper) {
+    return std::stoi(Shell(fmt::format("pgrep -P {}", wrapper.pid())).line());
+  }
+
+  bool tree_is_dead() const {
+    const net::Descriptor lock(::open((home.path() / "lock").c_str(), O_RDONLY), "open the lock");
+    return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0;
+  }
+
+  // Starts the stubborn command, lines up behind it, does `harm`, and looks the moment it is next.
+  int expect_dead_before_the_lease_passes(const std::function<void(Shell&)>& harm) {
+    Shell wrapper = run("--ttl 4s", kStubborn);
+    const Token token = std::stoull(wrapper.line());
+    Pending<Lease> next = client->acquire("job", {.wait = 1min});
+    EXPECT_FALSE(tree_is_dead());
+    harm(wrapper);
+    const Lease lease = next.wait().value();
+    EXPECT_TRUE(tree_is_dead());
+    EXPECT_GT(lease.token(), token);
+    return wrapper.exit_code();
+  }
+
+  support::TempFolder home;
+  std::string become;
+  std::optional<WireToCut> wire;
+};
+
+TEST_P(Job, WaitsItsTurnKnowsItsTokenOutlastsItsTtlAndReleases) {
+  Lease lease = client->acquire("job").wait().value();
+  Shell impatient = run("--wait 0s", "echo ran");
+  EXPECT_EQ(impatient.rest(), "");
+  EXPECT_EQ(impatient.exit_code(), 1);
+
+  Shell wrapper =
+      run("--ttl 2s", "echo $TIDELOCK_TOKEN; echo $TIDELOCK_NAME $(id -u); sleep 3; exit 42");
+  ASSERT_TRUE(eventually([&] { return client->get("job").wait()->waiter_count == 1; }));
+  lease.release().wait().value();
+  EXPECT_TRUE(client->validate("job", std::stoull(wrapper.line())).wait()->current);
+  EXPECT_EQ(wrapper.line(), "job " + Shell(become + " id -u").line());
+  EXPECT_EQ(wrapper.exit_code(), 42);
+  EXPECT_EQ(client->get("job").wait()->holder_count, 0);
+}
+
+TEST_P(Job, GetsTheWrappersSignals) {
+  Shell wrapper = run("", R"(trap "echo noted" USR1; echo ready; while :; do sleep 0.05; done)");
+  wrapper.line();
+  wrapper.signal(SIGUSR1);
+  EXPECT_EQ(wrapper.line(), "noted");
+  wrapper.signal(SIGTERM);
+  EXPECT_EQ(wrapper.exit_code(), 128 + SIGTERM);
+}
+
+TEST_P(Job, LeavesNoDaemonWhenItExits) {
+  const auto finish = [&](Shell&) { std::ofstream(home.path() / "enough"); };
+  EXPECT_EQ(expect_dead_before_the_lease_passes(finish), 0);
+}
+
+TEST_P(Job, IsWarnedAndThenKilledWhenTheNetworkIsCut) {
+  const int exit_code = expect_dead_before_the_lease_passes([&](Shell& wrapper) {
+    wire->cut();
+    EXPECT_EQ(wrapper.line(), "warned");
+  });
+  EXPECT_EQ(exit_code, kLeaseEnding);
+}
+
+TEST_P(Job, DiesWhenItsLeaseIsRevoked) {
+  const auto revoke = [&](Shell&) { client->revoke("job").wait().value(); };
+  EXPECT_EQ(expect_dead_before_the_lease_passes(revoke), kLeaseEnding);
+}
+
+TEST_P(Job, DiesWhenTheWrapperIsKilled) {
+  expect_dead_before_the_lease_passes([](Shell& wrapper) { wrapper.signal(SIGKILL); });
+}
+
+TEST_P(Job, DiesWhenTheReaperIsKilled) {
+  expect_dead_before_the_lease_passes([](Shell& wrapper) { ::kill(reaper_of(wrapper), SIGKILL); });
+}
+
+TEST_P(Job, DiesWhenTheWrapperIsFrozen) {
+  const auto freeze = [](Shell& wrapper) { wrapper.signal(SIGSTOP); };
+  EXPECT_EQ(expect_dead_before_the_lease_passes(freeze), 128 + SIGKILL);
+}
+
+TEST_P(Job, DiesWhenTheWrapperAndTheReaperAreFrozen) {
+  expect_dead_before_the_lease_passes([](Shell& wrapper) {
+    ::kill(reaper_of(wrapper), SIGSTOP);
+    wrapper.signal(SIGSTOP);
+  });
+}
+
+TEST_P(Job, SurvivesTheKillingOfBothOnlyWithoutANamespace) {
+  Shell wrapper = run("--ttl 2s", kStubborn);
+  wrapper.line();
+  const pid_t reaper = reaper_of(wrapper);
+  wrapper.signal(SIGSTOP);
+  ::kill(reaper, SIGKILL);
+  wrapper.signal(SIGKILL);
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  EXPECT_EQ(tree_is_dead(), GetParam().in_namespace);
+}
+
+INSTANTIATE_TEST_SUITE_P(Run, Job,
+                         testing::Values(Way{true, true}, Way{false, true}, Way{true, false},
+                                         Way{false, false}),
+                         [](const auto& info) {
+                           return fmt::format("As{}{}Namespace",
+                                              info.param.as_root ? "Root" : "User",
+                                              info.param.in_namespace ? "With" : "Without");
+                         });
+
+using RunMistakes = Running;
+
+TEST_F(RunMistakes, AreExplainedAndLeaveNoLease) {
+  start();
+  EXPECT_THAT(tidelock("run job --no-namespace -- no-such-program"), Exits(127, "cannot run"));
+  EXPECT_THAT(tidelock("run job --no-namespace -- /"), Exits(126, "cannot run"));
+  EXPECT_THAT(tidelock("run job --ttl 200ms -- true"), Exits(2, "at least 1s"));
+  EXPECT_THAT(tidelock("run job"), Exits(2, "command is required"));
+  EXPECT_EQ(client->get("job").wait()->holder_count, 0);
+}
+
+}  // namespace
+}  // namespace tidelock::server

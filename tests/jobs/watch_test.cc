@@ -1,0 +1,118 @@
+// Watches and elections, in the library and the shell, on a cluster of real processes.
+#include "jobs/shell.h"
+#include "processes/running.h"
+
+namespace tidelock::server {
+namespace {
+
+struct Following : Running {
+  Shell in_shell(const std::string& words) const {
+    return Shell(fmt::format("exec '{}' {} -c '{}'", TIDELOCK_PROGRAM, words, file.string()));
+  }
+  void fail_over() {
+    cluster->kill(
+        sequencer_member(cluster->await(&ClusterStatus::serving).active_sequencer().value()));
+    cluster->kill(replica_member(cluster->await(&ClusterStatus::serving).leader().value()));
+  }
+};
+
+TEST_F(Following, AWatchMissesAndRepeatsNothingThroughAFailover) {
+  start();
+  Watch watch = client->watch("job/").wait().value();
+  std::vector<Token> granted;
+  std::jthread writer([&] {
+    for (int i = 0; i < 200; ++i) {
+      if (i == 100) fail_over();
+      Lease lease = client->acquire(fmt::format("job/{}", i), {.ttl = 1h}).wait().value();
+      granted.push_back(lease.detach().token);
+    }
+  });
+  std::vector<Token> seen;
+  while (seen.size() < 200) {
+    const Changes news = watch.next().wait().value();
+    for (const Change& change : news.changes) seen.push_back(change.token);
+  }
+  writer.join();
+  EXPECT_EQ(seen, granted);
+  EXPECT_THAT(watch.next(50ms).wait()->changes, testing::IsEmpty());
+}
+
+TEST_F(Following, AWatchHasOneCallAtATimeAndEndsWithItsClient) {
+  start();
+  Watch watch = client->watch("job/").wait().value();
+  Pending<Changes> first = watch.next(1h);
+  EXPECT_EQ(watch.next().wait().failure().code, Failure::Code::kInvalid);
+  client.reset();
+  static_cast<void>(first.wait());
+  EXPECT_EQ(watch.next().wait().failure().code, Failure::Code::kNotExecuted);
+}
+
+TEST_F(Following, TheShellShowsExpiriesResumesAndSaysWhenHistoryIsGone) {
+  config.limits.max_changes = 3;
+  start();
+  Shell watch = in_shell("watch job/");
+  EXPECT_EQ(watch.line(), "revision=0 watching=job/");
+  EXPECT_THAT(tidelock("acquire job/1 --ttl 1s --value ada"), Exits(0, ""));
+  EXPECT_EQ(watch.line(), "revision=1 change=granted name=job/1 token=1 value=ada");
+  EXPECT_EQ(watch.line(), "revision=2 change=expired name=job/1 token=1");
+
+  Shell resumed = in_shell("watch job/ --after 1 --json");
+  resumed.line();
+  EXPECT_EQ(resumed.line(), R"({"revision":2,"change":"expired","name":"job/1","token":1})");
+
+  EXPECT_THAT(tidelock("acquire-all a b c"), Exits(0, ""));
+  EXPECT_THAT(tidelock("watch job/ --after 1"), Exits(1, "history is gone"));
+}
+
+TEST_F(Following, AWatchNeedsTheRightToRead) {
+  start();
+  const config::Path key = folder.path() / "reader.key";
+  ASSERT_THAT(tidelock("add-principal reader " + key.string() + " --read job/"), Exits(0, ""));
+  Client reader({.config_file = file, .key_file = key});
+  EXPECT_EQ(reader.watch("").wait().failure().code, Failure::Code::kDenied);
+  EXPECT_EQ(reader.observe("chief").wait().failure().code, Failure::Code::kDenied);
+
+  Watch watch = reader.watch("job/").wait().value();
+  ASSERT_THAT(tidelock("set-principal reader --read other/"), Exits(0, ""));
+  EXPECT_EQ(watch.next().wait().failure().code, Failure::Code::kDenied);
+}
+
+TEST_F(Following, ALeaderKeepsOfficeThroughAFailoverUntilItResigns) {
+  start();
+  Observation observation = client->observe("chief").wait().value();
+  EXPECT_FALSE(observation.next().wait().value());
+  Leadership ada = client->campaign("chief", {.ttl = 1min, .value = "ada"}).wait().value();
+  EXPECT_EQ(observation.next().wait()->value().value, "ada");
+  Pending<Leadership> candidate = client->campaign("chief", {.value = "bob"});
+  ASSERT_TRUE(eventually([&] { return client->get("chief").wait()->waiter_count == 1; }));
+
+  fail_over();
+  EXPECT_EQ(observation.next(200ms).wait()->value().token, ada.token());
+  ada.resign().wait().value();
+  EXPECT_FALSE(ada.safe());
+  const Leadership bob = candidate.wait().value();
+  EXPECT_GT(bob.token(), ada.token());
+  EXPECT_EQ(observation.next().wait()->value().value, "bob");
+}
+
+TEST_F(Following, AnElectionCanBeHeldInTheShell) {
+  start();
+  EXPECT_THAT(tidelock("resign chief"), Exits(1, "nobody leads"));
+  Shell ada = in_shell("campaign chief --value ada --ttl 3s");
+  ada.line();
+  Shell bob = in_shell("campaign chief --value bob");
+  Shell observer = in_shell("observe chief");
+  EXPECT_THAT(observer.line(), HasSubstr("value=ada"));
+
+  EXPECT_THAT(tidelock("resign chief"), Exits(0, "resigned=true"));
+  EXPECT_THAT(ada.rest(), HasSubstr("standing=lost"));
+  EXPECT_EQ(ada.exit_code(), 1);
+  bob.line();
+  while (!observer.line().ends_with("value=bob")) continue;
+  bob.signal(SIGINT);
+  EXPECT_THAT(bob.rest(), HasSubstr("released=true"));
+  EXPECT_EQ(observer.line(), "name=chief has_leader=false");
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -1,0 +1,104 @@
+#include "unit/leases/random_operations.h"
+
+namespace tidelock::leases {
+namespace {
+
+using Kind = Change::Kind;
+using testing::FieldsAre;
+
+// Every change after `after`, which it moves on.
+std::vector<Change> catch_up(Service& service, const Bytes& prefix, Revision& after) {
+  std::vector<Change> all;
+  for (bool more = true; more;) {
+    const auto page = as<Changes>(service.send(Watch{prefix, after}));
+    all.insert(all.end(), page.changes.begin(), page.changes.end());
+    after = page.through;
+    more = page.more;
+  }
+  return all;
+}
+
+auto is_change(Kind kind, Token token, Token replaces = {}, const Bytes& value = {}) {
+  return FieldsAre(testing::_, kind, "job/1", token, replaces, value);
+}
+
+struct Watching : Story {
+  std::vector<Change> news() { return catch_up(service, "job/", after); }
+  Revision after;
+};
+
+TEST_F(Watching, TellsTheStoryOfALeaseButNotOfRenewalsWaitersOrOtherNames) {
+  const Handle lease = ada.hold("job/1", {1s, kExclusive, "ada"});
+  ada.hold("machine/1");
+  ada.write(Renew{lease});
+  cat.release(cat.queue("job/1"));
+  const Handle ticket{as<Transferred>(ada.write(Transfer{lease})).ticket};
+  const Handle next{as<Granted>(bob.write(Redeem{ticket, {}, 1s, "bob"})).token};
+  cat.write(Revoke{"job/1"});
+  cat.write(Revoke{"job/1"});
+  bob.release(next);
+
+  EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, lease.token, {}, "ada"),
+                                  is_change(Kind::kTransferred, ticket.token, lease.token, "ada"),
+                                  is_change(Kind::kGranted, next.token, ticket.token, "bob"),
+                                  is_change(Kind::kRevoked, next.token),
+                                  is_change(Kind::kReleased, next.token)));
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(Watching, StartsFromNowUnlessToldOtherwise) {
+  ada.hold("job/0");
+  after = as<Changes>(service.send(Watch{"job/"})).through;
+  const Handle lease = ada.hold("job/1");
+  EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, lease.token)));
+}
+
+TEST_F(Watching, ReportsAnExpiryInItsOwnTickAmongAnyNumberOfLeases) {
+  for (int i = 0; i < 50'000; ++i) ada.hold("other/" + std::to_string(i), {1h});
+  const Handle lease = ada.hold("job/1");
+  service.pass(500ms);
+  ada.write(Renew{lease});
+  service.pass(999ms);
+  EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, lease.token)));
+  service.pass(1ms);
+  EXPECT_THAT(news(), ElementsAre(is_change(Kind::kExpired, lease.token)));
+}
+
+TEST(History, SaysWhenItIsGoneOrNeverWas) {
+  Service service({.max_changes = 300});
+  User ada(service);
+  const Terms largest{1s, kExclusive, Bytes(kMaxValue, 'v')};
+  for (int i = 0; i < 500; ++i) ada.release(ada.hold(Bytes(kMaxName, 'n'), largest));
+
+  for (const Revision wrong : {Revision{699}, Revision{1001}}) {
+    EXPECT_THAT(as<HistoryGone>(service.send(Watch{"", wrong})),
+                FieldsAre(Revision{700}, Revision{1000}));
+  }
+  Revision after{700};
+  EXPECT_EQ(catch_up(service, "", after).size(), 300);
+}
+
+TEST(History, KeepsACopyOfTheHoldersTrue) {
+  RandomOperations random(1, 3);
+  Service service;
+  User user(service);
+  Revision after;
+  std::map<Bytes, std::map<Token, bool>> copy;  // Whether each is revoked.
+  for (int step = 0; step < 20'000; ++step) {
+    service.pass(Millis(random.below(20)));
+    user.write(random.next(service.machine.census().revision));
+    for (const Change& change : catch_up(service, "", after)) {
+      auto& holders = copy[change.name];
+      if (change.kind <= Kind::kRevoked) holders[change.token] = change.kind == Kind::kRevoked;
+      const Token ended = change.kind > Kind::kRevoked ? change.token : change.replaces;
+      ASSERT_EQ(holders.erase(ended), ended != Token{});
+    }
+    const Lease lease = service.get(random.name());
+    std::map<Token, bool> holders;
+    for (const Holder& holder : lease.holders) holders[holder.token] = holder.revoked;
+    ASSERT_EQ(copy[lease.name], holders) << "step " << step;
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::leases

@@ -33,7 +33,8 @@ the largest item (over 20%). But an expired lease matters to nobody unless someo
 only waiters have alarms, the first in line watching the holders' deadlines, and a patrol walks the
 table to reclaim memory. For that to be deterministic, a row's position is part of the state. The
 price is that a dead lease counts against quotas for some seconds. A timer wheel was only reasoned
-about: the order within its slots would have had to survive a snapshot.
+about: the order within its slots would have had to survive a snapshot. Watches later needed prompt
+expiries, and for leases the patrol gave way to an index: see [watch.md](watch.md).
 
 **Prefetching** a batch's index slots, and then its rows, halves the mix: 1.7 us against 3.4 in one
 sitting. **Huge pages** (glibc's tunable, on A) gave no clear gain and stalls of 5 to 8 ms.

@@ -38,10 +38,10 @@ void live_through(Cluster& cluster) {
 
   // The storm's last replays are still on their way, and must not count as the trial's trouble.
   world.network.drop_stragglers();
-  if (world.random.chance(0.7)) workload.stop();
+  const Trial& trial = draw_trial(world.random);
+  if (!trial.bears_load || world.random.chance(0.7)) workload.stop();
   cluster.run_for(2 * world.plan.settings.failure_timeout);
   cluster.settle();
-  const Trial& trial = draw_trial(world.random);
   world.trace(trial.name);
   world.probes.hit(trial.name);
   trial.run(cluster);

@@ -229,7 +229,7 @@ std::span<const Trial> trials() {
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
       {"trial: steady loss", steady_loss, 2},
-      {"trial: slow majority", slow_majority, 2},
+      {"trial: slow majority", slow_majority, 2, /*bears_load=*/false},
       {"trial: outage", outage_expires_nothing, 3},
       {"trial: repeated failovers", failovers_revive_nothing, 2},
       {"trial: bad clock", bad_clock_is_replaced, 1},

@@ -15,7 +15,8 @@ void recover_with_a_majority(Cluster& cluster);
 struct Trial {
   std::string_view name;
   void (*run)(Cluster& settled);
-  int weight;  // The long ones are chosen less often.
+  int weight;              // The long ones are chosen less often.
+  bool bears_load = true;  // If not, the workload would overload it, and calls would be refused.
 };
 [[nodiscard]] std::span<const Trial> trials();
 

@@ -168,9 +168,13 @@ void LocalCluster::deafen(Member member, bool on) {
   }
 }
 
+void LocalCluster::block(Member from, Member to, bool on) {
+  board().block(station_of(from), station_of(to), on);
+}
+
 void LocalCluster::cut(Member one, Member other, bool on) {
-  board().block(station_of(one), station_of(other), on);
-  board().block(station_of(other), station_of(one), on);
+  block(one, other, on);
+  block(other, one, on);
 }
 
 void LocalCluster::delay_syncs(std::uint8_t replica, Duration delay) {

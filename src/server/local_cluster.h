@@ -60,6 +60,7 @@ class LocalCluster {
   void set_weather(const net::Weather& weather);
   void isolate(Member member, bool on = true);
   void deafen(Member member, bool on = true);
+  void block(Member from, Member to, bool on = true);  // One direction of one link.
   void cut(Member one, Member other, bool on = true);
   void delay_syncs(std::uint8_t replica, Duration delay);
 

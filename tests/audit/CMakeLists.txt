@@ -1,0 +1,13 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS recorder/*.cc nemesis/*.cc)
+add_executable(tidelock-audit main.cc ${sources})
+target_include_directories(tidelock-audit PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tidelock-audit PRIVATE tidelock_api tidelock_server CLI11::CLI11
+                                             nlohmann_json::nlohmann_json)
+add_dependencies(tidelock-audit tidelock)
+
+tidelock_test(audit tidelock_api tidelock_server)
+add_dependencies(audit_test tidelock)
+target_compile_definitions(audit_test PRIVATE TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>")

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sort"
+	"time"
+)
+
+// An Event is one line of a history. Times are nanoseconds on one machine's CLOCK_BOOTTIME.
+//
+// Most events are calls: acquire, redeem, renew, release, transfer, revoke, validate and get.
+// The others are
+//
+//	belief    from Sent to Ended, a client took the lease Token to be safe
+//	progress  from Sent on, the service had no excuse; the demand was met or given up at Ended
+//	census    after all other calls, HolderCount names were in use under the prefix Name;
+//	          each also appears as a get
+//	fault     for the reader
+type Event struct {
+	Op          string
+	Name        string
+	Sent, Ended int64
+
+	// What was asked. No two calls that make a lease on one name have the same Value.
+	Presented uint64 `json:",omitempty"` // The token of the lease or ticket that the call is about.
+	Value     string `json:",omitempty"`
+	Limit     int    `json:",omitempty"`
+	TTLMillis int64  `json:"ttl_ms,omitempty"`
+	Waits     bool   `json:",omitempty"`
+
+	// How it ended: done, busy, gone, revoked, not_executed, wait_over, too_late or unknown.
+	Outcome     string   `json:",omitempty"`
+	Token       uint64   `json:",omitempty"` // Of the new lease or ticket.
+	SafeUntil   int64    `json:"safe_until,omitempty"`
+	HolderCount int      `json:"holder_count,omitempty"`
+	WaiterCount int      `json:"waiter_count,omitempty"`
+	Holders     []Holder `json:",omitempty"` // All for a get, the oldest for a refusal.
+}
+
+// A Holder is a lease or a ticket, as others see it.
+type Holder struct {
+	Token   uint64
+	Value   string
+	Limit   int
+	Ticket  bool
+	Revoked bool
+}
+
+// A History is in the order of Sent.
+type History []*Event
+
+func (e *Event) String() string {
+	text, _ := json.Marshal(e)
+	return string(text)
+}
+
+func (e *Event) done() bool { return e.Outcome == "done" }
+
+// Whether it asks for a new token.
+func (e *Event) claims() bool { return e.Op == "acquire" || e.Op == "redeem" || e.Op == "transfer" }
+
+// Whether it may have had an effect that its caller never learned of. A waiter may win its turn
+// too late, give it back and wait again.
+func (e *Event) doubtful() bool {
+	return e.Outcome == "unknown" || e.Outcome == "too_late" || e.Waits
+}
+
+func (e *Event) ttl() time.Duration { return time.Duration(e.TTLMillis) * time.Millisecond }
+
+func (h History) where(wanted func(*Event) bool) (found History) {
+	for _, e := range h {
+		if wanted(e) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func (h History) all(op string) History {
+	return h.where(func(e *Event) bool { return e.Op == op })
+}
+
+func (h History) byName() map[string]History {
+	names := map[string]History{}
+	for _, e := range h {
+		names[e.Name] = append(names[e.Name], e)
+	}
+	return names
+}
+
+func (h History) sorted(by func(*Event) int64) History {
+	result := append(History{}, h...)
+	sort.SliceStable(result, func(i, j int) bool { return by(result[i]) < by(result[j]) })
+	return result
+}
+
+func bySent(e *Event) int64  { return e.Sent }
+func byEnded(e *Event) int64 { return e.Ended }
+
+func readHistory(folder string) (History, error) {
+	files, _ := filepath.Glob(filepath.Join(folder, "*.jsonl"))
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s has no .jsonl files", folder)
+	}
+	var history History
+	for _, file := range files {
+		part, err := readPart(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		history = append(history, part...)
+	}
+	return history.sorted(bySent), nil
+}
+
+func readPart(path string) (part History, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(file)
+	decoder.DisallowUnknownFields()
+	for {
+		event := new(Event)
+		if err := decoder.Decode(event); err == io.EOF {
+			return nil, fmt.Errorf("its recorder did not finish")
+		} else if err != nil {
+			return nil, err
+		}
+		if event.Op == "end" {
+			return part, nil
+		}
+		part = append(part, event)
+	}
+}

@@ -1,0 +1,61 @@
+// The checker holds a recorded history to the promises of docs/guarantees.md. It was written from
+// the documents, and shares nothing with the service or with the bench's checker.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+)
+
+func main() {
+	flag.Parse()
+	if flag.NArg() != 1 {
+		fmt.Fprintln(os.Stderr, "usage: checker [-drift FRACTION] HISTORY_FOLDER")
+		os.Exit(2)
+	}
+	history, err := readHistory(flag.Arg(0))
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	summarize(history)
+
+	status := 0
+	for _, p := range promises {
+		if err := p.check(history); err != nil {
+			fmt.Printf("BROKEN  %s: %v\n", p.name, err)
+			status = 1
+		} else if status == 0 {
+			status = p.tryForgeries(history)
+		}
+	}
+	os.Exit(status)
+}
+
+func (p promise) tryForgeries(history History) (status int) {
+	for i, forge := range p.forgeries {
+		if p.check(forge(history)) == nil {
+			fmt.Printf("BLIND   %s: its forgery %d passed\n", p.name, i)
+			return 1
+		}
+	}
+	fmt.Printf("kept    %s (forgeries rejected: %d)\n", p.name, len(p.forgeries))
+	return 0
+}
+
+func summarize(h History) {
+	outcomes, calls := map[string]int{}, 0
+	for _, e := range h.where(func(e *Event) bool { return e.Outcome != "" }) {
+		outcomes[e.Outcome]++
+		calls++
+	}
+	var longest int64
+	for _, demand := range h.all("progress") {
+		longest = later(longest, demand.Ended-demand.Sent)
+	}
+	fmt.Printf("%d calls in %d s: %v\n", calls, (h[len(h)-1].Ended-h[0].Sent)/1e9, outcomes)
+	fmt.Printf("%d beliefs, %d grants seen only by others, %d faults, %d demands (longest %d ms)\n",
+		len(h.all("belief")), len(unwittingGrants(h)), len(h.all("fault")), len(h.all("progress")),
+		longest/1e6)
+}

@@ -1,0 +1,158 @@
+// A change of session on real processes, with a great many requests in flight.
+#include <atomic>
+#include <list>
+
+#include "processes/running.h"
+#include "server/init.h"
+#include "storage/storage.h"
+
+namespace tidelock::server {
+namespace {
+
+constexpr std::size_t kLeastInFlight = 20'000;
+constexpr std::size_t kClients = 100;
+constexpr std::size_t kCallsEach = 240;
+constexpr std::uint8_t kReplicas = 5;
+
+struct Call {
+  std::atomic<int> endings = 0;
+  std::optional<Token> token;
+  Failure::Code failure = Failure::Code::kUnknown;
+};
+
+class Failover : public Running {
+ protected:
+  Failover() {
+    // Nobody gives up on the old sequencer, nor it on its session, until the test says so.
+    config.protocol.failure_timeout = 60s;
+    config.protocol.max_stamp_wait = 10s;
+    config.protocol.max_unanswered_slots = 1 << 16;
+  }
+  ~Failover() override { clients.clear(); }
+
+  static std::string name_of(std::size_t call) { return fmt::format("job/{:05}", call); }
+
+  // Every other client soon stops retrying, and resolves its calls instead.
+  void connect() {
+    for (std::size_t i = 0; i < kClients; ++i) {
+      Client& one = clients.emplace_back(ClientOptions{
+          .config_file = file, .retry_for = i % 2 == 0 ? 10min : 100ms, .resolve_for = 10min});
+      while (!one.revoke("nothing").wait()) continue;  // Its first write registers it.
+    }
+  }
+
+  // Each name has room for two holders, so a call that was executed twice would show.
+  void send_until(std::size_t end) {
+    for (; sent < end; ++sent) {
+      Client& one = *std::next(clients.begin(), static_cast<int>(sent / kCallsEach));
+      one.acquire(name_of(sent), {.ttl = 1h, .limit = 2, .auto_renew = false})
+          .then([this, &call = calls[sent]](Result<Lease> lease) {
+            if (lease) call.token = lease->detach().token;
+            if (!lease) call.failure = lease.failure().code;
+            ++call.endings;
+            ++ended;
+          });
+    }
+  }
+
+  void expect_one_outcome_each() {
+    std::map<std::string, NameInfo> held;
+    for (std::optional<std::string> after = ""; after;) {
+      const Page page = client->list("job/", *after).wait().value();
+      for (const NameInfo& info : page.names) held[info.name] = info;
+      after = page.after;
+    }
+    for (std::size_t i = 0; i < calls.size(); ++i) {
+      const NameInfo& info = held[name_of(i)];
+      ASSERT_EQ(calls[i].endings, 1) << name_of(i);
+      ASSERT_EQ(info.holder_count, calls[i].token ? 1 : 0) << name_of(i);
+      if (calls[i].token) {
+        ASSERT_EQ(info.holders[0].token, calls[i].token) << name_of(i);
+      } else {
+        ASSERT_EQ(calls[i].failure, Failure::Code::kNotExecuted) << name_of(i);
+      }
+    }
+  }
+
+  // The entries on a replica's disk, up to the first of a session.
+  std::vector<nopaxos::Entry> log_through(const nopaxos::Session& session, std::uint8_t replica) {
+    cluster->kill(replica_member(replica));
+    const storage::PosixDisk::Options options = disk_options(cluster->config(), replica);
+    storage::PosixDisk disk(options);
+    storage::Storage storage(
+        disk, options.owner, [] { return 1; }, config.layout);
+    std::vector<nopaxos::Entry> log;
+    for (const nopaxos::LoggedEntry& logged : storage.take_recovered().entries) {
+      log.push_back(logged.entry);
+      if (logged.entry == nopaxos::Entry(session)) break;
+    }
+    return log;
+  }
+
+  std::vector<Call> calls{kClients * kCallsEach};
+  std::size_t sent = 0;
+  std::atomic<std::size_t> ended = 0;
+  std::list<Client> clients;
+};
+
+TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
+  const ClusterStatus before = start();
+  const Member old = sequencer_member(*before.active_sequencer());
+  cluster->kill(controller_member(0));
+  connect();
+  const auto await_in_flight = [&](std::size_t least) {
+    return cluster->await(
+        [&](const ClusterStatus& status) {
+          const auto& report = status.sequencers[old.index];
+          return report && report->status.requests_in_flight >= least;
+        },
+        60s);
+  };
+
+  // The old sequencer hears no vote, and loses touch with the replicas one by one, so that their
+  // logs end at five different places.
+  for (std::uint8_t i = 0; i < kReplicas; ++i) cluster->block(replica_member(i), old);
+  for (std::uint8_t i = 1; i <= kReplicas; ++i) {
+    send_until(calls.size() * i / (kReplicas + 1));
+    await_in_flight(sent * kLeastInFlight / calls.size());
+    cluster->block(old, replica_member((*before.leader() + i) % kReplicas));
+  }
+  send_until(calls.size());
+  const ClusterStatus at_peak = await_in_flight(kLeastInFlight);
+  const std::size_t unanswered = sent - ended;
+  ASSERT_GE(unanswered, kLeastInFlight);
+
+  // The standby takes over. Only then do the old one's stamps get through again.
+  const nopaxos::SessionNumber old_session = at_peak.sequencers[old.index]->status.session.number;
+  const auto all_replicas = [](auto holds) {
+    return [=](const ClusterStatus& status) {
+      return std::ranges::all_of(status.replicas,
+                                 [&](auto& it) { return it && holds(it->status); });
+    };
+  };
+  const auto switched = all_replicas([&](auto& it) { return it.session.number > old_session; });
+  const ClusterStatus after =
+      Operator(cluster->config())
+          .insist(nopaxos::sequencer_node(1 - old.index), TakeOver{old_session}, switched, 60s);
+  ASSERT_TRUE(switched(after));
+  for (std::uint8_t i = 0; i < kReplicas; ++i) cluster->block(old, replica_member(i), false);
+  const ClusterStatus haunted = cluster->await(
+      all_replicas([](auto& it) { return it.events[nopaxos::Event::kOldSessionStamp] > 0; }), 60s);
+
+  ASSERT_TRUE(eventually([&] { return ended == sent; }));
+  expect_one_outcome_each();
+
+  const nopaxos::Session session = after.replicas[0]->status.session;
+  cluster->await(all_replicas([&](auto& it) { return it.durable > session.opened_at; }), 60s);
+  const std::vector<nopaxos::Entry> log = log_through(session, 0);
+  ASSERT_EQ(log.size(), session.opened_at.value);
+  EXPECT_TRUE(log.back() == nopaxos::Entry(session));
+  for (std::uint8_t i = 1; i < kReplicas; ++i) EXPECT_TRUE(log_through(session, i) == log) << +i;
+
+  fmt::print("{} calls in flight, {} requests at the sequencer; switched at slot {}; {} granted\n",
+             unanswered, at_peak.sequencers[old.index]->status.requests_in_flight, log.size(),
+             std::ranges::count_if(calls, [](const Call& call) { return call.token.has_value(); }));
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -1,0 +1,63 @@
+// Records histories for the checker. See README.md.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "audit/nemesis/nemesis.h"
+#include "audit/recorder/recorder.h"
+#include "base/error.h"
+
+namespace tidelock::audit {
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App app("Records what clients see while a cluster suffers faults");
+  app.require_subcommand(1);
+
+  Ordeal ordeal;
+  CLI::App& local = *app.add_subcommand("local", "Run cluster, clients and faults on this machine");
+  local.add_option("folder", ordeal.folder, "For the data, the logs and the history")->required();
+  local.add_option("--seed", ordeal.seed, "Chooses the faults");
+  local.add_option("--rounds", ordeal.rounds, "How often to inflict each kind of fault");
+  local.add_option("--load", ordeal.load, "A workload to run meanwhile")->check(CLI::ExistingFile);
+  local.callback([&] { inflict(ordeal); });
+
+  std::filesystem::path config_file;
+  std::filesystem::path folder;
+  std::string author;
+  const auto add_client = [&](const char* name, const char* purpose, auto act) {
+    CLI::App* command = app.add_subcommand(name, purpose);
+    command->add_option("config", config_file, "Describes a running cluster")->required();
+    command->add_option("history", folder, "The history's folder")->required();
+    command->add_option("author", author, "A name that no other part of it has")->required();
+    return command->callback([&, act] {
+      History history(folder, author);
+      act(history);
+    });
+  };
+  std::uint64_t seed = 0;
+  add_client("record", "Fight over leases until SIGTERM", [&](History& history) {
+    record(config_file, history, seed);
+  })->add_option("--seed", seed, "Chooses the calls");
+  add_client("demand", "Record that the cluster ought to serve now", [&](History& history) {
+    Witness witness({config_file}, history);
+    if (!demand_progress(witness)) throw Error("the cluster grants nothing");
+  });
+  add_client("census", "Finish a history, after its other clients", [&](History& history) {
+    Witness witness({config_file}, history);
+    take_census(witness);
+  });
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidelock::audit
+
+int main(int argc, char** argv) try {
+  return tidelock::audit::run(argc, argv);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "tidelock-audit: {}\n", error.what());
+  return 1;
+}

@@ -1,0 +1,94 @@
+#include "audit/recorder/recorder.h"
+
+#include <array>
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include "audit/recorder/contender.h"
+
+namespace tidelock::audit {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kContendersPerClient = 3;
+// Impatient clients make the rare endings common: not executed, and unknown.
+constexpr std::array<Millis, 3> kTimeouts{3ms, 60ms, 2s};
+constexpr auto kPatience = 60s;
+
+// False if `attempt` never succeeded.
+bool persist(auto attempt) {
+  for (const auto limit = Clock::now() + kPatience; Clock::now() < limit;) {
+    if (attempt()) return true;
+    std::this_thread::sleep_for(20ms);
+  }
+  return false;
+}
+
+// Lists `prefix` until `settled` accepts what is there, and records the last whole list.
+void count(Witness& witness, const std::string& prefix, auto settled) {
+  std::optional<std::vector<NameInfo>> names;
+  Record census{{"op", "census"}, {"name", prefix}};
+  persist([&] {
+    census["sent"] = now();
+    names = witness.list(prefix);
+    return names && settled(*names);
+  });
+  if (!names) return;
+
+  census["ended"] = now();
+  census["holder_count"] = names->size();
+  witness.history().add(census);
+  for (const NameInfo& info : *names) {
+    Record read = census;
+    read.update({{"op", "get"}, {"name", info.name}, {"outcome", "done"}});
+    read.update(shown(info));
+    if (info.holder_count == info.holders.size()) witness.history().add(read);
+  }
+}
+
+}  // namespace
+
+void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed) {
+  sigset_t stop{};
+  ::sigemptyset(&stop);
+  ::sigaddset(&stop, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+
+  Dice dice(seed);
+  std::list<Witness> witnesses;
+  std::vector<std::jthread> contenders;
+  for (const Millis timeout : kTimeouts) {
+    Witness& witness = witnesses.emplace_back(
+        ClientOptions{.config_file = config_file, .retry_for = timeout, .resolve_for = 3 * timeout},
+        history);
+    for (int i = 0; i < kContendersPerClient; ++i) {
+      contenders.emplace_back([&witness, own_seed = dice.roll()](const std::stop_token& token) {
+        for (Contender contender(witness, own_seed); !token.stop_requested();) contender.act();
+      });
+    }
+  }
+  while (::sigwaitinfo(&stop, nullptr) < 0) continue;  // A pause interrupts it.
+  for (std::jthread& contender : contenders) contender.request_stop();
+}
+
+bool demand_progress(Witness& witness) {
+  Record demand{{"op", "progress"}, {"sent", now()}};
+  const bool served = persist([&] {
+    auto held = witness.acquire(kKept + witness.history().unique_word(),
+                                {.ttl = kKeptFor, .auto_renew = false});
+    return held && held->lease.detach().token != 0;
+  });
+  demand["ended"] = now();
+  witness.history().add(demand);
+  return served;
+}
+
+void take_census(Witness& witness) {
+  if (!demand_progress(witness)) return;
+  count(witness, kContested, [](const auto& names) { return names.empty(); });
+  count(witness, kKept, [](const auto&) { return true; });
+}
+
+}  // namespace tidelock::audit

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "audit/recorder/witness.h"
+
+namespace tidelock::audit {
+
+// Short leases, which everybody fights over.
+inline const std::string kContested = "contested/";
+// Leases that outlast the audit, each on a name of its own.
+inline const std::string kKept = "kept/";
+inline constexpr Millis kKeptFor = std::chrono::hours(12);
+
+// Runs a few clients, which fight over leases until this process gets SIGTERM.
+void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed);
+
+// Records that the service has no excuse now, and asks for a lease until it gets one. False if it
+// gave up, after a minute.
+bool demand_progress(Witness& witness);
+
+// Once all other clients have ended: records what the service still holds.
+void take_census(Witness& witness);
+
+}  // namespace tidelock::audit

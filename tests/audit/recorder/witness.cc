@@ -1,0 +1,180 @@
+#include "audit/recorder/witness.h"
+
+namespace tidelock::audit {
+namespace {
+
+Record begin(const char* op, const Claim& claim) {
+  return {{"op", op},
+          {"name", claim.name},
+          {"presented", claim.handle.token},
+          {"value", claim.terms.value},
+          {"limit", claim.terms.limit},
+          {"ttl_ms", claim.terms.ttl.count()},
+          {"waits", claim.terms.wait != Millis{}},
+          {"sent", now()}};
+}
+
+std::string outcome_of(const Failure& failure) {
+  using enum Failure::Code;
+  switch (failure.code) {
+    case kBusy:
+      return failure.busy ? "busy" : "wait_over";
+    case kGone:
+      return "gone";
+    case kRevoked:
+      return "revoked";
+    case kNotExecuted:
+      return "not_executed";
+    case kTooLate:
+      return "too_late";
+    case kUnknown:
+      return "unknown";
+    default:
+      return failure.message;  // Nothing here deserves it, so the checker will object.
+  }
+}
+
+template <class T>
+Record end(Record record, const Result<T>& result) {
+  record["ended"] = now();
+  record["outcome"] = result ? "done" : outcome_of(result.failure());
+  if (!result && result.failure().busy) record.update(shown(*result.failure().busy));
+  return record;
+}
+
+}  // namespace
+
+Record shown(const NameInfo& info) {
+  Record holders = Record::array();
+  for (const Holder& holder : info.holders) {
+    holders.push_back({{"token", holder.token},
+                       {"value", holder.value},
+                       {"limit", holder.limit},
+                       {"ticket", holder.in_transfer},
+                       {"revoked", holder.revoked}});
+  }
+  return {{"holder_count", info.holder_count},
+          {"waiter_count", info.waiter_count},
+          {"holders", std::move(holders)}};
+}
+
+std::optional<Held> Witness::acquire(const std::string& name, LeaseOptions terms) {
+  terms.value = history_.unique_word();
+  const Claim claim{name, terms};
+  const Record record = begin("acquire", claim);
+  Result<Lease> result = client_.acquire(name, terms).wait();
+  const Record ended = end(record, result);
+  return note_grant(ended, claim, std::move(result));
+}
+
+// It is recorded as one acquire for each name. A refusal speaks only of the name in the way.
+std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, LeaseOptions terms) {
+  terms.value = history_.unique_word();
+  const Record record = begin("acquire", {.terms = terms});
+  Result<std::vector<Lease>> result = client_.acquire_all(names, terms).wait();
+  const Record ended = end(record, result);
+
+  std::vector<Held> all;
+  for (const std::string& name : names) {
+    Record part = ended;
+    part["name"] = name;
+    if (result) {
+      all.push_back(*note_grant(part, {name, terms}, std::move(result.value().at(all.size()))));
+      continue;
+    }
+    if (result.failure().busy && result.failure().busy->name != name) {
+      part.update(shown({}));
+      part["outcome"] = "not_executed";
+    }
+    history_.add(part);
+  }
+  return all;
+}
+
+std::optional<Held> Witness::redeem(const Claim& ticket) {
+  Claim claim = ticket;
+  claim.terms.value = history_.unique_word();
+  const Record record = begin("redeem", claim);
+  Result<Lease> result = client_.redeem(ticket.handle, claim.terms).wait();
+  const Record ended = end(record, result);
+  return note_grant(ended, claim, std::move(result));
+}
+
+std::optional<Held> Witness::note_grant(Record record, Claim claim, Result<Lease> result) {
+  if (result) {
+    record["token"] = result->token();
+    record["safe_until"] = nanoseconds(result->safe_until());
+  }
+  history_.add(record);
+  if (!result) return std::nullopt;
+  claim.handle = {result->token()};
+  claim.terms.wait = {};
+  return Held{std::move(claim), std::move(result).value()};
+}
+
+void Witness::renew(Held& held, Millis ttl) {
+  Record record = begin("renew", held.claim);
+  record["ttl_ms"] = ttl.count();
+  note_renewal(record, held.lease.renew(ttl).wait());
+}
+
+void Witness::renew(const Claim& claim) {
+  const Record record = begin("renew", claim);
+  note_renewal(record, client_.renew(claim.handle, claim.terms.ttl).wait());
+}
+
+void Witness::note_renewal(Record record, Result<Clock::time_point> result) {
+  if (result) record["safe_until"] = nanoseconds(result.value());
+  history_.add(end(std::move(record), result));
+}
+
+void Witness::release(const Claim& claim) {
+  const Record record = begin("release", claim);
+  history_.add(end(record, client_.release(claim.handle).wait()));
+}
+
+std::optional<Claim> Witness::transfer(const Claim& claim) {
+  Record record = begin("transfer", claim);
+  Result<Handle> ticket = client_.transfer(claim.handle).wait();
+  if (ticket) record["token"] = ticket->token;
+  history_.add(end(record, ticket));
+  if (!ticket) return std::nullopt;
+  return Claim{claim.name, claim.terms, ticket.value()};
+}
+
+void Witness::revoke(const Claim& claim) {
+  Record record = begin("revoke", claim);
+  Result<Revocation> result = client_.revoke(claim.name, claim.handle.token).wait();
+  record = end(record, result);
+  if (result && result->holders == 0) record["outcome"] = "gone";
+  history_.add(record);
+}
+
+void Witness::validate(const Claim& claim) {
+  Record record = begin("validate", claim);
+  Result<Validity> result = client_.validate(claim.name, claim.handle.token).wait();
+  record = end(record, result);
+  if (result && !result->current) record["outcome"] = "gone";
+  history_.add(record);
+}
+
+void Witness::get(const std::string& name) {
+  Record record{{"op", "get"}, {"name", name}, {"sent", now()}};
+  Result<NameInfo> result = client_.get(name).wait();
+  record = end(record, result);
+  if (result) record.update(shown(result.value()));
+  history_.add(record);
+}
+
+std::optional<std::vector<NameInfo>> Witness::list(const std::string& prefix) {
+  std::vector<NameInfo> names;
+  for (std::optional<std::string> after = ""; after;) {
+    Result<Page> page = client_.list(prefix, *after).wait();
+    if (!page) return std::nullopt;
+    names.insert(names.end(), page->names.begin(), page->names.end());
+    after = page->after;
+  }
+  return names;
+}
+
+}  // namespace tidelock::audit

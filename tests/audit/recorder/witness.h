@@ -1,0 +1,54 @@
+// A client that writes down each call and how it ended. Like all of this folder, it knows only the
+// public API.
+#pragma once
+
+#include "audit/recorder/history.h"
+#include "tidelock/client.h"
+
+namespace tidelock::audit {
+
+// A lease or a ticket, as the one who asked for it knows it.
+struct Claim {
+  std::string name;
+  LeaseOptions terms;
+  Handle handle;  // Only the token, until the lease is detached.
+};
+
+struct Held {
+  Claim claim;
+  Lease lease;
+};
+
+// Any thread may use it. Each call blocks until it has ended.
+class Witness {
+ public:
+  Witness(const ClientOptions& options, History& history) : client_(options), history_(history) {}
+
+  std::optional<Held> acquire(const std::string& name, LeaseOptions terms);
+  std::vector<Held> acquire_all(const std::vector<std::string>& names, LeaseOptions terms);
+  std::optional<Held> redeem(const Claim& ticket);
+  void renew(Held& held, Millis ttl);
+  void renew(const Claim& claim);
+  void release(const Claim& claim);
+  std::optional<Claim> transfer(const Claim& claim);
+  void revoke(const Claim& claim);
+  void validate(const Claim& claim);
+  void get(const std::string& name);
+
+  // Every name in use under `prefix`, or nothing if a page went unanswered. It is not recorded.
+  std::optional<std::vector<NameInfo>> list(const std::string& prefix);
+
+  [[nodiscard]] History& history() { return history_; }
+
+ private:
+  std::optional<Held> note_grant(Record record, Claim claim, Result<Lease> result);
+  void note_renewal(Record record, Result<Clock::time_point> result);
+
+  Client client_;
+  History& history_;
+};
+
+// What a read or a refusal showed, as fields of a record.
+Record shown(const NameInfo& info);
+
+}  // namespace tidelock::audit

@@ -31,7 +31,7 @@ void each_tuning_key(auto& config, auto key) {
   key("asks_before_noop", protocol.asks_before_noop, 1U, 1000U);
   key("tick_interval", protocol.tick_interval, 1ms, 100ms);
   key("linger", protocol.linger, 0us, 10ms);
-  key("max_stamp_wait", protocol.max_stamp_wait, 10ms, 10s);
+  key("max_stamp_wait", protocol.max_stamp_wait, 10ms, 60s);
   key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
   key("max_queued_bytes", protocol.max_queued_bytes, 4096U, kMaxTunedBytes);
   key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);

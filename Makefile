@@ -1,7 +1,8 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all install-library up mutants test test-plain test-sanitized test-fuzz test-spec lint format clean
+.PHONY: all install-library up mutants audit audit-programs lint format clean
+.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit
 
 all:
 	@tools/install build
@@ -15,7 +16,7 @@ install-library: all
 up: all
 	@exec build/tidelock up
 
-test: test-plain test-sanitized test-fuzz test-spec lint
+test: test-plain test-sanitized test-fuzz test-spec test-audit lint
 
 test-plain:
 	@tools/install build test
@@ -38,6 +39,18 @@ test-fuzz:
 test-spec:
 	@tools/install build test
 	@spec/check
+
+test-audit: audit-programs
+	@tests/audit/run build 2
+
+audit: audit-programs
+	@tests/audit/run build 6 --rounds 8
+	@tests/audit/run build 2 --rounds 8 --load tests/audit/background.toml
+
+audit-programs:
+	@tools/install build test audit
+	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
+	@cmake --build build --target tidelock-audit
 
 mutants:
 	@tools/install build test

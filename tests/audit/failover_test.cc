@@ -23,9 +23,8 @@ struct Call {
 class Failover : public Running {
  protected:
   Failover() {
-    // Nobody gives up on the old sequencer, nor it on its session, until the test says so.
-    config.protocol.failure_timeout = 60s;
-    config.protocol.max_stamp_wait = 10s;
+    // The old sequencer goes on stamping, though nothing is saved.
+    config.protocol.max_stamp_wait = 60s;
     config.protocol.max_unanswered_slots = 1 << 16;
   }
   ~Failover() override { clients.clear(); }
@@ -96,9 +95,16 @@ class Failover : public Running {
 };
 
 TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
-  const ClusterStatus before = start();
-  const Member old = sequencer_member(*before.active_sequencer());
+  start();
   cluster->kill(controller_member(0));
+  const Member standby = sequencer_member(1);
+  const Member old = sequencer_member(0);
+  cluster->isolate(standby);  // So that nobody takes over until the test says so.
+  const ClusterStatus before = cluster->await(
+      [&](const ClusterStatus& status) {
+        return status.serving() && status.active_sequencer() == old.index;
+      },
+      60s);
   connect();
   const auto await_in_flight = [&](std::size_t least) {
     return cluster->await(
@@ -109,8 +115,8 @@ TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
         60s);
   };
 
-  // The old sequencer hears no vote, and loses touch with the replicas one by one, so that their
-  // logs end at five different places.
+  // The old sequencer hears no vote, and loses touch with the replicas one by one, so that no two
+  // get the same stamps from it.
   for (std::uint8_t i = 0; i < kReplicas; ++i) cluster->block(replica_member(i), old);
   for (std::uint8_t i = 1; i <= kReplicas; ++i) {
     send_until(calls.size() * i / (kReplicas + 1));
@@ -131,16 +137,15 @@ TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
     };
   };
   const auto switched = all_replicas([&](auto& it) { return it.session.number > old_session; });
-  const ClusterStatus after =
-      Operator(cluster->config())
-          .insist(nopaxos::sequencer_node(1 - old.index), TakeOver{old_session}, switched, 60s);
-  ASSERT_TRUE(switched(after));
+  cluster->isolate(standby, false);
+  const ClusterStatus after = cluster->await(switched, 60s);
   for (std::uint8_t i = 0; i < kReplicas; ++i) cluster->block(old, replica_member(i), false);
-  const ClusterStatus haunted = cluster->await(
+  cluster->await(
       all_replicas([](auto& it) { return it.events[nopaxos::Event::kOldSessionStamp] > 0; }), 60s);
 
   ASSERT_TRUE(eventually([&] { return ended == sent; }));
   expect_one_outcome_each();
+  clients.clear();
 
   const nopaxos::Session session = after.replicas[0]->status.session;
   cluster->await(all_replicas([&](auto& it) { return it.durable > session.opened_at; }), 60s);

@@ -1,12 +1,14 @@
 # Bugs that the simulator found
 
-A seed replays only at the commit that it failed on, which is the parent of the fix, or a little
-earlier. None of these broke a safety promise; all but the last stopped or slowed the service.
+None of these broke a safety promise; all but the last stopped or slowed the service. A seed means
+something only at the commit that it failed on, a little before the fix, and 11473, 9471 and 8687 were
+run with the partial-partition trial forced. `tests/sim/progress_test.cc` keeps four of them as
+stories, each of which fails when its fix is taken out.
 
 | seed | symptom | cause | fix |
 |---|---|---|---|
 | 582 | A deaf sequencer was never replaced. The leader renewed its view 70 times instead. | Promising the renewal restarted the clock by which deafness is judged, so the candidate saw no reason to open a session. | The leader's verdict stands once it renews (ad4ce8a). |
-| 538 | A follower 400 slots behind never caught up. | Repair was timed from the first ask. Where that always fails (the sequencer no longer has the stamp, or the first peer is dead), each wait counted as distance and lengthened the next, up to the failure timeout. This was found by reading, prompted by the seed, whose tiny window was also to blame. | Only the sequencer's answers are timed (2c06dca). |
+| 538 | A follower 400 slots behind never caught up. | Repair was timed from the first ask. Where that always fails (the sequencer no longer has the stamp, or the first peer is dead), each wait counted as distance and lengthened the next, up to the failure timeout. The seed's tiny window was also to blame, but in the story the laggard is 2,800 slots behind without the fix and under 10 with it. | Only the sequencer's answers are timed (2c06dca). |
 | 2350 | A leader that no majority could hear stayed in office, and ignored the only candidate. | A deaf follower keeps reporting, and that counted as support. | Support is an answer to a new sync (47f5d54). |
 | 1637, 2968 | Under a partial partition a leader swapped sequencers for ever, or skipped every stamp, and nobody objected. | Followers judged a stall, but every renewal and session restarted their clocks. | Two patches (3fe85dd, 1a4c87f), later replaced. |
 | 29673 | The same, with a follower that could hear the leader but not be heard. | It never got the view's log, and only followers with the log judged stalls. | A third patch (f8d8fff), later replaced. |

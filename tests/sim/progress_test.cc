@@ -44,10 +44,10 @@ TEST(Progress, TwoReplicasThatReachNoSequencerDoNotTakeTurnsToLead) {
   // Each hears none of those that should go before it, and so stands as if it were first in line.
   cluster.trap(link_between(other, cluster.follower(1)));
   cluster.trap(link_between(one, cluster.follower(3)) || link_between(one, leader));
-  leader.crash();
-  leader.start();
+  leader.pause();
   run_until_deposed(cluster, leader);
-  ASSERT_TRUE(&cluster.leader() == &one || &cluster.leader() == &other);
+  ASSERT_EQ(&cluster.leader(), &one);
+  leader.resume();
 
   EXPECT_TRUE(serves(cluster));
 }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "leases/lease_clock.h"
 #include "leases/snapshot_format.h"
@@ -20,7 +20,7 @@ class ExpiryIndex {
   // For a new row. Later its deadline may move on, but not back.
   void note(Position position, LeaseTime deadline) {
     std::size_t run = position;
-    for (std::vector<LeaseTime>& level : bounds_) {
+    for (std::deque<LeaseTime>& level : bounds_) {
       run /= kRun;
       if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
       level[run] = std::min(level[run], deadline);
@@ -57,7 +57,7 @@ class ExpiryIndex {
     return std::nullopt;
   }
 
-  std::array<std::vector<LeaseTime>, kLevels> bounds_;
+  std::array<std::deque<LeaseTime>, kLevels> bounds_;  // A deque grows without a pause.
 };
 
 }  // namespace tidelock::leases

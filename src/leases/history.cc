@@ -13,26 +13,23 @@ constexpr std::size_t kChangesPerChunk = 256;
 constexpr std::size_t kMaxScanned = 4096;  // For one Watch, whether or not they match.
 constexpr std::size_t kRoom = nopaxos::kMaxOutputBody - 16;
 
-// The start of an encoded Change.
-struct Heading {
-  Revision revision;
-  Change::Kind kind{};
-  ByteView name;
-};
-
-ByteView name_in(ByteView encoded) {
-  wire::Cursor in(encoded);
-  Heading heading;
-  wire::get(in, heading);
-  return heading.name;
-}
-
 }  // namespace
 
 // Only ever appended to, which is what lets copies of a History share it.
 struct History::Chunk {
-  Bytes changes;
-  std::array<std::uint32_t, kChangesPerChunk + 1> starts{};
+  // Strings packed end to end.
+  struct Column {
+    Bytes bytes;
+    std::array<std::uint32_t, kChangesPerChunk + 1> starts{};
+
+    void end(std::size_t row) { starts[row + 1] = static_cast<std::uint32_t>(bytes.size()); }
+    ByteView operator[](std::size_t row) const {
+      return {bytes.data() + starts[row], starts[row + 1] - starts[row]};
+    }
+  };
+
+  Column changes;  // Encoded.
+  Column names;    // Again, so that a Watch passes over other names without decoding them.
 };
 
 void History::record(Change::Kind kind, const Claim& claim, Token replaces) {
@@ -50,8 +47,10 @@ void History::append(const Change& change) {
   const std::size_t index = lead(newest_, chunks_after_) % kChangesPerChunk;
   if (index == 0) chunks_.push_back(std::make_shared<Chunk>());
   Chunk& chunk = *chunks_.back();
-  wire::put(chunk.changes, change);
-  chunk.starts[index + 1] = static_cast<std::uint32_t>(chunk.changes.size());
+  wire::put(chunk.changes.bytes, change);
+  chunk.changes.end(index);
+  chunk.names.bytes += change.name;
+  chunk.names.end(index);
   ++newest_;
 
   if (lead(newest_, forgotten_) > capacity_) ++forgotten_;
@@ -62,9 +61,7 @@ void History::append(const Change& change) {
 
 ByteView History::encoded(Revision revision) const {
   const std::size_t offset = lead(revision, chunks_after_) - 1;
-  const Chunk& chunk = *chunks_[offset / kChangesPerChunk];
-  const std::uint32_t* start = &chunk.starts[offset % kChangesPerChunk];
-  return {chunk.changes.data() + start[0], start[1] - start[0]};
+  return chunks_[offset / kChangesPerChunk]->changes[offset % kChangesPerChunk];
 }
 
 Result History::read(const Watch& watch) const {
@@ -73,9 +70,13 @@ Result History::read(const Watch& watch) const {
 
   Changes page{.through = after};
   const Revision last = std::min(newest_, Revision{after.value + kMaxScanned});
+  const Chunk* chunk = nullptr;
   for (std::size_t used = 0; page.through < last; ++page.through) {
-    const ByteView change = encoded(page.through.next());
-    if (!name_in(change).starts_with(watch.prefix)) continue;
+    const std::size_t offset = lead(page.through, chunks_after_);
+    const std::size_t row = offset % kChangesPerChunk;
+    if (chunk == nullptr || row == 0) chunk = chunks_[offset / kChangesPerChunk].get();
+    if (!chunk->names[row].starts_with(watch.prefix)) continue;
+    const ByteView change = chunk->changes[row];
     used += change.size();
     if (used > kRoom) break;
     wire::Cursor in(change);

@@ -20,6 +20,7 @@ var promises = []promise{
 	{"P5 progress when able", progress, []forgery{stall, neverExpire}},
 	{"P6 tokens rise", tokensRise, []forgery{reuseToken, swapTokens}},
 	{"P6 one believer", oneBeliever, []forgery{believeTooLong}},
+	{"observers see the leader", observersAgree, []forgery{seeFormerLeader, seeStranger, seeNobody}},
 }
 
 const kept, contested = "kept/", "contested/"

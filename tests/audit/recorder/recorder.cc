@@ -5,6 +5,7 @@
 #include <list>
 #include <thread>
 
+#include "audit/recorder/candidate.h"
 #include "audit/recorder/contender.h"
 
 namespace tidelock::audit {
@@ -59,6 +60,10 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
   Dice dice(seed);
   std::list<Witness> witnesses;
   std::vector<std::jthread> contenders;
+  contenders.emplace_back([&, own_seed = dice.roll()](const std::stop_token& token) {
+    stand_for_election({.config_file = config_file, .retry_for = 500ms, .resolve_for = 500ms},
+                       history, own_seed, token);
+  });
   for (const Millis timeout : kTimeouts) {
     Witness& witness = witnesses.emplace_back(
         ClientOptions{.config_file = config_file, .retry_for = timeout, .resolve_for = 3 * timeout},

@@ -3,7 +3,10 @@
 
 package main
 
-import "strings"
+import (
+	"sort"
+	"strings"
+)
 
 // A forgery returns a doctored copy. It panics if the history is too poor to have a place for it.
 type forgery func(History) History
@@ -21,7 +24,8 @@ func (h History) first(wanted func(*Event) bool) *Event {
 func (h History) with(original *Event, change func(*Event)) History {
 	forged := *original
 	change(&forged)
-	return append(History{&forged}, h...).sorted(bySent)
+	at := sort.Search(len(h), func(i int) bool { return h[i].Sent >= forged.Sent })
+	return append(append(h[:at:at], &forged), h[at:]...)
 }
 
 func (h History) without(unwanted *Event) History {
@@ -94,6 +98,19 @@ func grantTwice(h History) History {
 func expireEarly(h History) History {
 	calls, _, release := tenure(h, contested)
 	return calls.changing(release, func(e *Event) { e.Outcome = "gone" })
+}
+
+func middleChange(h History) *Event {
+	grants := h.where(func(e *Event) bool { return e.Op == "change" && e.Holders != nil })
+	grants = grants.where(func(e *Event) bool { return e.Watcher == grants[len(grants)/2].Watcher })
+	return grants[len(grants)/2]
+}
+
+func skipChange(h History) History   { return h.without(middleChange(h)) }
+func repeatChange(h History) History { return h.with(middleChange(h), func(*Event) {}) }
+
+func inventChange(h History) History {
+	return h.changing(middleChange(h), func(e *Event) { e.Holders = []Holder{{Token: e.Token, Value: "phantom"}} })
 }
 
 func executeTwice(h History) History {

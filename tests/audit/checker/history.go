@@ -19,6 +19,7 @@ import (
 //	progress  from Sent on, the service had no excuse; the demand was met or given up at Ended
 //	census    after all other calls, HolderCount names were in use under the prefix Name;
 //	          each also appears as a get
+//	change    Watcher was told of Revision, which is about Token; if that is new, it is in Holders
 //	fault     for the reader
 type Event struct {
 	Op          string
@@ -39,6 +40,9 @@ type Event struct {
 	HolderCount int      `json:"holder_count,omitempty"`
 	WaiterCount int      `json:"waiter_count,omitempty"`
 	Holders     []Holder `json:",omitempty"` // All for a get, the oldest for a refusal.
+
+	Watcher  string `json:",omitempty"`
+	Revision uint64 `json:",omitempty"`
 }
 
 // A Holder is a lease or a ticket, as others see it.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"strings"
 )
 
@@ -15,6 +16,7 @@ type promise struct {
 var promises = []promise{
 	{"P1 nothing saved is lost", nothingLost, []forgery{loseLease, undoRelease}},
 	{"P2 one order", oneOrder, []forgery{denyLiveLease, readStale, grantTwice, expireEarly}},
+	{"P2 watchers see that order", watchersAgree, []forgery{skipChange, repeatChange, inventChange}},
 	{"P3 at most once", atMostOnce, []forgery{executeTwice, refuseOwnRetry}},
 	{"P4 executed or not", executedOrNot, []forgery{disownGrant}},
 	{"P5 progress when able", progress, []forgery{stall, neverExpire}},
@@ -59,6 +61,41 @@ func nothingLost(h History) error {
 		}
 		if !(release == "unknown" || release == "done" && !there || release == "not_executed" && there) {
 			return broken("a saved write was lost", calls...)
+		}
+	}
+	return nil
+}
+
+// Each watcher is told of changes in order and once, of the same ones as the others, of no lease
+// that nobody asked for, and of every grant between its first and its last.
+func watchersAgree(h History) error {
+	asked := map[claim]bool{}
+	for _, call := range h.where((*Event).claims) {
+		asked[claimOf(call)] = true
+	}
+	revisions, previous := map[uint64]*Event{}, map[string]*Event{}
+	toldOf := map[string][]uint64{}
+	for _, e := range h.all("change") {
+		if before := previous[e.Watcher]; before != nil && before.Revision >= e.Revision {
+			return broken("a watcher's revisions do not rise", before, e)
+		}
+		if other := revisions[e.Revision]; other != nil && (other.Token != e.Token || other.Name != e.Name) {
+			return broken("one revision names two changes", other, e)
+		}
+		previous[e.Watcher], revisions[e.Revision] = e, e
+		for _, holder := range e.Holders {
+			if !asked[claim{e.Name, holder.Value, holder.Ticket}] {
+				return broken("nobody asked for this lease", e)
+			}
+			toldOf[e.Watcher] = append(toldOf[e.Watcher], holder.Token)
+		}
+	}
+	for _, grant := range append(knownGrants(h), unwittingGrants(h)...) {
+		for watcher, tokens := range toldOf {
+			i := sort.Search(len(tokens), func(i int) bool { return tokens[i] >= grant.Token })
+			if i > 0 && i < len(tokens) && tokens[i] != grant.Token && strings.HasPrefix(grant.Name, contested) {
+				return broken(watcher+" was not told of a grant", grant)
+			}
 		}
 	}
 	return nil

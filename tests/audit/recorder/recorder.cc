@@ -74,6 +74,10 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
       });
     }
   }
+  // It sees every grant, even one that is gone before anybody reads its name.
+  const std::jthread watcher([&patient = witnesses.back()](const std::stop_token& token) {
+    while (!token.stop_requested()) patient.watch(kContested, token);
+  });
   while (::sigwaitinfo(&stop, nullptr) < 0) continue;  // A pause interrupts it.
   for (std::jthread& contender : contenders) contender.request_stop();
 }

@@ -42,6 +42,19 @@ Record end(Record record, const Result<T>& result) {
   return record;
 }
 
+Record told(const std::string& watcher, const Change& change) {
+  const std::int64_t at = now();
+  Record record{{"op", "change"},     {"name", change.name},         {"token", change.token},
+                {"watcher", watcher}, {"revision", change.revision}, {"sent", at},
+                {"ended", at}};
+  const bool ticket = change.kind == Change::Kind::kTransferred;
+  if (ticket || change.kind == Change::Kind::kGranted) {
+    record["holders"].push_back(
+        {{"token", change.token}, {"value", change.value}, {"ticket", ticket}});
+  }
+  return record;
+}
+
 }  // namespace
 
 Record shown(const NameInfo& info) {
@@ -164,6 +177,17 @@ void Witness::get(const std::string& name) {
   record = end(record, result);
   if (result) record.update(shown(result.value()));
   history_.add(record);
+}
+
+void Witness::watch(const std::string& prefix, const std::stop_token& stop) {
+  Result<Watch> watch = client_.watch(prefix, {.interval = Millis(5)}).wait();
+  const std::string watcher = history_.unique_word();
+  while (watch && !stop.stop_requested()) {
+    Result<Changes> news = watch->next(Millis(100)).wait();
+    if (!news && news.failure().code == Failure::Code::kHistoryGone) return;
+    if (!news) continue;
+    for (const Change& change : news->changes) history_.add(told(watcher, change));
+  }
 }
 
 std::optional<std::vector<NameInfo>> Witness::list(const std::string& prefix) {

@@ -2,6 +2,8 @@
 // public API.
 #pragma once
 
+#include <stop_token>
+
 #include "audit/recorder/history.h"
 #include "tidelock/client.h"
 
@@ -34,6 +36,8 @@ class Witness {
   void revoke(const Claim& claim);
   void validate(const Claim& claim);
   void get(const std::string& name);
+  // Until it is stopped, or has fallen too far behind.
+  void watch(const std::string& prefix, const std::stop_token& stop);
 
   // Every name in use under `prefix`, or nothing if a page went unanswered. It is not recorded.
   std::optional<std::vector<NameInfo>> list(const std::string& prefix);

@@ -13,7 +13,8 @@ namespace tidelock {
 
 struct Failure {
   enum class Code {
-    // After any of these, the call has left nothing behind, and never will.
+    // After any of these, the call has won or changed no lease, and never will. A wait that is over
+    // may keep its place in line for a moment.
     kBusy,         // Others hold the name, or are ahead in line.
     kGone,         // The lease or ticket has ended, or the handle is wrong.
     kRevoked,      // The lease runs to its deadline and no further.

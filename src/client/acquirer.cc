@@ -65,6 +65,7 @@ void Acquirer::ask(Attempts::iterator attempt, leases::Operation operation, Inst
 
 void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
   attempt->asking = false;
+  if (reply.outcome == Outcome::kUnknown) attempt->lost_turn = {.reply = reply};
   if (const auto* one = reply.as<leases::Granted>()) return on_granted(attempt, one->ttl, reply);
   if (const auto* all = reply.as<leases::GrantedAll>()) return on_granted(attempt, all->ttl, reply);
   if (reply.as<leases::Queued>() != nullptr) return on_queued(attempt, reply);
@@ -85,7 +86,9 @@ void Acquirer::on_granted(Attempts::iterator attempt, Millis ttl, const Reply& r
   const Handles handles = handles_won(attempt->operation, *reply.result);
   if (until <= now) {
     for (const leases::Handle handle : handles) client_.write(leases::Release{handle}, now, {});
-    return join_again_or_end(attempt, {.ending = Ending::kTooLate, .reply = reply});
+    const Acquired too_late{.ending = Ending::kTooLate, .reply = reply};
+    if (!attempt->lost_turn) attempt->lost_turn = too_late;
+    return join_again_or_end(attempt, Acquired(too_late));
   }
 
   Acquired acquired{.ending = Ending::kGranted, .reply = reply};
@@ -143,6 +146,10 @@ void Acquirer::forget_place(Attempt& attempt) {
 }
 
 void Acquirer::end(Attempts::iterator attempt, Acquired&& acquired) {
+  if (acquired.holdings.empty() && attempt->lost_turn) {
+    attempt->lost_turn->reply.ended = acquired.reply.ended;
+    acquired = std::move(*attempt->lost_turn);
+  }
   forget_place(*attempt);
   const auto on_end = std::move(attempt->claim.on_end);
   attempts_.erase(attempt);

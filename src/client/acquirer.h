@@ -62,6 +62,9 @@ class Acquirer {
     bool asking = false;
     bool prompted = false;  // A notice came while it was asking.
     Reply last_reply;
+    // A turn that it won too late, or may have won. If it then gets nothing, this is how it ends,
+    // since any other failure would say that it had never held the name.
+    std::optional<Acquired> lost_turn;
   };
   using Attempts = std::list<Attempt>;
 

@@ -54,6 +54,33 @@ TEST_F(Waiting, AWaitOutlastsAnOutageThatMakesItsGrantLate) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
 }
 
+TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
+  World::User& cyd = world.user({.retry_for = 10ms, .resolve_for = 10ms});
+  const auto held = ada.hold("scanner", 1min);
+  const auto cyds = cyd.acquire("scanner", 1min, 2s);
+  world.run_for(10ms);
+  const auto next_in_line = ada.acquire("scanner", 1min, 1min);
+  world.run_for(10ms);
+  cyd.deaf = true;  // Its first poll wins the lease, but it does not hear so.
+  held->release(world.now, {});
+  world.run_for(300ms);
+  cyd.deaf = false;
+
+  EXPECT_EQ(world.await(cyds).reply.outcome, Outcome::kUnknown);
+}
+
+TEST_F(Waiting, AWaitThatWonItsTurnTooLateDoesNotClaimToHaveDoneNothing) {
+  const auto cyds = world.user().acquire("printer", 1min, 1min);
+  world.run_for(10ms);
+  bob.deaf = true;
+  adas->release(world.now, {});
+  world.run_for(2s);
+  bob.deaf = false;
+
+  const auto cyd_holds = world.await(cyds).holdings.at(0);
+  EXPECT_EQ(world.await(bobs).ending, Ending::kTooLate);
+}
+
 TEST_F(Waiting, WhenTheWaitIsOverItLeavesTheLine) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kWaitOver);
   world.run_for(1ms);

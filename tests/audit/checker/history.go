@@ -68,9 +68,9 @@ func (e *Event) done() bool { return e.Outcome == "done" }
 func (e *Event) claims() bool { return e.Op == "acquire" || e.Op == "redeem" || e.Op == "transfer" }
 
 // Whether it may have had an effect that its caller never learned of. A waiter may win its turn
-// too late, give it back and wait again.
+// too late, give it back and win another.
 func (e *Event) doubtful() bool {
-	return e.Outcome == "unknown" || e.Outcome == "too_late" || e.Waits
+	return e.Outcome == "unknown" || e.Outcome == "too_late" || e.Waits && e.done()
 }
 
 func (e *Event) ttl() time.Duration { return time.Duration(e.TTLMillis) * time.Millisecond }

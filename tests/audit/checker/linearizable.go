@@ -54,6 +54,9 @@ func operations(calls History) (ops []porcupine.Operation) {
 		if e.doubtful() {
 			d.note(e)
 		}
+		if e.Waits { // Twice, since it may leave a place behind and join again.
+			d.waiters = append(d.waiters, e.Sent, e.Sent)
+		}
 		switch e.Outcome {
 		case "unknown", "too_late", "wait_over", "not_executed":
 		default:
@@ -77,9 +80,6 @@ func (d *doubts) note(e *Event) {
 	}
 	if e.claims() {
 		d.unseenHolders = append(d.unseenHolders, e.Sent)
-	}
-	if e.Waits {
-		d.waiters = append(d.waiters, e.Sent, e.Sent) // It may have left a place behind, and rejoined.
 	}
 }
 

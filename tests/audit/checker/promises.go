@@ -117,13 +117,13 @@ func atMostOnce(h History) error {
 	return nil
 }
 
-// Nobody ever saw a lease or ticket from a call that was not executed. For other writes oneOrder
-// shows the same, since it must explain the history without them.
+// Nobody ever saw a lease or ticket from a call that was refused or not executed. For other writes
+// oneOrder shows the same, since it must explain the history without them.
 func executedOrNot(h History) error {
 	seen := sightings(h)
-	for _, call := range h.where(func(e *Event) bool { return e.claims() && !e.Waits }) {
-		if effects := seen[claimOf(call)]; call.Outcome == "not_executed" && effects != nil {
-			return broken("a call that was not executed took effect", call, effects[0].by)
+	for _, call := range h.where(func(e *Event) bool { return e.claims() && !e.done() && !e.doubtful() }) {
+		if effects := seen[claimOf(call)]; effects != nil {
+			return broken("a call that was said to have done nothing took effect", call, effects[0].by)
 		}
 	}
 	return nil

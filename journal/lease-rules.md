@@ -9,6 +9,13 @@ wrong. An acquire reads all of a name's holders, so their number is bounded, at 
 **A waiter gets its token when it confirms,** not when it queues or is called. Otherwise a redeemed
 ticket, or sharers that confirm out of order, would put a lower token after a higher one.
 
+**Asking twice is refused.** At first "not re-entrant" only meant that a holder was treated like anybody
+else, so a client could queue behind itself or take two shared leases, against what the workloads'
+guide promised. Each claim now records its client. Holders are read anyway; waiters are found through
+a hash index on name and client, so a long line costs nothing. The library's waits ask again instead
+of failing, since otherwise dropping a lease and waiting for it anew would fail whenever the release
+was the datagram that got lost.
+
 **The call is repeated.** At 1% loss, one hand-over in a hundred loses its notice, which is just
 where the 99th percentile lies. Polling fast enough to cover that would cost each of 10,000 waiters;
 repeating the notice at 5, 10, 20 ms and so on costs only the one whose turn it is.

@@ -42,6 +42,7 @@ void check_name(std::span<const Operation*> operations, Clocks clocks, Findings&
   check_lifetimes(story, findings);
   check_sightings(story, findings);
   check_line(story, findings);
+  check_reentry(story, findings);
   count_lost_leases(story, findings);
   measure_successions(story, findings);
 }

@@ -23,11 +23,12 @@ enum class Breach : std::uint8_t {
   kPhantomLease,     // An answer showed a lease, value or waiter that cannot have been there.
   kGroundlessRefusal,
   kQueueJumped,
+  kReentered,  // A client was granted, or queued for, a name that it certainly held or awaited.
 };
-inline constexpr std::array<std::string_view, 10> kBreachNames{
+inline constexpr std::array<std::string_view, 11> kBreachNames{
     "overlapping_beliefs", "double_grant", "token_reused", "token_out_of_order",
     "early_expiry",        "revival",      "missed_lease", "phantom_lease",
-    "groundless_refusal",  "queue_jumped"};
+    "groundless_refusal",  "queue_jumped", "reentered"};
 
 struct Violation {
   Breach breach = Breach::kOverlappingBeliefs;

@@ -87,6 +87,35 @@ void check_line(const Story& story, Findings& findings) {
   }
 }
 
+void check_reentry(const Story& story, Findings& findings) {
+  struct Stake {
+    const Operation* request;
+    Instant until;  // It certainly lasted this long.
+  };
+  if (story.tenures.size() + story.waiters.size() < 2) return;
+  std::vector<Stake> stakes;
+  stakes.reserve(story.tenures.size() + story.waiters.size());
+  for (const Tenure& tenure : story.tenures) stakes.push_back({tenure.grant, tenure.held_until()});
+  for (const Waiter& waiter : story.waiters) {
+    if (waiter.request->outcome != Outcome::kQueued) continue;
+    // A place that was confirmed lasted until then, and the lease takes over from there.
+    stakes.push_back({waiter.request, waiter.grant ? waiter.grant->sent : in_line_until(waiter)});
+  }
+  // Tokens and places come from one counter, so they give the order in which these took effect.
+  std::ranges::sort(stakes, {}, [](const Stake& stake) {
+    const Operation& request = *stake.request;
+    return std::pair(request.client,
+                     request.outcome == Outcome::kQueued ? request.place : request.token);
+  });
+  for (std::size_t i = 1; i < stakes.size(); ++i) {
+    const auto& [earlier, until] = stakes[i - 1];
+    const Operation* later = stakes[i].request;
+    if (later->client == earlier->client && later->answered < until) {
+      findings.add({Breach::kReentered, later, earlier});
+    }
+  }
+}
+
 void measure_successions(const Story& story, Findings& findings) {
   if (story.waiters.empty()) return;
   const std::vector<Vacating> ends = vacatings(story);

@@ -18,6 +18,9 @@ void check_sightings(const Story& story, Findings& findings);
 // Nobody passes a waiter whose lease it would exclude.
 void check_line(const Story& story, Findings& findings);
 
+// No client gets a second lease or place in line for the name.
+void check_reentry(const Story& story, Findings& findings);
+
 void count_lost_leases(const Story& story, Findings& findings);
 void measure_successions(const Story& story, Findings& findings);
 

@@ -54,12 +54,17 @@ bool was_asked_for(const Story& story, const Operation& sighting) {
   return tenure ? explains(tenure->grant) : std::ranges::any_of(story.doubtful, explains);
 }
 
-// A lease is not re-entrant, so a client's own can be what stands in its way.
-bool may_hold_already(const Story& story, const Operation& refused) {
+// Acquiring is not re-entrant, so a client's own lease or place can be what stands in its way.
+bool may_have_a_claim(const Story& story, const Operation& refused) {
   const auto is_own = [&](const Operation* acquire) {
     return acquire->client == refused.client && acquire->sent <= refused.answered;
   };
   return std::ranges::any_of(story.doubtful, is_own) ||
+         std::ranges::any_of(story.waiters,
+                             [&](const Waiter& waiter) {
+                               return is_own(waiter.request) &&
+                                      !story.clocks.before(waiter.gone, refused.sent);
+                             }) ||
          std::ranges::any_of(story.tenures, [&](const Tenure& tenure) {
            return is_own(tenure.grant) && !story.clocks.before(tenure.gone.time, refused.sent);
          });
@@ -68,10 +73,9 @@ bool may_hold_already(const Story& story, const Operation& refused) {
 bool has_grounds(const Story& story, const Operation& refused) {
   const Sighting& seen = refused.seen;
   if (refused.kind == Kind::kAcquireAll && !refused.saw_the_name()) return true;  // Not this name.
-  if (seen.waiters > 0) return true;
-  if (seen.holders == 0) return false;
-  const bool full = seen.holders >= std::min(seen.limit, refused.limit);
-  return (full && refused.wait == 0ms) || may_hold_already(story, refused);
+  if (!refused.saw_the_name()) return false;
+  const bool taken = seen.waiters > 0 || seen.holders >= std::min(seen.limit, refused.limit);
+  return (taken && refused.wait == 0ms) || may_have_a_claim(story, refused);
 }
 
 // The oldest holder has been held against each lease already; see Story. Of the others an answer

@@ -52,7 +52,7 @@ client::Claim claim(Engine& engine, const LeaseOptions& options,
       meeting->finish(T(std::move(leases.front())));
     }
   };
-  return {.upkeep = upkeep(engine, options), .on_end = on_end};
+  return {.upkeep = upkeep(engine, options), .on_end = on_end, .outwaits_itself = true};
 }
 
 template <class T>

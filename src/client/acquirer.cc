@@ -10,6 +10,8 @@ namespace tidelock::client {
 using leases::Millis;
 using Ending = Acquired::Ending;
 
+constexpr Duration kLongestPause = 100ms;
+
 Acquirer::~Acquirer() {
   for (Attempt& attempt : attempts_) forget_place(attempt);
 }
@@ -69,6 +71,7 @@ void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
   if (const auto* one = reply.as<leases::Granted>()) return on_granted(attempt, one->ttl, reply);
   if (const auto* all = reply.as<leases::GrantedAll>()) return on_granted(attempt, all->ttl, reply);
   if (reply.as<leases::Queued>() != nullptr) return on_queued(attempt, reply);
+  if (reply.as<leases::Busy>() != nullptr) return on_busy(attempt, reply);
   if (!attempt->place) return end(attempt, {.reply = reply});
 
   // A Confirm has failed.
@@ -104,7 +107,23 @@ void Acquirer::join_again_or_end(Attempts::iterator attempt, Acquired&& acquired
   const Instant now = acquired.reply.ended;
   if (now >= attempt->wait_until) return end(attempt, std::move(acquired));
   forget_place(*attempt);
+  attempt->claim.outwaits_itself = true;  // This may overtake the release of a late grant.
   join(attempt, now);
+}
+
+void Acquirer::on_busy(Attempts::iterator attempt, const Reply& reply) {
+  if (!attempt->claim.outwaits_itself || reply.ended >= attempt->wait_until) {
+    return end(attempt, {.reply = reply});
+  }
+  attempt->last_reply = reply;
+  attempt->timer.emplace(client_.connection().schedule(), [this, attempt](Instant now) {
+    if (attempt->asking) return;
+    if (now < attempt->wait_until) return join(attempt, now);
+    attempt->last_reply.ended = now;
+    end(attempt, {.reply = std::move(attempt->last_reply)});
+  });
+  attempt->timer->set(std::min(reply.ended + attempt->pause, attempt->wait_until));
+  attempt->pause = std::min<Duration>(2 * attempt->pause, kLongestPause);
 }
 
 void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {

@@ -29,6 +29,9 @@ struct Claim {
   Upkeep upkeep;                           // For each Holding.
   std::function<void(Acquired&&)> on_end;  // Exactly once.
   ReplyHandler on_queued;                  // The first time that it has a place in line.
+  // The service keeps a client out of the line while it holds or awaits the name. This makes a wait
+  // ask again until that is over, instead of ending as Busy.
+  bool outwaits_itself = false;
 };
 
 // Turns grants into Holdings, and waits in line for them. It draws the secrets. Destroy it only
@@ -58,7 +61,8 @@ class Acquirer {
     Claim claim;
     Instant wait_until = Instant::min();
     std::optional<leases::Handle> place;
-    std::optional<Timer> timer;  // To confirm: set by a notice, or else for the next poll.
+    std::optional<Timer> timer;  // To confirm, at a notice or the next poll; or to ask again.
+    Duration pause = 2ms;        // Before asking again.
     bool asking = false;
     bool prompted = false;  // A notice came while it was asking.
     Reply last_reply;
@@ -74,6 +78,7 @@ class Acquirer {
   void join_again_or_end(Attempts::iterator attempt, Acquired&& acquired);
   void on_reply(Attempts::iterator attempt, const Reply& reply);
   void on_granted(Attempts::iterator attempt, leases::Millis ttl, const Reply& reply);
+  void on_busy(Attempts::iterator attempt, const Reply& reply);
   void on_queued(Attempts::iterator attempt, const Reply& reply);
   void on_timer(Attempts::iterator attempt, Instant now);
   void poll_later(Attempt& attempt, Instant now);

@@ -38,6 +38,7 @@ struct ClaimState {
   LeaseTime deadline;
   LeaseTime alarm;  // When to look at a place in line again: at its deadline, or sooner.
   nopaxos::Caller caller;
+  ClientId client;  // Whose request made it. A ticket is nobody's.
   Bytes value;
 
   [[nodiscard]] bool expired(LeaseTime now) const { return deadline <= now; }

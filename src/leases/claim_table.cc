@@ -37,6 +37,7 @@ const Claim& ClaimTable::index(const Claim& claim) {
   if (claim.stage == Stage::kWaiting) {
     if (!name.line) name.line = std::make_unique<Name::Line>();
     name.line->emplace(claim.token, &claim);
+    waiting_.insert(claim);
   } else {
     name.occupants.insert(position_of(claim.token, name), &claim);
   }
@@ -46,6 +47,7 @@ const Claim& ClaimTable::index(const Claim& claim) {
 void ClaimTable::remove(const Claim& claim) {
   Name& name = *claim.name;
   if (claim.stage == Stage::kWaiting) {
+    waiting_.erase(claim);
     name.line->erase(claim.token);
     if (name.line->empty()) name.line.reset();
   } else {
@@ -91,7 +93,9 @@ bool ClaimTable::restore(Position position, ByteView name, ClaimState state) {
                     state.limit >= kExclusive && state.limit <= kShared &&
                     state.ttl <= kWidestLimits.max_ttl && state.alarm <= state.deadline;
   if (!fits || find(state.token) != nullptr) return false;
-  const Claim* claim = rows_.restore(position, {std::move(state), &names_.find_or_add(name)});
+  Name& named = names_.find_or_add(name);
+  if (state.stage == Stage::kWaiting && find_waiter(named, state.client) != nullptr) return false;
+  const Claim* claim = rows_.restore(position, {std::move(state), &named});
   return claim != nullptr && index(*claim).name->occupants.size() <= kShared;
 }
 

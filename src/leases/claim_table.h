@@ -29,6 +29,9 @@ class ClaimTable {
   void set_alarm(const Claim& place, LeaseTime alarm);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
+  [[nodiscard]] const Claim* find_waiter(const Name& name, ClientId client) const {
+    return waiting_.find({&name, client});
+  }
   void prefetch(Token token, Depth depth) const { by_token_.prefetch(token, depth); }
 
   // The place in line with the earliest alarm, if that is due.
@@ -48,10 +51,14 @@ class ClaimTable {
   [[nodiscard]] bool restore(Position position, ByteView name, ClaimState state);
 
  private:
+  using Party = std::pair<const Name*, ClientId>;
+  static Party party_of(const Claim& claim) { return {claim.name, claim.client}; }
+
   const Claim& index(const Claim& claim);
 
   Table<Claim> rows_;
   HashIndex<Token, const Claim, &Claim::token> by_token_;
+  HashIndex<Party, const Claim, &party_of> waiting_;
   NameIndex names_;
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;

@@ -110,7 +110,8 @@ void LeaseMachine::answer(const nopaxos::Caller& caller, const std::optional<Req
                  [&](const Write& write) {
                    const auto apply = [&] {
                      if (denial) return Result(*denial);
-                     return state.registrar.apply(caller, account->policy.quota, write.operation);
+                     return state.registrar.apply({caller, write.client, account->policy.quota},
+                                                  write.operation);
                    };
                    state.clients.run_once(caller, write, apply, reply_);
                  },

@@ -28,13 +28,19 @@ struct Lines::Occupancy {
   }
 };
 
-Name* Lines::obstacle(ByteView name, std::uint16_t limit) {
+Lines::Obstacle Lines::obstacle(ByteView name, ClientId client, std::uint16_t limit) {
   Name* found = claims_.names().find(name);
-  if (found == nullptr) return nullptr;
+  if (found == nullptr) return {};
+  const auto own_place = [&] {
+    return found->line ? claims_.find_waiter(*found, client) : nullptr;
+  };
+  if (const Claim* place = own_place(); place && place->expired(now_)) claims_.remove(*place);
   const Occupancy occupancy = advance(*found);
-  if (found->line || !occupancy.admits(limit)) return found;
+  const bool own =
+      own_place() != nullptr || std::ranges::count(found->occupants, client, &Claim::client) > 0;
+  if (own || found->line || !occupancy.admits(limit)) return {found, own};
   claims_.forget_if_unused(*found);
-  return nullptr;
+  return {};
 }
 
 void Lines::settle(Name& name) {

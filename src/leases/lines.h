@@ -23,8 +23,12 @@ class Lines {
   Lines(ClaimTable& claims, History& history, const LeaseTime& now, Millis confirm_within)
       : claims_(claims), history_(history), now_(now), confirm_within_(confirm_within) {}
 
-  // The name, if a newcomer with this limit cannot have it now.
-  [[nodiscard]] Name* obstacle(ByteView name, std::uint16_t limit);
+  struct Obstacle {
+    Name* name = nullptr;  // Null if there is none.
+    bool own = false;      // The client holds or awaits the name already.
+  };
+  // What keeps this client, with this limit, from having the name now.
+  [[nodiscard]] Obstacle obstacle(ByteView name, ClientId client, std::uint16_t limit);
 
   // Must follow whatever removes a claim, queues one or brings a deadline forward. If no claim is
   // left, that is the end of `name`.

@@ -41,6 +41,7 @@ struct Terms {
 // Operations. Each names its results; any may also end in Failed.
 
 // Granted, or else Busy if `wait` is zero and Queued if it is not. It never passes a waiter.
+// Always Busy if this client holds or awaits the name already.
 struct Acquire {
   Bytes name;
   Secret secret;

@@ -10,80 +10,79 @@
 namespace tidelock::leases {
 namespace {
 
-ClaimState draft(const nopaxos::Caller& caller, Secret secret, const Terms& terms) {
+ClaimState draft(const Applicant& who, Secret secret, const Terms& terms) {
   return {.secret = secret,
           .limit = terms.limit,
           .ttl = terms.ttl,
-          .caller = caller,
+          .caller = who.caller,
+          .client = who.client,
           .value = terms.value};
 }
 
 }  // namespace
 
-Result Registrar::apply(const nopaxos::Caller& caller, const Quota& quota,
-                        const Operation& operation) {
-  return std::visit(
-      Overloaded{
-          [&](const Acquire& request) { return acquire(caller, quota, request); },
-          [&](const AcquireAll& request) { return acquire_all(caller, quota, request); },
-          [&](const Confirm& request) { return confirm(request); },
-          [&](const Renew& request) { return renew(request); },
-          [&](const Release& request) { return release(request); },
-          [&](const Transfer& request) { return transfer(request); },
-          [&](const Redeem& request) { return redeem(caller, quota, request); },
-          [&](const Revoke& request) { return revoke(request); },
-          // It has taken the doubtful write's number, so that one can never run.
-          [](Resolve) { return Result(NotExecuted{}); },
-          [&](const Administer& request) { return principals_.apply(request); },
-      },
-      operation);
+Result Registrar::apply(const Applicant& who, const Operation& operation) {
+  return std::visit(Overloaded{
+                        [&](const Acquire& request) { return acquire(who, request); },
+                        [&](const AcquireAll& request) { return acquire_all(who, request); },
+                        [&](const Confirm& request) { return confirm(who, request); },
+                        [&](const Renew& request) { return renew(request); },
+                        [&](const Release& request) { return release(request); },
+                        [&](const Transfer& request) { return transfer(request); },
+                        [&](const Redeem& request) { return redeem(who, request); },
+                        [&](const Revoke& request) { return revoke(request); },
+                        // It has taken the doubtful write's number, so that one can never run.
+                        [](Resolve) { return Result(NotExecuted{}); },
+                        [&](const Administer& request) { return principals_.apply(request); },
+                    },
+                    operation);
 }
 
-Result Registrar::acquire(const nopaxos::Caller& caller, const Quota& quota,
-                          const Acquire& request) {
+Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   const Terms& terms = request.terms;
-  Name* taken = lines_.obstacle(request.name, terms.limit);
-  if (taken != nullptr && request.wait == 0ms) return Busy{summarize(*taken, now_)};
-  if (auto failure = lack_of_room(caller, quota, 1)) return *failure;
+  const auto [taken, own] = lines_.obstacle(request.name, who.client, terms.limit);
+  if (own || (taken != nullptr && request.wait == 0ms)) return Busy{summarize(*taken, now_)};
+  if (auto failure = lack_of_room(who, 1)) return *failure;
 
-  ClaimState state = draft(caller, request.secret, terms);
+  ClaimState state = draft(who, request.secret, terms);
   if (taken == nullptr) {
     Name& name = claims_.names().find_or_add(request.name);
     return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
   }
   if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
-  if (claims_.waiters_by_owner().of(caller.credential) >= quota.waiters) {
-    return over_quota("waiters", quota.waiters);
+  if (claims_.waiters_by_owner().of(who.caller.credential) >= who.quota.waiters) {
+    return over_quota("waiters", who.quota.waiters);
   }
   const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
   lines_.settle(*taken);
   return Queued{place};
 }
 
-Result Registrar::acquire_all(const nopaxos::Caller& caller, const Quota& quota,
-                              const AcquireAll& request) {
+Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
   const Terms& terms = request.terms;
   for (const auto& member : request.members) {
-    const Name* taken = lines_.obstacle(member.name, terms.limit);
+    const Name* taken = lines_.obstacle(member.name, who.client, terms.limit).name;
     if (taken != nullptr) return Busy{summarize(*taken, now_)};
   }
-  if (auto failure = lack_of_room(caller, quota, request.members.size())) return *failure;
+  if (auto failure = lack_of_room(who, request.members.size())) return *failure;
 
   GrantedAll granted{.ttl = terms.ttl};
   for (const auto& [name, secret] : request.members) {
-    granted.tokens.push_back(issue(claims_.names().find_or_add(name), draft(caller, secret, terms),
+    granted.tokens.push_back(issue(claims_.names().find_or_add(name), draft(who, secret, terms),
                                    Stage::kHeld, terms.ttl));
   }
   return granted;
 }
 
-Result Registrar::confirm(const Confirm& request) {
+Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   const Claim* place = find_live(request.place);
   if (place == nullptr || place->granted()) return gone();
   if (place->stage == Stage::kWaiting) return Queued{place->token};
   // The waiter will believe from the moment that it sent this, so the TTL starts now.
   const Millis ttl = place->ttl;
-  return Granted{reissue(*place, *place, Stage::kHeld), ttl};
+  ClaimState lease = *place;
+  lease.client = who.client;
+  return Granted{reissue(*place, std::move(lease), Stage::kHeld), ttl};
 }
 
 Result Registrar::renew(const Renew& request) {
@@ -111,19 +110,20 @@ Result Registrar::transfer(const Transfer& request) {
   if (lease->revoked) return revoked();
   ClaimState ticket = *lease;
   ticket.secret = request.ticket_secret;
+  ticket.client = {};
   return Transferred{reissue(*lease, std::move(ticket), Stage::kInTransfer)};
 }
 
-Result Registrar::redeem(const nopaxos::Caller& caller, const Quota& quota, const Redeem& request) {
+Result Registrar::redeem(const Applicant& who, const Redeem& request) {
   const Claim* ticket = find_live(request.ticket);
   if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
   if (ticket->revoked) return revoked();
   const bool changes_owner =
-      principal_of(ticket->caller.credential) != principal_of(caller.credential);
-  if (changes_owner && claims_.by_owner().of(caller.credential) >= quota.leases) {
-    return over_quota("leases", quota.leases);
+      principal_of(ticket->caller.credential) != principal_of(who.caller.credential);
+  if (changes_owner && claims_.by_owner().of(who.caller.credential) >= who.quota.leases) {
+    return over_quota("leases", who.quota.leases);
   }
-  ClaimState lease = draft(caller, request.secret, {request.ttl, ticket->limit, request.value});
+  ClaimState lease = draft(who, request.secret, {request.ttl, ticket->limit, request.value});
   return Granted{reissue(*ticket, std::move(lease), Stage::kHeld), request.ttl};
 }
 
@@ -149,11 +149,11 @@ const Claim* Registrar::find_live(Handle handle) const {
   return claim;
 }
 
-std::optional<Failed> Registrar::lack_of_room(const nopaxos::Caller& caller, const Quota& quota,
-                                              std::size_t claims) const {
+std::optional<Failed> Registrar::lack_of_room(const Applicant& who, std::size_t claims) const {
   if (claims_.size() + claims > limits_.max_leases) return full("leases", limits_.max_leases);
-  if (claims_.by_owner().of(caller.credential) + claims <= quota.leases) return std::nullopt;
-  return over_quota("leases", quota.leases);
+  if (claims_.by_owner().of(who.caller.credential) + claims <= who.quota.leases)
+    return std::nullopt;
+  return over_quota("leases", who.quota.leases);
 }
 
 Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifetime,

@@ -10,6 +10,13 @@
 
 namespace tidelock::leases {
 
+// Whom an operation is for.
+struct Applicant {
+  nopaxos::Caller caller;
+  ClientId client;
+  const Quota& quota;
+};
+
 // The rules of the operations that change leases, and the source of all tokens.
 class Registrar {
  public:
@@ -23,24 +30,23 @@ class Registrar {
         limits_(limits) {}
 
   // The operation must be valid and permitted.
-  Result apply(const nopaxos::Caller& caller, const Quota& quota, const Operation& operation);
+  Result apply(const Applicant& who, const Operation& operation);
 
   [[nodiscard]] Token revision() const { return revision_; }
   void restore_revision(Token revision) { revision_ = revision; }
 
  private:
-  Result acquire(const nopaxos::Caller& caller, const Quota& quota, const Acquire& request);
-  Result acquire_all(const nopaxos::Caller& caller, const Quota& quota, const AcquireAll& request);
-  Result confirm(const Confirm& request);
+  Result acquire(const Applicant& who, const Acquire& request);
+  Result acquire_all(const Applicant& who, const AcquireAll& request);
+  Result confirm(const Applicant& who, const Confirm& request);
   Result renew(const Renew& request);
   Result release(const Release& request);
   Result transfer(const Transfer& request);
-  Result redeem(const nopaxos::Caller& caller, const Quota& quota, const Redeem& request);
+  Result redeem(const Applicant& who, const Redeem& request);
   Result revoke(const Revoke& request);
 
   [[nodiscard]] const Claim* find_live(Handle handle) const;
-  [[nodiscard]] std::optional<Failed> lack_of_room(const nopaxos::Caller& caller,
-                                                   const Quota& quota, std::size_t claims) const;
+  [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;
   Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime, Token replaces = {});
   Token reissue(const Claim& old, ClaimState state, Stage stage);
 

@@ -83,7 +83,8 @@ TEST_F(Following, ALeaderKeepsOfficeThroughAFailoverUntilItResigns) {
   EXPECT_FALSE(observation.next().wait().value());
   Leadership ada = client->campaign("chief", {.ttl = 1min, .value = "ada"}).wait().value();
   EXPECT_EQ(observation.next().wait()->value().value, "ada");
-  Pending<Leadership> candidate = client->campaign("chief", {.value = "bob"});
+  Client rival({.config_file = file, .retry_for = 60s});
+  Pending<Leadership> candidate = rival.campaign("chief", {.value = "bob"});
   ASSERT_TRUE(eventually([&] { return client->get("chief").wait()->waiter_count == 1; }));
 
   fail_over();
@@ -93,6 +94,15 @@ TEST_F(Following, ALeaderKeepsOfficeThroughAFailoverUntilItResigns) {
   const Leadership bob = candidate.wait().value();
   EXPECT_GT(bob.token(), ada.token());
   EXPECT_EQ(observation.next().wait()->value().value, "bob");
+}
+
+TEST_F(Following, TwoCandidatesOfOneClientTakeTurns) {
+  start();
+  Leadership first = client->campaign("chief", {.ttl = 1min}).wait().value();
+  Pending<Leadership> second = client->campaign("chief");
+  EXPECT_EQ(client->get("chief").wait()->waiter_count, 0U);
+  first.resign().wait().value();
+  EXPECT_GT(second.wait().value().token(), first.token());
 }
 
 TEST_F(Following, AnElectionCanBeHeldInTheShell) {

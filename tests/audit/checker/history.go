@@ -24,6 +24,7 @@ import (
 type Event struct {
 	Op          string
 	Name        string
+	Client      string `json:",omitempty"`
 	Sent, Ended int64
 
 	// What was asked. No two calls that make a lease on one name have the same Value.

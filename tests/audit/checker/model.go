@@ -15,6 +15,7 @@ const mostHolders = 3 // The recorder's highest limit.
 type lease struct {
 	Holder
 	deadline int64
+	client   string
 }
 
 type state struct {
@@ -84,12 +85,21 @@ func (st *state) admits(limit int) bool {
 	return st.count() < limit
 }
 
+func (st *state) heldBy(client string) bool {
+	for i := 0; i < st.count(); i++ {
+		if st.leases[i].client == client && !st.leases[i].Ticket {
+			return true
+		}
+	}
+	return false
+}
+
 func (st *state) grant(s step) bool {
 	if s.Token <= st.lastToken || !st.admits(s.Limit) {
 		return false
 	}
 	holder := Holder{Token: s.Token, Value: s.Value, Limit: s.Limit, Ticket: s.Op == "transfer"}
-	st.leases[st.count()] = lease{holder, s.deadline()}
+	st.leases[st.count()] = lease{holder, s.deadline(), s.Client}
 	st.lastToken = s.Token
 	return true
 }
@@ -124,10 +134,11 @@ func (st *state) apply(s step) bool {
 		return s.done() && len(s.Holders) == st.count() && s.HolderCount == st.count() && st.shows(s)
 	case s.Op == "acquire" && s.Outcome == "busy":
 		unseen := s.HolderCount - st.count()
-		justified := !st.admits(s.Limit) || unseen > 0 || s.WaiterCount > 0
+		justified := st.heldBy(s.Client) || !s.Waits && !st.admits(s.Limit) || unseen > 0 || s.WaiterCount > 0
 		return justified && s.mayNumber(s.doubts.unseenHolders, unseen) && st.shows(s)
 	case s.Op == "acquire":
-		return s.done() && st.grant(s)
+		// A client may have redeemed a ticket while it waited.
+		return s.done() && (s.Waits || !st.heldBy(s.Client)) && st.grant(s)
 	}
 	i := st.find(s.Presented, s.Op == "redeem")
 	if i < 0 {

@@ -3,8 +3,9 @@
 namespace tidelock::audit {
 namespace {
 
-Record begin(const char* op, const Claim& claim) {
+Record begin(const std::string& client, const char* op, const Claim& claim) {
   return {{"op", op},
+          {"client", client},
           {"name", claim.name},
           {"presented", claim.handle.token},
           {"value", claim.terms.value},
@@ -74,7 +75,7 @@ Record shown(const NameInfo& info) {
 std::optional<Held> Witness::acquire(const std::string& name, LeaseOptions terms) {
   terms.value = history_.unique_word();
   const Claim claim{name, terms};
-  const Record record = begin("acquire", claim);
+  const Record record = begin(label_, "acquire", claim);
   Result<Lease> result = client_.acquire(name, terms).wait();
   const Record ended = end(record, result);
   return note_grant(ended, claim, std::move(result));
@@ -83,7 +84,7 @@ std::optional<Held> Witness::acquire(const std::string& name, LeaseOptions terms
 // It is recorded as one acquire for each name. A refusal speaks only of the name in the way.
 std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, LeaseOptions terms) {
   terms.value = history_.unique_word();
-  const Record record = begin("acquire", {.terms = terms});
+  const Record record = begin(label_, "acquire", {.terms = terms});
   Result<std::vector<Lease>> result = client_.acquire_all(names, terms).wait();
   const Record ended = end(record, result);
 
@@ -107,7 +108,7 @@ std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, Le
 std::optional<Held> Witness::redeem(const Claim& ticket) {
   Claim claim = ticket;
   claim.terms.value = history_.unique_word();
-  const Record record = begin("redeem", claim);
+  const Record record = begin(label_, "redeem", claim);
   Result<Lease> result = client_.redeem(ticket.handle, claim.terms).wait();
   const Record ended = end(record, result);
   return note_grant(ended, claim, std::move(result));
@@ -126,13 +127,13 @@ std::optional<Held> Witness::note_grant(Record record, Claim claim, Result<Lease
 }
 
 void Witness::renew(Held& held, Millis ttl) {
-  Record record = begin("renew", held.claim);
+  Record record = begin(label_, "renew", held.claim);
   record["ttl_ms"] = ttl.count();
   note_renewal(record, held.lease.renew(ttl).wait());
 }
 
 void Witness::renew(const Claim& claim) {
-  const Record record = begin("renew", claim);
+  const Record record = begin(label_, "renew", claim);
   note_renewal(record, client_.renew(claim.handle, claim.terms.ttl).wait());
 }
 
@@ -142,12 +143,12 @@ void Witness::note_renewal(Record record, Result<Clock::time_point> result) {
 }
 
 void Witness::release(const Claim& claim) {
-  const Record record = begin("release", claim);
+  const Record record = begin(label_, "release", claim);
   history_.add(end(record, client_.release(claim.handle).wait()));
 }
 
 std::optional<Claim> Witness::transfer(const Claim& claim) {
-  Record record = begin("transfer", claim);
+  Record record = begin(label_, "transfer", claim);
   Result<Handle> ticket = client_.transfer(claim.handle).wait();
   if (ticket) record["token"] = ticket->token;
   history_.add(end(record, ticket));
@@ -156,7 +157,7 @@ std::optional<Claim> Witness::transfer(const Claim& claim) {
 }
 
 void Witness::revoke(const Claim& claim) {
-  Record record = begin("revoke", claim);
+  Record record = begin(label_, "revoke", claim);
   Result<Revocation> result = client_.revoke(claim.name, claim.handle.token).wait();
   record = end(record, result);
   if (result && result->holders == 0) record["outcome"] = "gone";
@@ -164,7 +165,7 @@ void Witness::revoke(const Claim& claim) {
 }
 
 void Witness::validate(const Claim& claim) {
-  Record record = begin("validate", claim);
+  Record record = begin(label_, "validate", claim);
   Result<Validity> result = client_.validate(claim.name, claim.handle.token).wait();
   record = end(record, result);
   if (result && !result->current) record["outcome"] = "gone";

@@ -50,6 +50,7 @@ class Witness {
 
   Client client_;
   History& history_;
+  const std::string label_ = history_.unique_word();
 };
 
 // What a read or a refusal showed, as fields of a record.

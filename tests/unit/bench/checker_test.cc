@@ -217,5 +217,13 @@ TEST_F(Checker, TimesAHandoverFromTheReleaseAndAnExpiryFromTheDeadline) {
   EXPECT_THAT(findings.expiries, ElementsAre(testing::Field(&Succession::delay, 30ms)));
 }
 
+TEST_F(Checker, FindsAClientThatWasLetInTwice) {
+  const Operation& first = granted({0, 1}, 1, leases::kShared);
+  granted({2, 3}, 2, leases::kShared).client = first.client;
+  const Operation& place = queued({4, 5}, 3);
+  queued({6, 7}, 4).client = place.client;
+  EXPECT_EQ(breaches(), std::vector<std::string_view>(2, "reentered"));
+}
+
 }  // namespace
 }  // namespace tidelock::bench

@@ -59,7 +59,7 @@ TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
   const auto held = ada.hold("scanner", 1min);
   const auto cyds = cyd.acquire("scanner", 1min, 2s);
   world.run_for(10ms);
-  const auto next_in_line = ada.acquire("scanner", 1min, 1min);
+  const auto next_in_line = world.user().acquire("scanner", 1min, 1min);
   world.run_for(10ms);
   cyd.deaf = true;  // Its first poll wins the lease, but it does not hear so.
   held->release(world.now, {});

@@ -18,6 +18,16 @@ TEST_F(Holding, ARefusalSaysWhoHoldsTheName) {
 TEST_F(Holding, IsNotReentrant) {
   ada.hold("printer");
   EXPECT_TRUE(is<Busy>(ada.try_acquire("printer")));
+  EXPECT_TRUE(is<Busy>(ada.write(Acquire{"printer", {}, {1s}, 1min})));
+
+  const Terms shared{1s, kShared};
+  const Handle lease = ada.hold("table", shared);
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  EXPECT_TRUE(is<Busy>(ada.try_acquire("table", shared)));
+  EXPECT_TRUE(is<Busy>(ada.write(AcquireAll{{{"chair"}, {"table"}}, shared})));
+  bob.hold("table", shared);
+  ada.release(lease);
+  ada.hold("table", shared);
 }
 
 TEST_F(Holding, EndsExactlyAtItsDeadlineAndTheNextTokenIsHigher) {

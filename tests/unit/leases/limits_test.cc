@@ -67,7 +67,7 @@ TEST_F(Bounds, GetCountsAllSharersAndListsTheOldestThatFit) {
   const Bytes name(kMaxName, 'n');
   const Terms terms{24h, kShared, Bytes(kMaxValue, 'v')};
   const Handle oldest = ada.hold(name, terms);
-  for (int i = 1; i < kShared; ++i) ada.hold(name, terms);
+  for (int i = 1; i < kShared; ++i) User(service).hold(name, terms);
   EXPECT_TRUE(is<Busy>(bob.try_acquire(name, terms)));
 
   const Lease lease = service.get(name);
@@ -100,14 +100,16 @@ TEST_F(Bounds, ListCrossesExpiredNamesInBoundedSteps) {
 }
 
 TEST(FullTables, RefuseClearlyAndRecover) {
-  Service service({.max_leases = 3, .max_waiters = 1, .max_clients = 1});
+  Service service({.max_leases = 3, .max_waiters = 1, .max_clients = 3});
   User ada(service);
+  User bob(service);
+  User cat(service);
   const auto message = [](Result result) { return as<Failed>(std::move(result)).message; };
-  EXPECT_THAT(message(service.send(Register{})), HasSubstr("limit of 1 clients"));
+  EXPECT_THAT(message(service.send(Register{})), HasSubstr("limit of 3 clients"));
 
   ada.hold("a");
-  const Handle place = ada.queue("a");
-  EXPECT_THAT(message(ada.write(Acquire{"a", {}, {1s}, 1s})), HasSubstr("limit of 1 waiters"));
+  const Handle place = bob.queue("a");
+  EXPECT_THAT(message(cat.write(Acquire{"a", {}, {1s}, 1s})), HasSubstr("limit of 1 waiters"));
   const AcquireAll pair{{{"b"}, {"c"}}, {1s}};
   EXPECT_THAT(message(ada.write(pair)), HasSubstr("limit of 3 leases"));
 

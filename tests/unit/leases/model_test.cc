@@ -16,7 +16,8 @@ class Model {
     call_waiters();
   }
 
-  Result run(const Operation& operation) {
+  Result run(ClientId client, const Operation& operation) {
+    asker_ = client;
     Result result = std::visit([&](const auto& request) { return apply(request); }, operation);
     call_waiters();
     return result;
@@ -52,6 +53,7 @@ class Model {
     Terms terms;
     Kind kind;
     Millis deadline;
+    ClientId client;
     bool revoked = false;
   };
 
@@ -68,6 +70,12 @@ class Model {
     return inside < limit;
   }
 
+  bool asks_twice(const Bytes& name) const {
+    return std::ranges::any_of(stakes_, [&](const Stake& stake) {
+      return stake.name == name && stake.client == asker_ && stake.kind != kTicket;
+    });
+  }
+
   void call_waiters() {
     for (Stake& stake : stakes_) {
       if (stake.kind != kWaiting) continue;
@@ -79,7 +87,7 @@ class Model {
   }
 
   Token add(const Bytes& name, Secret secret, const Terms& terms, Kind kind, Millis lifetime) {
-    stakes_.push_back({name, {++revision_, secret}, terms, kind, now_ + lifetime});
+    stakes_.push_back({name, {++revision_, secret}, terms, kind, now_ + lifetime, asker_});
     return revision_;
   }
   Token replace(Stake* old, Secret secret, const Terms& terms, Kind kind) {
@@ -95,6 +103,7 @@ class Model {
 
   Result apply(const Acquire& request) {
     const auto& [name, secret, terms, wait] = request;
+    if (asks_twice(name)) return Busy{get(name, 1)};
     if (may_enter(name, terms.limit)) {
       return Granted{add(name, secret, terms, kHeld, terms.ttl), terms.ttl};
     }
@@ -103,7 +112,9 @@ class Model {
   }
   Result apply(const AcquireAll& request) {
     for (const auto& member : request.members) {
-      if (!may_enter(member.name, request.terms.limit)) return Busy{get(member.name, 1)};
+      if (asks_twice(member.name) || !may_enter(member.name, request.terms.limit)) {
+        return Busy{get(member.name, 1)};
+      }
     }
     GrantedAll granted{.ttl = request.terms.ttl};
     for (const auto& [name, secret] : request.members) {
@@ -156,6 +167,7 @@ class Model {
   std::list<Stake> stakes_;  // In token order.
   Millis now_{};
   Token revision_;
+  ClientId asker_;
 };
 
 Bytes without_message(Result result) {
@@ -169,7 +181,8 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     RandomOperations random(seed, 1 + seed % 6);
     Service service;
-    User user(service);
+    std::vector<User> users;
+    while (users.size() < 8) users.emplace_back(service);
     Model model;
     std::set<Token> ever_called;
     for (int step = 0; step < 3000; ++step) {
@@ -179,9 +192,11 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
 
       const std::uint64_t revision = service.machine.census().revision;
       const Operation operation = random.next(revision);
+      User& user = users[random.below(users.size())];
       const Result result = user.write(operation);
       kinds_of_result.insert(result.index());
-      ASSERT_EQ(without_message(result), wire::encode(model.run(operation))) << "step " << step;
+      ASSERT_EQ(without_message(result), wire::encode(model.run(user.id, operation)))
+          << "step " << step;
 
       const Bytes name = random.name();
       const Token token = random.token_near(revision);

@@ -108,8 +108,10 @@ TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
   EXPECT_THAT(message(service.send(Register{}, {{999}, key})), HasSubstr("quota of 1 clients"));
 
   const Handle first = ada.hold("jobs/1");
-  ada.queue("jobs/1");
-  EXPECT_THAT(message(ada.write(Acquire{"jobs/1", {}, {1s}, 1s})), HasSubstr("quota of 1 waiters"));
+  root.hold("jobs/a");
+  root.hold("jobs/b");
+  ada.queue("jobs/a");
+  EXPECT_THAT(message(ada.write(Acquire{"jobs/b", {}, {1s}, 1s})), HasSubstr("quota of 1 waiters"));
   const Handle second = ada.hold("jobs/2");
   EXPECT_THAT(message(ada.try_acquire("jobs/3")), HasSubstr("quota of 3 leases"));
 

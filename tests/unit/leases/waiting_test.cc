@@ -21,6 +21,20 @@ TEST_F(Waiting, AReleaseCallsTheFirstInLineOnItsOwnConnection) {
   EXPECT_GT(bob.confirm(bobs).token, cats.token);
 }
 
+TEST_F(Waiting, AClientHasOnePlaceInALine) {
+  const Acquire again{"printer", {}, {1s}, 1min};
+  const Handle lease = ada.hold("printer");
+  cat.queue("printer");
+  bob.queue("printer", {1s}, 200ms);
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  EXPECT_TRUE(is<Busy>(bob.write(again)));
+
+  service.pass(200ms);
+  EXPECT_TRUE(is<Queued>(bob.write(again)));
+  ada.release(lease);
+  EXPECT_TRUE(is<Busy>(cat.write(again))) << "it has been called";
+}
+
 TEST_F(Waiting, ACalledWaiterHoldsNothingYet) {
   const Handle lease = ada.hold("printer");
   const Handle place = bob.queue("printer");
@@ -92,7 +106,7 @@ TEST_F(Waiting, AWaitThatRunsOutMakesWayForThoseBehind) {
 TEST_F(Waiting, ACrowdOfSharersIsCalledInOrderUpToTheirLimit) {
   const Handle lease = ada.hold("table");
   std::vector<Token> places;
-  for (int i = 0; i < 150; ++i) places.push_back(bob.queue("table", {1s, 100}).token);
+  for (int i = 0; i < 150; ++i) places.push_back(User(service).queue("table", {1s, 100}).token);
   ada.release(lease);
   service.pass(1ms);
 
@@ -103,7 +117,7 @@ TEST_F(Waiting, ACrowdOfSharersIsCalledInOrderUpToTheirLimit) {
 TEST_F(Waiting, TenThousandWaitersAreServedInOrder) {
   Handle lease = ada.hold("hot");
   std::vector<Handle> places(10'000);
-  for (Handle& place : places) place = bob.queue("hot");
+  for (Handle& place : places) place = User(service).queue("hot");
 
   for (const Handle& place : places) {
     bob.release(lease);

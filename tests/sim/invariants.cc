@@ -38,7 +38,11 @@ void Invariants::on_write(ReplicaIndex replica, WriteNumber number, const Standi
   require(keep <= std::max(before.log->end(), snapshot), "a log has no holes", replica);
   require(snapshot <= logs_.saved().end(), "a snapshot is of saved slots", replica, snapshot);
 
-  const Log* log = keep <= snapshot ? &logs_.saved(keep) : &logs_.cut(*before.log, keep);
+  // A fetched snapshot replaces the log, but the replica may write once more before it notices.
+  const Log* log = &logs_.cut(*before.log, keep);
+  const bool continues_own =
+      !entries.empty() && log->prefix.extended_by(entries[0]->entry) == entries[0]->prefix;
+  if (keep <= snapshot && !continues_own) log = &logs_.saved(keep);
   for (const LoggedEntry* logged : entries) {
     log = &logs_.extend(*log, logged->entry);
     require(log->prefix.mark == logged->prefix.mark, "a digest covers the log before it", replica,

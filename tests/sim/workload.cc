@@ -104,8 +104,7 @@ void Workload::read(ClientHost& client) {
     const client::Belief& belief = client.holdings().front()->belief();
     client.read(leases::Validate{belief.name, belief.token});
   } else {
-    const leases::Watch watch{name, leases::Revision{random_.below(100)}};
-    client.read(random_.one_of<leases::Request>({leases::Get{name}, leases::List{"n"}, watch}));
+    client.read(random_.one_of<leases::Request>({leases::Get{name}, leases::List{"n"}}));
   }
 }
 

@@ -100,17 +100,23 @@ func expireEarly(h History) History {
 	return calls.changing(release, func(e *Event) { e.Outcome = "gone" })
 }
 
-func middleChange(h History) *Event {
-	grants := h.where(func(e *Event) bool { return e.Op == "change" && e.Holders != nil })
-	grants = grants.where(func(e *Event) bool { return e.Watcher == grants[len(grants)/2].Watcher })
-	return grants[len(grants)/2]
+// The second grant that some watcher was told of, if there was a third.
+func secondChange(h History) *Event {
+	told := map[string]History{}
+	third := h.all("change").first(func(e *Event) bool {
+		if e.Holders != nil {
+			told[e.Watcher] = append(told[e.Watcher], e)
+		}
+		return len(told[e.Watcher]) == 3
+	})
+	return told[third.Watcher][1]
 }
 
-func skipChange(h History) History   { return h.without(middleChange(h)) }
-func repeatChange(h History) History { return h.with(middleChange(h), func(*Event) {}) }
+func skipChange(h History) History   { return h.without(secondChange(h)) }
+func repeatChange(h History) History { return h.with(secondChange(h), func(*Event) {}) }
 
 func inventChange(h History) History {
-	return h.changing(middleChange(h), func(e *Event) { e.Holders = []Holder{{Token: e.Token, Value: "phantom"}} })
+	return h.changing(secondChange(h), func(e *Event) { e.Holders = []Holder{{Token: e.Token, Value: "phantom"}} })
 }
 
 func executeTwice(h History) History {

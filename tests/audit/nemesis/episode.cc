@@ -31,6 +31,7 @@ std::span<const Episode::Fault> Episode::faults() {
       {"wipe", &Episode::wipe},
       {"wipe-two", &Episode::wipe_two},
       {"roll-back", &Episode::roll_back},
+      {"amnesiac", &Episode::strand_with_amnesiac},
       {"corrupt", &Episode::corrupt},
       {"full-disk", &Episode::fill_disk},
       {"slow-disk", &Episode::slow_disk},
@@ -130,10 +131,15 @@ void Episode::reboot_replica() {
 
 void Episode::pause_replica() { pause(a_replica()); }
 
+// The disks are slowed first. Otherwise nearly all that was received would have been synced, and a
+// vote that came before its sync would do no harm.
 void Episode::kill_all() {
   outage_ = true;
+  for (std::uint8_t i = 0; i < kReplicas; ++i) cluster_.delay_syncs(i, 60ms);
+  std::this_thread::sleep_for(dice_.between(100ms, 200ms));
   for (std::uint8_t i = 0; i < kReplicas; ++i) cluster_.pause(replica_member(i));  // All at once.
   for (std::uint8_t i = 0; i < kReplicas; ++i) cluster_.kill(replica_member(i));
+  for (std::uint8_t i = 0; i < kReplicas; ++i) cluster_.delay_syncs(i, {});
 }
 
 void Episode::cut_all_power() {
@@ -161,6 +167,27 @@ void Episode::roll_back() {
     std::this_thread::sleep_for(forgotten);
     cluster_.roll_back(replica);
   });
+}
+
+// Three replicas save writes. One forgets them, and is left with the two that never had them.
+void Episode::strand_with_amnesiac() {
+  outage_ = true;
+  const std::set<Member> absent{a_replica(), a_replica()};
+  const bool to_nothing = dice_.one_in(2);
+  harm_a_disk([&](std::uint8_t amnesiac) {
+    create_directories(cluster_.config().replicas[amnesiac].data);
+    cluster_.back_up(amnesiac);
+    for (const Member member : absent) cluster_.isolate(member);
+    std::this_thread::sleep_for(400ms);
+    for (std::uint8_t i = 0; i < kReplicas; ++i) {
+      if (i != amnesiac && !absent.contains(replica_member(i))) pause(replica_member(i));
+    }
+    to_nothing ? cluster_.wipe(amnesiac) : cluster_.roll_back(amnesiac);
+    cluster_.kill(a_sequencer());  // It could send the lost stamps again.
+    for (const Member member : absent) cluster_.isolate(member, false);
+  });
+  for (const Member member : harmed_) cluster_.start(member);
+  std::this_thread::sleep_for(400ms);
 }
 
 void Episode::corrupt() {

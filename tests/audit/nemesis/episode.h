@@ -53,6 +53,7 @@ class Episode {
   void wipe();
   void wipe_two();
   void roll_back();
+  void strand_with_amnesiac();
   void corrupt();
   void fill_disk();
   void slow_disk();

@@ -5,10 +5,12 @@
 #include <netdb.h>
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 #include <limits>
 
 #include "base/error.h"
+#include "net/descriptor.h"
 
 namespace tidelock::net {
 
@@ -60,14 +62,20 @@ bool Address::is_multicast() const {
                    : IN_MULTICAST(ntohl(ipv4_host().s_addr));
 }
 
-std::string Address::text() const {
+bool Address::is_loopback() const {
+  return is_ipv6() ? IN6_IS_ADDR_LOOPBACK(&storage_.v6.sin6_addr)
+                   : ntohl(ipv4_host().s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+std::string Address::host() const {
   std::array<char, INET6_ADDRSTRLEN> host{};
-  if (is_ipv6()) {
-    ::inet_ntop(AF_INET6, &storage_.v6.sin6_addr, host.data(), host.size());
-    return fmt::format("[{}]:{}", host.data(), port());
-  }
-  ::inet_ntop(AF_INET, &storage_.v4.sin_addr, host.data(), host.size());
-  return fmt::format("{}:{}", host.data(), port());
+  const void* bits = &storage_.v4.sin_addr;
+  if (is_ipv6()) bits = &storage_.v6.sin6_addr;
+  return ::inet_ntop(is_ipv6() ? AF_INET6 : AF_INET, bits, host.data(), host.size());
+}
+
+std::string Address::text() const {
+  return is_ipv6() ? fmt::format("[{}]:{}", host(), port()) : fmt::format("{}:{}", host(), port());
 }
 
 bool operator==(const Address& left, const Address& right) {
@@ -75,6 +83,14 @@ bool operator==(const Address& left, const Address& right) {
   return left.is_ipv6()
              ? IN6_ARE_ADDR_EQUAL(&left.storage_.v6.sin6_addr, &right.storage_.v6.sin6_addr)
              : left.ipv4_host().s_addr == right.ipv4_host().s_addr;
+}
+
+void explain_bind_failure(const Address& local) {
+  const char* advice = "";
+  if (errno == EADDRINUSE) advice = "; stop the process that has it, or choose another port";
+  if (errno == EADDRNOTAVAIL) advice = "; it is not an address of this machine";
+  const std::string reason = last_error();
+  throw Error("cannot listen on {}: {}{}", local.text(), reason, advice);
 }
 
 }  // namespace tidelock::net

@@ -23,6 +23,8 @@ class Address {
   [[nodiscard]] Address with_port(std::uint16_t port) const;
   [[nodiscard]] bool is_ipv6() const { return storage_.any.sa_family == AF_INET6; }
   [[nodiscard]] bool is_multicast() const;
+  [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] std::string host() const;
   [[nodiscard]] std::string text() const;
 
   [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const char*>(raw()), size()}; }
@@ -43,5 +45,8 @@ class Address {
     sockaddr any;
   } storage_{};
 };
+
+// Throws the Error for a bind to `local` that has just failed.
+[[noreturn]] void explain_bind_failure(const Address& local);
 
 }  // namespace tidelock::net

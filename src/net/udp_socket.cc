@@ -21,14 +21,6 @@ int set_option(int fd, int level, int name, const T& value) {
   return ::setsockopt(fd, level, name, &value, sizeof value);
 }
 
-[[noreturn]] void explain_bind_failure(const Address& local) {
-  const char* advice = "";
-  if (errno == EADDRINUSE) advice = "; stop the process that has it, or configure another port";
-  if (errno == EADDRNOTAVAIL) advice = "; it is not an address of this machine";
-  const std::string reason = last_error();
-  throw Error("cannot listen on {}: {}{}", local.text(), reason, advice);
-}
-
 }  // namespace
 
 UdpSocket::UdpSocket(const Address& local) : UdpSocket(local, Sharing::kAlone) {}
@@ -79,13 +71,16 @@ bool UdpSocket::is_free(const Address& local) {
   }
 }
 
-void UdpSocket::enlarge_buffers() {
+bool UdpSocket::enlarge_buffers() {
   // Only a privileged process may exceed the system's limit. Others get as much as that allows.
   for (const auto& [forced, plain] :
        {std::pair{SO_RCVBUFFORCE, SO_RCVBUF}, {SO_SNDBUFFORCE, SO_SNDBUF}}) {
     if (set_option(fd(), SOL_SOCKET, forced, kLargeBuffer) == 0) continue;
     require(set_option(fd(), SOL_SOCKET, plain, kLargeBuffer), "enlarge a socket's buffer");
   }
+  int granted = 0;
+  socklen_t size = sizeof granted;
+  return ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &granted, &size) == 0 && granted >= kLargeBuffer;
 }
 
 void UdpSocket::multicast_from_own_interface() {

@@ -25,7 +25,8 @@ class UdpSocket {
 
   [[nodiscard]] static bool is_free(const Address& local);  // Whether we could listen there now.
 
-  void enlarge_buffers();  // For servers: room for a pause of a good part of a second.
+  bool enlarge_buffers();  // False if the system allows less than a burst needs.  // For servers:
+                           // room for a pause of a good part of a second.
   void multicast_from_own_interface();
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 

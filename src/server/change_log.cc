@@ -1,16 +1,14 @@
 #include "server/change_log.h"
 
-#include <spdlog/spdlog.h>
-
 namespace tidelock::server {
 
-void ChangeLog::observe(Instant now, absl::FunctionRef<std::string()> describe) {
+void ChangeLog::observe(Instant now, absl::FunctionRef<log::Fields()> describe) {
   if (now < next_look_) return;
   next_look_ = now + kLookEvery;
-  std::string state = describe();
+  log::Fields state = describe();
   if (state == logged_ || !limit_.admit(kLines, now)) return;
   logged_ = std::move(state);
-  spdlog::info("{}", logged_);
+  log::info("state changed", logged_);
 }
 
 }  // namespace tidelock::server

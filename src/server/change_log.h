@@ -2,10 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <string>
-
 #include "base/rate_limit.h"
 #include "base/time.h"
+#include "server/log.h"
 
 namespace tidelock::server {
 
@@ -13,15 +12,16 @@ namespace tidelock::server {
 class ChangeLog {
  public:
   // Cheap enough for every turn of an event loop: it seldom calls `describe`.
-  void observe(Instant now, absl::FunctionRef<std::string()> describe);
+  void observe(Instant now, absl::FunctionRef<log::Fields()> describe);
 
  private:
   static constexpr Duration kLookEvery = 25ms;
   static constexpr Rate kLines{.per_second = 2, .burst = 20};
+  static_assert(kLines.burst < log::kLinesPerEvent.burst, "the log must suppress none of ours");
 
   Instant next_look_;
   RateLimit limit_;
-  std::string logged_;
+  log::Fields logged_;
 };
 
 }  // namespace tidelock::server

@@ -1,13 +1,12 @@
 // A controller's process. It keeps its machine's sequencers running, and does what its Watchdog
 // says. It has no state worth keeping: a new controller adopts the sequencers that it finds.
-#include <spdlog/spdlog.h>
-
 #include <csignal>
 #include <map>
 
 #include "base/error.h"
 #include "net/clock.h"
 #include "net/poller.h"
+#include "server/log.h"
 #include "server/nameplate.h"
 #include "server/operator_port.h"
 #include "server/setup.h"
@@ -26,7 +25,7 @@ class ControllerServer final : Watchdog::Actions {
         watchdog_(setup.config, setup.self().index, *this) {
     poller_.watch(port_.socket().fd(), kPort);
     for (const auto index : setup.config.controllers[setup.self().index].sequencers) wards_[index];
-    spdlog::info("listening on {}", setup.address.text());
+    log::info("listening", {{"address", setup.address.text()}});
   }
 
   [[noreturn]] void run() {
@@ -66,19 +65,19 @@ class ControllerServer final : Watchdog::Actions {
       try {
         ward.process = Process::spawn(invocation.launch());
       } catch (const Error& error) {
-        return spdlog::error("{}", error.what());
+        return log::error("cannot start sequencer", {{"sequencer", index}, {"why", error.what()}});
       }
       ++sequencers_started_;
     }
     poller_.watch(ward.process->fd(), index);
-    spdlog::info("{} sequencer {}, pid {}", adopted ? "adopted" : "started", index,
-                 ward.process->pid());
+    log::info(adopted ? "adopted sequencer" : "started sequencer",
+              {{"sequencer", index}, {"pid", ward.process->pid()}});
   }
 
   void bury(std::uint8_t index) {
     watchdog_.exited(index);
     std::optional<Process>& process = wards_.at(index).process;
-    spdlog::warn("sequencer {}, pid {}, has exited", index, process->pid());
+    log::warn("sequencer exited", {{"sequencer", index}, {"pid", process->pid()}});
     poller_.forget(process->fd());
     process->kill();
     process.reset();
@@ -93,13 +92,13 @@ class ControllerServer final : Watchdog::Actions {
   void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) override {
     port_.send(nopaxos::sequencer_node(standby), {.body = TakeOver{replaces}});
     if (std::exchange(last_replaced_, replaces) == replaces) return;
-    spdlog::warn("asking sequencer {} to take over from session {}", standby, replaces.value);
+    log::warn("ordering a takeover", {{"sequencer", standby}, {"old_session", replaces.value}});
   }
 
   void kill(std::uint8_t sequencer) override {
     const std::optional<Process>& process = wards_.at(sequencer).process;
     if (!process) return;
-    spdlog::warn("killing sequencer {}, pid {}, which is silent", sequencer, process->pid());
+    log::warn("killing silent sequencer", {{"sequencer", sequencer}, {"pid", process->pid()}});
     process->signal(SIGKILL);
   }
 

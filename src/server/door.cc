@@ -132,6 +132,7 @@ void Door::flush() {
 DoorCounts Door::counts() const {
   DoorCounts counts = counts_;
   counts.connections = gate_.connections();
+  counts.latencies = recent_.latencies();
   return counts;
 }
 

@@ -72,6 +72,7 @@ void DoorThread::add_counts_to(SequencerReport& report) const {
   report.doors.retries_held_back += published_counts_.retries_held_back;
   report.doors.retries_answered += published_counts_.retries_answered;
   report.doors.calls_over_rate += published_counts_.calls_over_rate;
+  report.doors.latencies += published_counts_.latencies;
   if (!published_old_key_use_) return;
   report.doors.old_key_unused_for =
       std::min(report.doors.old_key_unused_for, net::now() - *published_old_key_use_);

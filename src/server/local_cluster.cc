@@ -96,7 +96,7 @@ pid_t LocalCluster::pid(Member member) const {
 }
 
 config::Path LocalCluster::log_file(Member member) const {
-  return file_.parent_path() / fmt::format("{}-{}.log", member.role_name(), member.index);
+  return file_.parent_path() / (member.label() + ".log");
 }
 
 std::string LocalCluster::last_words(Member member) const {

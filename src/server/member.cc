@@ -30,6 +30,8 @@ std::string Member::role_name() const {
 
 std::string Member::name() const { return fmt::format("{} {}", role_name(), index); }
 
+std::string Member::label() const { return fmt::format("{}-{}", role_name(), index); }
+
 bool exists(Member member, const config::Config& config) {
   return member.index < count_of(member.role, config);
 }

@@ -21,6 +21,7 @@ struct Member {
 
   [[nodiscard]] std::string role_name() const;  // Also the command that runs it.
   [[nodiscard]] std::string name() const;       // "replica 3"
+  [[nodiscard]] std::string label() const;      // "replica-3", for files, logs and metrics.
 
   friend constexpr auto operator<=>(Member, Member) = default;
 };

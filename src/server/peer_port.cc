@@ -1,9 +1,8 @@
 #include "server/peer_port.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/check.h"
 #include "net/clock.h"
+#include "server/log.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
@@ -17,7 +16,10 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
       outbox_(socket_),
       keys_(setup.keys),
       channel_(keys_.key(), self) {
-  socket_.enlarge_buffers();
+  if (!socket_.enlarge_buffers()) {
+    log::warn("socket buffers are small",
+              {{"advice", "raise net.core.rmem_max and wmem_max to 16777216"}});
+  }
   poller.watch(socket_.fd(), token);
   const bool is_replica = self.role == nopaxos::Role::kReplica;
   if (is_replica) socket_.report_unreachable();
@@ -33,10 +35,11 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
 
 void PeerPort::follow_key_file() {
   if (!keys_.poll(net::now())) return;
-  if (!keys_.problem().empty()) return spdlog::error("keeping our keys: {}", keys_.problem());
+  if (!keys_.problem().empty()) return log::error("key file ignored", {{"why", keys_.problem()}});
   channel_.rekey(keys_.key());
-  spdlog::info("sealing with cluster key {}, and accepting {} to {}", keys_.key().current,
-               keys_.key().keys.front().epoch, keys_.key().keys.back().epoch);
+  log::info("keys changed", {{"sealing_epoch", keys_.key().current},
+                             {"oldest_epoch", keys_.key().keys.front().epoch},
+                             {"newest_epoch", keys_.key().keys.back().epoch}});
 }
 
 void PeerPort::drain(Listener& listener) {
@@ -64,8 +67,8 @@ void PeerPort::on_message(nopaxos::Node from, ByteView framed, Instant now, List
   if (in.fixed() != setup_.charter.value) {
     ++drops_.other_charter;
     if (warnings_.admit(kWarnings, now)) {
-      spdlog::warn("ignoring {}, whose configuration differs: {}", member_at(from).name(),
-                   kCharterRule);
+      log::warn("ignoring a peer with another configuration",
+                {{"peer", member_at(from).label()}, {"advice", kCharterRule}});
     }
     return;
   }

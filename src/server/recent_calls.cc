@@ -23,6 +23,7 @@ void RecentCalls::answered(Key key, ByteView certified, ByteView answer, Instant
   Call& call = calls_[place_of(key)];
   if (call.key != key || !call.reply.empty()) return;
   call.reply.append(certified).append(answer);
+  latencies_.add(std::max(now - call.first_passed_at, 0ns));
   usual_wait_ += (std::min(now - call.first_passed_at, kLongestHold) - usual_wait_) / 16;
 }
 

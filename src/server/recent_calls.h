@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "nopaxos/batch.h"
+#include "server/latencies.h"
 
 namespace tidelock::server {
 
@@ -39,6 +40,9 @@ class RecentCalls {
   void refused(Key key);
   void session_changed() { ++era_; }  // What was in flight may never be answered.
 
+  // Of the calls that it still remembered when they were answered.
+  [[nodiscard]] const Latencies& latencies() const { return latencies_; }
+
  private:
   static constexpr std::size_t kPlaces = 1 << 14;  // A newer call takes an older one's place.
 
@@ -55,6 +59,7 @@ class RecentCalls {
   std::vector<Call> calls_{kPlaces};
   std::uint64_t era_ = 0;
   Duration usual_wait_{};
+  Latencies latencies_;
 };
 
 }  // namespace tidelock::server

@@ -1,7 +1,5 @@
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
-#include <spdlog/spdlog.h>
-
 #include "leases/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"
@@ -16,11 +14,13 @@
 namespace tidelock::server {
 namespace {
 
-std::string describe(const nopaxos::ReplicaStatus& status) {
+log::Fields describe(const nopaxos::ReplicaStatus& status) {
   const nopaxos::View& view = status.standing.promised;
-  return fmt::format("{}; view {} of replica {}, session {}, disk {}", name(status.phase),
-                     view.number.value, view.leader, status.session.number.value,
-                     name(status.standing.trust));
+  return {{"state", name(status.phase)},
+          {"view", view.number.value},
+          {"leader", view.leader},
+          {"session", status.session.number.value},
+          {"trust", name(status.standing.trust)}};
 }
 
 class ReplicaServer final : PeerPort::Listener {
@@ -36,9 +36,9 @@ class ReplicaServer final : PeerPort::Listener {
                  {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
-    spdlog::info("listening on {}, with data in {}", setup.address.text(), disk_.name());
-    if (!disk_.marker_problem().empty()) spdlog::warn("{}", disk_.marker_problem());
-    if (!storage_.doubt().empty()) spdlog::warn("{}", storage_.doubt());
+    log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
+    if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
+    if (!storage_.doubt().empty()) log::warn("disk in doubt", {{"why", storage_.doubt()}});
   }
 
   [[noreturn]] void run() {
@@ -72,7 +72,7 @@ class ReplicaServer final : PeerPort::Listener {
   Report on_order(const Order& order, Instant /*now*/) override {
     const auto* vouch = std::get_if<Vouch>(&order);
     if (vouch && vouch->incarnation == replica_.status().incarnation) {
-      spdlog::warn("an operator vouches for this disk");
+      log::warn("disk vouched for by an operator");
       replica_.vouch();
     }
     const leases::Census census = machine_.census();

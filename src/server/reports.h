@@ -11,6 +11,7 @@
 #include "seal/drop.h"
 #include "seal/keys.h"
 #include "server/charter.h"
+#include "server/latencies.h"
 
 namespace tidelock::server {
 
@@ -53,6 +54,7 @@ struct DoorCounts {
   std::uint64_t retries_answered = 0;   // From memory, without a stamp.
   std::uint64_t calls_over_rate = 0;
   Duration old_key_unused_for = Duration::max();  // By clients, during a rotation.
+  Latencies latencies;                            // From the first copy of a call to its answer.
 };
 
 struct SequencerReport {

@@ -1,7 +1,5 @@
 // A sequencer's process. This thread, the core, stamps requests and collects votes. Talking to the
 // clients costs several times as much, and is spread over the doors.
-#include <spdlog/spdlog.h>
-
 #include <map>
 
 #include "net/clock.h"
@@ -15,12 +13,9 @@
 namespace tidelock::server {
 namespace {
 
-std::string describe(const nopaxos::SequencerStatus& status) {
-  const std::uint64_t session = status.session.number.value;
-  if (status.active) return fmt::format("stamping session {}", session);
-  if (session == 0) return "standing by";
-  return fmt::format("standing by; session {} is sequencer {}'s", session,
-                     status.session.sequencer_index);
+log::Fields describe(const nopaxos::SequencerStatus& status) {
+  return {{"state", status.active ? "stamping" : "standby"},
+          {"session", status.session.number.value}};
 }
 
 class SequencerServer final : PeerPort::Listener {
@@ -32,8 +27,9 @@ class SequencerServer final : PeerPort::Listener {
         doors_(setup, bell_),
         sequencer_(setup.config.protocol, port_, doors_, net::system_entropy) {
     poller_.watch(bell_.waker().fd(), kBell);
-    spdlog::info("listening for clients on {}, with {} doors",
-                 setup.config.sequencers[setup.self().index].client_address.text(), doors_.size());
+    log::info("listening",
+              {{"address", setup.config.sequencers[setup.self().index].client_address.text()},
+               {"doors", doors_.size()}});
   }
 
   [[noreturn]] void run() {

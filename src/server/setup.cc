@@ -1,7 +1,5 @@
 #include "server/setup.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -21,11 +19,11 @@ Setup::Setup(const Invocation& given)
       config(config::load(given.config_file)),
       address(address_of(given.member, config)),
       charter(charter_of(config)),
-      keys(config.cluster_key) {
+      keys(config.cluster_key),
+      log_writer(given.member.label()) {
   if (!given.fault_board.empty()) board.emplace(given.fault_board);
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.
   std::signal(SIGPIPE, SIG_IGN);     // A server outlives the reader of its log.
-  spdlog::set_default_logger(spdlog::stderr_color_mt(self().name()));
 }
 
 Intake Setup::peer_intake() const {

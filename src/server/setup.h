@@ -7,6 +7,7 @@
 #include "net/faults.h"
 #include "seal/key_watch.h"
 #include "server/intake.h"
+#include "server/log.h"
 #include "server/member.h"
 #include "server/process.h"
 #include "server/reports.h"
@@ -37,6 +38,7 @@ struct Setup {
   Charter charter;
   seal::KeyringWatch keys;  // Each port and door follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;
+  log::Writer log_writer;
 };
 
 // These serve until the process is killed, which is always safe. They throw Error if they cannot.

@@ -65,6 +65,7 @@ class Commands {
 // One function for each family, in the file of that name; main() calls them.
 void add_up(Commands& commands);
 void add_servers(Commands& commands);
+void add_monitoring(Commands& commands);
 void add_operations(Commands& commands);
 void add_lease_grants(Commands& commands);
 void add_campaign(Commands& commands);

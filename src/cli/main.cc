@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   add_up(commands);
   add_operations(commands);
   add_servers(commands);
+  add_monitoring(commands);
   commands.begin_family("Principals and keys");
   add_principals(commands);
   add_cluster_key(commands);

@@ -2,13 +2,14 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
-#include "cli/status_view.h"
+#include "monitor/status_view.h"
 #include "server/diagnosis.h"
 #include "server/operator.h"
 
 namespace tidelock::cli {
 namespace {
 
+using monitor::text_of;
 using server::ClusterStatus;
 
 constexpr Duration kSurveyPatience = 500ms;
@@ -32,7 +33,7 @@ struct Status {
   static Exit run(const Options& options) {
     const config::Config config = options.load_config();
     const ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
-    answer(options, status_json(status, config), status_text(status, config));
+    answer(options, monitor::status_json(status, config), monitor::status_text(status, config));
     return status.serving() ? Exit::kDone : Exit::kUnavailable;
   }
 };

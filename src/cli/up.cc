@@ -2,12 +2,13 @@
 #include <fmt/core.h>
 
 #include <cerrno>
-#include <csignal>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/stop_signals.h"
+#include "monitor/monitor.h"
 #include "net/clock.h"
 #include "server/diagnosis.h"
 #include "server/init.h"
@@ -22,23 +23,6 @@ constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLookEveryAtFirst = 10ms;
 constexpr Duration kExplainAfter = 10s;
 
-class StopSignals {
- public:
-  StopSignals() {
-    ::sigemptyset(&signals_);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) ::sigaddset(&signals_, signal);
-    ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
-  }
-
-  [[nodiscard]] bool arrive_within(Duration wait) const {
-    const timespec time{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-    return ::sigtimedwait(&signals_, nullptr, &time) > 0;
-  }
-
- private:
-  sigset_t signals_{};
-};
-
 class Session {
  public:
   explicit Session(const Options& options)
@@ -46,6 +30,7 @@ class Session {
 
   void run() {
     if (!await_service()) return;
+    start_monitor();
     welcome();
     while (!stop_.arrive_within(kLookEvery)) report_exits();
   }
@@ -73,13 +58,32 @@ class Session {
     return false;
   }
 
+  void start_monitor() {
+    const net::Address usual = net::Address::resolve(monitor::kUsualAddress);
+    try {
+      monitor_.emplace(monitor::Monitor::Options{options_.config_file, usual});
+    } catch (const Error&) {  // Another cluster's page may be there.
+      monitor_.emplace(monitor::Monitor::Options{options_.config_file, usual.with_port(0)});
+    }
+  }
+
+  // A browser sends nobody what follows the #.
+  [[nodiscard]] std::string link_to_page() const {
+    const seal::Keyring keyring = seal::read_keyring(cluster_.config().cluster_key);
+    const monitor::Pass pass{.expires = monitor::wall_time() + monitor::kUsualLifetime};
+    return fmt::format("{}#{}", monitor_->url(), sign(pass, keyring.issue(leases::kOperator)));
+  }
+
   void welcome() const {
     if (options_.json) {
       fmt::print("{}\n",
-                 nlohmann::json{{"serving", true}, {"config", options_.config_file}}.dump());
+                 nlohmann::json{
+                     {"serving", true}, {"config", options_.config_file}, {"page", link_to_page()}}
+                     .dump());
     } else {
       fmt::print("Tidelock is up: {} replicas, {} sequencers and their controller.\n",
                  cluster_.config().replicas.size(), cluster_.config().sequencers.size());
+      fmt::print("Its status page is at {}\n", link_to_page());
       fmt::print("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
                  absolute(cluster_.config_file()).parent_path().string());
       for (const char* words :
@@ -117,6 +121,7 @@ class Session {
   const Options& options_;
   StopSignals stop_;
   server::LocalCluster cluster_;
+  std::optional<monitor::Monitor> monitor_;
   std::set<Member> reported_;
 };
 

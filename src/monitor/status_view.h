@@ -1,4 +1,4 @@
-// What `tidelock status` prints.
+// What `tidelock status` prints, and the status page shows.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -6,7 +6,7 @@
 
 #include "server/cluster_status.h"
 
-namespace tidelock::cli {
+namespace tidelock::monitor {
 
 [[nodiscard]] nlohmann::ordered_json status_json(const server::ClusterStatus& status,
                                                  const config::Config& config);
@@ -15,4 +15,4 @@ namespace tidelock::cli {
 
 [[nodiscard]] std::string text_of(nopaxos::Incarnation incarnation);
 
-}  // namespace tidelock::cli
+}  // namespace tidelock::monitor

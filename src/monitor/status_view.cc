@@ -1,4 +1,4 @@
-#include "cli/status_view.h"
+#include "monitor/status_view.h"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 #include "server/diagnosis.h"
 #include "server/words.h"
 
-namespace tidelock::cli {
+namespace tidelock::monitor {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -172,4 +172,4 @@ std::string status_text(const ClusterStatus& status, const config::Config& confi
   return text + totals(json, "counters") + totals(json, "dropped");
 }
 
-}  // namespace tidelock::cli
+}  // namespace tidelock::monitor

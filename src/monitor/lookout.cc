@@ -1,0 +1,88 @@
+#include "monitor/lookout.h"
+
+#include <condition_variable>
+
+#include "base/error.h"
+#include "server/diagnosis.h"
+#include "server/log.h"
+
+namespace tidelock::monitor {
+namespace {
+
+namespace log = server::log;
+
+std::filesystem::file_time_type written(const config::Path& file) {
+  std::error_code ignored;  // Loading it will say what is wrong.
+  return last_write_time(file, ignored);
+}
+
+}  // namespace
+
+Lookout::Line::Line(config::Config given) : config(std::move(given)) {}
+
+Lookout::Lookout(config::Path config_file)
+    : config_file_(std::move(config_file)),
+      config_written_(written(config_file_)),
+      line_(std::make_unique<Line>(config::load(config_file_))) {
+  look();
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+std::shared_ptr<const Sighting> Lookout::latest() const {
+  const std::scoped_lock lock(latest_mutex_);
+  return latest_;
+}
+
+void Lookout::run(const std::stop_token& stop) {
+  std::mutex unshared;
+  std::unique_lock lock(unshared);
+  std::condition_variable_any alarm;
+  const auto stopped = [&] { return stop.stop_requested(); };
+  while (!alarm.wait_for(lock, stop, draft_.at + kInterval - net::now(), stopped)) {
+    follow_config_file();
+    look();
+  }
+}
+
+void Lookout::follow_config_file() {
+  const auto found = written(config_file_);
+  if (std::exchange(config_written_, found) == found) return;
+  try {
+    line_ = std::make_unique<Line>(config::load(config_file_));
+    log::info("configuration changed");
+  } catch (const Error& error) {
+    log::error("configuration ignored", {{"why", error.what()}});
+  }
+}
+
+void Lookout::look() {
+  const bool was_serving = !latest_ || draft_.status.serving();
+  draft_.at = net::now();
+  if (line_->keys.poll(draft_.at)) line_->prober.reset();
+  draft_.config = line_->config;
+  draft_.keyring = line_->keys.key();
+  draft_.status = line_->surveyor.survey(kSurveyPatience);
+  draft_.history.add(draft_.status, draft_.at, wall_time());
+  probe();
+
+  if (was_serving && !draft_.status.serving()) {
+    const server::Finding why = diagnose(draft_.status, draft_.config).front();
+    log::warn("not serving", {{"why", why.problem}, {"advice", why.advice}});
+  }
+  if (!was_serving && draft_.status.serving()) log::info("serving");
+
+  auto sighting = std::make_shared<const Sighting>(draft_);
+  const std::scoped_lock lock(latest_mutex_);
+  latest_ = std::move(sighting);
+}
+
+// Listing the principals takes the same path as any client's call, and says whose passes are good.
+void Lookout::probe() {
+  if (!line_->prober) line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
+  const Instant began = net::now();
+  auto principals = line_->prober->list();
+  draft_.probe = principals ? std::optional(net::now() - began) : std::nullopt;
+  if (principals) draft_.principals = std::move(principals).value();
+}
+
+}  // namespace tidelock::monitor

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "api/administrator.h"
+#include "monitor/history.h"
+#include "seal/key_watch.h"
+#include "server/operator.h"
+
+namespace tidelock::monitor {
+
+// All that the monitor knew at one moment.
+struct Sighting {
+  Instant at;
+  config::Config config;
+  seal::Keyring keyring;
+  server::ClusterStatus status;
+  std::optional<Duration> probe;  // How long a read through the log took, if it was answered.
+  std::vector<leases::Principal> principals;  // As of the last probe that was answered.
+  History history;
+
+  // The servers say that they are serving, and a client has just found it so.
+  [[nodiscard]] bool ready() const { return status.serving() && probe.has_value(); }
+};
+
+// Looks at the cluster once a second, on a thread of its own. Visitors are shown the last sighting,
+// so the servers do the same work however many there are. It follows changes to the configuration
+// and to the cluster key.
+class Lookout {
+ public:
+  static constexpr Duration kInterval = 1s;
+
+  explicit Lookout(config::Path config_file);  // Takes the first look. Throws Error.
+
+  [[nodiscard]] std::shared_ptr<const Sighting> latest() const;
+
+ private:
+  static constexpr Duration kSurveyPatience = 300ms;
+  static constexpr Millis kProbePatience = 600ms;
+
+  // The means of reaching the cluster that one configuration describes.
+  struct Line {
+    explicit Line(config::Config given);
+
+    config::Config config;
+    seal::KeyringWatch keys{config.cluster_key};
+    server::Operator surveyor{config};
+    std::optional<api::Administrator> prober;
+  };
+
+  void run(const std::stop_token& stop);
+  void follow_config_file();
+  void look();
+  void probe();
+
+  const config::Path config_file_;
+  std::filesystem::file_time_type config_written_;
+  std::unique_ptr<Line> line_;
+  Sighting draft_;
+
+  mutable std::mutex latest_mutex_;
+  std::shared_ptr<const Sighting> latest_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tidelock::monitor

@@ -1,0 +1,182 @@
+#include "monitor/metrics.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <map>
+
+namespace tidelock::monitor {
+namespace {
+
+using server::Latencies;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// Writes samples that share some labels. Each goes with the others of its name, as the format asks.
+class Series {
+ public:
+  using Families = std::map<std::string_view, std::string>;
+
+  explicit Series(Families& families) : families_(families) {}
+
+  [[nodiscard]] Series with(std::string_view label, const std::string& value) const {
+    Series narrower = *this;
+    const auto text = absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+    narrower.labels_ += fmt::format("{}{}=\"{}\"", labels_.empty() ? "" : ",", label, text);
+    return narrower;
+  }
+
+  void gauge(std::string_view name, auto value, std::string_view help) const {
+    sample(family(name, "gauge", help), name, "", +value);
+  }
+
+  void counter(std::string_view name, std::uint64_t value, std::string_view help) const {
+    sample(family(name, "counter", help), name, "", value);
+  }
+
+  void histogram(std::string_view name, const Latencies& latencies, std::string_view help) const {
+    std::string& text = family(name, "histogram", help);
+    std::uint64_t count = 0;
+    for (std::size_t i = 0; i < latencies.counts.size(); ++i) {
+      const bool last = i == Latencies::kBounds.size();
+      count += latencies.counts[i];
+      with("le", last ? "+Inf" : fmt::to_string(seconds(Latencies::kBounds[i])))
+          .sample(text, name, "_bucket", count);
+    }
+    sample(text, name, "_sum", static_cast<double>(latencies.total_us) / 1e6);
+    sample(text, name, "_count", count);
+  }
+
+ private:
+  [[nodiscard]] std::string& family(std::string_view name, std::string_view type,
+                                    std::string_view help) const {
+    std::string& text = families_[name];
+    if (text.empty()) {
+      text = fmt::format("# HELP tidelock_{0} {1}\n# TYPE tidelock_{0} {2}\n", name, help, type);
+    }
+    return text;
+  }
+
+  void sample(std::string& text, std::string_view name, std::string_view suffix, auto value) const {
+    text += fmt::format("tidelock_{}{}{{{}}} {}\n", name, suffix, labels_, value);
+  }
+
+  Families& families_;
+  std::string labels_;
+};
+
+void add_events(const Series& series, const nopaxos::Events& events) {
+  for (std::size_t i = 0; i < events.counts.size(); ++i) {
+    series.with("event", std::string(nopaxos::kEventNames[i]))
+        .counter("events_total", events.counts[i], "Things that the protocol did, by kind.");
+  }
+}
+
+void add_process(const Series& series, const server::ProcessReport& process,
+                 const Sighting& sighting) {
+  series.gauge("config_matches", process.charter == server::charter_of(sighting.config),
+               "Whether the server's identity, size and limits are those in the monitor's file.");
+  series.gauge("keys_match", process.keys == sighting.keyring.fingerprint(),
+               "Whether the server has the same cluster key file as the monitor.");
+  const auto dropped = [&](std::string_view cause, std::uint64_t count) {
+    series.with("cause", std::string(cause))
+        .counter("dropped_datagrams_total", count, "Datagrams that were not let in, by cause.");
+  };
+  dropped("other_configuration", process.drops.other_charter);
+  for (std::size_t i = 0; i < process.drops.by_cause.size(); ++i) {
+    dropped(seal::name(static_cast<seal::Drop>(i)), process.drops.by_cause[i]);
+  }
+}
+
+void add_replica(const Series& series, const server::ClusterStatus& cluster, std::uint8_t index) {
+  const nopaxos::ReplicaStatus& status = cluster.replicas[index]->status;
+  series.gauge("replica_leading", cluster.leader() == index, "Whether the replica is the leader.");
+  series.gauge("replica_voting", cluster.votes(index), "Whether it votes in the leader's view.");
+  series.gauge("replica_verified", status.standing.trust == nopaxos::Trust::kVerified,
+               "Whether its disk is known to have forgotten nothing.");
+  series.gauge("replica_unsynced_slots", lead(status.end, status.durable),
+               "Slots that it has received and not yet synced to disk.");
+  series.gauge("replica_log_slots", lead(status.end, status.trimmed),
+               "Slots in its log, which snapshots keep short.");
+  series.gauge("replica_failure_timeout_seconds", seconds(status.failure_timeout),
+               "How long a silence it puts up with. False alarms lengthen it.");
+  if (const auto leader = cluster.leader()) {
+    series.gauge("replica_lag_slots", lead(cluster.replicas[*leader]->status.end, status.end),
+                 "Slots that it is behind the leader.");
+  }
+  add_events(series, status.events);
+}
+
+void add_sequencer(const Series& series, const server::SequencerReport& report) {
+  series.gauge("sequencer_stamping", report.status.active, "Whether it stamps or stands by.");
+  series.gauge("sequencer_requests_in_flight", report.status.requests_in_flight,
+               "Requests that are queued or stamped, and not yet answered.");
+  series.gauge("sequencer_connections", report.doors.connections, "Clients that it remembers.");
+  series.counter("retries_total", report.doors.retries_held_back + report.doors.retries_answered,
+                 "Repeated calls that the sequencer dealt with by itself.");
+  series.counter("calls_over_rate_total", report.doors.calls_over_rate,
+                 "Calls that were turned away because of a principal's rate.");
+  series.histogram("request_duration_seconds", report.doors.latencies,
+                   "Time from a call's arrival at the sequencer to its saved answer.");
+  add_events(series, report.status.events);
+}
+
+void add_server(const Series& series, server::Member member, const Sighting& sighting) {
+  const server::ClusterStatus& status = sighting.status;
+  const server::ProcessReport* process = status.process(member);
+  series.gauge("up", process != nullptr, "Whether the server answered the last survey.");
+  if (process == nullptr) return;
+
+  add_process(series, *process, sighting);
+  switch (member.role) {
+    case server::Member::Role::kReplica:
+      return add_replica(series, status, member.index);
+    case server::Member::Role::kSequencer:
+      return add_sequencer(series, *status.sequencers[member.index]);
+    case server::Member::Role::kController:
+      return series.counter("sequencers_started_total",
+                            status.controllers[member.index]->sequencers_started,
+                            "Sequencers that the controller has started.");
+  }
+}
+
+void add_cluster(const Series& series, const Sighting& sighting) {
+  const server::ClusterStatus& status = sighting.status;
+  series.gauge("serving", status.serving(), "Whether it has a leader, a majority and a sequencer.");
+  series.gauge("voters", status.voters(), "Replicas that vote in the leader's view.");
+  series.gauge("majority", sighting.config.protocol.group.majority(), "Voters that it needs.");
+  series.gauge("probe_success", sighting.probe.has_value(),
+               "Whether the monitor's last read, made as a client, was answered.");
+  if (sighting.probe) {
+    series.gauge("probe_duration_seconds", seconds(*sighting.probe), "How long that read took.");
+  }
+  if (!status.leader()) return;
+  const server::ReplicaReport& leader = *status.replicas[*status.leader()];
+  series.gauge("view", leader.status.standing.last_normal.number.value, "The leader's view.");
+  series.gauge("session", leader.status.session.number.value, "The sequencer's session.");
+  const auto table = [&](const char* name, std::uint64_t entries, std::uint64_t capacity) {
+    const Series one = series.with("table", name);
+    one.gauge("table_entries", entries, "What a table holds. A waiter also counts as a lease.");
+    one.gauge("table_capacity", capacity, "The most that a table can hold.");
+  };
+  table("leases", leader.leases + leader.waiters, sighting.config.limits.max_leases);
+  table("waiters", leader.waiters, sighting.config.limits.max_waiters);
+  table("clients", leader.clients, sighting.config.limits.max_clients);
+}
+
+}  // namespace
+
+std::string metrics_text(const Sighting& sighting) {
+  Series::Families families;
+  const Series cluster = Series(families).with("cluster_id", sighting.config.cluster_id);
+  add_cluster(cluster, sighting);
+  for (const server::Member member : server::members_of(sighting.config)) {
+    add_server(cluster.with("role", member.role_name()).with("server", member.label()), member,
+               sighting);
+  }
+  std::string text;
+  for (const auto& [name, family] : families) text += family;
+  return text;
+}
+
+}  // namespace tidelock::monitor

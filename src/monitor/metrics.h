@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "monitor/lookout.h"
+
+namespace tidelock::monitor {
+
+// In Prometheus's text format. A silent server has `tidelock_up` 0 and no other metric.
+[[nodiscard]] std::string metrics_text(const Sighting& sighting);
+
+}  // namespace tidelock::monitor

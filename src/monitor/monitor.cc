@@ -1,0 +1,99 @@
+#include "monitor/monitor.h"
+
+#include <httplib.h>
+
+#include "base/error.h"
+
+namespace tidelock::monitor {
+namespace {
+
+constexpr std::size_t kThreads = 16;
+constexpr Duration kVisitorsPatience = 2s;
+constexpr std::string_view kBearer = "Bearer ";
+
+// The page may load nothing from elsewhere, run no inline script, and be framed by nobody.
+constexpr const char* kContentPolicy =
+    "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'";
+
+std::unique_ptr<httplib::Server> make_server(const Monitor::Options& options) {
+  if (options.certificate.empty()) {
+    if (options.address.is_loopback()) return std::make_unique<httplib::Server>();
+    throw Error(
+        "passes would reach {} in the clear; add --certificate and --certificate-key, or listen on "
+        "127.0.0.1",
+        options.address.text());
+  }
+  auto server = std::make_unique<httplib::SSLServer>(options.certificate.c_str(),
+                                                     options.certificate_key.c_str());
+  if (!server->is_valid()) {
+    throw Error("cannot use {} with {}; they must be a readable certificate and its key, in PEM",
+                options.certificate.string(), options.certificate_key.string());
+  }
+  return server;
+}
+
+net::Address bind(httplib::Server& http, const net::Address& address) {
+  // By default it would quietly share a port that another monitor has.
+  http.set_socket_options([](int socket) {
+    const int on = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
+  int port = address.port();
+  if (port == 0) {
+    port = http.bind_to_any_port(address.host());
+  } else if (!http.bind_to_port(address.host(), port)) {
+    port = -1;
+  }
+  if (port < 0) net::explain_bind_failure(address);
+  return address.with_port(port);
+}
+
+// It comes before routing, so that no request's body is ever read.
+void handle(Site& site, const httplib::Request& request, httplib::Response& response) {
+  Answer answer{405, "nothing can be changed here; use GET\n"};
+  if (request.method == "GET" || request.method == "HEAD") {
+    const std::string shown = request.get_header_value("Authorization");
+    answer = site.answer({.path = request.path,
+                          .pass = shown.starts_with(kBearer) ? shown.substr(kBearer.size()) : "",
+                          .prefix = request.get_param_value("prefix")});
+  }
+  response.status = answer.status;
+  if (answer.status == 401) response.set_header("WWW-Authenticate", "Bearer");
+  // Given a whole body, the library compresses it, which takes far longer than all our own work.
+  const std::size_t size = answer.body.size();
+  response.set_content_provider(
+      size, answer.type,
+      [body = std::move(answer.body)](std::size_t offset, std::size_t length, auto& sink) {
+        return offset <= body.size() && length <= body.size() - offset &&
+               sink.write(body.data() + offset, length);
+      });
+}
+
+}  // namespace
+
+Monitor::Monitor(const Options& options)
+    : http_(make_server(options)), lookout_(options.config_file) {
+  url_ = fmt::format("{}://{}/", options.certificate.empty() ? "http" : "https",
+                     bind(*http_, options.address).text());
+  http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
+  http_->set_keep_alive_max_count(1);  // An idle connection would keep a thread.
+  http_->set_keep_alive_timeout(kVisitorsPatience / 1s);
+  http_->set_read_timeout(kVisitorsPatience);
+  http_->set_default_headers({{"Content-Security-Policy", kContentPolicy},
+                              {"X-Content-Type-Options", "nosniff"},
+                              {"Cache-Control", "no-store"}});
+  http_->set_pre_routing_handler([this](const auto& request, auto& response) {
+    handle(site_, request, response);
+    return httplib::Server::HandlerResponse::Handled;
+  });
+  thread_ = std::thread([this] { http_->listen_after_bind(); });
+  while (!http_->is_running()) std::this_thread::yield();  // Until then, stop() would be lost.
+}
+
+Monitor::~Monitor() {
+  http_->stop();
+  thread_.join();
+}
+
+}  // namespace tidelock::monitor

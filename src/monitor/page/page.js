@@ -1,0 +1,161 @@
+import { drawChart, drawTopology, html, whole } from "./charts.js";
+
+const kOverviewEveryMs = 1000;
+const kSearchEveryMs = 5000;
+const kTypingPauseMs = 200;
+const kPatienceMs = 5000;
+
+const kCharts = {
+  throughput: {
+    title: "Throughput", unit: "per second", least: 10,
+    lines: [{ key: "requests", label: "requests", tone: "first" }],
+  },
+  latency: {
+    title: "Latency", unit: "ms, within the cluster", least: 1,
+    lines: [{ key: "p99_ms", label: "p99", tone: "second" },
+            { key: "median_ms", label: "median", tone: "first" }],
+  },
+  gaps: {
+    title: "Gaps", unit: "per second", least: 10,
+    lines: [{ key: "follower_gaps", label: "at followers", tone: "first" },
+            { key: "leader_gaps", label: "at the leader", tone: "second" },
+            { key: "noops", label: "no-ops", tone: "third" }],
+  },
+};
+
+const $ = (id) => document.getElementById(id);
+
+// Throws the monitor's own explanation, unless it answers 200.
+async function ask(path) {
+  const pass = sessionStorage.pass;
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${encodeURIComponent(pass)}` },
+    signal: AbortSignal.timeout(kPatienceMs),
+  });
+  if (response.ok) return response.json();
+  if (pass === sessionStorage.pass && (response.status === 401 || (response.status === 403 && path === "api/overview"))) {
+    signOut(await response.clone().text());
+  }
+  throw new Error(await response.text());
+}
+
+function signOut(why) {
+  delete sessionStorage.pass;
+  for (const id of ["cluster", "viewer", "leases"]) $(id).replaceChildren();
+  $("refusal").textContent = why;
+  $("overview").hidden = true;
+  $("sign-in").hidden = false;
+}
+
+function signIn(pass) {
+  sessionStorage.pass = pass;
+  $("sign-in").hidden = true;
+  refresh().then(search);
+}
+
+function showVerdict(tone, state, summary, findings = []) {
+  document.title = `${state} · Tidelock`;
+  $("verdict").className = `panel ${tone}`;
+  $("state").textContent = state;
+  $("summary").textContent = summary;
+  $("findings").replaceChildren(...findings.map(({ problem, advice }) =>
+    html("li", {}, html("strong", {}, problem), html("span", { class: "muted" }, advice))));
+}
+
+function showStatus(ready, { serving, healthy, leader, view, sequencer, session, findings, replicas }) {
+  const who = `Replica ${leader} leads view ${view}, and sequencer ${sequencer} stamps session ${session}.`;
+  if (!serving) {
+    showVerdict("bad", "Not serving", "Requests wait or are refused. None is answered wrongly.", findings);
+  } else if (!ready) {
+    showVerdict("warn", "Not answering", `${who} Yet the monitor's last read got no answer.`, findings);
+  } else {
+    showVerdict(healthy ? "good" : "warn", healthy ? "Serving" : "Serving, degraded", who, findings);
+  }
+  const { leases, waiters, clients } = replicas[leader] ?? {};
+  const voters = `${replicas.filter(({ voting }) => voting).length} of ${replicas.length}`;
+  const totals = { Voters: voters, Leases: whole(leases), Waiters: whole(waiters), Clients: whole(clients) };
+  $("totals").replaceChildren(...Object.entries(totals).map(([name, value]) =>
+    html("div", {}, html("dt", {}, name), html("dd", {}, value))));
+}
+
+function showOverview({ cluster_id, viewer, ready, status, samples, incidents }) {
+  const rights = viewer.readable.includes("") ? "all names" : viewer.readable.join(", ") || "no names";
+  $("cluster").textContent = cluster_id;
+  $("viewer").textContent = `${viewer.name} · may read ${rights}`;
+  showStatus(ready, status);
+  for (const [id, chart] of Object.entries(kCharts)) drawChart($(id), chart, samples, incidents);
+  drawTopology($("topology"), status);
+  $("incidents").replaceChildren(...[...incidents].reverse().map(({ at, kind, text }) =>
+    html("li", { class: kind }, text, html("time", {}, new Date(1000 * at).toLocaleTimeString("en-GB")))));
+}
+
+async function refresh() {
+  if (!sessionStorage.pass) return;
+  const overview = await ask("api/overview").catch(() => null);
+  if (!sessionStorage.pass) return;
+  $("overview").hidden = false;
+  $("overview").classList.toggle("stale", !overview);
+  if (overview) return showOverview(overview);
+  showVerdict("warn", "Out of touch", "The monitor does not answer. The cluster may be well; try tidelock status.");
+}
+
+function timeText(ms) {
+  const seconds = Math.round(ms / 1000);
+  if (seconds < 60) return `${(ms / 1000).toFixed(1)} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
+}
+
+// One row for each holder. A name that has only waiters has one too.
+function leaseRows({ name, holder_count, waiter_count, holders }) {
+  const tag = (wanted, tone, text) => (wanted ? html("span", { class: `tag ${tone}` }, text) : "");
+  const cell = (kind, ...content) => html("td", { class: kind }, ...content);
+  return (holders.length > 0 ? holders : [null]).map((holder, place) =>
+    html("tr", { class: place === 0 ? "name" : "" },
+      place === 0 ? cell("mono", name, tag(holder_count > 1, "first", `${holder_count} holders`)) : cell(""),
+      cell(waiter_count > 0 ? "number" : "number muted", place === 0 ? whole(waiter_count) : ""),
+      cell("number", holder?.token ?? "–"),
+      cell("number", holder ? timeText(holder.remaining_ms) : "–"),
+      cell("mono", holder?.value ?? "", tag(holder?.revoked, "bad", "revoked"),
+           tag(holder?.in_transfer, "second", "in transfer"))));
+}
+
+async function search() {
+  if (!sessionStorage.pass || document.hidden) return;
+  const prefix = $("prefix").value.trim();
+  const { names = [], more, problem } = await ask(`api/leases?prefix=${encodeURIComponent(prefix)}`)
+    .catch((error) => ({ problem: error.message }));
+  if (!sessionStorage.pass || prefix !== $("prefix").value.trim()) return;
+  $("leases").replaceChildren(...names.flatMap(leaseRows));
+  $("search-note").textContent = problem ??
+    (more ? "There are more. Type a longer beginning." : names.length > 0 ? "" : "No such name is in use.");
+}
+
+async function repeat(task, pauseMs) {
+  for (;;) {
+    await new Promise((wake) => setTimeout(wake, pauseMs));
+    await task();
+  }
+}
+
+// A link may carry a pass after its #. Take it out of the address bar.
+function start() {
+  const pass = location.hash.slice(1) || sessionStorage.pass;
+  history.replaceState(null, "", location.pathname);
+  pass ? signIn(pass) : signOut("");
+}
+
+let typing;
+$("prefix").addEventListener("input", () => {
+  clearTimeout(typing);
+  typing = setTimeout(search, kTypingPauseMs);
+});
+$("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn($("pass").value.trim());
+  event.target.reset();
+});
+addEventListener("hashchange", start);
+start();
+repeat(refresh, kOverviewEveryMs);
+repeat(search, kSearchEveryMs);

@@ -1,0 +1,104 @@
+#include "monitor/site.h"
+
+#include "monitor/metrics.h"
+#include "monitor/page_data.h"
+
+namespace tidelock::monitor {
+namespace {
+
+constexpr Duration kStaleAfter = 10 * Lookout::kInterval;
+
+enum Status : std::uint16_t {
+  kOk = 200,
+  kBadRequest = 400,
+  kUnauthorized = 401,
+  kForbidden = 403,
+  kNotFound = 404,
+  kTooManyRequests = 429,
+  kUnavailable = 503,
+};
+
+struct Asset {
+  std::string_view path;
+  const char* type;
+  std::string_view text;
+};
+
+// clang-format off
+constexpr std::array<Asset, 4> kAssets{{
+    {"/", "text/html; charset=utf-8",
+#include "page/index.html.inc"
+    }, {"/page.css", "text/css; charset=utf-8",
+#include "page/page.css.inc"
+    }, {"/page.js", "text/javascript; charset=utf-8",
+#include "page/page.js.inc"
+    }, {"/charts.js", "text/javascript; charset=utf-8",
+#include "page/charts.js.inc"
+    }}};
+// clang-format on
+
+// A lease's value may be any bytes.
+Answer json_answer(const nlohmann::ordered_json& json) {
+  return {kOk, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+          "application/json"};
+}
+
+// For supervisors and load balancers, which have no pass, so each tells one bit.
+std::optional<bool> check(std::string_view path, const Sighting& sighting) {
+  if (path == "/healthz") return true;
+  if (path == "/readyz") return sighting.ready();
+  if (path == "/readyz/all") return sighting.ready() && sighting.status.healthy();
+  for (const server::Member member : server::members_of(sighting.config)) {
+    if (path != "/readyz/" + member.label()) continue;
+    return member.role == server::Member::Role::kReplica
+               ? sighting.status.votes(member.index)
+               : sighting.status.process(member) != nullptr;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Answer Site::answer(const Visit& visit) {
+  const auto* asset = std::ranges::find(kAssets, visit.path, &Asset::path);
+  if (asset != kAssets.end()) return {kOk, std::string(asset->text), asset->type};
+
+  const std::shared_ptr sighting = lookout_.latest();
+  if (net::now() - sighting->at > kStaleAfter) {
+    return {kUnavailable, "the monitor has stopped looking at the cluster; restart it\n"};
+  }
+  if (const std::optional<bool> good = check(visit.path, *sighting)) {
+    return *good ? Answer{kOk, "ok\n"} : Answer{kUnavailable, "not ready; see `tidelock status`\n"};
+  }
+  if (visit.path != "/metrics" && visit.path != "/api/overview" && visit.path != "/api/leases") {
+    return {kNotFound, "try /, /metrics, /healthz, /readyz, /readyz/all or /readyz/replica-0\n"};
+  }
+
+  const std::optional<Viewer> viewer = identify(visit.pass, *sighting, wall_time());
+  if (!viewer) {
+    return {kUnauthorized,
+            "this needs a pass that has not expired, from a key in force; see `tidelock pass`\n"};
+  }
+  if (visit.path == "/metrics") return {kOk, metrics_text(*sighting), "text/plain; version=0.0.4"};
+  if (viewer->scope == Pass::Scope::kMetrics) return {kForbidden, "this pass is for /metrics\n"};
+  if (visit.path == "/api/overview") return json_answer(overview_json(*sighting, *viewer));
+  return answer_search(visit.prefix, *viewer, *sighting);
+}
+
+Answer Site::answer_search(const std::string& prefix, const Viewer& viewer,
+                           const Sighting& sighting) {
+  if (const std::scoped_lock lock(searches_mutex_); !searches_.admit(kSearches, net::now())) {
+    return {kTooManyRequests, "too many searches at once; try again in a moment\n"};
+  }
+  // Or searches that wait in vain would take up the threads that should report the outage.
+  if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
+
+  Result<Found> found = search(prefix, viewer, sighting);
+  if (found) return json_answer(found_json(found.value()));
+  const Failure& failure = found.failure();
+  if (failure.code == Failure::Code::kDenied) return {kForbidden, failure.message + "\n"};
+  if (failure.code == Failure::Code::kInvalid) return {kBadRequest, failure.message + "\n"};
+  return {kUnavailable, failure.message + "\n"};
+}
+
+}  // namespace tidelock::monitor

@@ -1,0 +1,90 @@
+#include "monitor/viewer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "api/calls.h"
+
+namespace tidelock::monitor {
+namespace {
+
+constexpr Duration kSearchPatience = 1s;
+constexpr std::size_t kMaxPages = 2 * kMaxFound;  // A page may be empty without being the last.
+
+bool is_in_force(nopaxos::Credential credential, const leases::Principal& principal) {
+  return credential == principal.credential ||
+         (credential.value + leases::kGeneration == principal.credential.value &&
+          principal.grace > 0ms);
+}
+
+std::vector<std::string> readable_by(const leases::Policy& policy) {
+  std::vector<std::string> all;
+  all.reserve(policy.permits.size());
+  for (const leases::Permit& permit : policy.permits) all.push_back(permit.prefix);
+  std::ranges::sort(all);
+  std::vector<std::string> widest;
+  for (std::string& prefix : all) {
+    if (widest.empty() || !prefix.starts_with(widest.back())) widest.push_back(std::move(prefix));
+  }
+  return widest;
+}
+
+// The parts of `prefix` that are the viewer's. If none is, all of it: the cluster will say why not.
+std::vector<std::string> narrow(const std::string& prefix, const Viewer& viewer) {
+  std::vector<std::string> parts = viewer.readable;
+  std::erase_if(parts, [&](const std::string& part) { return !part.starts_with(prefix); });
+  return parts.empty() ? std::vector{prefix} : parts;
+}
+
+template <class Hoped>
+auto read(api::Engine& engine, const leases::Request& request) {
+  return api::plain_call<Hoped>(engine, request).wait();
+}
+
+Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes) {
+  Found found;
+  std::size_t pages = 0;
+  for (const std::string& prefix : prefixes) {
+    for (std::optional<std::string> after = ""; after && !found.more;) {
+      Result<Page> page = read<leases::Page>(engine, leases::List{prefix, *after});
+      if (!page) return page.failure();
+      found.names.insert(found.names.end(), page->names.begin(), page->names.end());
+      found.more = found.names.size() > kMaxFound || ++pages == kMaxPages;
+      after = page->after;
+    }
+  }
+  found.names.resize(std::min(found.names.size(), kMaxFound));
+  return found;
+}
+
+}  // namespace
+
+std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, WallTime now) {
+  const std::optional<Bearer> bearer = verify(pass, sighting.keyring, now);
+  if (!bearer) return std::nullopt;
+  const auto [credential, scope] = std::pair(bearer->credential, bearer->pass.scope);
+  if (credential == leases::kOperator) return Viewer{"operator", credential, scope, {""}};
+  for (const leases::Principal& principal : sighting.principals) {
+    if (!is_in_force(credential, principal)) continue;
+    return Viewer{principal.name, credential, scope, readable_by(principal.policy)};
+  }
+  return std::nullopt;
+}
+
+Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sighting& sighting) {
+  const auto engine = std::make_shared<api::Engine>(
+      sighting.config, client::Settings{kSearchPatience, kSearchPatience},
+      sighting.keyring.issue(viewer.credential));
+  const absl::Cleanup closer = [&] { engine->close(); };
+
+  Result<Found> found = list(*engine, narrow(prefix, viewer));
+  if (!found) return found;
+  for (NameInfo& info : found->names) {
+    if (info.holders.size() == info.holder_count) continue;  // A list shows only the oldest.
+    Result<NameInfo> whole = read<leases::Lease>(*engine, leases::Get{info.name});
+    if (!whole) return whole.failure();
+    info = std::move(whole).value();
+  }
+  return found;
+}
+
+}  // namespace tidelock::monitor

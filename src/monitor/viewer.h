@@ -1,0 +1,37 @@
+// Who is looking, and which leases they may see.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "monitor/lookout.h"
+
+namespace tidelock::monitor {
+
+struct Viewer {
+  std::string name;
+  nopaxos::Credential credential;
+  Pass::Scope scope = Pass::Scope::kEverything;
+  std::vector<std::string> readable;  // Prefixes, in order, of which none begins with another.
+};
+
+// Nothing unless `pass` is good, and the key that signed it was in force when the cluster last
+// answered. The cluster key's passes need no answer, so they work in any outage.
+[[nodiscard]] std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting,
+                                             WallTime now);
+
+inline constexpr std::size_t kMaxFound = 50;
+
+struct Found {
+  std::vector<NameInfo> names;
+  bool more = false;
+};
+
+// The first names that begin with `prefix` and that the viewer may read. It asks in the viewer's
+// own name, so it is the cluster that enforces their rights and their rate. It blocks.
+[[nodiscard]] Result<Found> search(const std::string& prefix, const Viewer& viewer,
+                                   const Sighting& sighting);
+
+}  // namespace tidelock::monitor

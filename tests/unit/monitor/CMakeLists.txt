@@ -1,0 +1,1 @@
+tidelock_test(monitor tidelock_monitor)

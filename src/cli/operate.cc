@@ -48,8 +48,9 @@ struct Failover {
     server::Operator admin(config);
     const ClusterStatus before = admin.survey(kSurveyPatience);
     if (!before.serving()) {
+      const server::Finding why = diagnose(before, config).front();
       return fail(options, Exit::kUnavailable,
-                  "the cluster is not serving: " + diagnose(before, config).front().problem);
+                  fmt::format("the cluster is not serving: {}; {}", why.problem, why.advice));
     }
     const auto standby = std::ranges::find_if(
         before.sequencers, [](const auto& report) { return report && !report->status.active; });

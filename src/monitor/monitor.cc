@@ -73,9 +73,10 @@ void handle(Site& site, const httplib::Request& request, httplib::Response& resp
 }  // namespace
 
 Monitor::Monitor(const Options& options)
-    : http_(make_server(options)), lookout_(options.config_file) {
-  url_ = fmt::format("{}://{}/", options.certificate.empty() ? "http" : "https",
-                     bind(*http_, options.address).text());
+    : http_(make_server(options)),
+      url_(fmt::format("{}://{}/", options.certificate.empty() ? "http" : "https",
+                       bind(*http_, options.address).text())),
+      lookout_(options.config_file) {
   http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   http_->set_keep_alive_max_count(1);  // An idle connection would keep a thread.
   http_->set_keep_alive_timeout(kVisitorsPatience / 1s);

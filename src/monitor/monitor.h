@@ -32,9 +32,9 @@ class Monitor {
 
  private:
   std::unique_ptr<httplib::Server> http_;
+  std::string url_;
   Lookout lookout_;
   Site site_{lookout_};
-  std::string url_;
   std::thread thread_;
 };
 

@@ -80,7 +80,8 @@ Answer Site::answer(const Visit& visit) {
             "this needs a pass that has not expired, from a key in force; see `tidelock pass`\n"};
   }
   if (visit.path == "/metrics") return {kOk, metrics_text(*sighting), "text/plain; version=0.0.4"};
-  if (viewer->scope == Pass::Scope::kMetrics) return {kForbidden, "this pass is for /metrics\n"};
+  if (viewer->scope == Pass::Scope::kMetrics)
+    return {kUnauthorized, "this pass is only for /metrics\n"};
   if (visit.path == "/api/overview") return json_answer(overview_json(*sighting, *viewer));
   return answer_search(visit.prefix, *viewer, *sighting);
 }

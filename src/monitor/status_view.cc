@@ -166,6 +166,7 @@ std::string status_text(const ClusterStatus& status, const config::Config& confi
   for (const Json& finding : json["findings"]) {
     text += fmt::format("\n  ! {}\n    {}", cell(finding, "problem"), cell(finding, "advice"));
   }
+  if (status.silent()) return text;
   text += table(json["replicas"], "replica", {"trust", "voting", "lag", "leases", "incarnation"});
   text += table(json["sequencers"], "sequencer", {"session", "in_flight", "connections"});
   text += table(json["controllers"], "controller", {});

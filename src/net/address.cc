@@ -88,7 +88,7 @@ bool operator==(const Address& left, const Address& right) {
 void explain_bind_failure(const Address& local) {
   const char* advice = "";
   if (errno == EADDRINUSE) advice = "; stop the process that has it, or choose another port";
-  if (errno == EADDRNOTAVAIL) advice = "; it is not an address of this machine";
+  if (errno == EADDRNOTAVAIL) advice = "; use an address of this machine, or run this on that one";
   const std::string reason = last_error();
   throw Error("cannot listen on {}: {}{}", local.text(), reason, advice);
 }

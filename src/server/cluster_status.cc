@@ -55,6 +55,11 @@ std::size_t ClusterStatus::voters() const {
   return count;
 }
 
+bool ClusterStatus::silent() const {
+  const auto answered = [](const auto& report) { return report.has_value(); };
+  return std::ranges::none_of(replicas, answered) && std::ranges::none_of(sequencers, answered);
+}
+
 bool ClusterStatus::serving() const {
   const auto stamping = active_sequencer();
   return 2 * voters() > replicas.size() && stamping &&

@@ -27,6 +27,7 @@ struct ClusterStatus {
   [[nodiscard]] bool votes(std::uint8_t replica) const;
   [[nodiscard]] std::size_t voters() const;
 
+  [[nodiscard]] bool silent() const;  // No server answered.
   // There is a leader, a majority votes in its view, and its session's sequencer is active.
   [[nodiscard]] bool serving() const;
   // It is serving, and every server answers and every replica votes.

@@ -24,10 +24,10 @@ class Diagnosis {
 
   std::vector<Finding> findings() && {
     if (status_.complaint) add("a server turned us away", status_.complaint->explain());
-    if (absent(kReplica).size() == status_.replicas.size() &&
-        absent(kSequencer).size() == status_.sequencers.size()) {
+    if (status_.silent()) {
       if (!status_.complaint) {
-        add("no server answers",
+        add(fmt::format("no server answers, at {} or the other addresses",
+                        config_.replicas.front().address.text()),
             "start the servers (on one machine: `tidelock up`), or check their addresses");
       }
       return std::move(findings_);

@@ -33,10 +33,9 @@ async function ask(path) {
     signal: AbortSignal.timeout(kPatienceMs),
   });
   if (response.ok) return response.json();
-  if (pass === sessionStorage.pass && (response.status === 401 || (response.status === 403 && path === "api/overview"))) {
-    signOut(await response.clone().text());
-  }
-  throw new Error(await response.text());
+  const why = await response.text();
+  if (response.status === 401 && pass === sessionStorage.pass) signOut(why);
+  throw new Error(why);
 }
 
 function signOut(why) {

@@ -1,8 +1,8 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all install-library up mutants audit audit-programs lint format clean
-.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit
+.PHONY: all install-library up deb mutants audit audit-programs lint format clean
+.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit test-deb
 
 all:
 	@tools/install build
@@ -15,6 +15,9 @@ install-library: all
 
 up: all
 	@exec build/tidelock up
+
+deb: all
+	@deploy/debian/make-package build
 
 test: test-plain test-sanitized test-fuzz test-spec test-audit lint
 
@@ -51,6 +54,11 @@ audit-programs:
 	@tools/install build test audit
 	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
 	@cmake --build build --target tidelock-audit
+
+# Not part of `make test`, since it boots a container, which not every machine allows.
+test-deb: deb
+	@tools/install container
+	@tests/package/run build/tidelock.deb
 
 mutants:
 	@tools/install build test

@@ -1,0 +1,135 @@
+# Each alert has an entry in docs/runbook.md, and a test in alerts_test.yml. The rules take the
+# `max` over monitors, so you may scrape several for one cluster.
+groups:
+  - name: tidelock
+    rules:
+      - alert: TidelockNotServing
+        expr: max by (cluster_id) (tidelock_probe_success) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster_id }} answers no requests."
+          runbook: docs/runbook.md#tidelocknotserving
+
+      - alert: TidelockNoVoteToSpare
+        expr: max by (cluster_id) (tidelock_voters) == max by (cluster_id) (tidelock_majority)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failed replica would stop {{ $labels.cluster_id }}."
+          runbook: docs/runbook.md#tidelocknovotetospare
+
+      - alert: TidelockNoStandby
+        expr: |
+          count by (cluster_id) (max by (cluster_id, server) (tidelock_up{role="sequencer"}) == 1) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "If its one sequencer's machine fails, {{ $labels.cluster_id }} stops."
+          runbook: docs/runbook.md#tidelocknostandby
+
+      - alert: TidelockUnmonitored
+        expr: absent(up{job="tidelock"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No monitor can be scraped, so no other alert can fire."
+          runbook: docs/runbook.md#tidelockunmonitored
+
+      - alert: TidelockServerSilent
+        expr: max by (cluster_id, server) (tidelock_up) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} does not answer."
+          runbook: docs/runbook.md#tidelockserversilent
+
+      - alert: TidelockReplicaNotVoting
+        expr: |
+          max by (cluster_id, server) (tidelock_replica_voting) == 0
+          and on (cluster_id) tidelock_serving == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} is running but does not vote."
+          runbook: docs/runbook.md#tidelockreplicanotvoting
+
+      - alert: TidelockFrequentFailovers
+        expr: max by (cluster_id) (changes(tidelock_view[15m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster_id }} keeps changing its leader or sequencer."
+          runbook: docs/runbook.md#tidelockfrequentfailovers
+
+      - alert: TidelockSlow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (cluster_id, le) (rate(tidelock_request_duration_seconds_bucket[1m]))) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 within {{ $labels.cluster_id }} is over 50 ms."
+          runbook: docs/runbook.md#tidelockslow
+
+      - alert: TidelockOverloaded
+        expr: |
+          max by (cluster_id) (rate(tidelock_events_total{event="requests_refused"}[1m])
+            and on (cluster_id, server) tidelock_sequencer_stamping == 1) > 100
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster_id }} is refusing requests."
+          runbook: docs/runbook.md#tidelockoverloaded
+
+      - alert: TidelockPrincipalOverRate
+        expr: max by (cluster_id) (rate(tidelock_calls_over_rate_total[1m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some client of {{ $labels.cluster_id }} is being held to its rate."
+          runbook: docs/runbook.md#tidelockprincipaloverrate
+
+      - alert: TidelockHeavyLoss
+        expr: |
+          max by (cluster_id, server) (rate(tidelock_events_total{event=~"(leader|follower)_gaps"}[1m]))
+          > on (cluster_id) group_left
+          10 + 0.05 * max by (cluster_id) (rate(tidelock_events_total{event="requests_stamped"}[1m]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} misses many stamps."
+          runbook: docs/runbook.md#tidelockheavyloss
+
+      - alert: TidelockNearlyFull
+        expr: max by (cluster_id, table) (tidelock_table_entries / tidelock_table_capacity) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The table of {{ $labels.table }} is over 80% full."
+          runbook: docs/runbook.md#tidelocknearlyfull
+
+      - alert: TidelockServersDisagree
+        expr: max by (cluster_id, server) (tidelock_config_matches * tidelock_keys_match) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} has another configuration or key file than the monitor."
+          runbook: docs/runbook.md#tidelockserversdisagree
+
+      - alert: TidelockStrangers
+        expr: |
+          max by (cluster_id, server, cause) (rate(
+            tidelock_dropped_datagrams_total{cause!="replayed"}[1m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} drops many datagrams as {{ $labels.cause }}."
+          runbook: docs/runbook.md#tidelockstrangers
+
+      - alert: TidelockSequencerClock
+        expr: |
+          max by (cluster_id) (increase(tidelock_events_total{event="sequencer_clocks_doubted"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sequencer's clock ran at another rate than the replicas'."
+          runbook: docs/runbook.md#tidelocksequencerclock

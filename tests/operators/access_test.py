@@ -1,0 +1,101 @@
+"""Who may see what the monitor knows."""
+
+import base64
+import json
+import ssl
+import subprocess
+import time
+
+from running import Running, eventually, get
+
+GUARDED = ("metrics", "api/overview", "api/leases")
+
+
+class Access(Running):
+    def names(self, prefix, bearer):
+        found = json.loads(self.await_answer(f"api/leases?prefix={prefix}", 200, bearer))
+        return [lease["name"] for lease in found["names"]], found["more"]
+
+    def test_only_a_good_pass_opens_it(self):
+        expired = self.must("pass", "--for", "1s")
+        time.sleep(2)
+        key = (self.folder / "client.key").read_text().strip()
+        for path in GUARDED:
+            for bearer in (None, "junk", expired, key):
+                self.assertEqual(get(self.url + path, bearer)[0], 401)
+            self.await_answer(path, 200, self.operator)
+        self.assertEqual(get(self.url + "api/leases", self.operator, "DELETE")[0], 405)
+
+        scraper = self.must("pass", "--metrics-only")
+        self.assertEqual([get(self.url + path, scraper)[0] for path in GUARDED], [200, 401, 401])
+
+    def test_no_byte_of_a_pass_can_be_changed(self):
+        genuine = base64.urlsafe_b64decode(self.principal("runners", "--read", "a") + "==")
+        for place in range(len(genuine)):
+            for bit in (1, 2):
+                forged = bytearray(genuine)
+                forged[place] ^= bit
+                bearer = base64.urlsafe_b64encode(forged).decode()
+                self.assertEqual(get(self.url + "metrics", bearer)[0], 401)
+
+    def test_a_viewer_finds_only_what_their_key_may_read(self):
+        for name in ("lock/a", "machine/1", "machine/2", "payroll/x"):
+            self.acquire(name)
+        runners = self.principal("runners", "--hold", "machine/", "--read", "machine/1",
+                                 "--read", "lock/")
+
+        self.assertEqual(self.names("", runners), (["lock/a", "machine/1", "machine/2"], False))
+        self.assertEqual(self.names("machine/2", runners), (["machine/2"], False))
+        self.assertIn("no right to read", self.await_answer("api/leases?prefix=pay", 403, runners))
+        self.assertEqual(self.names("pay", self.operator), (["payroll/x"], False))
+
+        self.must("revoke-principal", "runners")
+        self.assertNotEqual(get(self.url + "api/leases?prefix=lock/", runners)[0], 200)
+        self.await_answer("metrics", 401, runners)
+
+    def test_a_search_is_bounded(self):
+        for row in range(4):
+            self.must("acquire-all", *(f"rack/{row}/{i:02}" for i in range(16)), "--ttl", "1h")
+        names, more = self.names("rack/", self.operator)
+        self.assertEqual((len(names), names[0], more), (50, "rack/0/00", True))
+
+    def test_it_follows_a_new_cluster_key_and_old_passes_end_with_the_old_one(self):
+        self.must("rotate-cluster-key")
+        newer = self.must("pass")
+        self.await_answer("api/leases", 200, newer)
+        self.await_answer("api/leases", 200, self.operator)
+
+        self.must("retire-cluster-key", "--force")
+        self.await_answer("metrics", 401, self.operator)
+        self.await_answer("api/leases", 200, newer)
+        self.await_answer("readyz", 200)
+
+    def test_nothing_shows_a_handle_or_a_key(self):
+        runners = self.principal("runners", "--hold", "machine/")
+        handle = self.acquire("machine/1", "--key", "runners.key")["handle"]
+        ticket = json.loads(self.must("transfer", self.acquire("machine/2")["handle"], "--json"))
+        self.must("rotate-cluster-key")
+        self.must("failover")
+        self.kill(self.status()["leader"])
+
+        shown = "".join(self.await_answer(path, 200, self.operator) for path in GUARDED)
+        shown += self.tidelock("status", "--json").stdout
+        shown += "".join(log.read_text() for log in self.folder.glob("*.log"))
+        self.assertIn("machine/2", shown)
+        self.assertIn('event="keys changed"', shown)
+        secrets = [runners, self.operator]
+        secrets += [file.read_text().split(":")[1].strip()[8:32] for file in self.folder.glob("*.key")]
+        for secret in (text.split("-")[1] for text in (handle, ticket["ticket"])):
+            secrets += [secret, str(int(secret, 16))]
+        for secret in secrets:
+            self.assertNotIn(secret, shown)
+
+    def test_it_speaks_tls(self):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
+                        "-addext", f"subjectAltName=IP:{self.host}", "-keyout", "tls.pem",
+                        "-out", "chain.pem"], cwd=self.folder, check=True, capture_output=True)
+        self.spawn("monitor", "--listen", f"{self.host}:7480", "--certificate", "chain.pem",
+                   "--certificate-key", "tls.pem")
+        tls = ssl.create_default_context(cafile=self.folder / "chain.pem")
+        url = f"https://{self.host}:7480/metrics"
+        eventually(lambda: "tidelock_serving" in get(url, self.operator, tls=tls)[1])

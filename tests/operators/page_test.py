@@ -1,0 +1,95 @@
+"""The status page, in headless Chromium."""
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from running import Running, eventually
+
+
+class Page(Running):
+    def setUp(self):
+        super().setUp()
+        options = webdriver.ChromeOptions()
+        for flag in ("--headless", "--no-sandbox", "--window-size=1280,1000", "--no-proxy-server",
+                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):
+            options.add_argument(flag)
+        self.browser = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
+        self.addCleanup(self.browser.quit)
+
+    def texts(self, selector):
+        """In one step, since the page may redraw between two."""
+        return self.browser.execute_script(
+            "return [...document.querySelectorAll(arguments[0])]"
+            ".filter((one) => one.checkVisibility()).map((one) => one.textContent)", selector)
+
+    def sees(self, selector, words):
+        eventually(lambda: any(words in text for text in self.texts(selector)))
+
+    def type(self, field, keys):
+        self.browser.find_element(By.ID, field).send_keys(keys)
+
+    def test_the_link_from_up_shows_a_live_cluster_and_loads_nothing_from_elsewhere(self):
+        self.browser.get(self.link)
+        self.sees("#state", "Serving")
+        self.assertEqual(self.browser.current_url, self.url)
+        eventually(lambda: len(self.texts(".card.following")) == 4)
+        for chart in ("throughput", "latency", "gaps"):
+            eventually(lambda: self.texts(f"#{chart} .curve"))
+
+        loaded = self.browser.execute_script(
+            "return performance.getEntriesByType('resource').map((one) => one.name)")
+        self.assertEqual([url for url in loaded if not url.startswith(self.url)], [])
+        complaints = [entry for entry in self.browser.get_log("browser") if entry["source"] != "network"]
+        self.assertEqual(complaints, [])
+
+    def test_it_follows_failovers_an_outage_and_the_loss_of_the_monitor(self):
+        self.browser.get(self.link)
+        self.must("failover")
+        self.sees("#incidents li", "took over")
+
+        leader = eventually(lambda: [one["index"] for one in self.status()["replicas"]
+                                     if one["state"] == "leading"])[0]
+        self.kill(leader)
+        self.sees(f"#replica-{leader}", "silent")
+        self.sees("#incidents li", "took the lead")
+        self.sees("#state", "degraded")
+
+        self.kill((leader + 1) % 5, (leader + 2) % 5)
+        self.sees("#state", "Not serving")
+        self.sees("#findings li", "bring back 1 of them")
+
+        self.up.terminate()
+        self.sees("#state", "Out of touch")
+
+    def test_a_search_shows_holders_and_waiters_and_a_value_is_never_markup(self):
+        self.acquire("machine/7", "--value", "<img src=x>runner-7")
+        self.spawn("acquire", "machine/7", "--wait", "1h")
+        for reader in ("ada", "bob"):
+            self.acquire("dataset", "--shared", "--value", reader)
+        self.browser.get(self.link)
+        for words in ("2 holders", "ada", "bob", "<img src=x>runner-7"):
+            self.sees("#leases td", words)
+
+        self.type("prefix", "mach")
+        eventually(lambda: self.texts("#leases td:nth-child(-n+2)") == ["machine/7", "1"])
+        self.assertEqual(self.texts("#leases img"), [])
+
+    def test_a_viewer_sees_nothing_without_a_pass_and_only_their_own_names_with_one(self):
+        self.acquire("machine/7")
+        self.acquire("payroll")
+        runners = self.principal("runners", "--read", "machine/")
+        self.browser.get(self.url)
+        self.sees("h2", "Show your pass")
+        self.type("pass", "guess\n")
+        self.sees("#refusal", "tidelock pass")
+        self.assertEqual(self.texts("main"), [])
+
+        self.type("pass", runners + "\n")
+        self.sees("#viewer", "runners · may read machine/")
+        eventually(lambda: self.texts("#leases td:first-child") == ["machine/7"])
+        self.type("prefix", "pay")
+        self.sees("#search-note", "no right to read")
+
+        self.must("revoke-principal", "runners")
+        self.sees("h2", "Show your pass")

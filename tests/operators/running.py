@@ -1,0 +1,118 @@
+"""A cluster started by `tidelock up`, as an operator meets it: the command line, and HTTP."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+PROGRAM = os.environ["TIDELOCK_PROGRAM"]
+ROOT = Path(__file__).resolve().parents[2]
+os.environ["no_proxy"] = "*"
+
+
+def eventually(look):
+    """Returns the first true thing that `look` returns."""
+    limit = time.monotonic() + 60
+    while not (seen := look()):
+        if time.monotonic() > limit:
+            raise AssertionError("it did not happen within a minute")
+        time.sleep(0.1)
+    return seen
+
+
+def get(url, bearer=None, method="GET", tls=None):
+    """Returns the status and the body, or zero if nobody listens."""
+    headers = {"Authorization": f"Bearer {bearer}"} if bearer else {}
+    request = urllib.request.Request(url, headers=headers, method=method)
+    try:
+        with urllib.request.urlopen(request, timeout=60, context=tls) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+    except urllib.error.URLError:
+        return 0, ""
+
+
+class Configured(unittest.TestCase):
+    """A cluster that has been made, on a loopback address of its own, and is not running."""
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.markers = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        self.host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        self.config = self.folder / "tidelock.toml"
+        self.environment = os.environ | {"TIDELOCK_CONFIG": str(self.config)}
+        replicas = "".join(
+            f'{{ address = "{self.host}:740{i}", data = "replica-{i}",'
+            f' marker_directory = "{self.markers}" }},' for i in range(5))
+        self.config.write_text(f"""
+            cluster_id = "fleet"
+            cluster_key = "cluster.key"
+            client_key = "client.key"
+            replicas = [{replicas}]
+            sequencers = [
+              {{ client_address = "{self.host}:7405", peer_address = "{self.host}:7406" }},
+              {{ client_address = "{self.host}:7407", peer_address = "{self.host}:7408" }}]
+            controllers = [{{ address = "{self.host}:7409", sequencers = [0, 1] }}]
+            tuning = {{ segment_bytes = 262144, doors = 2 }}
+            """)
+        self.must("init")
+
+    def tidelock(self, *words):
+        return subprocess.run([PROGRAM, *words], env=self.environment, cwd=self.folder, text=True,
+                              capture_output=True, timeout=120)
+
+    def must(self, *words):
+        ran = self.tidelock(*words)
+        self.assertEqual(ran.returncode, 0, ran.stderr)
+        return ran.stdout.strip()
+
+    def spawn(self, *words, program=PROGRAM, stdout=None):
+        """Runs it until the test ends, with its errors in a log named for its first word."""
+        with open(self.folder / f"{Path(words[0]).name[:20]}.log", "a") as log:
+            process = self.enterContext(subprocess.Popen(
+                [program, *words], env=self.environment, cwd=self.folder, stdout=stdout or log,
+                stderr=log))
+        self.addCleanup(process.terminate)
+        return process
+
+
+class Running(Configured):
+    def setUp(self):
+        super().setUp()
+        self.up = self.spawn("up", "--json", stdout=subprocess.PIPE)
+        self.link = json.loads(self.up.stdout.readline())["page"]
+        self.url, self.operator = self.link.split("#")
+        self.await_answer("readyz/all", 200)
+
+    def await_answer(self, path, status, bearer=None):
+        """Returns the body."""
+        return eventually(lambda: (got := get(self.url + path, bearer))[0] == status and got)[1]
+
+    def status(self):
+        return json.loads(self.tidelock("status", "--json").stdout)
+
+    def kill(self, *replicas):
+        for index in replicas:
+            pid = eventually(lambda: self.status()["replicas"][index].get("pid"))
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def acquire(self, name, *flags):
+        return json.loads(
+            self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
+
+    def principal(self, name, *rights):
+        """Adds one, and returns a pass of its own once the monitor has heard of it."""
+        self.must("add-principal", name, f"{name}.key", *rights)
+        bearer = self.must("pass", "--key", f"{name}.key")
+        self.await_answer("api/overview", 200, bearer)
+        return bearer

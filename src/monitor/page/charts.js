@@ -71,11 +71,12 @@ const kCard = { width: 144, height: 80, gap: 12 };
 const kRowGap = 58;
 
 function card(role, server, x, y, detail) {
+  const fit = server.address.length < 19 ? {} : { textLength: kCard.width - 24, lengthAdjust: "spacingAndGlyphs" };
   return svg("g", { id: `${role}-${server.index}`, class: `card ${server.state}`, transform: `translate(${x} ${y})` },
     svg("rect", { width: kCard.width, height: kCard.height, rx: 9 }),
     svg("circle", { cx: kCard.width - 16, cy: 18, r: 4 }),
     svg("text", { class: "name", x: 12, y: 22 }, `${role} ${server.index}`),
-    svg("text", { x: 12, y: 37 }, server.address),
+    svg("text", { x: 12, y: 37, ...fit }, server.address),
     svg("text", { class: "state", x: 12, y: 56 }, server.state),
     svg("text", { x: 12, y: 70 }, server.state === "silent" ? "no answer" : detail));
 }

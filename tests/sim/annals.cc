@@ -108,6 +108,8 @@ void Annals::revoke(const Revoke& revoke, const Revoked& revoked) {
 void Annals::on_watch(const Watch& watch, const Result& result) {
   if (std::holds_alternative<HistoryGone>(result)) return probes_.hit("history gone");
   const Changes& page = std::get<Changes>(result);
+  require(!watch.after || places_.contains({watch.prefix, *watch.after}),
+          "a watcher resumes from where some answer left it", watch);
   Place place =
       watch.after ? places_.at({watch.prefix, *watch.after}) : Place{changes_.size(), now_};
   for (Change change : page.changes) {

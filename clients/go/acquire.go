@@ -1,0 +1,134 @@
+package tidelock
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Shared is the Limit of a lease that any number of others may share.
+const Shared = 1000
+
+// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
+// that it has not heard from.
+const pollInterval = 200 * time.Millisecond
+
+// Options are the terms of a lease. The zero value is an exclusive one of 10 s that renews itself.
+type Options struct {
+	TTL time.Duration // From 100 ms to the cluster's limit.
+	// The most holders, this one included, to share the name with: from 1 to Shared.
+	Limit uint16
+	Value string // Up to 256 bytes for others to read, such as the holder's address.
+	// Leaves renewal to Lease.Renew. Otherwise it happens whenever a third of the TTL has passed.
+	ManualRenewal bool
+}
+
+func (o Options) terms() terms {
+	if o.TTL == 0 {
+		o.TTL = 10 * time.Second
+	}
+	if o.Limit == 0 {
+		o.Limit = 1
+	}
+	return terms{o.TTL, o.Limit, o.Value}
+}
+
+// Acquire waits in line, first come first served, until the name is granted or ctx ends. After that
+// ctx has no bearing on the lease. A name is 1 to 255 bytes of printable ASCII without spaces. It is
+// not re-entrant: a holder that asks again is like anybody else.
+func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Lease, error) {
+	for {
+		wait := c.session.config.MaxWait
+		if deadline, ok := ctx.Deadline(); ok {
+			wait = most(least(wait, time.Until(deadline)), time.Millisecond)
+		}
+		leases, place, err := c.ask(ctx, acquire{name, randomOpaque(), options.terms(), wait}, options)
+		if place != nil {
+			leases, err = c.standInLine(ctx, *place, options)
+		}
+		// A waiter that missed its turn, or heard of its grant too late, joins the line again.
+		if !errors.Is(err, ErrGone) && !errors.Is(err, ErrTooLate) {
+			return only(leases, err)
+		}
+		if ctx.Err() != nil {
+			return nil, waitIsOver(ctx)
+		}
+	}
+}
+
+// TryAcquire is Acquire without the wait: it fails with ErrBusy instead.
+func (c *Client) TryAcquire(ctx context.Context, name string, options Options) (*Lease, error) {
+	leases, _, err := c.ask(ctx, acquire{Name: name, Secret: randomOpaque(), Terms: options.terms()}, options)
+	return only(leases, err)
+}
+
+// TryAcquireAll takes up to 16 names, all or none. The leases are independent, and in that order.
+func (c *Client) TryAcquireAll(ctx context.Context, names []string, options Options) ([]*Lease, error) {
+	op := acquireAll{Terms: options.terms()}
+	for _, name := range names {
+		op.Members = append(op.Members, member{name, randomOpaque()})
+	}
+	leases, _, err := c.ask(ctx, op, options)
+	return leases, err
+}
+
+// Redeem takes over a transferred lease, with a new token and the limit that it had.
+func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*Lease, error) {
+	leases, _, err := c.ask(ctx, redeem{ticket, randomOpaque(), options.terms().TTL, options.Value}, options)
+	return only(leases, err)
+}
+
+func (c *Client) standInLine(ctx context.Context, place Handle, options Options) ([]*Lease, error) {
+	turn, forget := c.session.awaitTurn(place.Token)
+	defer forget()
+	for nap(pollInterval, turn, ctx.Done()) && c.open.Err() == nil {
+		leases, stillQueued, err := c.ask(ctx, confirm{place}, options)
+		if unanswered := errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown); stillQueued == nil && !unanswered {
+			return leases, err
+		}
+	}
+	c.session.giveBack(place)
+	return nil, waitIsOver(ctx)
+}
+
+func waitIsOver(ctx context.Context) error {
+	return &Error{Code: ErrBusy, Message: "the wait was over before the name could be had", cause: ctx.Err()}
+}
+
+// ask makes a write that ends in leases, or in a place in line, or in an error.
+func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lease, *Handle, error) {
+	r, firstSent, err := c.session.timedWrite(ctx, op)
+	if err != nil {
+		return nil, nil, err
+	}
+	won := handlesWon(op, r)
+	var ttl time.Duration
+	switch r := r.(type) {
+	case granted:
+		ttl = r.TTL
+	case grantedAll:
+		ttl = r.TTL
+	case queued:
+		return nil, &won[0], nil
+	default:
+		return nil, nil, errorOf(r)
+	}
+
+	until := believeUntil(firstSent, ttl)
+	if until <= Now() {
+		c.session.giveBack(won...)
+		return nil, nil, &Error{Code: ErrTooLate, Message: "the grant took longer than its TTL to arrive; try a longer TTL"}
+	}
+	leases := make([]*Lease, len(won))
+	for i, handle := range won {
+		leases[i] = c.newLease(handle, ttl, until, !options.ManualRenewal)
+	}
+	return leases, nil, nil
+}
+
+func only(leases []*Lease, err error) (*Lease, error) {
+	if err != nil {
+		return nil, err
+	}
+	return leases[0], nil
+}

@@ -1,0 +1,111 @@
+// Package tidelock is a client for Tidelock, a replicated lease and lock service. It runs on Linux.
+//
+//	lease, err := client.Acquire(ctx, "machine/7", tidelock.Options{TTL: 10 * time.Second})
+//	if err != nil {
+//		return err
+//	}
+//	defer lease.Release(ctx)
+//	return work(lease.Context(), lease.Token()) // Cancelled as soon as the lease is in doubt.
+//
+// A call is retried until it has an answer, and takes effect at most once. It fails with an *Error,
+// whose Code says whether it took effect.
+package tidelock
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A Client is a connection to a cluster. One is enough for a process: any goroutine may use it.
+// Calls that overlap may take effect in any order.
+type Client struct {
+	session *session
+	open    context.Context // Until Close begins.
+	stop    context.CancelFunc
+	closing sync.Once
+}
+
+// Open is New with the cluster's tidelock.toml as it stands.
+func Open(configFile string) (*Client, error) {
+	config, err := LoadConfig(configFile)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// New sends nothing yet. It fails if the configuration or the key is unusable.
+func New(config Config) (*Client, error) {
+	connection, err := dial(config)
+	if err != nil {
+		return nil, fmt.Errorf("tidelock: %w", err)
+	}
+	open, stop := context.WithCancel(context.Background())
+	return &Client{session: newSession(connection), open: open, stop: stop}, nil
+}
+
+// Close ends all waits, cancels the contexts of all leases, and gives the writes in flight up to a
+// second to finish. It releases nothing, since the work may not have stopped: the leases expire.
+func (c *Client) Close() {
+	c.stop()
+	c.closing.Do(c.session.leave)
+}
+
+// Get says who holds a name. Like every read, it reflects all calls that ended before it began.
+func (c *Client) Get(ctx context.Context, name string) (NameInfo, error) {
+	return expect[NameInfo](c.session.read(ctx, get{name}))
+}
+
+// List gives a page of the names in use that start with prefix and sort after after. Unless next
+// is empty there are more pages, even if this one has no names: pass it as after.
+func (c *Client) List(ctx context.Context, prefix, after string) (names []NameInfo, next string, err error) {
+	p, err := expect[page](c.session.read(ctx, list{prefix, after}))
+	if p.After != nil {
+		next = *p.After
+	}
+	return p.Names, next, err
+}
+
+// Validate says whether token holds the name now.
+func (c *Client) Validate(ctx context.Context, name string, token Token) (Validity, error) {
+	return expect[Validity](c.session.read(ctx, validate{name, token}))
+}
+
+// Revoke stops the renewals of the holder with token, or of all the name's holders if it is zero.
+// They may still believe, so the name is free only at their deadlines.
+func (c *Client) Revoke(ctx context.Context, name string, token Token) (Revocation, error) {
+	op := revoke{Name: name}
+	if token != 0 {
+		op.Token = &token
+	}
+	return expect[Revocation](c.session.write(ctx, op))
+}
+
+// Renew makes a detached lease last at least ttl from now (if zero, the TTL that it was granted),
+// and says until when it is safe.
+func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (Instant, error) {
+	r, firstSent, err := c.session.timedWrite(ctx, renew{lease, ttl})
+	done, err := expect[renewed](r, err)
+	if err != nil {
+		return 0, err
+	}
+	return believeUntil(firstSent, done.TTL), nil
+}
+
+// Release gives up a detached lease, or a ticket.
+func (c *Client) Release(ctx context.Context, handle Handle) error {
+	_, err := expect[released](c.session.write(ctx, release{handle}))
+	return err
+}
+
+// Transfer gives up a detached lease for a ticket.
+func (c *Client) Transfer(ctx context.Context, lease Handle) (Handle, error) {
+	op := transfer{lease, randomOpaque()}
+	done, err := expect[transferred](c.session.write(ctx, op))
+	if err != nil {
+		return Handle{}, err
+	}
+	return Handle{done.Ticket, op.TicketSecret}, nil
+}

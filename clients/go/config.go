@@ -1,0 +1,75 @@
+package tidelock
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/BurntSushi/toml"
+)
+
+// Config describes a cluster, and how patient to be with it. LoadConfig fills in all of it.
+type Config struct {
+	Sequencers []string      // Their client addresses, as host:port.
+	Replicas   int           // Answers are believed only with the votes of a majority of these.
+	MaxWait    time.Duration // The cluster's limit on one wait in line.
+	// When the file is replaced, the client moves to the new key and keeps its leases.
+	KeyFile string
+
+	// A call is retried for this long, and takes effect at most once however often it is sent.
+	RetryFor time.Duration
+	// Then the client asks the service to settle it: to give its result, or to bar it for ever
+	// (ErrNotExecuted). If that too has no answer for this long, the call ends as ErrUnknown.
+	ResolveFor time.Duration
+}
+
+// LoadConfig reads the cluster's tidelock.toml.
+func LoadConfig(file string) (Config, error) {
+	var cluster struct {
+		ClientKey  string `toml:"client_key"`
+		Replicas   []struct{}
+		Sequencers []struct {
+			ClientAddress string `toml:"client_address"`
+		}
+		Limits struct {
+			MaxWait time.Duration `toml:"max_wait"`
+		}
+	}
+	cluster.Limits.MaxWait = 24 * time.Hour
+	if _, err := toml.DecodeFile(file, &cluster); err != nil {
+		return Config{}, fmt.Errorf("tidelock: cannot use the configuration %s: %w", file, err)
+	}
+	config := Config{Replicas: len(cluster.Replicas), MaxWait: cluster.Limits.MaxWait,
+		KeyFile: cluster.ClientKey, RetryFor: 5 * time.Second, ResolveFor: 5 * time.Second}
+	if !filepath.IsAbs(config.KeyFile) {
+		config.KeyFile = filepath.Join(filepath.Dir(file), config.KeyFile)
+	}
+	for _, sequencer := range cluster.Sequencers {
+		config.Sequencers = append(config.Sequencers, sequencer.ClientAddress)
+	}
+	return config, nil
+}
+
+// resolve checks the configuration, and looks up the sequencers.
+func (c Config) resolve() (sequencers []netip.AddrPort, err error) {
+	if (c.Replicas != 3 && c.Replicas != 5 && c.Replicas != 7) || len(c.Sequencers) == 0 {
+		return nil, fmt.Errorf("the configuration has %d replicas and %d sequencers; "+
+			"a cluster has 3, 5 or 7, and at least 1", c.Replicas, len(c.Sequencers))
+	}
+	if c.MaxWait <= 0 || c.RetryFor <= 0 || c.ResolveFor <= 0 {
+		return nil, fmt.Errorf("MaxWait is %v, RetryFor %v and ResolveFor %v; all must be above zero",
+			c.MaxWait, c.RetryFor, c.ResolveFor)
+	}
+	for _, text := range c.Sequencers {
+		address, err := net.ResolveUDPAddr("udp", text)
+		if err != nil || address.Port == 0 {
+			return nil, fmt.Errorf("the sequencer %q is not a known host and a port, such as 10.0.0.20:7405", text)
+		}
+		sequencers = append(sequencers, unmapped(address.AddrPort()))
+	}
+	return sequencers, nil
+}
+
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

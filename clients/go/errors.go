@@ -1,0 +1,71 @@
+package tidelock
+
+import "fmt"
+
+// A Code says how a call failed. Test for one with errors.Is.
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// After any of these, the call has left nothing behind, and never will.
+const (
+	ErrBusy        Code = "busy"         // Others hold the name, or are ahead in line.
+	ErrGone        Code = "gone"         // The lease or ticket has ended, or the handle is wrong.
+	ErrRevoked     Code = "revoked"      // The lease runs to its deadline and no further.
+	ErrFull        Code = "full"         // One of the service's tables, or a quota, is at its limit.
+	ErrInvalid     Code = "invalid"      // A bad name, TTL, limit or value.
+	ErrDenied      Code = "denied"       // This client's key does not give the right to do that.
+	ErrRejected    Code = "rejected"     // The cluster does not accept this client's key or version.
+	ErrHistoryGone Code = "history_gone" // The changes that a watch needs next are forgotten.
+	ErrNotExecuted Code = "not_executed" // No answer in time. Calling again is safe.
+)
+
+const (
+	// ErrTooLate means that the grant took longer than its TTL to arrive. It is being released.
+	ErrTooLate Code = "too_late"
+	// ErrUnknown means that the call may have taken effect, or may yet. Until the client is closed
+	// it goes on asking, and gives back any lease or ticket that turns out to have been granted.
+	ErrUnknown Code = "unknown"
+)
+
+// An Error is what every call on a cluster fails with. If the call's context ended it, it also
+// wraps the context's error.
+type Error struct {
+	Code    Code
+	Message string    // For a person.
+	Busy    *NameInfo // Who is in the way, for an ErrBusy that did not wait.
+	cause   error
+}
+
+func (e *Error) Error() string        { return "tidelock: " + e.Message }
+func (e *Error) Is(target error) bool { return target == e.Code }
+func (e *Error) Unwrap() error        { return e.cause }
+
+var finalCodes = map[uint8]Code{failedInvalid: ErrInvalid, failedGone: ErrGone,
+	failedRevoked: ErrRevoked, failedFull: ErrFull, failedDenied: ErrDenied}
+
+// expect gives the result if it is a T, and otherwise the error that it stands for.
+func expect[T any](r result, err error) (T, error) {
+	wanted, ok := r.(T)
+	if err == nil && !ok {
+		err = errorOf(r)
+	}
+	return wanted, err
+}
+
+func errorOf(r result) error {
+	switch r := r.(type) {
+	case busy:
+		return &Error{Code: ErrBusy, Busy: &r.Name, Message: fmt.Sprintf(
+			"%s is busy: %d holding, %d waiting", r.Name.Name, r.Name.HolderCount, r.Name.WaiterCount)}
+	case historyGone:
+		return &Error{Code: ErrHistoryGone, Message: fmt.Sprintf("that history is gone: a watch can now "+
+			"resume after revisions %d to %d; start a new one, and list the names again", r.Earliest, r.Newest)}
+	case failed:
+		if code, final := finalCodes[r.Reason]; final {
+			return &Error{Code: code, Message: r.Message}
+		}
+		return &Error{Code: ErrUnknown, Message: r.Message}
+	}
+	return &Error{Code: ErrUnknown, Message: fmt.Sprintf("the service answered with an unexpected %T", r)}
+}

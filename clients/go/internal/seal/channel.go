@@ -1,0 +1,169 @@
+// Package seal is a client's end of the handshake and of the encryption in docs/protocol.md.
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/crypto/curve25519"
+)
+
+const (
+	MaxDatagram = 1452
+	MaxMessages = MaxDatagram - 64 // The most that one Seal takes.
+
+	version    = 1
+	prefixSize = 12
+	headerSize = prefixSize + 12 // With the nonce, of a datagram for a client.
+	grantSize  = 8 + 32
+)
+
+const (
+	kindRejection = iota
+	kindHello
+	kindWelcome
+	kindFromClient
+	kindToClient
+)
+
+var little = binary.LittleEndian
+
+// A session is what one handshake gave.
+type session struct {
+	key        Key
+	connection uint64
+	cipher     cipher.AEAD
+}
+
+// A Channel works with every sequencer, from one socket. It is not safe for concurrent use.
+type Channel struct {
+	private, public []byte
+	key             Key
+	welcome         cipher.AEAD
+	welcomed        bool // These two are about the present key.
+	rejected        bool
+
+	lastHello         uint64
+	settledHello      uint64   // Answers to this hello and earlier ones no longer count.
+	current, previous *session // Replies under the previous key may still be on their way.
+	sent              uint64   // Never reset: a later handshake may give the same key.
+	complaint         string
+}
+
+// NewChannel needs a private key and a number that are both random, and used nowhere else.
+func NewChannel(key Key, private [32]byte, lastHello uint64) *Channel {
+	c := &Channel{private: private[:], lastHello: lastHello}
+	c.public = must(curve25519.X25519(c.private, curve25519.Basepoint))
+	c.Rekey(key)
+	return c
+}
+
+// Rekey moves to a rotated key. The old one is used again only if the new one is rejected.
+func (c *Channel) Rekey(key Key) {
+	if key == c.key {
+		return
+	}
+	agreed := must(curve25519.X25519(c.private, key.sequencers[:]))
+	c.key, c.welcome = key, newCipher(derive(key, "welcome", append(agreed, c.public...)))
+	c.settledHello, c.welcomed, c.rejected = c.lastHello, false, false
+}
+
+func (c *Channel) Connected() bool  { return c.current != nil }
+func (c *Channel) Ready() bool      { return c.Connected() && (c.welcomed || c.rejected) }
+func (c *Channel) WantsHello() bool { return !c.welcomed || c.complaint != "" }
+
+// Complaint is why a sequencer says that it turned us away, if nothing authentic has come since.
+// Anyone could have forged it, so it may explain a silence but must not end a connection that works.
+func (c *Channel) Complaint() string { return c.complaint }
+
+// Hello makes a new hello. A sequencer drops copies.
+func (c *Channel) Hello() []byte {
+	c.lastHello++
+	hello := append(header(kindHello, c.lastHello, c.key), c.public...)
+	hello = append(hello, make([]byte, 12)...)
+	return append(hello, derive(c.key, "hello", hello)[:16]...)
+}
+
+// Seal makes a new datagram of messages. The channel must be Ready.
+func (c *Channel) Seal(messages []byte) []byte {
+	c.sent++
+	clear := little.AppendUint64(header(kindFromClient, c.current.connection, c.current.key), c.sent)
+	nonce := little.AppendUint64(make([]byte, 4), c.sent)
+	return append(clear, c.current.cipher.Seal(nil, nonce, messages, clear)...)
+}
+
+// Open takes any datagram, and returns its messages if it has some and is authentic.
+func (c *Channel) Open(datagram []byte) []byte {
+	if len(datagram) <= prefixSize || string(datagram[:2]) != "TL" {
+		return nil
+	}
+	kind, id := datagram[3], little.Uint64(datagram[4:])
+	awaited := c.settledHello < id && id <= c.lastHello
+	ours := c.Connected() && id == c.current.connection
+	switch {
+	case kind == kindRejection && (awaited || ours):
+		c.complaint = explain(datagram[prefixSize], datagram[2])
+		c.rejected = c.rejected || awaited
+	case kind == kindWelcome && awaited:
+		if grant := decrypt(c.welcome, datagram); len(grant) == grantSize {
+			c.previous, c.current = c.current, &session{c.key, little.Uint64(grant), newCipher(grant[8:])}
+			c.settledHello, c.welcomed, c.complaint = c.lastHello, true, ""
+		}
+	case kind == kindToClient && ours:
+		messages := decrypt(c.current.cipher, datagram)
+		if messages == nil && c.previous != nil {
+			messages = decrypt(c.previous.cipher, datagram)
+		}
+		if messages != nil {
+			c.complaint = ""
+		}
+		return messages
+	}
+	return nil
+}
+
+func explain(why, theirVersion byte) string {
+	const otherVersion, unknownEpoch = 1, 2
+	switch why {
+	case otherVersion:
+		return fmt.Sprintf("the cluster speaks wire version %d and this program speaks version %d; "+
+			"use a release that matches the cluster's", theirVersion, version)
+	case unknownEpoch:
+		return "the cluster does not accept this key: it comes from a cluster key that was retired, " +
+			"or that the servers do not have yet; ask an operator for a current one"
+	}
+	return "the cluster does not accept this key; check that it was made for the cluster at this address"
+}
+
+func header(kind byte, id uint64, key Key) []byte {
+	prefix := little.AppendUint64([]byte{'T', 'L', version, kind}, id)
+	return little.AppendUint32(little.AppendUint32(prefix, key.epoch), key.credential)
+}
+
+func derive(key Key, purpose string, context []byte) []byte {
+	mac := hmac.New(sha256.New, key.secret[:])
+	mac.Write(append([]byte(purpose+"\x00"), context...))
+	return mac.Sum(nil)
+}
+
+func newCipher(key []byte) cipher.AEAD { return must(cipher.NewGCM(must(aes.NewCipher(key)))) }
+
+func decrypt(with cipher.AEAD, datagram []byte) []byte {
+	if len(datagram) < headerSize {
+		return nil
+	}
+	plain, _ := with.Open(nil, datagram[prefixSize:headerSize], datagram[headerSize:], datagram[:headerSize])
+	return plain
+}
+
+// must is for calls that fail only on a key that ParseKey would have refused.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,58 @@
+package seal
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+
+	"golang.org/x/crypto/curve25519"
+)
+
+const keyLabel = "tidelock-principal-key-1:"
+
+// Key is a principal's key.
+type Key struct {
+	epoch, credential  uint32
+	secret, sequencers [32]byte
+}
+
+// ReadKey reads a key file, which must be closed to other users.
+func ReadKey(file string) (Key, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return Key{}, fmt.Errorf("cannot read the key file: %w", err)
+	}
+	if status, err := os.Stat(file); err == nil && status.Mode().Perm()&0o077 != 0 {
+		return Key{}, fmt.Errorf("the key file %s is open to other users; run: chmod 600 %[1]s", file)
+	}
+	key, err := ParseKey(string(text))
+	if err != nil {
+		return Key{}, fmt.Errorf("%s: %w", file, err)
+	}
+	return key, nil
+}
+
+// ParseKey parses the text of a key file.
+func ParseKey(text string) (Key, error) {
+	if strings.HasPrefix(text, "tidelock-cluster-key-") {
+		return Key{}, errors.New("this is the cluster key, which is for servers; a client needs a principal's key")
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimSpace(strings.TrimPrefix(text, keyLabel)))
+	in := bytes.NewReader(encoded)
+	epoch, _ := binary.ReadUvarint(in)
+	credential, _ := binary.ReadUvarint(in)
+	rest, _ := io.ReadAll(in)
+
+	if err == nil && strings.HasPrefix(text, keyLabel) && epoch|credential <= math.MaxUint32 && len(rest) == 64 {
+		if _, err := curve25519.X25519(rest[:32], rest[32:]); err == nil {
+			return Key{uint32(epoch), uint32(credential), *(*[32]byte)(rest), *(*[32]byte)(rest[32:])}, nil
+		}
+	}
+	return Key{}, errors.New("this is not a principal's key, or it is damaged; ask an operator for a new one")
+}

@@ -1,0 +1,194 @@
+package tidelock
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Go's timers stand still while the machine is suspended, so a lease looks at the clock this often.
+const longestNap = 100 * time.Millisecond
+
+// Standing says how far a lease can be relied on.
+type Standing string
+
+const (
+	Held Standing = "held"
+	// InDoubt is safe for now, but a quarter of the TTL is left or it was revoked. Wind down.
+	InDoubt Standing = "in_doubt"
+	// Lapsed is not safe. Lease time pauses in an outage, so a renewal may yet return it to Held,
+	// with the same token and no other holder in between.
+	Lapsed  Standing = "lapsed"
+	Lost    Standing = "lost"     // It has ended.
+	GivenUp Standing = "given_up" // It was released, transferred or detached.
+)
+
+// The service counts ttl from some moment after the request was first sent, on a clock that is not
+// ours. Belief ends first as long as the two differ by under 1% of the TTL and a millisecond.
+func believeUntil(firstSent Instant, ttl time.Duration) Instant {
+	return firstSent.Add(ttl - ttl/100 - time.Millisecond)
+}
+
+// A Lease is a name that was granted. Any goroutine may use it. Unless its renewal is manual, it is
+// kept until it is released, transferred or detached, or its client is closed.
+type Lease struct {
+	client *Client
+	handle Handle
+	ttl    time.Duration
+	over   context.Context // Ends with the lease, or the client.
+	stop   context.CancelFunc
+
+	mu      sync.Mutex
+	until   Instant
+	revoked bool
+	ending  Standing        // Empty until it is Lost or GivenUp.
+	spell   context.Context // For the present spell of being Held, or the last.
+	doubt   context.CancelFunc
+}
+
+func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
+	l := &Lease{client: c, handle: handle, ttl: ttl, until: until}
+	l.over, l.stop = context.WithCancel(c.open)
+	l.beginSpell()
+	if autoRenew {
+		go l.keepRenewing()
+	}
+	return l
+}
+
+// Token is for whatever the lease protects, which should refuse any token lower than one that it
+// has seen. Nothing else can stop a holder that was paused between a check and its next step.
+func (l *Lease) Token() Token { return l.handle.Token }
+
+// Context is cancelled as soon as the lease is anything but Held. That normally leaves a quarter of
+// the TTL to wind down. If the lease returns to Held, a later call gives a new context.
+func (l *Lease) Context() context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.review()
+	return spellContext{l.spell, l}
+}
+
+// A spellContext looks at the clock whenever it is asked. So a process that wakes from a pause
+// never sees it alive merely because the lease's own goroutine has yet to run.
+type spellContext struct {
+	context.Context
+	lease *Lease
+}
+
+func (c spellContext) Done() <-chan struct{} { c.lease.Standing(); return c.Context.Done() }
+func (c spellContext) Err() error            { c.lease.Standing(); return c.Context.Err() }
+
+// SafeUntil is the moment until which nobody else believes that they hold a conflicting lease, as
+// long as this machine's clock keeps within 1% of the service's rate. Renewals move it on.
+func (l *Lease) SafeUntil() Instant {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.until
+}
+
+// Safe is true before SafeUntil.
+func (l *Lease) Safe() bool { return l.SafeUntil() > Now() }
+
+// Standing says how the lease stands at this moment.
+func (l *Lease) Standing() Standing {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.review()
+}
+
+// Renew makes the lease last at least ttl from now (if zero, the TTL that it was granted). It never
+// shortens a lease, nor revives one that has expired.
+func (l *Lease) Renew(ctx context.Context, ttl time.Duration) error {
+	until, err := l.client.Renew(ctx, l.handle, ttl)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.review()
+	switch {
+	case l.ending != "":
+	case err == nil:
+		l.until = most(l.until, until)
+	case errors.Is(err, ErrRevoked):
+		l.revoked = true
+	case errors.Is(err, ErrGone):
+		l.end(Lost)
+	}
+	if l.review() == Held && l.spell.Err() != nil {
+		l.beginSpell()
+	}
+	return err
+}
+
+// Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
+func (l *Lease) Release(ctx context.Context) error { return l.client.Release(ctx, l.Detach()) }
+
+// Transfer gives the lease up, as Release does, for a one-use ticket. For one TTL the name is kept
+// for whoever passes that to Client.Redeem.
+func (l *Lease) Transfer(ctx context.Context) (Handle, error) {
+	return l.client.Transfer(ctx, l.Detach())
+}
+
+// Detach stops believing and renewing, and leaves the lease to whoever has the handle.
+func (l *Lease) Detach() Handle {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end(GivenUp)
+	return l.handle
+}
+
+func (l *Lease) end(how Standing) {
+	l.ending, l.until = how, least(l.until, Now())
+	l.stop()
+}
+
+// review returns the standing, and ends the spell unless that is Held.
+func (l *Lease) review() Standing {
+	now := Now()
+	if l.ending == "" && l.revoked && now >= l.until {
+		l.end(Lost)
+	}
+	if l.ending == "" && !l.revoked && now < l.until.Add(-l.ttl/4) {
+		return Held
+	}
+	l.doubt()
+	if l.ending != "" {
+		return l.ending
+	}
+	if now < l.until {
+		return InDoubt
+	}
+	return Lapsed
+}
+
+func (l *Lease) beginSpell() {
+	l.spell, l.doubt = context.WithCancel(l.over)
+	go func(spell context.Context) {
+		for l.sleepUntilLeft(l.ttl/4, spell) && l.Standing() == Held {
+		}
+	}(l.spell)
+}
+
+func (l *Lease) keepRenewing() {
+	for l.sleepUntilLeft(l.ttl*2/3, l.over) {
+		err := l.Renew(l.over, 0)
+		if errors.Is(err, ErrRevoked) {
+			return
+		}
+		if err != nil { // One that fails at once must not be repeated at once.
+			nap(l.ttl/20, nil, l.over.Done())
+		}
+	}
+}
+
+// sleepUntilLeft returns true when the lease is safe for no more than left, or false if ctx ends.
+func (l *Lease) sleepUntilLeft(left time.Duration, ctx context.Context) bool {
+	for ctx.Err() == nil {
+		early := l.SafeUntil().Sub(Now()) - left
+		if early <= 0 {
+			return true
+		}
+		nap(least(early, longestNap), nil, ctx.Done())
+	}
+	return false
+}

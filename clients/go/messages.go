@@ -1,0 +1,229 @@
+package tidelock
+
+import (
+	"reflect"
+	"time"
+)
+
+// The messages of docs/protocol.md. The order of fields and of alternatives is the wire format.
+// Those that callers see are in types.go.
+
+type (
+	toSequencer any
+	toClient    any
+	request     any
+	operation   any
+	result      any
+	notice      any
+)
+
+// A nil stands for a message that only operators use.
+var variants = map[reflect.Type][]any{
+	typeOf[toSequencer](): {call{}},
+	typeOf[toClient]():    {certificate{}, answer{}, refusal{}},
+	typeOf[request]():     {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}},
+	typeOf[operation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},
+		redeem{}, revoke{}, resolve{}},
+	typeOf[result](): {renewed{}, granted{}, grantedAll{}, queued{}, busy{}, released{},
+		transferred{}, Revocation{}, notExecuted{}, registered{}, farewell{}, NameInfo{}, page{},
+		Validity{}, failed{}, nil, nil, changes{}, historyGone{}},
+	typeOf[notice](): {yourTurn{}},
+}
+
+func typeOf[T any]() reflect.Type { return reflect.TypeOf((*T)(nil)).Elem() }
+
+// What a datagram holds.
+type (
+	call struct {
+		ID   uint64
+		Body string
+	}
+	answer struct {
+		Call uint64 // Zero for a notice.
+		Body string
+	}
+	refusal struct {
+		Call   uint64
+		Reason uint8
+	}
+	certificate struct {
+		View  view
+		Slot  uint64
+		Votes []vote
+	}
+	view struct {
+		Number      uint64
+		Leader      uint8
+		Incarnation opaque
+	}
+	vote struct {
+		Replica uint8
+		View    view
+		Slot    uint64
+		Digest  opaque
+	}
+)
+
+const (
+	refusedByStandby = 0
+	refusedOverRate  = 2
+)
+
+// provesSaved is true if the leader and a majority voted alike, in its view, for a log with its slot.
+func (c certificate) provesSaved(replicas int) bool {
+	voters := map[uint8]bool{}
+	for _, v := range c.Votes {
+		alike := v.View == c.View && v.Slot == c.Votes[0].Slot && v.Digest == c.Votes[0].Digest
+		if !alike || v.Slot < c.Slot || int(v.Replica) >= replicas {
+			return false
+		}
+		voters[v.Replica] = true
+	}
+	return len(voters) > replicas/2 && voters[c.View.Leader]
+}
+
+// Requests.
+type (
+	write struct {
+		Client, Number, Acknowledged uint64
+		Operation                    operation
+	}
+	register struct{ Nonce opaque }
+	goodbye  struct{ Client uint64 }
+	get      struct{ Name string }
+	list     struct{ Prefix, After string }
+	validate struct {
+		Name  string
+		Token Token
+	}
+	watch struct {
+		Prefix string
+		After  *Revision
+	}
+)
+
+// Operations, and their parts.
+type (
+	terms struct {
+		TTL   time.Duration
+		Limit uint16
+		Value string
+	}
+	member struct {
+		Name   string
+		Secret opaque
+	}
+	renew struct {
+		Lease Handle
+		TTL   time.Duration
+	}
+	acquire struct {
+		Name   string
+		Secret opaque
+		Terms  terms
+		Wait   time.Duration
+	}
+	acquireAll struct {
+		Members []member
+		Terms   terms
+	}
+	confirm  struct{ Place Handle }
+	release  struct{ Handle Handle }
+	transfer struct {
+		Lease        Handle
+		TicketSecret opaque
+	}
+	redeem struct {
+		Ticket Handle
+		Secret opaque
+		TTL    time.Duration
+		Value  string
+	}
+	revoke struct {
+		Name  string
+		Token *Token
+	}
+	resolve struct{}
+)
+
+// Results, and the notice.
+type (
+	renewed struct{ TTL time.Duration }
+	granted struct {
+		Token Token
+		TTL   time.Duration
+	}
+	grantedAll struct {
+		Tokens []Token
+		TTL    time.Duration
+	}
+	queued      struct{ Place Token }
+	busy        struct{ Name NameInfo }
+	released    struct{}
+	transferred struct{ Ticket Token }
+	notExecuted struct{}
+	registered  struct {
+		Client    uint64
+		IdleLimit time.Duration
+	}
+	farewell struct{}
+	page     struct {
+		Names []NameInfo
+		After *string
+	}
+	failed struct {
+		Reason  uint8
+		Message string
+	}
+	changes struct {
+		Changes []Change
+		Through Revision
+		More    bool
+	}
+	historyGone struct{ Earliest, Newest Revision }
+	yourTurn    struct{ Place Token }
+)
+
+const (
+	failedInvalid = iota
+	failedGone
+	failedRevoked
+	failedFull
+	failedDenied
+	failedTooManyInFlight
+	failedAcknowledged
+	failedUnknownClient
+)
+
+func failedAs(r result, reason uint8) bool {
+	f, ok := r.(failed)
+	return ok && f.Reason == reason
+}
+
+// handlesWon joins the secrets of op to the tokens of its result: the leases, place or ticket.
+func handlesWon(op operation, r result) (won []Handle) {
+	var secret opaque
+	switch op := op.(type) {
+	case acquire:
+		secret = op.Secret
+	case redeem:
+		secret = op.Secret
+	case transfer:
+		secret = op.TicketSecret
+	case confirm:
+		secret = op.Place.Secret
+	}
+	switch r := r.(type) {
+	case granted:
+		won = []Handle{{r.Token, secret}}
+	case queued:
+		won = []Handle{{r.Place, secret}}
+	case transferred:
+		won = []Handle{{r.Ticket, secret}}
+	case grantedAll:
+		for i, member := range op.(acquireAll).Members {
+			won = append(won, Handle{r.Tokens[i], member.Secret})
+		}
+	}
+	return won
+}

@@ -1,0 +1,223 @@
+package tidelock
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxInFlight      = 256 // Of writes, and likewise of reads.
+	pauseWhenTooMany = 10 * time.Millisecond
+	closingTime      = time.Second
+)
+
+// A session registers, numbers its writes so that each takes effect at most once, and acknowledges
+// their results.
+type session struct {
+	*connection
+	reading    chan struct{} // Holds one for each read in flight.
+	numbering  chan struct{} // Holds one while a write is registering, or waiting for room.
+	finished   chan struct{} // A signal that there may be room.
+	unfinished atomic.Int64  // Writes that close should wait for.
+
+	identityMu sync.Mutex // Also guards the fields of every identity.
+	identity   *identity  // Nil while it has none.
+}
+
+type identity struct {
+	registered
+	last, acknowledged uint64
+	done               map[uint64]bool // The finished writes above acknowledged.
+	lastSeen           Instant         // The service has heard from it at this time or later.
+}
+
+// A numbered write belongs to its identity for good: under another it could be executed twice.
+type numbered struct {
+	*identity
+	number    uint64
+	firstSent Instant // No copy left before this.
+}
+
+func newSession(c *connection) *session {
+	return &session{connection: c, reading: make(chan struct{}, maxInFlight),
+		numbering: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
+}
+
+func (s *session) read(ctx context.Context, r request) (result, error) {
+	retrying, cancel := context.WithTimeout(ctx, s.config.RetryFor)
+	defer cancel()
+	if enter(retrying, s.reading) {
+		defer func() { <-s.reading }()
+		if answer := s.call(retrying, r); answer != nil {
+			return answer, nil
+		}
+	}
+	return nil, s.silence(ctx, ErrNotExecuted)
+}
+
+func (s *session) write(ctx context.Context, op operation) (result, error) {
+	r, _, err := s.timedWrite(ctx, op)
+	return r, err
+}
+
+// timedWrite also says when op was first sent, which is what belief counts from.
+func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant, error) {
+	s.unfinished.Add(1)
+	defer s.unfinished.Add(-1)
+	retrying, cancel := context.WithTimeout(ctx, s.config.RetryFor)
+	defer cancel()
+	w, err := s.number(retrying)
+	if w == nil {
+		if err == nil {
+			err = s.silence(ctx, ErrNotExecuted)
+		}
+		return nil, 0, err
+	}
+
+	r := s.send(retrying, w, op)
+	if r == nil && ctx.Err() == nil {
+		resolving, cancel := context.WithTimeout(ctx, s.config.ResolveFor)
+		defer cancel()
+		r = s.send(resolving, w, resolve{})
+	}
+	switch r.(type) {
+	case nil:
+		s.inBackground(func() { s.settle(w, op) })
+		return nil, 0, s.silence(ctx, ErrUnknown)
+	case notExecuted:
+		return nil, 0, s.silence(ctx, ErrNotExecuted)
+	}
+	return r, w.firstSent, nil
+}
+
+// settle resolves a write whose caller has gone. Nobody knows of what it won, so that would block
+// its name until it expired.
+func (s *session) settle(w *numbered, op operation) {
+	r := s.send(context.Background(), w, resolve{})
+	if _, confirming := op.(confirm); confirming {
+		if _, waiting := r.(queued); waiting {
+			return // The place is the waiter's to give up.
+		}
+	}
+	s.giveBack(handlesWon(op, r)...)
+}
+
+func (s *session) giveBack(handles ...Handle) {
+	for _, handle := range handles {
+		op := release{handle}
+		s.inBackground(func() { _, _ = s.write(context.Background(), op) })
+	}
+}
+
+func (s *session) inBackground(work func()) {
+	s.unfinished.Add(1)
+	go func() {
+		defer s.unfinished.Add(-1)
+		work()
+	}()
+}
+
+// number returns nil if time ran out, or with an error if the service would not register us.
+func (s *session) number(ctx context.Context) (*numbered, error) {
+	if !enter(ctx, s.numbering) {
+		return nil, nil
+	}
+	defer func() { <-s.numbering }()
+	for ctx.Err() == nil && !isClosed(s.closed) {
+		w, isRegistered := s.nextNumber()
+		if w != nil {
+			return w, nil
+		}
+		if isRegistered {
+			nap(s.config.RetryFor, s.finished, ctx.Done())
+			continue
+		}
+		r := s.call(ctx, register{randomOpaque()})
+		if r == nil {
+			break
+		}
+		who, err := expect[registered](r, nil)
+		if err != nil {
+			return nil, err
+		}
+		s.identityMu.Lock()
+		s.identity = &identity{registered: who, done: map[uint64]bool{}, lastSeen: Now()}
+		s.identityMu.Unlock()
+	}
+	return nil, nil
+}
+
+func (s *session) nextNumber() (w *numbered, isRegistered bool) {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	who, now := s.identity, Now()
+	// A write under an identity that was evicted for idleness would end as unknown.
+	if who == nil || (who.last == who.acknowledged && now.Sub(who.lastSeen) > who.IdleLimit/2) {
+		return nil, false
+	}
+	if who.last-who.acknowledged >= maxInFlight {
+		return nil, true
+	}
+	who.last++
+	return &numbered{who, who.last, now}, true
+}
+
+// send sends op under w's number until it has a result, which finishes w. It is nil if it gave up.
+func (s *session) send(ctx context.Context, w *numbered, op operation) result {
+	for {
+		s.identityMu.Lock()
+		request := write{w.Client, w.number, w.acknowledged, op}
+		s.identityMu.Unlock()
+		r := s.call(ctx, request)
+		if r == nil {
+			return nil
+		}
+		if !failedAs(r, failedTooManyInFlight) {
+			s.finish(w, failedAs(r, failedUnknownClient))
+			return r
+		}
+		if !nap(pauseWhenTooMany, nil, ctx.Done()) {
+			return nil
+		}
+	}
+}
+
+func (s *session) finish(w *numbered, evicted bool) {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	for w.done[w.number] = true; w.done[w.acknowledged+1]; w.acknowledged++ {
+		delete(w.done, w.acknowledged+1)
+	}
+	w.lastSeen = most(w.lastSeen, w.firstSent)
+	if evicted && s.identity == w.identity {
+		s.identity = nil
+	}
+	nudge(s.finished)
+}
+
+// leave gives the writes in flight a moment to finish, and lets the service forget the identity.
+func (s *session) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), closingTime)
+	defer cancel()
+	for s.unfinished.Load() > 0 && nap(time.Millisecond, nil, ctx.Done()) {
+	}
+	s.identityMu.Lock()
+	who := s.identity
+	s.identityMu.Unlock()
+	if who != nil && ctx.Err() == nil {
+		s.call(ctx, goodbye{who.Client})
+	}
+	s.close()
+}
+
+// enter takes a place in a semaphore, unless ctx ends first.
+func enter(ctx context.Context, semaphore chan<- struct{}) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

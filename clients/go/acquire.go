@@ -78,16 +78,22 @@ func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*L
 	return only(leases, err)
 }
 
-func (c *Client) standInLine(ctx context.Context, place Handle, options Options) ([]*Lease, error) {
+func (c *Client) standInLine(ctx context.Context, place Handle, options Options) (leases []*Lease, err error) {
+	c.session.unfinished.Add(1)
+	defer c.session.unfinished.Add(-1)
 	turn, forget := c.session.awaitTurn(place.Token)
 	defer forget()
 	for nap(pollInterval, turn, ctx.Done()) && c.open.Err() == nil {
-		leases, stillQueued, err := c.ask(ctx, confirm{place}, options)
-		if unanswered := errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown); stillQueued == nil && !unanswered {
+		var stillQueued *Handle
+		leases, stillQueued, err = c.ask(ctx, confirm{place}, options)
+		if stillQueued == nil && !errors.Is(err, ErrNotExecuted) && !errors.Is(err, ErrUnknown) {
 			return leases, err
 		}
 	}
 	c.session.giveBack(place)
+	if errors.Is(err, ErrUnknown) {
+		return nil, &Error{Code: ErrUnknown, Message: err.(*Error).Message, cause: ctx.Err()}
+	}
 	return nil, waitIsOver(ctx)
 }
 

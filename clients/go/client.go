@@ -94,10 +94,20 @@ func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (In
 	return believeUntil(firstSent, done.TTL), nil
 }
 
-// Release gives up a detached lease, or a ticket.
+// Release gives up a detached lease, or a ticket. It goes ahead even if ctx has ended, which only
+// stops the wait for its result.
 func (c *Client) Release(ctx context.Context, handle Handle) error {
-	_, err := expect[released](c.session.write(ctx, release{handle}))
-	return err
+	done := make(chan error, 1)
+	c.session.inBackground(func() {
+		_, err := expect[released](c.session.write(context.Background(), release{handle}))
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return c.session.silence(ctx, ErrUnknown)
+	}
 }
 
 // Transfer gives up a detached lease for a ticket.

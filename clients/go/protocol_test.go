@@ -1,0 +1,155 @@
+package tidelock
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"os"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"tidelock/internal/seal"
+)
+
+// vectors gives a group of those in docs/protocol.md, by name.
+func vectors(group string) map[string]string {
+	page := must(os.ReadFile("../../docs/protocol.md"))
+	found := map[string]string{}
+	for _, line := range regexp.MustCompile(`(?m)^`+group+`\.(\w+) += (\S+)`).FindAllStringSubmatch(string(page), -1) {
+		found[line[1]] = line[2]
+	}
+	if len(found) == 0 {
+		panic("no vectors for " + group)
+	}
+	return found
+}
+
+func unhex(text string) []byte { return must(hex.DecodeString(text)) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func equal[T any](t *testing.T, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+func expectEncodings[T any](t *testing.T, group string, messages map[string]T) {
+	listed := vectors(group)
+	equal(t, len(messages), len(listed))
+	for name, message := range messages {
+		equal(t, hex.EncodeToString(encode(message)), listed[name])
+		equal(t, decodeEach[T](unhex(listed[name])), []T{message})
+	}
+}
+
+const ten = 10 * time.Second
+
+func TestRequestVectors(t *testing.T) {
+	const S, T = 0x1122334455667788, 0x99aabbccddeeff00
+	H, terms, after := Handle{300, S}, terms{ten, 1000, "v"}, Revision(5)
+	w := func(op operation) write { return write{Client: 7, Number: 3, Acknowledged: 2, Operation: op} }
+	expectEncodings(t, "request", map[string]request{
+		"renew":        w(renew{H, ten}),
+		"acquire":      w(acquire{"a", S, terms, time.Minute}),
+		"acquire_all":  w(acquireAll{[]member{{"a", S}, {"b", T}}, terms}),
+		"confirm":      w(confirm{H}),
+		"release":      w(release{H}),
+		"transfer":     w(transfer{H, T}),
+		"redeem":       w(redeem{H, T, ten, "v"}),
+		"revoke":       w(revoke{"a", &H.Token}),
+		"resolve":      w(resolve{}),
+		"register":     register{S},
+		"goodbye":      goodbye{7},
+		"get":          get{"a"},
+		"list":         list{Prefix: "a", After: "b"},
+		"validate":     validate{"a", 300},
+		"watch":        watch{"a", &after},
+		"watch_newest": watch{"a", nil},
+	})
+	expectEncodings(t, "to_sequencer", map[string]toSequencer{"call": call{9, "\x03\x01a"}})
+}
+
+func TestResultVectors(t *testing.T) {
+	holder := Holder{Token: 300, Remaining: ten, Limit: 1000, Revoked: true, Value: "v"}
+	lease, after := NameInfo{Name: "a", HolderCount: 1, WaiterCount: 2, Holders: []Holder{holder}}, "b"
+	change := Change{Revision: 5, Kind: Transferred, Name: "a", Token: 301, Replaces: 300, Value: "v"}
+	expectEncodings(t, "result", map[string]result{
+		"renewed":      renewed{ten},
+		"granted":      granted{300, ten},
+		"granted_all":  grantedAll{[]Token{300, 301}, ten},
+		"queued":       queued{300},
+		"busy":         busy{lease},
+		"released":     released{},
+		"transferred":  transferred{300},
+		"revoked":      Revocation{2, ten},
+		"not_executed": notExecuted{},
+		"registered":   registered{7, 5 * time.Minute},
+		"farewell":     farewell{},
+		"lease":        lease,
+		"page":         page{[]NameInfo{lease}, &after},
+		"validity":     Validity{true, ten},
+		"failed":       failed{failedUnknownClient, "no"},
+		"changes":      changes{[]Change{change}, 6, true},
+		"history_gone": historyGone{Earliest: 5, Newest: 6},
+	})
+	expectEncodings(t, "notice", map[string]notice{"your_turn": yourTurn{300}})
+	expectEncodings(t, "to_client", map[string]toClient{"answer": answer{9, "\x05"}, "refusal": refusal{9, refusedOverRate}})
+	for name, text := range vectors("malformed") {
+		if _, ok := decode[result](unhex(text)); ok {
+			t.Error("accepted", name)
+		}
+	}
+}
+
+func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
+	answered := func(before string) bool {
+		c := &connection{config: Config{Replicas: 3}, lastCall: 8}
+		p := c.begin("")
+		c.onMessages(netip.AddrPort{}, unhex(before+vectors("to_client")["answer"]), Now())
+		return len(p.answer) == 1
+	}
+	equal(t, answered(""), false)
+	for _, proof := range vectors("proof") {
+		equal(t, answered(proof), true)
+		for name, noProof := range vectors("no_proof") {
+			if answered(noProof) || answered(proof+noProof) {
+				t.Error("believed", name)
+			}
+		}
+	}
+}
+
+func TestBeliefAndHandleVectors(t *testing.T) {
+	for ttl, nanoseconds := range vectors("belief") {
+		equal(t, fmt.Sprint(believeUntil(0, must(time.ParseDuration(ttl+"ms")))), nanoseconds)
+	}
+	equal(t, must(ParseHandle(vectors("handle")["text"])), Handle{300, 0xff})
+}
+
+func TestHandshakeVectors(t *testing.T) {
+	v := vectors("seal")
+	channel := seal.NewChannel(must(seal.ParseKey(v["key_file"])), *(*[32]byte)(bytes.Repeat([]byte{1}, 32)), 999)
+	equal(t, channel.Hello(), unhex(v["hello"]))
+	channel.Open(unhex(v["rejection"]))
+	equal(t, strings.Contains(channel.Complaint(), "retired"), true)
+	channel.Open(unhex(v["welcome"]))
+	equal(t, channel.Seal([]byte("ping")), unhex(v["from_client"]))
+	equal(t, string(channel.Open(unhex(v["to_client"]))), "pong")
+	for i := range unhex(v["to_client"]) {
+		damaged := unhex(v["to_client"])
+		damaged[i] ^= 1
+		equal(t, channel.Open(damaged), nil)
+		equal(t, channel.Open(damaged[:i]), nil)
+	}
+}

@@ -1,0 +1,11 @@
+tidelock_test(protocol tidelock_api)
+target_compile_definitions(protocol_test PRIVATE PROTOCOL="${PROJECT_SOURCE_DIR}/docs/protocol.md")
+
+# For ./run, which also needs Go and Python.
+foreach(program contender contest with_cluster)
+  add_executable(${program} ${program}.cc)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE tidelock_api tidelock_server)
+  target_compile_definitions(${program} PRIVATE TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>")
+  add_dependencies(${program} tidelock)
+endforeach()

@@ -1,0 +1,191 @@
+// One script of faults for the clients in all languages, which compete on a real cluster.
+// usage: contest COMMAND...
+//
+// Each command is a contender. For ever, and for each of the names contest/0 to contest/7, it waits
+// for a lease of 300 ms, holds it, and then releases it, or transfers and redeems it, or believes
+// in it until it expires. It gives up on calls early, so that many are resolved. It also watches
+// those names from the first revision. It prints these lines, and any other is a failure:
+//
+//   belief NAME TOKEN FROM UNTIL     in nanoseconds of CLOCK_BOOTTIME
+//   change REVISION KIND NAME TOKEN
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <list>
+#include <set>
+#include <thread>
+
+#include "base/error.h"
+#include "clients/stage.h"
+#include "net/clock.h"
+
+namespace tidelock::clients {
+namespace {
+
+using server::Member;
+
+constexpr std::size_t kBeliefsAfterEachFault = 10;
+constexpr net::Weather kUsual{.loss_percent = 1};
+constexpr net::Weather kStorm{
+    .loss_percent = 15, .loss_run = 2, .duplicate_percent = 5, .reorder_percent = 5};
+
+struct Belief {
+  std::string name;
+  std::uint64_t token = 0;
+  std::int64_t from = 0;
+  std::int64_t until = 0;
+  std::string_view holder;
+
+  friend auto operator<=>(const Belief&, const Belief&) = default;
+};
+
+struct Contender {
+  Contender(std::string its_command, const config::Path& log)
+      : command(std::move(its_command)),
+        process(server::Process::spawn({"/bin/sh", {"-c", "exec " + command}, log}, tether)),
+        output(log) {}
+
+  void read_on() {
+    unread.append(std::istreambuf_iterator<char>(output), {});
+    std::vector<std::string> lines = absl::StrSplit(unread, '\n');
+    for (std::size_t i = 0; i + 1 < lines.size(); ++i) {
+      const std::vector<std::string> words = absl::StrSplit(lines[i], ' ');
+      if (words.size() == 5 && words[0] == "belief") {
+        beliefs.push_back(
+            {words[1], std::stoull(words[2]), std::stoll(words[3]), std::stoll(words[4]), command});
+      } else if (words.size() == 5 && words[0] == "change") {
+        changes.push_back(lines[i]);
+      } else {
+        throw Error("{} says: {}", command, unread);
+      }
+    }
+    unread = lines.back();
+  }
+
+  std::string command;
+  server::Tether tether;
+  server::Process process;
+  std::ifstream output;
+  std::string unread;
+  std::vector<Belief> beliefs;
+  std::vector<std::string> changes;
+};
+
+class Contest : Stage {
+ public:
+  void enter(const std::string& command) {
+    contenders_.emplace_back(command, folder.path() / fmt::format("{}.out", contenders_.size()));
+  }
+
+  void run() {
+    cluster.set_weather(kUsual);
+    all_get_through("1% loss");
+    cluster.set_weather(kStorm);
+    all_get_through("15% loss, duplication and reordering");
+    cluster.set_weather(kUsual);
+    strike(&Contest::sequencer, "the sequencer");
+    strike(&Contest::leader, "the leader");
+
+    for (const Contender& contender : contenders_) {
+      contender.process.signal(SIGSTOP);
+      std::this_thread::sleep_for(1s);
+      contender.process.signal(SIGCONT);
+      all_get_through("a pause of " + contender.command);
+    }
+
+    const std::vector members = server::members_of(cluster.config());
+    for (const Member member : members) cluster.kill(member);
+    std::this_thread::sleep_for(1s);
+    for (const Member member : members) cluster.start(member);
+    all_get_through("the death of every server");
+
+    await_health();
+    const std::string rotate = fmt::format("'{}' rotate-principal default '{}' --grace 1s >&-",
+                                           TIDELOCK_PROGRAM, cluster.config().client_key.string());
+    if (std::system(rotate.c_str()) != 0) throw Error("this failed: {}", rotate);
+    std::this_thread::sleep_for(2s);
+    all_get_through("a new key");
+
+    judge_beliefs();
+    judge_watches();
+  }
+
+ private:
+  Member sequencer() { return server::sequencer_member(*await_health().active_sequencer()); }
+  Member leader() { return server::replica_member(*await_health().leader()); }
+
+  void strike(Member (Contest::*choose)(), const std::string& whom) {
+    Member victim = (this->*choose)();
+    cluster.kill(victim);
+    all_get_through("the death of " + whom);
+    cluster.start(victim);
+
+    victim = (this->*choose)();
+    cluster.pause(victim);
+    all_get_through("a pause of " + whom);
+    cluster.resume(victim);
+  }
+
+  void all_get_through(const std::string& fault) {
+    const std::int64_t since = net::now_counting_suspend().time_since_epoch().count();
+    const auto is_new = [since](const Belief& belief) { return belief.from > since; };
+    const Instant limit = net::now() + 60s;
+    for (Contender& contender : contenders_) {
+      const std::size_t seen = contender.changes.size();
+      while (
+          std::cmp_less(std::ranges::count_if(contender.beliefs, is_new), kBeliefsAfterEachFault) ||
+          contender.changes.size() == seen) {
+        if (net::now() > limit) throw Error("{} did not get through {}", contender.command, fault);
+        std::this_thread::sleep_for(50ms);
+        contender.read_on();
+      }
+    }
+    fmt::print("all got through {}\n", fault);
+  }
+
+  // Each belief in a name ends before any with a higher token begins.
+  void judge_beliefs() const {
+    std::multiset<Belief> beliefs;
+    for (const Contender& one : contenders_) beliefs.insert(one.beliefs.begin(), one.beliefs.end());
+    const Belief* last = nullptr;
+    for (const Belief& next : beliefs) {
+      if (next.until <= next.from) continue;  // It was paused from the start.
+      if (last != nullptr && last->name == next.name &&
+          (last->until > next.from || last->token == next.token)) {
+        throw Error("{}: {} believed in token {} for {} ns after {} began to believe in {}",
+                    next.name, last->holder, last->token, last->until - next.from, next.holder,
+                    next.token);
+      }
+      last = &next;
+    }
+    fmt::print("{} beliefs, and none overlap\n", beliefs.size());
+  }
+
+  void judge_watches() const {
+    const Contender& first = contenders_.front();
+    for (const Contender& other : contenders_) {
+      const auto [one, two] = std::ranges::mismatch(first.changes, other.changes);
+      if (one == first.changes.end() || two == other.changes.end()) continue;
+      throw Error("{} saw '{}' where {} saw '{}'", first.command, *one, other.command, *two);
+    }
+    fmt::print("{} changes, and all watchers agree\n", first.changes.size());
+  }
+
+  std::list<Contender> contenders_;
+};
+
+}  // namespace
+}  // namespace tidelock::clients
+
+int main(int argc, char** argv) try {
+  if (argc < 2) throw tidelock::Error("usage: contest COMMAND...");
+  tidelock::clients::Contest contest;
+  for (int i = 1; i < argc; ++i) contest.enter(argv[i]);
+  contest.run();
+} catch (const tidelock::Error& error) {
+  fmt::print(stderr, "contest: {}\n", error.what());
+  return 1;
+}

@@ -1,0 +1,180 @@
+// The test vectors in docs/protocol.md, which the Go and Python clients check too.
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <fstream>
+#include <map>
+
+#include "client/holding.h"
+#include "seal/gate.h"
+#include "seal/handshake.h"
+#include "seal/key_file.h"
+#include "tidelock/types.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+namespace {
+
+using seal::bytes_of;
+template <class T>
+using Named = std::map<std::string, T>;
+
+// Those whose names start with `group` and a dot, by the rest of their names.
+Named<std::string> vectors(const std::string& group) {
+  Named<std::string> found;
+  std::ifstream page(PROTOCOL);
+  for (std::string line; std::getline(page, line);) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ', absl::SkipEmpty());
+    if (words.size() < 3 || words[1] != "=" || !words[0].starts_with(group + ".")) continue;
+    found[words[0].substr(group.size() + 1)] = words[2];
+  }
+  EXPECT_FALSE(found.empty()) << group;
+  return found;
+}
+
+std::string hex(ByteView bytes) { return absl::BytesToHexString(std::string(bytes)); }
+
+template <class T>
+void expect_encodings(const std::string& group, const Named<T>& messages) {
+  Named<std::string> listed = vectors(group);
+  EXPECT_EQ(listed.size(), messages.size());
+  for (const auto& [name, message] : messages) {
+    const Bytes bytes = wire::encode(message);
+    EXPECT_EQ(listed[name], hex(bytes)) << group << "." << name << " = " << hex(bytes);
+    EXPECT_EQ(wire::encode(wire::decode<T>(bytes).value()), bytes);
+  }
+}
+
+constexpr Secret kS{0x1122334455667788};
+constexpr Secret kT{0x99aabbccddeeff00};
+constexpr Handle kH{{300}, kS};
+
+TEST(Protocol, Requests) {
+  const auto write = [](Operation operation) { return Write{{7}, {3}, {2}, std::move(operation)}; };
+  const Terms terms{10s, 1000, "v"};
+  expect_encodings<Request>("request",
+                            {{"renew", write(Renew{kH, 10s})},
+                             {"acquire", write(Acquire{"a", kS, terms, 1min})},
+                             {"acquire_all", write(AcquireAll{{{"a", kS}, {"b", kT}}, terms})},
+                             {"confirm", write(Confirm{kH})},
+                             {"release", write(Release{kH})},
+                             {"transfer", write(Transfer{kH, kT})},
+                             {"redeem", write(Redeem{kH, kT, 10s, "v"})},
+                             {"revoke", write(Revoke{"a", Token{300}})},
+                             {"resolve", write(Resolve{})},
+                             {"register", Register{{kS.value}}},
+                             {"goodbye", Goodbye{{7}}},
+                             {"get", Get{"a"}},
+                             {"list", List{"a", "b"}},
+                             {"validate", Validate{"a", {300}}},
+                             {"watch", Watch{"a", Revision{5}}},
+                             {"watch_newest", Watch{"a"}}});
+}
+
+TEST(Protocol, Results) {
+  const Lease lease{"a", 1, 2, {{{300}, 10s, 1000, false, true, "v"}}};
+  const Change change{{5}, Change::Kind::kTransferred, "a", {301}, {300}, "v"};
+  expect_encodings<Result>("result", {{"renewed", Renewed{10s}},
+                                      {"granted", Granted{{300}, 10s}},
+                                      {"granted_all", GrantedAll{{{300}, {301}}, 10s}},
+                                      {"queued", Queued{{300}}},
+                                      {"busy", Busy{lease}},
+                                      {"released", Released{}},
+                                      {"transferred", Transferred{{300}}},
+                                      {"revoked", Revoked{2, 10s}},
+                                      {"not_executed", NotExecuted{}},
+                                      {"registered", Registered{{7}, 5min}},
+                                      {"farewell", Farewell{}},
+                                      {"lease", lease},
+                                      {"page", Page{{lease}, "b"}},
+                                      {"validity", Validity{true, 10s}},
+                                      {"failed", Failed{Failed::Reason::kUnknownClient, "no"}},
+                                      {"changes", Changes{{change}, {6}, true}},
+                                      {"history_gone", HistoryGone{{5}, {6}}}});
+  expect_encodings<Notice>("notice", {{"your_turn", YourTurn{{300}}}});
+}
+
+TEST(Protocol, MalformedResultsAreRefused) {
+  for (const auto& [name, text] : vectors("malformed")) {
+    EXPECT_FALSE(wire::decode<Result>(absl::HexStringToBytes(text))) << name;
+  }
+}
+
+TEST(Protocol, Messages) {
+  using namespace nopaxos;
+  expect_encodings<ToSequencer>("to_sequencer", {{"call", Call{{9}, "\x03\x01\x61"}}});
+  expect_encodings<ToClient>("to_client", {{"answer", Answer{{9}, "\x05"}},
+                                           {"refusal", Refusal{{9}, Refusal::Reason::kOverRate}}});
+}
+
+TEST(Protocol, OnlyTheLeaderAndAMajorityProveASlotSaved) {
+  for (const std::string group : {"proof", "no_proof"}) {
+    for (const auto& [name, text] : vectors(group)) {
+      const auto message = wire::decode<nopaxos::ToClient>(absl::HexStringToBytes(text)).value();
+      EXPECT_EQ(std::get<nopaxos::Certified>(message).certificate.proves_saved({.replicas = 3}),
+                group == "proof")
+          << name;
+    }
+  }
+}
+
+TEST(Protocol, BeliefsAndHandles) {
+  for (const auto& [ttl, nanoseconds] : vectors("belief")) {
+    EXPECT_EQ(client::believe_until({}, std::stoi(ttl) * 1ms) - Instant{},
+              std::stoll(nanoseconds) * 1ns);
+  }
+  EXPECT_EQ(vectors("handle")["text"], (tidelock::Handle{300, 0xff}.text()));
+}
+
+TEST(Protocol, ARealGateTakesPartInTheHandshake) {
+  using namespace seal;
+  const auto filled = [](char byte) { return *peek<Key>(Bytes(sizeof(Key), byte)); };
+  Named<std::string> listed = vectors("seal");
+  const auto expect = [&](const std::string& name, const std::string& text) {
+    EXPECT_EQ(listed[name], text) << "seal." << name << " = " << text;
+  };
+  const Keyring keyring{.keys = {{.epoch = 2, .secret = filled(2)}}, .current = 2};
+  const PrincipalKey key = keyring.issue({3});
+  expect("key_file", to_text(key).substr(0, to_text(key).find('\n')));
+
+  const KeyPair pair(filled(1));
+  const Key welcome = welcome_key(key.secret, *pair.agree(key.sequencers), pair.public_key());
+  expect("welcome_key", hex(bytes_of(welcome)));
+  Hello hello{{.kind = Kind::kHello, .id = 1000}, 2, 3};
+  hello.client = std::bit_cast<decltype(hello.client)>(pair.public_key());
+  hello.proof = hello_proof(key.secret, hello);
+  expect("hello", hex(bytes_of(hello)));
+
+  Gate gate(keyring);
+  Bytes plain, granted;
+  const ByteView answer = std::get<Welcome>(gate.open(bytes_of(hello), "here", {}, plain)).datagram;
+  ASSERT_TRUE(decrypt(welcome, peek<ToClientHeader>(answer)->nonce, sizeof(ToClientHeader), answer,
+                      granted));
+  expect("grant", hex(granted));
+  const Grant grant = *peek<Grant>(granted);
+
+  const auto sealed = [](const Key& with, seal::Nonce nonce, const auto& header, ByteView text) {
+    Bytes datagram;
+    encrypt(with, nonce, bytes_of(header), text, datagram);
+    return datagram;
+  };
+  const Prefix ours{.kind = Kind::kFromClient, .id = grant.connection.value};
+  const Bytes call = sealed(grant.key, {.counter = 1}, FromClientHeader{ours, 2, 3, 1}, "ping");
+  expect("from_client", hex(call));
+  EXPECT_EQ(std::get<FromClient>(gate.open(call, "here", {}, plain)).messages, "ping");
+
+  // A gate draws its nonces, so these two have chosen ones.
+  ToClientHeader header{{.kind = Kind::kWelcome, .id = 1000}, {kSequencerLanes, 1}};
+  expect("welcome", hex(sealed(welcome, header.nonce, header, granted)));
+  header = {{.kind = Kind::kToClient, .id = ours.id}, {kSequencerLanes, 2}};
+  expect("to_client", hex(sealed(grant.key, header.nonce, header, "pong")));
+
+  Gate stranger(Keyring::generate());
+  expect("rejection",
+         hex(std::get<Dropped>(stranger.open(bytes_of(hello), "here", {}, plain)).rejection));
+}
+
+}  // namespace
+}  // namespace tidelock::leases

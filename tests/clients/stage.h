@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdlib>
+
+#include "server/local_cluster.h"
+#include "support/temp_folder.h"
+
+namespace tidelock::clients {
+
+// A real cluster, which the commands that we run find through their environment.
+struct Stage {
+  Stage() {
+    ::setenv("TIDELOCK_CONFIG", cluster.config_file().c_str(), 1);
+    ::setenv("TIDELOCK_PROGRAM", TIDELOCK_PROGRAM, 1);
+    await_health();
+  }
+
+  server::ClusterStatus await_health() {
+    return cluster.await(&server::ClusterStatus::healthy, 60s);
+  }
+
+  [[nodiscard]] config::Config small_config() const {
+    config::Config config = server::LocalCluster::scratch_config(folder.path());
+    config.layout.segment_bytes = 256 << 10;
+    config.doors = 2;
+    return config;
+  }
+
+  support::TempFolder folder;
+  server::LocalCluster cluster{
+      folder.path() / "tidelock.toml", small_config(), {TIDELOCK_PROGRAM, true}};
+};
+
+}  // namespace tidelock::clients

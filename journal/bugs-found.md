@@ -1,4 +1,6 @@
-# Bugs that the simulator found
+# Bugs that the tests found
+
+## By the simulator
 
 None of these broke a safety promise; all but the last stopped or slowed the service. A seed means
 something only at the commit that it failed on, a little before the fix, and 11473, 9471 and 8687 were
@@ -17,7 +19,7 @@ stories, each of which fails when its fix is taken out.
 | 121519 | After a flood, a healthy but slow group never worked off its queue. | Every retry joined the queue behind its own first copy. 200 calls became 2,325 requests in the story that now tests it, and 297 after the fix. | Behind a backlog, a copy of a waiting request is dropped (0851ccc). |
 | 310 | For one turn, a replica reported a state that its log no longer led to. Nothing used it. | A fetched snapshot was taken in after the executor's turn. | It is taken in before (24eecc1). |
 
-## Failures that were the simulator's fault
+### Failures that were the simulator's fault
 
 Each of these changed the test and not the system, so each is a limit on what the sweep shows.
 
@@ -29,3 +31,9 @@ Each of these changed the test and not the system, so each is a limit on what th
   a bad spell, a failover can take seconds**.
 - With a 500 ms disk and a 2 KB queue the workload was an overload, and one call was refused for 10 s
   (seed 1000597). That trial now runs without the workload. Admission under overload is not fair.
+
+## By the audit
+
+| symptom | cause | fix |
+|---|---|---|
+| A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |

@@ -100,11 +100,15 @@ func expireEarly(h History) History {
 	return calls.changing(release, func(e *Event) { e.Outcome = "gone" })
 }
 
-// The second grant that some watcher was told of, if there was a third.
+// Of the grants that their callers know of, the second that some watcher was told of before a third.
 func secondChange(h History) *Event {
+	known := map[uint64]bool{}
+	for _, grant := range knownGrants(h) {
+		known[grant.Token] = true
+	}
 	told := map[string]History{}
 	third := h.all("change").first(func(e *Event) bool {
-		if e.Holders != nil {
+		if e.Holders != nil && known[e.Token] {
 			told[e.Watcher] = append(told[e.Watcher], e)
 		}
 		return len(told[e.Watcher]) == 3

@@ -1,0 +1,88 @@
+# The audit
+
+The simulator and the bench's checker were written alongside the system, and the simulator's
+reference is the lease machine itself. The [audit](../tests/audit/README.md) is a second opinion on
+[the promises](../docs/guarantees.md), from outside. Its model was written from `docs/leases.md` and the
+public headers; where they were silent (what a refusal shows, whether a ticket has its own token), the
+command line was asked. The check of elections, and the rule against asking twice, were added later
+with those features. All runs on one machine shared it with other work, at a load of 40 to 90 on 32 cores.
+
+## On one machine
+
+62 seeds at several commits, 10 of them with a background load of 25,000 operations a second offered,
+and 14 confined to two busy cores:
+
+| | |
+|---|---|
+| calls recorded and checked | 7.8 million |
+| of those, unknown; not executed | 1.0 million; 0.9 million |
+| spans of belief | 727,000 |
+| faults, each kind about as often as any other | 6,992 |
+| replicas that stopped on a full disk, and said so | 290 |
+| demands for progress, all met | 4,150; the slowest in 2.4 s |
+
+The first 45 of them were checked before the rule that made the finding below, and the first 35 had no
+watchers. Only the last 12 had the two faults that the deliberate bugs called for.
+
+`Failover.WithTwentyThousand…` had 24,000 calls unanswered when the session changed, and the old
+sequencer counted 27,000 to 45,000 requests, resolutions included. Its stamps then reached every replica
+again. The five journals were equal up to the entry that opened the new session. In four runs, 24,000,
+23,282, 23,252 and 18,482 calls were granted, once each; the rest were not executed, and left nothing.
+
+## On eight virtual machines
+
+Five replicas, two sequencers with a controller each, and one machine for all clients, at an MTU of
+1500, with 10,000 operations a second offered in the background. A loss of power killed the programs
+and dropped their unsynced writes. It spared memory-backed files, so each case was run both with the
+marker kept and with it removed, as a reboot would. The checker allowed no drift.
+
+| run | faults | calls | verdict |
+|---|---|---|---|
+| 1 | power lost on one, two and five replicas, and on the sequencers; 1% loss; four partitions, one of them one-way and one with no majority; dates moved by up to 15 days; a replica's machine replaced by an empty one | 682,093 | passed, until a stricter rule made the finding |
+| 2 | the same kinds after the fix, with disks capped at 300 operations a second for the power cuts to all | 523,072 | passed |
+| 3 | two power cuts to all five, with disks capped at 20 | 22,733 | passed |
+
+No replica whose marker was kept found its disk behind it.
+
+## The finding
+
+**A wait could report that it had done nothing, after it had held the lease.** A waiter that hears of
+its grant too late, or never hears the answer to its confirmation, gives the lease back and rejoins the
+line. If the wait then ran out, the call ended as `kBusy` or `kNotExecuted`, which promise that nothing
+was left behind. In run 1, 29 of 18,354 waits did so, and one's lease was still refusing others 140 ms
+after its call had ended. Nobody believed in those leases, so P6 held, but P4 did not. Such a wait now
+ends as `kTooLate` or `kUnknown` (0667674).
+
+The first checker missed it, because it excused every wait as unclear. It showed once that excuse was
+counted, to see how much it was hiding. Nothing was found in replication or storage.
+
+## Can it fail?
+
+Every run ends by rejecting doctored copies of its own history. That tests the checker but not the
+faults, so eight of the bugs in `tests/mutants` were also built into real programs, for one seed each:
+
+| deliberate bug | first faults, 8 rounds | with two more, 4 rounds |
+|---|---|---|
+| `belief-from-reply`, `snapshots-without-results` | caught | |
+| `vote-before-sync`, `vote-after-wipe`, `trust-after-power-cut` | missed | caught |
+| `no-undo`, `snapshot-of-speculation`, `best-log-ignores-views` | missed | not tried |
+
+So random faults alone were weak. A sync takes a millisecond, so disks are now slowed before all five
+die; and a forgetful replica is now stranded on purpose with the two that missed its writes. The last
+three need a precise order of events, and are left to the simulator.
+
+The real power cuts had the same weakness. A build that votes before it syncs **passed** two of them
+at 300 disk operations a second, and lost saved leases only at 20. That is why there is a run 3, and
+why runs 1 and 2 say little about the order of votes and syncs.
+
+One forgery was itself at fault, once: it hid from a watcher a grant that nobody else knew of, which
+no check could notice. It now picks one that its caller saw.
+
+## Choices
+
+- **Unclear calls are not left open.** The usual way gives them no end, and the search can grow
+  exponentially with the open calls; here one call in eight is unknown. That was reasoned, not tried.
+  A grant that somebody saw ends when it was first seen, and the rest become doubts in the model.
+  Checking run 1, forgeries and all, took 17 s.
+- **Expiry is the model's free choice,** at any time after the deadline in real time, since lease
+  time may pause. So the model catches early expiry, and only the census catches none at all.

@@ -37,3 +37,6 @@ Each of these changed the test and not the system, so each is a limit on what th
 | symptom | cause | fix |
 |---|---|---|
 | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
+- Seed 1088903 broke "a digest covers the log before it". A replica had written on top of its own log
+  in the turn before it noticed a fetched snapshot, and the checker assumed the snapshot's. Recovery
+  drops such entries. With only the checker corrected, that seed passes.

@@ -1,0 +1,26 @@
+# What the simulator has shown
+
+**A million seeds have not been run yet.** One core runs about 24 seeds a second, each about four
+simulated seconds, so a million take an hour on twelve idle cores:
+`build/tidelock-sim --count 1000000`. These runs were on a busy machine, with mimalloc preloaded.
+
+| commit | seeds | result |
+|---|---|---|
+| 0851ccc | 120,000, from 1,000,000 | 6 failed. Five ran out of time with a slow disk in a bare majority, under a load that the trial no longer has, and one was a mistake in the checker. See `bugs-found.md`. |
+| 90d1b4e | 60,000, from 3,000,000 | None failed. |
+
+The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
+mimalloc together gave only 1.35 times, so neither is part of the build.
+
+## Deliberate bugs
+
+At ae5e9a1, `make mutants` caught all 21. Stories caught 19, and seeds 1 to 2,000 caught 18. The
+seeds missed these, which shows where random search is weak:
+
+- `no-confirming-round` and `verified-by-any-view`. Losing a write through either takes a long chain
+  of well-timed faults. A story catches each, and `spec/` searches such chains exhaustively.
+- `time-from-last-reading`. The real sequencer never stamps backwards, so its story writes the log by
+  hand.
+
+Apart from those, the rarest first showed at seeds 455 (`start-view-when-normal`) and 337
+(`best-log-ignores-views`).

@@ -99,7 +99,8 @@ TEST_P(Job, WaitsItsTurnKnowsItsTokenOutlastsItsTtlAndReleases) {
 
   Shell wrapper =
       run("--ttl 2s", "echo $TIDELOCK_TOKEN; echo $TIDELOCK_NAME $(id -u); sleep 3; exit 42");
-  ASSERT_TRUE(eventually([&] { return client->get("job").wait()->waiter_count == 1; }));
+  ASSERT_TRUE(eventually([&] { return client->get("job").wait()->waiter_count == 1; }))
+      << tidelock("status").output;
   lease.release().wait().value();
   EXPECT_TRUE(client->validate("job", std::stoull(wrapper.line())).wait()->current);
   EXPECT_EQ(wrapper.line(), "job " + Shell(become + " id -u").line());

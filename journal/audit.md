@@ -9,7 +9,7 @@ with those features. All runs on one machine shared it with other work, at a loa
 
 ## On one machine
 
-62 seeds at several commits, 10 of them with a background load of 25,000 operations a second offered,
+63 seeds at several commits, 10 of them with a background load of 25,000 operations a second offered,
 and 14 confined to two busy cores:
 
 | | |

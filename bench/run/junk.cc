@@ -1,6 +1,7 @@
 #include "bench/run/junk.h"
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
 #include "bench/plan/workload.h"
@@ -14,6 +15,7 @@ namespace {
 
 using seal::Kind;
 
+constexpr double kMostPerThread = 35'000;  // On loopback the sender pays for the delivery too.
 constexpr Duration kPause = 200us;
 constexpr seal::Epoch kEpoch = 1;  // A new cluster's.
 
@@ -66,22 +68,27 @@ class Forger {
   Bytes noise_ = Bytes(2 * wire::kMaxDatagram, '\0');
 };
 
+void flood(const std::stop_token& stop, const config::Config& cluster, double per_second,
+           std::uint64_t seed) {
+  const net::UdpSocket socket(cluster.replicas[0].address.with_port(0));
+  net::Outbox outbox(socket);
+  Forger forger(cluster, seed);
+  std::uint64_t sent = 0;
+  for (const Instant began = net::now(); !stop.stop_requested();) {
+    const auto due = static_cast<std::uint64_t>(per_second * in_seconds(net::now() - began));
+    for (; sent < due && !stop.stop_requested(); ++sent) forger.add_one(outbox);
+    outbox.flush();
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
 }  // namespace
 
 Junk::Junk(const config::Config& cluster, double per_second, std::uint64_t seed) {
-  if (per_second == 0) return;
-  thread_ = std::jthread([=](const std::stop_token& stop) {
-    const net::UdpSocket socket(cluster.replicas[0].address.with_port(0));
-    net::Outbox outbox(socket);
-    Forger forger(cluster, seed);
-    std::uint64_t sent = 0;
-    for (const Instant began = net::now(); !stop.stop_requested();) {
-      const auto due = static_cast<std::uint64_t>(per_second * in_seconds(net::now() - began));
-      for (; sent < due && !stop.stop_requested(); ++sent) forger.add_one(outbox);
-      outbox.flush();
-      std::this_thread::sleep_for(kPause);
-    }
-  });
+  const double threads = std::ceil(per_second / kMostPerThread);
+  while (static_cast<double>(threads_.size()) < threads) {
+    threads_.emplace_back(flood, cluster, per_second / threads, seed + threads_.size());
+  }
 }
 
 }  // namespace tidelock::bench

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <thread>
+#include <vector>
 
 #include "config/config.h"
 
@@ -15,7 +16,7 @@ class Junk {
   Junk(const config::Config& cluster, double per_second, std::uint64_t seed);
 
  private:
-  std::jthread thread_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace tidelock::bench

@@ -186,7 +186,7 @@ TEST_F(Access, KeysAreForTheirOwnerAloneAndNoSecretIsEverShown) {
   for (const auto& entry : fs::directory_iterator(folder.path())) {
     if (entry.path().extension() == ".log") shown += contents_of(entry);
   }
-  EXPECT_THAT(shown, testing::AllOf(HasSubstr("jobs/1"), HasSubstr("sealing with cluster key")));
+  EXPECT_THAT(shown, testing::AllOf(HasSubstr("jobs/1"), HasSubstr("keys changed")));
   for (const std::string& secret : secrets) EXPECT_THAT(shown, Not(HasSubstr(secret)));
 }
 

@@ -1,24 +1,35 @@
 // The lease machine's snapshot. One that is accepted must give a machine that works.
-#include <random>
-
 #include "fuzz/callers.h"
 
 namespace tidelock::fuzz {
 namespace {
 
-// The longest that a random run passes through.
+// It has a rotated principal, stored results, and a claim in each stage.
 Bytes genuine_snapshot() {
-  std::vector<std::uint8_t> noise(20'000);
-  std::generate(noise.begin(), noise.end(), std::minstd_rand{});
-  Input input(noise.data(), noise.size());
   LeaseMachine machine(kSmallLimits);
-  Bytes longest;
-  for (Callers callers(machine, input); input.remaining_bytes() > 0; callers.step()) {
-    Bytes snapshot = snapshot_of(machine);
-    if (machine.census().waiters > 0 && snapshot.size() > longest.size()) longest = snapshot;
-  }
-  check(!longest.empty(), "the sample has a waiter");
-  return longest;
+  Input nothing(nullptr, 0);
+  Callers callers(machine, nothing);
+  auto write = [&, connection = std::uint64_t{100}](const Operation& operation) mutable {
+    const nopaxos::Caller caller{{++connection}, kOperator};
+    const Result registered = callers.send(caller, wire::encode<Request>(Register{}));
+    const Write first{std::get<Registered>(registered).client, {1}, {}, operation};
+    return callers.send(caller, wire::encode<Request>(first));
+  };
+  const Secret secret = Callers::kSecrets[0];
+  const auto acquire = [&](const char* name) { return write(Acquire{name, secret, {1s}, 1s}); };
+  const auto hold = [&](const char* name) {
+    return Handle{std::get<Granted>(acquire(name)).token, secret};
+  };
+
+  write(Administer{"default", Administer::Rotate{1s}});
+  hold("a/1");
+  write(Transfer{hold("a/2"), secret});
+  const Handle contested = hold("b/1");
+  acquire("b/1");
+  acquire("b/1");
+  write(Release{contested});
+  check(machine.census().waiters == 2, "the sample has a line");
+  return snapshot_of(machine);
 }
 
 }  // namespace

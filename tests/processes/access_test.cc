@@ -183,6 +183,9 @@ TEST_F(Access, KeysAreForTheirOwnerAloneAndNoSecretIsEverShown) {
   for (const char* read : {"get jobs/1", "list", "principals"}) {
     shown += patiently(read).output + patiently(read + std::string(" --json")).output;
   }
+  const fs::path log = cluster->log_file(replica_member(0));
+  EXPECT_TRUE(
+      eventually([&] { return contents_of(log).find("keys changed") != std::string::npos; }));
   for (const auto& entry : fs::directory_iterator(folder.path())) {
     if (entry.path().extension() == ".log") shown += contents_of(entry);
   }

@@ -1,0 +1,263 @@
+"""Stories on a real cluster."""
+
+import asyncio
+import contextlib
+import math
+import os
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from support import Relay, eventually, patient, vectors
+
+import tidelock
+from tidelock import AsyncClient, ChangeKind, Client, Standing, errors
+from tidelock._clock import believe_until
+from tidelock._connection import KEY_INTERVAL
+from tidelock._messages import Goodbye
+from tidelock._session import MAX_IN_FLIGHT
+
+LONG = 600
+background = ThreadPoolExecutor(200).submit
+
+
+@pytest.fixture
+def client() -> Iterator[Client]:
+    with Client(patient()) as client:
+        yield client
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+def await_counts(client: Client, name: str, holders: int, waiters: int = 0) -> None:
+    eventually(lambda: ((i := client.get(name)).holder_count, i.waiter_count) == (holders, waiters))
+
+
+def test_a_lease_is_held_for_a_with_block(client: Client, name: str) -> None:
+    with client.acquire(name, ttl=LONG, value=b"ada") as lease:
+        with pytest.raises(errors.BusyError) as busy:
+            client.acquire(name)
+        assert busy.value.info and busy.value.info.holders[0].value == b"ada"
+        assert client.validate(name, lease.token) and not lease.wait_for_doubt(0.01)
+    assert (lease.safe, lease.standing) == (False, Standing.GIVEN_UP)
+    assert not client.validate(name, lease.token)
+
+
+def test_a_with_block_that_outlasts_its_lease_says_so(client: Client, name: str) -> None:
+    with (
+        pytest.raises(errors.InDoubtError),
+        client.acquire(name, ttl=1, wait=60, auto_renew=False),
+    ):
+        time.sleep(1)
+
+
+def test_an_async_with_block_is_cancelled_by_doubt_alone(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            async with await client.acquire(name, ttl=LONG) as lease:
+                ticket = await lease.transfer()
+                await asyncio.sleep(0.05)
+            with pytest.raises(TimeoutError):
+                async with asyncio.timeout(None) as outer, await client.redeem(ticket, ttl=LONG):
+                    outer.reschedule(0)
+                    await asyncio.sleep(LONG)
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=2):
+                    await client.revoke(name)
+                    await asyncio.sleep(LONG)
+            assert (await client.get(name)).holder_count == 0
+
+    asyncio.run(story())
+
+
+def test_waiters_are_served_in_order_and_may_leave(client: Client, name: str) -> None:
+    first = client.acquire(name, ttl=LONG)
+    with pytest.raises(errors.BusyError):
+        client.acquire(name, wait=0.3)
+    await_counts(client, name, 1, 0)
+    leaver, waiters = Client(patient()), []
+    for waiter in (leaver, client, client):
+        waiters.append(background(waiter.acquire, name, ttl=LONG, wait=math.inf))
+        await_counts(client, name, 1, len(waiters))
+    leaver.close()
+    assert isinstance(waiters[0].exception(), errors.Error)
+    await_counts(client, name, 1, 2)
+    first.release()
+    waiters[1].result().release()
+    assert waiters[2].result().safe
+
+
+def test_a_gang_is_handed_over_while_a_watcher_looks_on(client: Client, name: str) -> None:
+    with Client(patient()) as runner:
+        watch = runner.watch(name)
+        assert watch.next(wait=0) == []
+        _, claim = client.acquire_all([f"{name}/a", f"{name}/b"], ttl=LONG)
+        with pytest.raises(errors.BusyError):
+            runner.acquire_all([f"{name}/c", f"{name}/b"])
+        ticket = tidelock.Handle.parse(claim.transfer().text())
+        lease = runner.redeem(ticket, ttl=LONG)
+        assert not claim.safe and lease.token > claim.token
+        with pytest.raises(errors.GoneError):
+            runner.redeem(ticket)
+        assert runner.list(name, after=f"{name}/a").names[0].holders[0].token == lease.token
+        assert client.renew(lease.detach()) > tidelock.now()
+
+        kinds: list[ChangeKind] = []
+        while len(kinds) < 4:
+            kinds += [change.kind for change in watch.next()]
+        assert [kind.name for kind in kinds] == ["GRANTED", "GRANTED", "TRANSFERRED", "GRANTED"]
+
+
+def test_more_calls_than_fit_in_flight_all_end(name: str) -> None:
+    async def story() -> int:
+        async with AsyncClient(patient()) as client, asyncio.TaskGroup() as group:
+            calls = [
+                group.create_task(client.acquire(name, ttl=LONG, limit=tidelock.SHARED))
+                for _ in range(3 * MAX_IN_FLIGHT)
+            ]
+            await asyncio.wait(calls)
+            return (await client.get(name)).holder_count
+
+    assert asyncio.run(story()) == 3 * MAX_IN_FLIGHT
+
+
+def test_a_lease_that_is_dropped_expires(client: Client, name: str) -> None:
+    client.acquire(name, ttl=1, wait=60)
+    await_counts(client, name, 0)
+
+
+def test_a_lease_renews_itself_until_it_is_cut_off(client: Client, name: str) -> None:
+    with (network := Relay()).carrying(patient()) as remote:
+        lease = remote.acquire(name, ttl=2)
+        granted = lease.safe_until
+        eventually(lambda: lease.safe_until > granted)
+        network.lose_requests = True
+        assert lease.wait_for_doubt()
+        client.acquire(name, ttl=LONG, wait=60)
+        assert lease.standing is Standing.LAPSED
+        network.lose_requests = False
+        eventually(lambda: lease.standing is Standing.LOST)
+
+
+def test_belief_counts_from_the_first_copy_and_one_takes_effect(client: Client, name: str) -> None:
+    with (network := Relay()).carrying(patient()) as remote:
+        network.lose_answers = True
+        acquired = background(remote.acquire, name, ttl=LONG)
+        await_counts(client, name, 1)
+        executed, copies = tidelock.now(), network.requests
+        eventually(lambda: network.requests > copies + 4)
+        network.lose_answers = False
+        assert acquired.result().safe_until < believe_until(executed, LONG)
+
+
+def test_a_write_that_never_arrived_is_resolved_as_not_executed(client: Client, name: str) -> None:
+    config = patient()
+    config.retry_for, config.resolve_for = 0.1, 60
+    with (network := Relay()).carrying(config) as remote:
+        network.lose_requests = True
+        threading.Timer(1, setattr, (network, "lose_requests", False)).start()
+        with pytest.raises(errors.NotExecutedError):
+            remote.acquire(name, ttl=LONG)
+        assert client.get(name).holder_count == 0
+
+
+def test_what_an_unknown_write_won_is_given_back(client: Client, name: str) -> None:
+    config = patient()
+    config.retry_for, config.resolve_for = 2, 0.1
+    with (network := Relay()).carrying(config) as remote:
+        network.lose_answers = True
+        with pytest.raises(errors.UnknownError):
+            remote.acquire(name, ttl=LONG)
+        await_counts(client, name, 1)
+        network.lose_answers = False
+        await_counts(client, name, 0)
+
+
+def test_a_cancelled_waiter_leaves_the_line(client: Client, name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as impatient:
+            waiter = asyncio.create_task(impatient.acquire(name, wait=math.inf))
+            await asyncio.to_thread(await_counts, client, name, 1, 1)
+            waiter.cancel()
+            await asyncio.to_thread(await_counts, client, name, 1, 0)
+
+    with client.acquire(name, ttl=LONG):
+        asyncio.run(story())
+
+
+def test_an_evicted_client_does_not_repeat_its_write(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            await client.revoke(name)
+            identity = client._session._identity
+            assert identity
+            await client._session.connection.call(Goodbye(identity.client))
+            with pytest.raises(errors.UnknownError):
+                await client.acquire(name, ttl=LONG)
+            await client.acquire(name, ttl=LONG)
+
+    asyncio.run(story())
+
+
+def test_an_outage_causes_no_storm() -> None:
+    with (network := Relay()).carrying(patient()) as remote:
+        network.lose_requests = True
+        for _ in range(200):
+            background(remote.get, "n" * 255)
+        time.sleep(1)
+        before, since = network.requests, time.monotonic()
+        time.sleep(1)
+        assert (network.requests - before) / (time.monotonic() - since) < 100
+
+
+def test_a_forked_child_cannot_use_its_parents_client(client: Client, name: str) -> None:
+    if (child := os.fork()) == 0:
+        with contextlib.suppress(RuntimeError):
+            client.get(name)
+            os._exit(1)
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_mistakes_are_explained(client: Client, tmp_path: Path) -> None:
+    with pytest.raises(errors.InvalidError, match="without spaces"):
+        client.acquire("a b")
+    with pytest.raises(errors.InvalidError, match="negative"):
+        client.acquire("a", ttl=-1)
+    with pytest.raises(errors.InvalidError, match="a name may have 255"):
+        client.get("n" * 2000)
+    client.close()
+    with pytest.raises(errors.NotExecutedError, match="the client is closed"):
+        client.acquire("a")
+
+    config = patient()
+    config.key_file = key_file = tmp_path / "key"
+    key_file.write_text(vectors("seal")["key_file"])
+    key_file.chmod(0o644)
+    with pytest.raises(errors.ConfigError, match="chmod 600"):
+        Client(config)
+    key_file.chmod(0o600)
+    with Client(config) as stranger, pytest.raises(errors.RejectedError):
+        stranger.acquire("a")
+    config.sequencers, config.retry_for = ["127.0.0.1:9"], 0.05
+    with Client(config) as lost, pytest.raises(errors.NotExecutedError, match="127.0.0.1:9"):
+        lost.acquire("a")
+
+
+def test_a_client_follows_its_key_file(name: str, tmp_path: Path) -> None:
+    config, program = patient(), os.environ["TIDELOCK_PROGRAM"]
+    config.key_file = key = tmp_path / "key"
+    subprocess.run([program, "add-principal", "python", key, "--hold", name], check=True)
+    with Client(config) as client, client.acquire(name, ttl=LONG) as lease:
+        with pytest.raises(errors.DeniedError):
+            client.acquire("other")
+        subprocess.run([program, "rotate-principal", "python", key, "--grace", "0s"], check=True)
+        time.sleep(KEY_INTERVAL)
+        lease.renew()

@@ -1,0 +1,131 @@
+"""The test vectors in docs/protocol.md, which the C++ and Go clients check too."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import vectors
+
+from tidelock import Config
+from tidelock import _messages as m
+from tidelock._calls import Answer, Call, Refusal, Refused, ToClient
+from tidelock._clock import believe_until
+from tidelock._codec import Opaque, decode, encode
+from tidelock._connection import Connection
+from tidelock._seal import Channel, Key
+
+S, T = Opaque(0x1122334455667788), Opaque(0x99AABBCCDDEEFF00)
+H = m.Handle(300, S)
+
+
+def expect_encodings(group: str, union: Any, **messages: object) -> None:
+    assert {name: encode(message).hex() for name, message in messages.items()} == vectors(group)
+    assert all(decode(union, encode(message)) == message for message in messages.values())
+
+
+def test_requests() -> None:
+    def write(operation: m.Operation) -> m.Write:
+        return m.Write(client=7, number=3, acknowledged=2, operation=operation)
+
+    terms = m.Terms(10, 1000, b"v")
+    expect_encodings(
+        "request",
+        m.Request,
+        renew=write(m.Renew(H, 10)),
+        acquire=write(m.Acquire("a", S, terms, 60)),
+        acquire_all=write(m.AcquireAll([m.Member("a", S), m.Member("b", T)], terms)),
+        confirm=write(m.Confirm(H)),
+        release=write(m.Release(H)),
+        transfer=write(m.Transfer(H, T)),
+        redeem=write(m.Redeem(H, T, 10, b"v")),
+        revoke=write(m.Revoke("a", 300)),
+        resolve=write(m.Resolve()),
+        register=m.Register(S),
+        goodbye=m.Goodbye(7),
+        get=m.Get("a"),
+        list=m.List(prefix="a", after="b"),
+        validate=m.Validate("a", 300),
+        watch=m.Watch("a", 5),
+        watch_newest=m.Watch("a", None),
+    )
+    expect_encodings("to_sequencer", Call, call=Call(9, b"\x03\x01a"))
+
+
+def test_results() -> None:
+    holder = m.Holder(300, 10, 1000, in_transfer=False, revoked=True, value=b"v")
+    lease = m.NameInfo("a", holder_count=1, waiter_count=2, holders=[holder])
+    change = m.Change(5, m.ChangeKind.TRANSFERRED, "a", token=301, replaces=300, value=b"v")
+    expect_encodings(
+        "result",
+        m.Result,
+        renewed=m.Renewed(10),
+        granted=m.Granted(300, 10),
+        granted_all=m.GrantedAll([300, 301], 10),
+        queued=m.Queued(300),
+        busy=m.Busy(lease),
+        released=m.Released(),
+        transferred=m.Transferred(300),
+        revoked=m.Revocation(2, 10),
+        not_executed=m.NotExecuted(),
+        registered=m.Registered(7, 300),
+        farewell=m.Farewell(),
+        lease=lease,
+        page=m.Page([lease], "b"),
+        validity=m.Validity(True, 10),
+        failed=m.Failed(m.Reason.UNKNOWN_CLIENT, "no"),
+        changes=m.Changes([change], 6, True),
+        history_gone=m.HistoryGone(earliest=5, newest=6),
+    )
+    expect_encodings("notice", m.YourTurn, your_turn=m.YourTurn(300))
+    refusal = Refusal(9, Refused.OVER_RATE)
+    expect_encodings("to_client", ToClient, answer=Answer(9, b"\x05"), refusal=refusal)
+
+
+@pytest.mark.parametrize("text", vectors("malformed").values())
+def test_malformed_results_are_refused(text: str) -> None:
+    assert decode(m.Result, bytes.fromhex(text)) is None
+
+
+def test_an_answer_counts_only_after_a_proof(tmp_path: Path) -> None:
+    (key_file := tmp_path / "key").touch(0o600)
+    key_file.write_text(vectors("seal")["key_file"])
+
+    async def answered(before: str) -> bool:
+        connection = Connection(Config(["127.0.0.1:9"], 3, key_file))
+        call = asyncio.create_task(connection.call(m.Get("a")))
+        await asyncio.sleep(0)
+        messages = bytes.fromhex(before) + encode(Answer(1, encode(m.Released())))
+        connection._on_messages(("127.0.0.1", 9), messages)
+        connection.close()
+        return await call is not None
+
+    assert not asyncio.run(answered(""))
+    for proof in vectors("proof").values():
+        assert asyncio.run(answered(proof))
+        for name, no_proof in vectors("no_proof").items():
+            assert not asyncio.run(answered(no_proof)), name
+            assert not asyncio.run(answered(proof + no_proof)), name
+
+
+def test_beliefs_and_handles() -> None:
+    for ttl, nanoseconds in vectors("belief").items():
+        assert round(believe_until(0, int(ttl) / 1000) * 1e9) == int(nanoseconds)
+    text, handle = vectors("handle")["text"], m.Handle(300, Opaque(0xFF))
+    assert (m.Handle.parse(text), handle.text()) == (handle, text)
+
+
+def test_the_handshake() -> None:
+    key = Key.parse(vectors("seal")["key_file"])
+    v = {name: bytes.fromhex(text) for name, text in vectors("seal").items() if name != "key_file"}
+    channel = Channel(key, b"\1" * 32, 999)
+    assert channel.hello() == v["hello"]
+    channel.open(v["rejection"])
+    assert "retired" in channel.complaint
+    channel.open(v["welcome"])
+    assert channel.seal(b"ping") == v["from_client"]
+    assert channel.open(v["to_client"]) == b"pong"
+    for i in range(len(v["to_client"])):
+        damaged = bytearray(v["to_client"])
+        damaged[i] ^= 1
+        assert channel.open(bytes(damaged)) == channel.open(bytes(damaged[:i])) == b""

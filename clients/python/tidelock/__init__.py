@@ -1,0 +1,42 @@
+"""A client for Tidelock, a replicated lease and lock service. It runs on Linux.
+
+    with tidelock.Client("tidelock.toml") as client:
+        with client.acquire("machine/7", ttl=10, wait=60) as lease:
+            while lease.safe and work_remains():
+                do_some_work(lease.token)
+
+AsyncClient is the same for asyncio. Times are in seconds. A call is retried until it has an answer,
+and takes effect at most once. The class of its Error says whether it took effect.
+"""
+
+from . import errors
+from ._blocking import Client, Lease, Watch
+from ._client import SHARED, AsyncClient, AsyncWatch
+from ._clock import now
+from ._config import Config
+from ._lease import AsyncLease, Standing
+from ._messages import Change, ChangeKind, Handle, Holder, NameInfo, Page, Revocation, Validity
+from .errors import Error
+
+__all__ = [
+    "SHARED",
+    "AsyncClient",
+    "AsyncLease",
+    "AsyncWatch",
+    "Change",
+    "ChangeKind",
+    "Client",
+    "Config",
+    "Error",
+    "Handle",
+    "Holder",
+    "Lease",
+    "NameInfo",
+    "Page",
+    "Revocation",
+    "Standing",
+    "Validity",
+    "Watch",
+    "errors",
+    "now",
+]

@@ -1,0 +1,217 @@
+"""The asyncio client, run on a thread of its own. Each method is documented there."""
+
+import asyncio
+import contextlib
+import math
+import os
+import threading
+from collections.abc import Coroutine, Iterable
+from typing import Any, Self, TypeVar
+
+from . import errors
+from ._client import AsyncClient, AsyncWatch
+from ._config import Config
+from ._lease import AsyncLease, Standing
+from ._messages import Change, Handle, NameInfo, Page, Revocation, Validity
+from ._session import at_most
+
+T = TypeVar("T")
+
+
+class _Loop:
+    def __init__(self) -> None:
+        self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
+        self._open, self._lock = True, threading.Lock()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
+        self._thread.start()
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        if os.getpid() != self._pid:
+            work.close()
+            raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
+        with self._lock:
+            future = asyncio.run_coroutine_threadsafe(work, self._loop) if self._open else None
+        if not future:
+            work.close()
+            raise errors.NotExecutedError("nothing was done: the client is closed")
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # After a KeyboardInterrupt.
+
+    def stop(self) -> None:
+        """Returns when every call has ended, as each soon does once its client is closed."""
+
+        async def drain() -> None:
+            while others := asyncio.all_tasks() - {asyncio.current_task()}:
+                await asyncio.wait(others)
+
+        with self._lock:
+            if self._open:
+                self._open = False
+                asyncio.run_coroutine_threadsafe(drain(), self._loop).result()
+                self._loop.call_soon_threadsafe(self._loop.stop)
+                self._thread.join()
+                self._loop.close()
+
+
+class Lease:
+    """A name that was granted. Any thread may use it. If you drop it, it is no longer renewed.
+
+    `with` releases it at the end, and raises InDoubtError if it was by then no longer safe. Nothing
+    can interrupt the block, so check `safe` before each step that needs the lease.
+    """
+
+    def __init__(self, loop: _Loop, lease: AsyncLease) -> None:
+        self._loop, self._lease = loop, lease
+
+    @property
+    def token(self) -> int:
+        return self._lease.token
+
+    @property
+    def safe_until(self) -> float:
+        return self._lease.safe_until
+
+    @property
+    def safe(self) -> bool:
+        return self._lease.safe
+
+    @property
+    def standing(self) -> Standing:
+        return self._lease.standing
+
+    def wait_for_doubt(self, timeout: float | None = None) -> bool:
+        """True as soon as it is anything but HELD, or its client is closed; False at `timeout`."""
+
+        async def wait() -> bool:
+            async with at_most(timeout):
+                await self._lease.wait_for_doubt()
+                return True
+            return False
+
+        try:
+            return self._loop.run(wait())
+        except errors.NotExecutedError:
+            return True
+
+    def renew(self, ttl: float = 0) -> None:
+        self._loop.run(self._lease.renew(ttl))
+
+    def release(self) -> None:
+        self._loop.run(self._lease.release())
+
+    def transfer(self) -> Handle:
+        return self._loop.run(self._lease.transfer())
+
+    def detach(self) -> Handle:
+        async def detach() -> Handle:
+            return self._lease.detach()
+
+        return self._loop.run(detach())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._loop.run(self._lease._leave_block(finished=kind is None))
+
+
+class Watch:
+    """Gives each change once, in order, through any failover. Use it from one thread at a time."""
+
+    def __init__(self, loop: _Loop, watch: AsyncWatch) -> None:
+        self._loop, self._watch = loop, watch
+
+    @property
+    def revision(self) -> int:
+        return self._watch.revision
+
+    def next(self, wait: float = math.inf) -> list[Change]:
+        return self._loop.run(self._watch.next(wait))
+
+
+class Client:
+    """AsyncClient's methods, but blocking. One is enough for a process: any thread may use it."""
+
+    def __init__(self, config: Config | str | os.PathLike[str]) -> None:
+        async def connect() -> AsyncClient:
+            return AsyncClient(config)
+
+        self._loop = _Loop()
+        try:
+            self._client = self._loop.run(connect())
+        except BaseException:
+            self._loop.stop()
+            raise
+
+    def close(self) -> None:
+        with contextlib.suppress(errors.NotExecutedError):  # It was closed already.
+            self._loop.run(self._client.close())
+        self._loop.stop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def acquire(
+        self,
+        name: str,
+        *,
+        ttl: float = 10,
+        wait: float = 0,
+        limit: int = 1,
+        value: bytes = b"",
+        auto_renew: bool = True,
+    ) -> Lease:
+        call = self._client.acquire(
+            name, ttl=ttl, wait=wait, limit=limit, value=value, auto_renew=auto_renew
+        )
+        return Lease(self._loop, self._loop.run(call))
+
+    def acquire_all(
+        self,
+        names: Iterable[str],
+        *,
+        ttl: float = 10,
+        limit: int = 1,
+        value: bytes = b"",
+        auto_renew: bool = True,
+    ) -> list[Lease]:
+        call = self._client.acquire_all(
+            names, ttl=ttl, limit=limit, value=value, auto_renew=auto_renew
+        )
+        return [Lease(self._loop, lease) for lease in self._loop.run(call)]
+
+    def redeem(
+        self, ticket: Handle, *, ttl: float = 10, value: bytes = b"", auto_renew: bool = True
+    ) -> Lease:
+        call = self._client.redeem(ticket, ttl=ttl, value=value, auto_renew=auto_renew)
+        return Lease(self._loop, self._loop.run(call))
+
+    def get(self, name: str) -> NameInfo:
+        return self._loop.run(self._client.get(name))
+
+    def list(self, prefix: str = "", after: str = "") -> Page:
+        return self._loop.run(self._client.list(prefix, after))
+
+    def validate(self, name: str, token: int) -> Validity:
+        return self._loop.run(self._client.validate(name, token))
+
+    def watch(self, prefix: str = "", *, after: int | None = None, interval: float = 0.1) -> Watch:
+        call = self._client.watch(prefix, after=after, interval=interval)
+        return Watch(self._loop, self._loop.run(call))
+
+    def revoke(self, name: str, token: int | None = None) -> Revocation:
+        return self._loop.run(self._client.revoke(name, token))
+
+    def renew(self, lease: Handle, ttl: float = 0) -> float:
+        return self._loop.run(self._client.renew(lease, ttl))
+
+    def release(self, handle: Handle) -> None:
+        self._loop.run(self._client.release(handle))
+
+    def transfer(self, lease: Handle) -> Handle:
+        return self._loop.run(self._client.transfer(lease))

@@ -1,0 +1,63 @@
+"""The messages in a datagram, which carry those in _messages.py: see docs/protocol.md."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from ._codec import Opaque, message
+
+
+@message(0)
+class Call:
+    id: int
+    body: bytes
+
+
+@dataclass(frozen=True)
+class View:
+    number: int
+    leader: int
+    incarnation: Opaque
+
+
+@dataclass(frozen=True)
+class Vote:
+    replica: int
+    view: View
+    slot: int
+    digest: Opaque
+
+
+@message(0)
+class Certificate:
+    view: View
+    slot: int
+    votes: list[Vote]
+
+    def proves_saved(self, replicas: int) -> bool:
+        """Did the leader and a majority vote alike, in this view, for a log with this slot?"""
+        voters = {vote.replica for vote in self.votes}
+        return (
+            len(voters) > replicas // 2
+            and self.view.leader in voters
+            and max(voters) < replicas
+            and len({(vote.slot, vote.digest) for vote in self.votes}) == 1
+            and all(vote.view == self.view and vote.slot >= self.slot for vote in self.votes)
+        )
+
+
+@message(1)
+class Answer:
+    call: int  # Zero for a notice.
+    body: bytes
+
+
+Refused = IntEnum("Refused", "BY_STANDBY OVERLOADED OVER_RATE", start=0)
+
+
+@message(2)
+class Refusal:
+    call: int
+    reason: Refused
+
+
+ToClient = Certificate | Answer | Refusal

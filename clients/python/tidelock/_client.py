@@ -1,0 +1,199 @@
+import asyncio
+import builtins
+import math
+import os
+from collections.abc import Iterable
+from typing import Self
+
+from . import _lease, errors
+from . import _messages as m
+from ._clock import believe_until, now
+from ._config import Config
+from ._lease import AsyncLease
+from ._session import Session, at_most, expect
+
+SHARED = 1000  # The limit of a lease that any number of others may share.
+
+# A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
+# that it has not heard from.
+_POLL_INTERVAL = 0.2
+_WAIT_IS_OVER = "the wait was over before the name could be had"
+
+
+class AsyncWatch:
+    """Gives each change once, in order, through any failover. Use it from one task at a time."""
+
+    def __init__(self, session: Session, prefix: str, after: int, interval: float) -> None:
+        self.revision = after  # How far it has got. Resume after it, in this process or another.
+        self._session, self._prefix, self._interval = session, prefix, interval
+        self._read_at = -math.inf
+
+    async def next(self, wait: float = math.inf) -> list[m.Change]:
+        """The next few changes, or none once `wait` is over.
+
+        After NotExecutedError, call it again: nothing is lost. It raises HistoryGoneError if it has
+        fallen too far behind.
+        """
+        until = now() + wait
+        while True:
+            await asyncio.sleep(min(self._read_at, until) - now())
+            news = await self._session.read(m.Changes, m.Watch(self._prefix, self.revision))
+            self.revision = news.through
+            self._read_at = now() + (0 if news.more else self._interval)
+            if news.changes or now() >= until:
+                return news.changes
+
+
+class AsyncClient:
+    """A connection to a cluster, for the running event loop. One is enough for all its tasks.
+
+    Calls that overlap may take effect in any order. Whatever blocks the loop holds up renewals too.
+    """
+
+    def __init__(self, config: Config | str | os.PathLike[str]) -> None:
+        """Takes a Config, or the cluster's tidelock.toml. It sends nothing yet."""
+        self._session = Session(config if isinstance(config, Config) else Config.load(config))
+
+    async def close(self) -> None:
+        """Ends all waits and renewals, and gives the writes in flight up to a second to finish.
+
+        It releases nothing, since the work may not have stopped: the leases expire.
+        """
+        await self._session.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def acquire(
+        self,
+        name: str,
+        *,
+        ttl: float = 10,
+        wait: float = 0,
+        limit: int = 1,
+        value: bytes = b"",
+        auto_renew: bool = True,
+    ) -> AsyncLease:
+        """Takes a name of 1 to 255 printable ASCII characters, without spaces. Not re-entrant.
+
+        It waits in line, first come first served, for up to `wait`, which may be math.inf. `limit`
+        is the most holders, this one included, to share the name with: from 1 to SHARED. `value` is
+        up to 256 bytes for others to read. Renewal is due whenever a third of the TTL has passed.
+        """
+        session, until, terms = self._session, now() + wait, m.Terms(ttl, limit, value)
+        while True:
+            operation = m.Acquire(name, m.new_secret(), terms, min(wait, session.config.max_wait))
+            try:
+                result, first_sent = await session.timed_write(operation)
+                if isinstance(result, m.Queued):
+                    place = m.Handle(result.place, operation.secret)
+                    return await self._stand_in_line(place, until, auto_renew)
+                return self._believe(operation, result, first_sent, auto_renew)[0]
+            # A waiter that missed its turn, or heard of its grant too late, joins the line again.
+            except errors.GoneError:
+                if (wait := until - now()) <= 0:
+                    raise errors.BusyError(_WAIT_IS_OVER) from None
+            except errors.TooLateError:
+                if (wait := until - now()) <= 0:
+                    raise
+
+    async def acquire_all(
+        self,
+        names: Iterable[str],
+        *,
+        ttl: float = 10,
+        limit: int = 1,
+        value: bytes = b"",
+        auto_renew: bool = True,
+    ) -> list[AsyncLease]:
+        """Up to 16 names, all or none, without waiting. The leases are independent and in order."""
+        members = [m.Member(name, m.new_secret()) for name in names]
+        operation = m.AcquireAll(members, m.Terms(ttl, limit, value))
+        return self._believe(operation, *await self._session.timed_write(operation), auto_renew)
+
+    async def redeem(
+        self, ticket: m.Handle, *, ttl: float = 10, value: bytes = b"", auto_renew: bool = True
+    ) -> AsyncLease:
+        """Takes over a transferred lease, with a new token and the limit that it had."""
+        operation = m.Redeem(ticket, m.new_secret(), ttl, value)
+        return self._believe(operation, *await self._session.timed_write(operation), auto_renew)[0]
+
+    async def get(self, name: str) -> m.NameInfo:
+        """Who holds it. Like every read, this reflects all the calls that ended before it began."""
+        return await self._session.read(m.NameInfo, m.Get(name))
+
+    async def list(self, prefix: str = "", after: str = "") -> m.Page:
+        """Some of the names in use that start with `prefix` and sort after `after`."""
+        return await self._session.read(m.Page, m.List(prefix, after))
+
+    async def validate(self, name: str, token: int) -> m.Validity:
+        """Does that token hold the name now?"""
+        return await self._session.read(m.Validity, m.Validate(name, token))
+
+    async def watch(
+        self, prefix: str = "", *, after: int | None = None, interval: float = 0.1
+    ) -> AsyncWatch:
+        """Follows the changes under a prefix after a revision: by default, the newest.
+
+        Once it has caught up it costs the service one read in each `interval`. To keep a copy of
+        some names, start the watch, then list them, and then apply every change.
+        """
+        if after is None:
+            after = (await self._session.read(m.Changes, m.Watch(prefix, None))).through
+        return AsyncWatch(self._session, prefix, after, interval)
+
+    async def revoke(self, name: str, token: int | None = None) -> m.Revocation:
+        """Stops the renewals of its holders, or of one. The name is free at their deadlines."""
+        return await self._session.write(m.Revocation, m.Revoke(name, token))
+
+    async def renew(self, lease: m.Handle, ttl: float = 0) -> float:
+        """Renews a detached lease, and says until when it is safe."""
+        return await _lease.renew(self._session, lease, ttl)
+
+    async def release(self, handle: m.Handle) -> None:
+        """Gives up a detached lease, or a ticket. It goes ahead even if its caller is cancelled."""
+        await _lease.release(self._session, handle)
+
+    async def transfer(self, lease: m.Handle) -> m.Handle:
+        """Gives up a detached lease for a ticket."""
+        return await _lease.transfer(self._session, lease)
+
+    async def _stand_in_line(self, place: m.Handle, until: float, auto_renew: bool) -> AsyncLease:
+        session, confirm = self._session, m.Confirm(place)
+        turn = session.connection.waiters[place.token] = asyncio.Event()
+        failure: errors.Error = errors.BusyError(_WAIT_IS_OVER)
+        in_line = True
+        try:
+            with session.delaying_close():
+                while True:
+                    async with at_most(min(_POLL_INTERVAL, until - now())):
+                        await turn.wait()
+                    turn.clear()
+                    if now() >= until or session.closing:
+                        raise failure
+                    try:
+                        result, first_sent = await session.timed_write(confirm)
+                    except (errors.NotExecutedError, errors.UnknownError) as silence:
+                        failure = silence
+                        continue
+                    if not isinstance(result, m.Queued):
+                        in_line = False
+                        return self._believe(confirm, result, first_sent, auto_renew)[0]
+                    failure = errors.BusyError(_WAIT_IS_OVER)
+        finally:
+            del session.connection.waiters[place.token]
+            if in_line:
+                session.give_back(place)
+
+    def _believe(
+        self, operation: m.Operation, result: m.Result, first_sent: float, auto_renew: bool
+    ) -> builtins.list[AsyncLease]:
+        ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
+        handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
+        if until <= now():
+            self._session.give_back(*handles)
+            raise errors.TooLateError("the grant took longer than its TTL to arrive")
+        return [AsyncLease(self._session, handle, ttl, until, auto_renew) for handle in handles]

@@ -1,0 +1,75 @@
+import os
+import re
+import socket
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from .errors import ConfigError
+
+Address = tuple[str, int]
+
+_UNITS = {"h": 3600, "ms": 1e-3, "m": 60, "s": 1, "us": 1e-6, "ns": 1e-9}
+
+
+@dataclass
+class Config:
+    """A cluster, and how patient to be with it."""
+
+    sequencers: list[str]  # Their client addresses, as host:port.
+    replicas: int  # Answers are believed only with the votes of a majority of these.
+    # When the file is replaced, the client moves to the new key and keeps its leases.
+    key_file: str | os.PathLike[str]
+    max_wait: float = 24 * 3600  # The cluster's limit on one wait in line.
+    # A call is retried for this long, and takes effect at most once however often it is sent.
+    retry_for: float = 5
+    # Then the client asks the service to settle it: to give its result, or to bar it for ever
+    # (NotExecutedError). If that too has no answer for this long, it raises UnknownError.
+    resolve_for: float = 5
+
+    @classmethod
+    def load(cls, file: str | os.PathLike[str]) -> Self:
+        """Reads the cluster's tidelock.toml."""
+        try:
+            cluster = tomllib.loads(Path(file).read_text())
+            return cls(
+                [sequencer["client_address"] for sequencer in cluster["sequencers"]],
+                len(cluster["replicas"]),
+                Path(file).absolute().parent / cluster["client_key"],
+                _seconds(cluster.get("limits", {}).get("max_wait", "24h")),
+            )
+        except KeyError as key:
+            raise ConfigError(f"the configuration {file} lacks {key}") from None
+        except (OSError, TypeError, ValueError) as error:
+            raise ConfigError(f"cannot use the configuration {file}: {error}") from None
+
+
+def resolve(config: Config) -> list[Address]:
+    """Checks the configuration, and looks up the sequencers."""
+    if config.replicas not in (3, 5, 7) or not config.sequencers:
+        raise ConfigError(
+            f"the configuration has {config.replicas} replicas and {len(config.sequencers)} "
+            "sequencers; a cluster has 3, 5 or 7, and at least 1"
+        )
+    if min(config.max_wait, config.retry_for, config.resolve_for) <= 0:
+        raise ConfigError("max_wait, retry_for and resolve_for must all be above zero")
+    return [_address(text) for text in config.sequencers]
+
+
+def _address(text: str) -> Address:
+    host, _, port = text.rpartition(":")
+    try:
+        found = socket.getaddrinfo(host.strip("[]"), int(port), type=socket.SOCK_DGRAM)
+    except (OSError, ValueError):
+        raise ConfigError(
+            f"the sequencer {text!r} is not a known host and a port, such as 10.0.0.20:7405"
+        ) from None
+    return min(found, key=lambda entry: entry[0])[4][:2]  # IPv4, if it has both.
+
+
+def _seconds(text: str) -> float:
+    part = f"([0-9.]+)({'|'.join(_UNITS)})"
+    if not re.fullmatch(f"({part})+", text):
+        raise ValueError(f'{text!r} is not a duration, such as "1h30m"')
+    return sum(float(number) * _UNITS[unit] for number, unit in re.findall(part, text))

@@ -1,0 +1,240 @@
+import asyncio
+import contextlib
+import math
+import os
+import secrets
+import socket
+from dataclasses import dataclass
+
+from . import errors
+from ._calls import Answer, Call, Certificate, Refusal, Refused, ToClient
+from ._clock import now
+from ._codec import decode, decode_each, encode
+from ._config import Address, Config, resolve
+from ._messages import Failed, Reason, Request, Result, YourTurn
+from ._retry import RetryPolicy
+from ._seal import MAX_DATAGRAM, MAX_MESSAGES, Channel, Key
+
+KEY_INTERVAL = 0.25
+_MAX_REQUEST = 1200
+_DATAGRAMS_AT_ONCE = 64
+_BENEFIT_OF_THE_DOUBT = 0.3  # For a real sequencer to contradict a forged rejection.
+
+
+@dataclass
+class _Pending:
+    message: bytes
+    answer: asyncio.Future[Result | None]
+    began: float
+    first_delay: float
+    retry_at: float
+    retried_at: float = -math.inf
+    sent: bool = False
+
+
+class Connection:
+    """Sends each call until it has an answer that is proven saved, to the active sequencer."""
+
+    def __init__(self, config: Config) -> None:
+        self.waiters: dict[int, asyncio.Event] = {}  # By place; set when its turn has come.
+        self.closed = False
+        self._config, self._sequencers = config, resolve(config)
+        key = Key.read(config.key_file)
+        self._channel = Channel(key, secrets.token_bytes(32), secrets.randbits(63))
+        self._loop, self._pid = asyncio.get_running_loop(), os.getpid()
+        self._policy = RetryPolicy()
+        self._calls: dict[int, _Pending] = {}  # Oldest first.
+        self._last_call = self._newest_slot = 0
+        self._active = self._sequencers[0]  # The one that brought the newest slot.
+        self._last_heard = self._over_rate_at = self._key_read_at = -math.inf
+        self._retry_at = math.inf  # Nothing is sent again before this.
+        self._alarm: asyncio.Handle | None = None
+        # While nobody answers, only the oldest call is retried, at every sequencer. So an outage
+        # costs the same however many calls pile up.
+        self._probing = False
+
+        family = socket.AF_INET6 if ":" in self._active[0] else socket.AF_INET
+        self._socket = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._loop.add_reader(self._socket, self._on_readable)
+
+    def close(self) -> None:
+        self.closed = True
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+        for id in list(self._calls):
+            self._end(id, None)
+
+    def require_same_process(self) -> None:
+        if os.getpid() != self._pid:  # A copy would repeat its parent's nonces.
+            raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
+
+    async def call(self, request: Request) -> Result | None:
+        """None if the client is rejected or closed. If it is cancelled, a copy may still arrive."""
+        self.require_same_process()
+        try:
+            body = encode(request)
+        except (ValueError, OverflowError):
+            return Failed(Reason.INVALID, "a time, limit or token is negative or far too large")
+        if len(body) > _MAX_REQUEST:
+            return Failed(
+                Reason.INVALID,
+                f"the request is {len(body)} bytes long; a name may have 255, a value 256, and "
+                "names taken together 700",
+            )
+        if self.closed:
+            return None
+        id = self._last_call = self._last_call + 1
+        began, delay = now(), self._policy.first
+        message, answer = encode(Call(id, body)), self._loop.create_future()
+        call = self._calls[id] = _Pending(message, answer, began, delay, began + delay)
+        if not self._probing:
+            self._retry_at = min(self._retry_at, call.retry_at)
+        self._advance_in(0)
+        try:
+            return await call.answer
+        finally:
+            self._calls.pop(id, None)
+
+    def silence(self, *, may_have_effect: bool) -> errors.Error:
+        """Explains a call that had no result."""
+        cause = f"no answer in time from {' or '.join(self._config.sequencers)}"
+        cause += "; see `tidelock status`"
+        if self._rejected:
+            return errors.RejectedError(self._channel.complaint)
+        if now() - self._over_rate_at < self._config.retry_for:
+            cause = "this client, or its principal, is over its rate; see `tidelock principals`"
+        cause = "the client is closed" if self.closed else self._channel.complaint or cause
+        if may_have_effect:
+            return errors.UnknownError(f"the request may or may not have taken effect: {cause}")
+        return errors.NotExecutedError(f"nothing was done: {cause}")
+
+    @property
+    def _rejected(self) -> bool:
+        return bool(self._channel.complaint) and not self._channel.connected
+
+    def _end(self, id: int, result: Result | None) -> None:
+        if not (answer := self._calls.pop(id).answer).cancelled():
+            answer.set_result(result)
+
+    # Sending.
+
+    def _advance_in(self, delay: float) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm = self._loop.call_later(delay, self._advance)
+
+    def _advance(self) -> None:
+        """Sends all that is due, in as few datagrams as it can."""
+        self.require_same_process()
+        self._reload_key()
+        if self._rejected:
+            for id, call in list(self._calls.items()):
+                if now() - call.began > _BENEFIT_OF_THE_DOUBT:
+                    self._end(id, None)
+        if not self._calls:
+            self._probing, self._retry_at = False, math.inf
+            return
+        if self._retry_at <= now():
+            self._retry(now())
+        messages = b""
+        for call in self._calls.values():
+            if not call.sent:
+                if len(messages) + len(call.message) > MAX_MESSAGES:
+                    self._send(self._active, messages)
+                    messages = b""
+                messages, call.sent = messages + call.message, True
+        if messages:
+            self._send(self._active, messages)
+        self._advance_in(self._retry_at - now())
+
+    def _reload_key(self) -> None:
+        if now() - self._key_read_at >= KEY_INTERVAL:
+            self._key_read_at = now()
+            with contextlib.suppress(errors.ConfigError):  # The key that we have may still work.
+                if (key := Key.read(self._config.key_file)) != self._channel.key:
+                    self._channel.rekey(key)
+
+    def _retry(self, at: float) -> None:
+        oldest = next(iter(self._calls.values()))
+        if self._probing or (oldest.retry_at <= at and oldest.retried_at > self._last_heard):
+            for sequencer in self._sequencers:
+                self._send(sequencer, oldest.message)
+            self._probing, self._retry_at = True, at + self._policy.later(at - oldest.began)
+            return
+        for call in self._calls.values():
+            if call.retry_at <= at:
+                call.sent, call.retried_at = False, at
+                call.retry_at = at + self._policy.later(at - call.began)
+        self._retry_at = min(call.retry_at for call in self._calls.values())
+
+    def _send(self, to: Address, messages: bytes) -> None:
+        with contextlib.suppress(OSError):  # Then it is like one that is lost.
+            if self._channel.wants_hello:
+                self._socket.sendto(self._channel.hello(), to)
+            if self._channel.ready:
+                self._socket.sendto(self._channel.seal(messages), to)
+
+    # Receiving.
+
+    def _on_readable(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(_DATAGRAMS_AT_ONCE):
+                datagram, source = self._socket.recvfrom(MAX_DATAGRAM)
+                if source[:2] not in self._sequencers:
+                    continue
+                wanted_hello = self._channel.wants_hello
+                if messages := self._channel.open(datagram):
+                    self._on_messages(source[:2], messages)
+                elif wanted_hello and not self._channel.wants_hello:
+                    self._start_over(source[:2])
+
+    def _on_messages(self, source: Address, messages: bytes) -> None:
+        proven = False
+        for message in decode_each(ToClient, messages):
+            if isinstance(message, Certificate):
+                if proven := message.proves_saved(self._config.replicas):
+                    self._on_saved(source, message.slot)
+            elif isinstance(message, Answer) and proven:
+                self._on_answer(message)
+            elif isinstance(message, Refusal) and source == self._active:
+                self._on_refusal(message)
+
+    def _on_saved(self, source: Address, slot: int) -> None:
+        if source != self._active and slot <= self._newest_slot:
+            return  # An old answer from a deposed sequencer is good, but no reason to go back.
+        self._newest_slot, self._last_heard = max(self._newest_slot, slot), now()
+        if source != self._active:
+            self._start_over(source)
+        elif self._probing:
+            # A stall is over. The answers to the other calls are probably just behind this one.
+            self._probing, self._retry_at = False, now() + self._policy.first
+            self._advance_in(0)
+
+    def _start_over(self, sequencer: Address) -> None:
+        """Sends every call afresh to a sequencer that probably has none of them."""
+        self._active, self._probing, self._retry_at = sequencer, False, now() + self._policy.first
+        for call in self._calls.values():
+            call.sent, call.retry_at, call.retried_at = False, self._retry_at, -math.inf
+        self._advance_in(0)
+
+    def _on_answer(self, answer: Answer) -> None:
+        if answer.call == 0:
+            if (notice := decode(YourTurn, answer.body)) and notice.place in self.waiters:
+                self.waiters[notice.place].set()
+        elif answer.call in self._calls and (result := decode(Result, answer.body)) is not None:
+            call = self._calls[answer.call]
+            self._policy.record(now() - call.began, call.first_delay)
+            self._end(answer.call, result)
+
+    def _on_refusal(self, refusal: Refusal) -> None:
+        if not (call := self._calls.get(refusal.call)):
+            return
+        if refusal.reason is Refused.OVER_RATE:
+            self._over_rate_at = now()
+        if refusal.reason is not Refused.BY_STANDBY:
+            call.retry_at = now() + self._policy.when_overloaded(now() - call.began)
+            if self._probing:
+                self._retry_at = call.retry_at
+        elif not self._probing:
+            self._probing, self._retry_at = True, now()
+            self._advance_in(0)

@@ -1,0 +1,163 @@
+import asyncio
+import contextlib
+import enum
+import math
+import weakref
+from typing import Self
+
+from . import _messages as m
+from . import errors
+from ._clock import believe_until, now
+from ._session import Session, at_most, expect
+
+# asyncio's timers stand still while the machine is suspended, so a lease looks at the clock often.
+_LONGEST_NAP = 0.1
+
+
+class Standing(enum.Enum):
+    HELD = "held"
+    # Safe for now, but a quarter of the TTL is left or it was revoked. Wind down.
+    IN_DOUBT = "in_doubt"
+    # Not safe. Lease time pauses in an outage, so a renewal may yet return it to HELD, with the
+    # same token and no other holder in between.
+    LAPSED = "lapsed"
+    LOST = "lost"
+    GIVEN_UP = "given_up"  # It was released, transferred or detached.
+
+
+async def renew(session: Session, lease: m.Handle, ttl: float) -> float:
+    result, first_sent = await session.timed_write(m.Renew(lease, ttl))
+    return believe_until(first_sent, expect(m.Renewed, result).ttl)
+
+
+async def release(session: Session, handle: m.Handle) -> None:
+    await asyncio.shield(session.spawn(session.write(m.Released, m.Release(handle))))
+
+
+async def transfer(session: Session, lease: m.Handle) -> m.Handle:
+    operation = m.Transfer(lease, m.new_secret())
+    return m.Handle((await session.write(m.Transferred, operation)).ticket, operation.ticket_secret)
+
+
+class AsyncLease:
+    """A name that was granted. If you drop it, it is no longer renewed.
+
+    `async with` releases it at the end. If it falls into doubt before then, the block is cancelled
+    and raises InDoubtError. That normally leaves a quarter of the TTL to wind down.
+    """
+
+    def __init__(
+        self, session: Session, handle: m.Handle, ttl: float, until: float, auto_renew: bool
+    ) -> None:
+        self._session, self._handle, self._ttl, self._until = session, handle, ttl, until
+        self._revoked = False
+        self._ending: Standing | None = None
+        self._doomed = asyncio.Event()  # Set once it can never be HELD again.
+        if auto_renew:
+            session.spawn(_keep_renewing(weakref.ref(self)))
+
+    @property
+    def token(self) -> int:
+        """Give it to whatever the lease protects, which should refuse any lower than it has seen.
+
+        Nothing else can stop a holder that was paused between a check and its next step.
+        """
+        return self._handle.token
+
+    @property
+    def safe_until(self) -> float:
+        """Until this reading of `now`, nobody else believes that they hold a conflicting lease."""
+        return self._until
+
+    @property
+    def safe(self) -> bool:
+        return self._until > now()
+
+    @property
+    def standing(self) -> Standing:
+        left = self._until - now()
+        if self._ending:
+            return self._ending
+        if left <= 0:
+            return Standing.LOST if self._revoked else Standing.LAPSED
+        return Standing.IN_DOUBT if self._revoked or left <= self._ttl / 4 else Standing.HELD
+
+    async def wait_for_doubt(self) -> None:
+        """Returns as soon as it is anything but HELD, or its client is closed."""
+        while self.standing is Standing.HELD and not self._session.closing:
+            async with at_most(min(self._until - self._ttl / 4 - now(), _LONGEST_NAP)):
+                await self._doomed.wait()
+
+    async def renew(self, ttl: float = 0) -> None:
+        """Makes it last at least `ttl` from now: by default, the TTL that it was granted."""
+        try:
+            until = await renew(self._session, self._handle, ttl)
+        except errors.RevokedError:
+            self._revoked = True
+            self._doomed.set()
+            raise
+        except errors.GoneError:
+            self._end(self._ending or Standing.LOST)
+            raise
+        if self.standing not in (Standing.LOST, Standing.GIVEN_UP):
+            self._until = max(self._until, until)
+
+    async def release(self) -> None:
+        """From the moment that this runs the lease is no longer safe, whatever the result."""
+        await release(self._session, self.detach())
+
+    async def transfer(self) -> m.Handle:
+        """Gives it up for a one-use ticket. For one TTL the name is kept for whoever redeems it."""
+        return await transfer(self._session, self.detach())
+
+    def detach(self) -> m.Handle:
+        """Stops believing and renewing, and leaves the lease to whoever has the handle."""
+        self._end(Standing.GIVEN_UP)
+        return self._handle
+
+    def _end(self, how: Standing) -> None:
+        self._ending, self._until = how, min(self._until, now())
+        self._doomed.set()
+
+    async def _leave_block(self, *, finished: bool, interrupted: bool = False) -> None:
+        standing = self.standing
+        if standing is not Standing.GIVEN_UP:
+            with contextlib.suppress(errors.Error):  # Then it expires.
+                await self.release()
+        if interrupted or (finished and standing in (Standing.LAPSED, Standing.LOST)):
+            raise errors.InDoubtError(f"the lease with token {self.token} fell into doubt")
+
+    async def __aenter__(self) -> Self:
+        self._block = asyncio.timeout(None)
+        await self._block.__aenter__()
+        self._guard = asyncio.create_task(self._interrupt_block())
+        return self
+
+    async def _interrupt_block(self) -> None:
+        await self.wait_for_doubt()
+        if self._ending is not Standing.GIVEN_UP:
+            self._block.reschedule(-math.inf)
+
+    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._guard.cancel()
+        try:
+            await self._block.__aexit__(kind, None, None)
+        except TimeoutError:
+            await self._leave_block(finished=False, interrupted=True)
+        else:
+            await self._leave_block(finished=kind is None)
+
+
+async def _keep_renewing(weak: weakref.ref[AsyncLease]) -> None:
+    not_before = -math.inf
+    while (lease := weak()) and not (lease._doomed.is_set() or lease._session.closing):
+        early = max(lease._until - lease._ttl * 2 / 3, not_before) - now()
+        if early <= 0:
+            try:
+                await lease.renew()
+            except errors.Error:  # One that fails at once must not be repeated at once.
+                not_before = now() + lease._ttl / 20
+        doomed = lease._doomed
+        del lease
+        async with at_most(min(early, _LONGEST_NAP)):
+            await doomed.wait()

@@ -1,0 +1,167 @@
+"""A client's end of the handshake and of the encryption in docs/protocol.md."""
+
+import base64
+import hmac
+import os
+import struct
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Self
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from ._codec import Reader
+from .errors import ConfigError
+
+MAX_DATAGRAM = 1452
+MAX_MESSAGES = MAX_DATAGRAM - 64  # The most that one `seal` takes.
+
+_VERSION = 1
+_REJECTION, _HELLO, _WELCOME, _FROM_CLIENT, _TO_CLIENT = range(5)
+_PREFIX = struct.Struct("<2sBBQ")
+_HEADER_SIZE = _PREFIX.size + 12  # With the nonce, of a datagram for a client.
+
+
+@dataclass(frozen=True)
+class Key:
+    """A principal's key."""
+
+    epoch: int
+    credential: int
+    secret: bytes = field(repr=False)
+    sequencers: bytes
+
+    @classmethod
+    def read(cls, file: str | os.PathLike[str]) -> Self:
+        try:
+            text, mode = Path(file).read_text(errors="replace"), Path(file).stat().st_mode
+        except OSError as error:
+            raise ConfigError(f"cannot read the key file {file}: {error.strerror}") from None
+        if mode & 0o077:
+            raise ConfigError(f"the key file {file} is open to other users; run: chmod 600 {file}")
+        if text.startswith("tidelock-cluster-key-"):
+            raise ConfigError(f"{file} is the cluster key; a client needs a principal's key")
+        try:
+            return cls.parse(text)
+        except ValueError:
+            raise ConfigError(
+                f"{file} is not a principal's key, or it is damaged; ask an operator for a new one"
+            ) from None
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        _, encoded = text.strip().split("tidelock-principal-key-1:")
+        reader = Reader(base64.urlsafe_b64decode(encoded + "=="))
+        key = cls(reader.varint(2**32 - 1), reader.varint(2**32 - 1), reader.take(32), reader.rest)
+        key.agree(X25519PrivateKey.generate())
+        return key
+
+    def agree(self, private: X25519PrivateKey) -> bytes:
+        return private.exchange(X25519PublicKey.from_public_bytes(self.sequencers))
+
+    def derive(self, purpose: bytes, context: bytes) -> bytes:
+        return hmac.digest(self.secret, purpose + b"\0" + context, "sha256")
+
+    def header(self, kind: int, id: int) -> bytes:
+        prefix = _PREFIX.pack(b"TL", _VERSION, kind, id)
+        return prefix + struct.pack("<II", self.epoch, self.credential)
+
+
+@dataclass
+class _Grant:
+    key: Key
+    connection: int
+    cipher: AESGCM
+
+
+class Channel:
+    """Works with every sequencer, from one socket."""
+
+    def __init__(self, key: Key, private: bytes, last_hello: int) -> None:
+        """The last two must be random, and used nowhere else."""
+        self._private = X25519PrivateKey.from_private_bytes(private)
+        self._public = self._private.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+        self._last_hello = last_hello
+        self._grants: list[_Grant] = []  # Newest first. Replies under the other may yet come.
+        self._sent = 0  # Never reset: a later handshake may give the same key.
+        # Why a sequencer says that it turned us away, if nothing authentic has come since. Anyone
+        # could have forged it, so it may explain a silence but must not end a working connection.
+        self.complaint = ""
+        self.rekey(key)
+
+    def rekey(self, key: Key) -> None:
+        """Moves to a rotated key. The old one is used again only if the new one is rejected."""
+        self.key = key
+        self._welcome = AESGCM(key.derive(b"welcome", key.agree(self._private) + self._public))
+        self._settled_hello = self._last_hello  # Answers up to this one no longer count.
+        self._welcomed = self._rejected = False
+
+    @property
+    def connected(self) -> bool:
+        return bool(self._grants)
+
+    @property
+    def ready(self) -> bool:
+        return self.connected and (self._welcomed or self._rejected)
+
+    @property
+    def wants_hello(self) -> bool:
+        return not self._welcomed or bool(self.complaint)
+
+    def hello(self) -> bytes:
+        self._last_hello += 1
+        hello = self.key.header(_HELLO, self._last_hello) + self._public + bytes(12)
+        return hello + self.key.derive(b"hello", hello)[:16]
+
+    def seal(self, messages: bytes) -> bytes:
+        self._sent += 1
+        grant, counter = self._grants[0], self._sent.to_bytes(8, "little")
+        clear = grant.key.header(_FROM_CLIENT, grant.connection) + counter
+        return clear + grant.cipher.encrypt(bytes(4) + counter, messages, clear)
+
+    def open(self, datagram: bytes) -> bytes:
+        """Takes any datagram, and returns its messages if it has some and is authentic."""
+        if len(datagram) <= _PREFIX.size or not datagram.startswith(b"TL"):
+            return b""
+        _, version, kind, id = _PREFIX.unpack_from(datagram)
+        awaited = self._settled_hello < id <= self._last_hello
+        ours = self.connected and id == self._grants[0].connection
+        if kind == _REJECTION and (awaited or ours):
+            self.complaint = _explain(datagram[_PREFIX.size], version)
+            self._rejected |= awaited
+        elif kind == _WELCOME and awaited and (plain := _decrypt(self._welcome, datagram)):
+            connection, secret = struct.unpack("<Q32s", plain)
+            self._grants = [_Grant(self.key, connection, AESGCM(secret)), *self._grants[:1]]
+            self._settled_hello, self._welcomed, self.complaint = self._last_hello, True, ""
+        elif kind == _TO_CLIENT and ours:
+            for grant in self._grants:
+                if messages := _decrypt(grant.cipher, datagram):
+                    self.complaint = ""
+                    return messages
+        return b""
+
+
+def _decrypt(cipher: AESGCM, datagram: bytes) -> bytes:
+    clear = datagram[:_HEADER_SIZE]
+    try:
+        return cipher.decrypt(clear[_PREFIX.size :], datagram[_HEADER_SIZE:], clear)
+    except (InvalidTag, ValueError):
+        return b""
+
+
+def _explain(why: int, their_version: int) -> str:
+    other_version, unknown_epoch = 1, 2
+    if why == other_version:
+        return (
+            f"the cluster speaks wire version {their_version} and this program speaks version "
+            f"{_VERSION}; use a release that matches the cluster's"
+        )
+    if why == unknown_epoch:
+        return (
+            "the cluster does not accept this key: it comes from a cluster key that was retired, "
+            "or that the servers do not have yet; ask an operator for a current one"
+        )
+    return "the cluster does not accept this key; check that it was made for this cluster"

@@ -1,0 +1,203 @@
+import asyncio
+import contextlib
+import dataclasses
+from collections.abc import AsyncIterator, Coroutine, Iterator
+from typing import Any, TypeVar
+
+from . import _messages as m
+from . import errors
+from ._clock import now
+from ._config import Config
+from ._connection import Connection
+
+T = TypeVar("T")
+
+MAX_IN_FLIGHT = 256  # Of writes, and likewise of reads.
+_PAUSE_WHEN_TOO_MANY = 0.01
+_CLOSING_TIME = 1
+
+_FINAL_ERRORS = {
+    m.Reason.INVALID: errors.InvalidError,
+    m.Reason.GONE: errors.GoneError,
+    m.Reason.REVOKED: errors.RevokedError,
+    m.Reason.FULL: errors.FullError,
+    m.Reason.DENIED: errors.DeniedError,
+}
+
+
+def expect(kind: type[T], result: m.Result) -> T:
+    """Gives the result if it is of that kind, and otherwise raises the error that it stands for."""
+    if isinstance(result, kind):
+        return result
+    match result:
+        case m.Busy(info):
+            counts = f"{info.holder_count} holding, {info.waiter_count} waiting"
+            raise errors.BusyError(f"{info.name} is busy: {counts}", info)
+        case m.HistoryGone(earliest, newest):
+            raise errors.HistoryGoneError(
+                f"that history is gone: a watch can now resume after revisions {earliest} to "
+                f"{newest}; start a new one, and list the names again"
+            )
+        case m.Failed(reason, message):
+            raise _FINAL_ERRORS.get(reason, errors.UnknownError)(message)
+    raise errors.UnknownError(f"the service answered with an unexpected {result}")
+
+
+@contextlib.asynccontextmanager
+async def at_most(seconds: float | None) -> AsyncIterator[None]:
+    """Leaves the block, with no error, when the time is up."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            yield
+
+
+@dataclasses.dataclass
+class _Identity:
+    client: int
+    idle_limit: float
+    last_seen: float  # The service has heard from it at about this time, or later.
+    last: int = 0
+    open: set[int] = dataclasses.field(default_factory=set)  # Its unfinished writes.
+
+    @property
+    def acknowledged(self) -> int:
+        return min(self.open, default=self.last + 1) - 1
+
+    @property
+    def stale(self) -> bool:
+        """A write under an identity that was evicted for idleness would end as unknown."""
+        return not self.open and now() - self.last_seen > self.idle_limit / 2
+
+
+@dataclasses.dataclass
+class _Numbered:
+    """A write belongs to its identity for good: under another it could be executed twice."""
+
+    identity: _Identity
+    number: int
+    first_sent: float  # No copy left before this.
+
+
+class Session:
+    """Registers, numbers writes so that each takes effect at most once, and acknowledges them."""
+
+    def __init__(self, config: Config) -> None:
+        self.config = dataclasses.replace(config)
+        self.connection = Connection(self.config)
+        self.closing = False
+        self._identity: _Identity | None = None
+        self._reading = asyncio.Semaphore(MAX_IN_FLIGHT)
+        self._numbering = asyncio.Lock()
+        self._finished = asyncio.Event()  # Set when there may be room for another write.
+        self._unfinished = 0
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    async def read(self, kind: type[T], request: m.Request) -> T:
+        async with at_most(self.config.retry_for), self._reading:
+            if (result := await self.connection.call(request)) is not None:
+                return expect(kind, result)
+        raise self.connection.silence(may_have_effect=False)
+
+    async def write(self, kind: type[T], operation: m.Operation) -> T:
+        result, _ = await self.timed_write(operation)
+        return expect(kind, result)
+
+    async def timed_write(self, operation: m.Operation) -> tuple[m.Result, float]:
+        """Also says when it was first sent, which is what belief counts from."""
+        write = result = None
+        try:
+            with self.delaying_close():
+                async with at_most(self.config.retry_for):
+                    if write := await self._number():
+                        result = await self._send(write, operation)
+                if write and result is None:
+                    async with at_most(self.config.resolve_for):
+                        result = await self._send(write, m.Resolve())
+        finally:
+            if write and result is None:
+                self.spawn(self._settle(write, operation))
+        if not write or result is None or isinstance(result, m.NotExecuted):
+            raise self.connection.silence(may_have_effect=bool(write) and result is None)
+        return result, write.first_sent
+
+    def give_back(self, *handles: m.Handle) -> None:
+        for handle in handles:
+            self.spawn(self.write(m.Released, m.Release(handle)))
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Runs work that `close` should wait for. Nobody need hear of its Error."""
+
+        def forget(task: asyncio.Task[T]) -> None:
+            self._tasks.remove(task)
+            with contextlib.suppress(errors.Error, asyncio.CancelledError):
+                task.result()
+
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(forget)
+        return task
+
+    @contextlib.contextmanager
+    def delaying_close(self) -> Iterator[None]:
+        self._unfinished += 1
+        try:
+            yield
+        finally:
+            self._unfinished -= 1
+
+    async def close(self) -> None:
+        if self.closing:
+            return
+        self.closing = True
+        for turn in self.connection.waiters.values():
+            turn.set()
+        try:
+            async with at_most(_CLOSING_TIME):
+                while self._unfinished or self._tasks:  # noqa: ASYNC110
+                    await asyncio.sleep(0.001)
+                if self._identity:
+                    await self.connection.call(m.Goodbye(self._identity.client))
+        finally:
+            self.connection.close()
+            self._finished.set()
+
+    async def _settle(self, write: _Numbered, operation: m.Operation) -> None:
+        """Nobody knows of what this write won, so that would block its name until it expired."""
+        if (result := await self._send(write, m.Resolve())) is not None:
+            self.give_back(*m.handles_won(operation, result))
+
+    async def _number(self) -> _Numbered | None:
+        async with self._numbering:
+            while not self.connection.closed:
+                who = self._identity
+                if not who or who.stale:
+                    if (result := await self.connection.call(m.Register(m.new_secret()))) is None:
+                        break
+                    registered = expect(m.Registered, result)
+                    self._identity = _Identity(registered.client, registered.idle_limit, now())
+                elif who.last - who.acknowledged >= MAX_IN_FLIGHT:
+                    self._finished.clear()
+                    await self._finished.wait()
+                else:
+                    who.last += 1
+                    who.open.add(who.last)
+                    return _Numbered(who, who.last, now())
+        return None
+
+    async def _send(self, write: _Numbered, operation: m.Operation) -> m.Result | None:
+        """Sends it under that number until it has a result, which finishes the write."""
+        who = write.identity
+        while True:
+            request = m.Write(who.client, write.number, who.acknowledged, operation)
+            match result := await self.connection.call(request):
+                case None:
+                    return None
+                case m.Failed(m.Reason.TOO_MANY_IN_FLIGHT):
+                    await asyncio.sleep(_PAUSE_WHEN_TOO_MANY)
+                    continue
+                case m.Failed(m.Reason.UNKNOWN_CLIENT) if self._identity is who:
+                    self._identity = None
+            who.open.remove(write.number)
+            who.last_seen = max(who.last_seen, write.first_sent)
+            self._finished.set()
+            return result

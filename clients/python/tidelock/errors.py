@@ -1,0 +1,67 @@
+"""How a call fails. Unless its error says otherwise it has left nothing behind, and never will."""
+
+from ._messages import NameInfo
+
+
+class Error(Exception):
+    """The base of all these. Its text is for a person."""
+
+
+class ConfigError(Error):
+    """The configuration or the key file is unusable."""
+
+
+class BusyError(Error):
+    """Others hold the name, or are ahead in line. If the call did not wait, `info` says who."""
+
+    def __init__(self, message: str, info: NameInfo | None = None) -> None:
+        super().__init__(message)
+        self.info = info
+
+
+class GoneError(Error):
+    """The lease or ticket has ended, or the handle is wrong."""
+
+
+class RevokedError(Error):
+    """The lease runs to its deadline and no further."""
+
+
+class FullError(Error):
+    """One of the service's tables, or a quota, is at its limit."""
+
+
+class InvalidError(Error):
+    """A bad name, TTL, limit or value."""
+
+
+class DeniedError(Error):
+    """This client's key does not give the right to do that."""
+
+
+class RejectedError(Error):
+    """The cluster does not accept this client's key or version."""
+
+
+class HistoryGoneError(Error):
+    """The service no longer has the changes that a watch needs next."""
+
+
+class NotExecutedError(Error):
+    """The service did not answer in time. Calling again is safe."""
+
+
+class TooLateError(Error):
+    """The grant took longer than its TTL to arrive. The client is releasing it."""
+
+
+class UnknownError(Error):
+    """The call may have taken effect, or may yet.
+
+    Until the client is closed it goes on asking, and gives back any lease or ticket that turns out
+    to have been granted. It does the same for a call that is cancelled.
+    """
+
+
+class InDoubtError(Error):
+    """A `with` block could not rely on its lease to the end."""

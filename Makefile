@@ -2,7 +2,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
 .PHONY: all install-library up deb mutants audit audit-programs lint format clean
-.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit test-deb
+.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit test-deb test-clients
 
 all:
 	@tools/install build
@@ -19,7 +19,7 @@ up: all
 deb: all
 	@deploy/debian/make-package build
 
-test: test-plain test-sanitized test-fuzz test-spec test-audit lint
+test: test-plain test-sanitized test-fuzz test-spec test-audit test-clients lint
 
 test-plain:
 	@tools/install build test
@@ -45,6 +45,12 @@ test-spec:
 
 test-audit: audit-programs
 	@tests/audit/run build 2
+
+test-clients:
+	@tools/install build test clients
+	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
+	@cmake --build build --target contender contest with_cluster
+	@tests/clients/run build
 
 audit: audit-programs
 	@tests/audit/run build 6 --rounds 8

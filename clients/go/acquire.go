@@ -9,9 +9,13 @@ import (
 // Shared is the Limit of a lease that any number of others may share.
 const Shared = 1000
 
-// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
-// that it has not heard from.
-const pollInterval = 200 * time.Millisecond
+const (
+	// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
+	// connection that it has not heard from.
+	pollInterval = 200 * time.Millisecond
+
+	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
+)
 
 // Options are the terms of a lease. The zero value is an exclusive one of 10 s that renews itself.
 type Options struct {
@@ -34,25 +38,35 @@ func (o Options) terms() terms {
 }
 
 // Acquire waits in line, first come first served, until the name is granted or ctx ends. After that
-// ctx has no bearing on the lease. A name is 1 to 255 bytes of printable ASCII without spaces. It is
-// not re-entrant: a holder that asks again is like anybody else.
+// ctx has no bearing on the lease. A name is 1 to 255 bytes of printable ASCII without spaces.
+//
+// A Client has one lease or one place in line for a name, whichever goroutine asks. A second call
+// stays out of the line until the first has let go. Use two Clients to count as two.
 func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Lease, error) {
-	for {
+	w := waiter{client: c, options: options}
+	for pause := firstPause; ; pause = least(2*pause, longestPause) {
 		wait := c.session.config.MaxWait
 		if deadline, ok := ctx.Deadline(); ok {
 			wait = most(least(wait, time.Until(deadline)), time.Millisecond)
 		}
-		leases, place, err := c.ask(ctx, acquire{name, randomOpaque(), options.terms(), wait}, options)
+		leases, place, err := w.ask(ctx, acquire{name, randomOpaque(), options.terms(), wait})
 		if place != nil {
-			leases, err = c.standInLine(ctx, *place, options)
+			leases, err = w.standInLine(ctx, *place)
 		}
-		// A waiter that missed its turn, or heard of its grant too late, joins the line again.
-		if !errors.Is(err, ErrGone) && !errors.Is(err, ErrTooLate) {
-			return only(leases, err)
+		if err == nil {
+			return leases[0], nil
 		}
-		if ctx.Err() != nil {
-			return nil, waitIsOver(ctx)
+		// It is in its own way, or missed its turn, or heard of its grant too late.
+		if errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate) {
+			if nap(pause, nil, ctx.Done()) && c.open.Err() == nil {
+				continue
+			}
+			err = waitIsOver(ctx)
 		}
+		if w.lostTurn != nil {
+			w.lostTurn.cause, err = ctx.Err(), w.lostTurn
+		}
+		return nil, err
 	}
 }
 
@@ -78,22 +92,35 @@ func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*L
 	return only(leases, err)
 }
 
-func (c *Client) standInLine(ctx context.Context, place Handle, options Options) (leases []*Lease, err error) {
-	c.session.unfinished.Add(1)
-	defer c.session.unfinished.Add(-1)
-	turn, forget := c.session.awaitTurn(place.Token)
+type waiter struct {
+	client  *Client
+	options Options
+	// A turn that it won too late, or may have won. If it then gets nothing, this is how it ends,
+	// since any other failure would say that it had never held the name.
+	lostTurn *Error
+}
+
+func (w *waiter) ask(ctx context.Context, op operation) ([]*Lease, *Handle, error) {
+	leases, place, err := w.client.ask(ctx, op, w.options)
+	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
+		w.lostTurn = err.(*Error)
+	}
+	return leases, place, err
+}
+
+func (w *waiter) standInLine(ctx context.Context, place Handle) ([]*Lease, error) {
+	session := w.client.session
+	session.unfinished.Add(1)
+	defer session.unfinished.Add(-1)
+	turn, forget := session.awaitTurn(place.Token)
 	defer forget()
-	for nap(pollInterval, turn, ctx.Done()) && c.open.Err() == nil {
-		var stillQueued *Handle
-		leases, stillQueued, err = c.ask(ctx, confirm{place}, options)
+	for nap(pollInterval, turn, ctx.Done()) && w.client.open.Err() == nil {
+		leases, stillQueued, err := w.ask(ctx, confirm{place})
 		if stillQueued == nil && !errors.Is(err, ErrNotExecuted) && !errors.Is(err, ErrUnknown) {
 			return leases, err
 		}
 	}
-	c.session.giveBack(place)
-	if errors.Is(err, ErrUnknown) {
-		return nil, &Error{Code: ErrUnknown, Message: err.(*Error).Message, cause: ctx.Err()}
-	}
+	session.giveBack(place)
 	return nil, waitIsOver(ctx)
 }
 

@@ -43,8 +43,8 @@ func TestWaitersAreServedInOrderAndMayLeave(t *testing.T) {
 	impatient, cancel := context.WithCancel(ctx)
 	var waiters []func() (*Lease, error)
 	for i, ctx := range []context.Context{impatient, ctx, ctx} {
-		ctx := ctx
-		waiters = append(waiters, later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), long) }))
+		ctx, other := ctx, connect(t, patient(t))
+		waiters = append(waiters, later(func() (*Lease, error) { return other.Acquire(ctx, t.Name(), long) }))
 		awaitCounts(t, c, 1, uint32(i+1))
 	}
 	cancel()
@@ -80,14 +80,40 @@ func TestMoreCallsThanFitInFlightAllEnd(t *testing.T) {
 	c := connect(t, patient(t))
 	var calls []func() (*Lease, error)
 	for i := 0; i < 3*maxInFlight; i++ {
-		calls = append(calls, later(func() (*Lease, error) {
-			return c.TryAcquire(ctx, t.Name(), Options{TTL: long.TTL, Limit: Shared})
-		}))
+		name := fmt.Sprint(t.Name(), i)
+		calls = append(calls, later(func() (*Lease, error) { return c.TryAcquire(ctx, name, long) }))
 	}
 	for _, call := range calls {
 		must(call())
 	}
-	awaitCounts(t, c, 3*maxInFlight, 0)
+}
+
+func TestGoroutinesOfOneClientTakeTurns(t *testing.T) {
+	c := connect(t, patient(t))
+	first := must(c.Acquire(ctx, t.Name(), long))
+	second := later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), long) })
+	time.Sleep(100 * time.Millisecond)
+	failsAs(t, first.Release(ctx), nil)
+	equal(t, must(second()).Token() > first.Token(), true)
+}
+
+func TestAWaitWhoseGrantCameTooLateSaysSo(t *testing.T) {
+	c, network := behindRelay(t, patient(t))
+	onlooker := connect(t, patient(t))
+	watch := must(onlooker.Watch(ctx, t.Name()))
+	network.loseAnswers.Store(true)
+	impatient, cancel := context.WithCancel(ctx)
+	acquired := later(func() (*Lease, error) {
+		return c.Acquire(impatient, t.Name(), Options{TTL: 100 * time.Millisecond})
+	})
+	must(watch.Next(ctx))
+	must(onlooker.Acquire(ctx, t.Name(), long))
+	network.loseAnswers.Store(false)
+	awaitCounts(t, onlooker, 1, 1)
+	cancel()
+	if err := errOf(acquired()); !errors.Is(err, ErrUnknown) { // As it is if a poll was out.
+		failsAs(t, err, ErrTooLate)
+	}
 }
 
 func TestARevokedLeaseIsInDoubtAndThenLost(t *testing.T) {

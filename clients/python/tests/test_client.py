@@ -78,20 +78,37 @@ def test_an_async_with_block_is_cancelled_by_doubt_alone(name: str) -> None:
 
 
 def test_waiters_are_served_in_order_and_may_leave(client: Client, name: str) -> None:
-    first = client.acquire(name, ttl=LONG)
-    with pytest.raises(errors.BusyError):
-        client.acquire(name, wait=0.3)
-    await_counts(client, name, 1, 0)
-    leaver, waiters = Client(patient()), []
-    for waiter in (leaver, client, client):
-        waiters.append(background(waiter.acquire, name, ttl=LONG, wait=math.inf))
-        await_counts(client, name, 1, len(waiters))
-    leaver.close()
-    assert isinstance(waiters[0].exception(), errors.Error)
-    await_counts(client, name, 1, 2)
-    first.release()
-    waiters[1].result().release()
-    assert waiters[2].result().safe
+    first, waits = client.acquire(name, ttl=LONG), []
+    with Client(patient()) as leaver, Client(patient()) as ada, Client(patient()) as bob:
+        for waiter in (leaver, ada, bob):
+            waits.append(background(waiter.acquire, name, ttl=LONG, wait=math.inf))
+            await_counts(client, name, 1, len(waits))
+        leaver.close()
+        assert isinstance(waits[0].exception(), errors.Error)
+        await_counts(client, name, 1, 2)
+        first.release()
+        waits[1].result().release()
+        assert waits[2].result().safe
+        with pytest.raises(errors.BusyError):
+            client.acquire(name, wait=0.3)
+        await_counts(client, name, 1, 0)
+
+
+def test_threads_of_one_client_take_turns(client: Client, name: str) -> None:
+    with client.acquire(name, ttl=LONG) as first:
+        second = background(client.acquire, name, ttl=LONG, wait=math.inf)
+        time.sleep(0.1)
+    assert second.result().token > first.token
+
+
+def test_a_wait_whose_grant_came_too_late_says_so(client: Client, name: str) -> None:
+    with (network := Relay()).carrying(patient()) as remote:
+        watch, network.lose_answers = client.watch(name), True
+        acquired = background(remote.acquire, name, ttl=0.1, wait=2)
+        watch.next()
+        client.acquire(name, ttl=LONG, wait=60)
+        network.lose_answers = False
+        assert isinstance(acquired.exception(), errors.TooLateError)
 
 
 def test_a_gang_is_handed_over_while_a_watcher_looks_on(client: Client, name: str) -> None:
@@ -116,16 +133,12 @@ def test_a_gang_is_handed_over_while_a_watcher_looks_on(client: Client, name: st
 
 
 def test_more_calls_than_fit_in_flight_all_end(name: str) -> None:
-    async def story() -> int:
-        async with AsyncClient(patient()) as client, asyncio.TaskGroup() as group:
-            calls = [
-                group.create_task(client.acquire(name, ttl=LONG, limit=tidelock.SHARED))
-                for _ in range(3 * MAX_IN_FLIGHT)
-            ]
-            await asyncio.wait(calls)
-            return (await client.get(name)).holder_count
+    async def story() -> set[int]:
+        async with AsyncClient(patient()) as client:
+            calls = [client.acquire(f"{name}/{i}", ttl=LONG) for i in range(3 * MAX_IN_FLIGHT)]
+            return {lease.token for lease in await asyncio.gather(*calls)}
 
-    assert asyncio.run(story()) == 3 * MAX_IN_FLIGHT
+    assert len(asyncio.run(story())) == 3 * MAX_IN_FLIGHT
 
 
 def test_a_lease_that_is_dropped_expires(client: Client, name: str) -> None:

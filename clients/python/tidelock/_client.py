@@ -1,23 +1,18 @@
 import asyncio
-import builtins
 import math
 import os
 from collections.abc import Iterable
 from typing import Self
 
-from . import _lease, errors
+from . import _lease
 from . import _messages as m
-from ._clock import believe_until, now
+from ._acquire import Waiter, believe
+from ._clock import now
 from ._config import Config
 from ._lease import AsyncLease
-from ._session import Session, at_most, expect
+from ._session import Session
 
 SHARED = 1000  # The limit of a lease that any number of others may share.
-
-# A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
-# that it has not heard from.
-_POLL_INTERVAL = 0.2
-_WAIT_IS_OVER = "the wait was over before the name could be had"
 
 
 class AsyncWatch:
@@ -77,28 +72,18 @@ class AsyncClient:
         value: bytes = b"",
         auto_renew: bool = True,
     ) -> AsyncLease:
-        """Takes a name of 1 to 255 printable ASCII characters, without spaces. Not re-entrant.
+        """Takes a name of 1 to 255 printable ASCII characters, without spaces.
 
         It waits in line, first come first served, for up to `wait`, which may be math.inf. `limit`
         is the most holders, this one included, to share the name with: from 1 to SHARED. `value` is
         up to 256 bytes for others to read. Renewal is due whenever a third of the TTL has passed.
+
+        A client has one lease or one place in line for a name, whichever task asks. A second call
+        raises BusyError; or, if it may wait, stays out of the line until the first has let go.
         """
-        session, until, terms = self._session, now() + wait, m.Terms(ttl, limit, value)
-        while True:
-            operation = m.Acquire(name, m.new_secret(), terms, min(wait, session.config.max_wait))
-            try:
-                result, first_sent = await session.timed_write(operation)
-                if isinstance(result, m.Queued):
-                    place = m.Handle(result.place, operation.secret)
-                    return await self._stand_in_line(place, until, auto_renew)
-                return self._believe(operation, result, first_sent, auto_renew)[0]
-            # A waiter that missed its turn, or heard of its grant too late, joins the line again.
-            except errors.GoneError:
-                if (wait := until - now()) <= 0:
-                    raise errors.BusyError(_WAIT_IS_OVER) from None
-            except errors.TooLateError:
-                if (wait := until - now()) <= 0:
-                    raise
+        return await Waiter(self._session, wait, auto_renew).acquire(
+            name, m.Terms(ttl, limit, value)
+        )
 
     async def acquire_all(
         self,
@@ -112,14 +97,16 @@ class AsyncClient:
         """Up to 16 names, all or none, without waiting. The leases are independent and in order."""
         members = [m.Member(name, m.new_secret()) for name in names]
         operation = m.AcquireAll(members, m.Terms(ttl, limit, value))
-        return self._believe(operation, *await self._session.timed_write(operation), auto_renew)
+        answer = await self._session.timed_write(operation)
+        return believe(self._session, operation, *answer, auto_renew)
 
     async def redeem(
         self, ticket: m.Handle, *, ttl: float = 10, value: bytes = b"", auto_renew: bool = True
     ) -> AsyncLease:
         """Takes over a transferred lease, with a new token and the limit that it had."""
         operation = m.Redeem(ticket, m.new_secret(), ttl, value)
-        return self._believe(operation, *await self._session.timed_write(operation), auto_renew)[0]
+        answer = await self._session.timed_write(operation)
+        return believe(self._session, operation, *answer, auto_renew)[0]
 
     async def get(self, name: str) -> m.NameInfo:
         """Who holds it. Like every read, this reflects all the calls that ended before it began."""
@@ -160,40 +147,3 @@ class AsyncClient:
     async def transfer(self, lease: m.Handle) -> m.Handle:
         """Gives up a detached lease for a ticket."""
         return await _lease.transfer(self._session, lease)
-
-    async def _stand_in_line(self, place: m.Handle, until: float, auto_renew: bool) -> AsyncLease:
-        session, confirm = self._session, m.Confirm(place)
-        turn = session.connection.waiters[place.token] = asyncio.Event()
-        failure: errors.Error = errors.BusyError(_WAIT_IS_OVER)
-        in_line = True
-        try:
-            with session.delaying_close():
-                while True:
-                    async with at_most(min(_POLL_INTERVAL, until - now())):
-                        await turn.wait()
-                    turn.clear()
-                    if now() >= until or session.closing:
-                        raise failure
-                    try:
-                        result, first_sent = await session.timed_write(confirm)
-                    except (errors.NotExecutedError, errors.UnknownError) as silence:
-                        failure = silence
-                        continue
-                    if not isinstance(result, m.Queued):
-                        in_line = False
-                        return self._believe(confirm, result, first_sent, auto_renew)[0]
-                    failure = errors.BusyError(_WAIT_IS_OVER)
-        finally:
-            del session.connection.waiters[place.token]
-            if in_line:
-                session.give_back(place)
-
-    def _believe(
-        self, operation: m.Operation, result: m.Result, first_sent: float, auto_renew: bool
-    ) -> builtins.list[AsyncLease]:
-        ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
-        handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
-        if until <= now():
-            self._session.give_back(*handles)
-            raise errors.TooLateError("the grant took longer than its TTL to arrive")
-        return [AsyncLease(self._session, handle, ttl, until, auto_renew) for handle in handles]

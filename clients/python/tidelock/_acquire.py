@@ -1,0 +1,91 @@
+"""Turns grants into leases, and waits in line for them."""
+
+import asyncio
+import contextlib
+
+from . import _messages as m
+from . import errors
+from ._clock import believe_until, now
+from ._lease import AsyncLease
+from ._session import Session, at_most, expect
+
+# A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
+# that it has not heard from.
+_POLL_INTERVAL = 0.2
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
+_WAIT_IS_OVER = "the wait was over before the name could be had"
+
+
+def believe(
+    session: Session, operation: m.Operation, result: m.Result, first_sent: float, auto_renew: bool
+) -> list[AsyncLease]:
+    ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
+    handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
+    if until <= now():
+        session.give_back(*handles)
+        raise errors.TooLateError("the grant took longer than its TTL to arrive; try a longer TTL")
+    return [AsyncLease(session, handle, ttl, until, auto_renew) for handle in handles]
+
+
+class Waiter:
+    def __init__(self, session: Session, wait: float, auto_renew: bool) -> None:
+        self._session, self._until, self._auto_renew = session, now() + wait, auto_renew
+        # A turn that it won too late, or may have won. If it then gets nothing, this is how it
+        # ends, since any other failure would say that it had never held the name.
+        self._lost_turn: errors.Error | None = None
+
+    async def acquire(self, name: str, terms: m.Terms) -> AsyncLease:
+        pause = _FIRST_PAUSE
+        while True:
+            wait = min(self._left, self._session.config.max_wait)
+            try:
+                won = await self._ask(operation := m.Acquire(name, m.new_secret(), terms, wait))
+                if isinstance(won, AsyncLease):
+                    return won
+                return await self._stand_in_line(m.Handle(won.place, operation.secret))
+            # It is in its own way, or missed its turn, or heard of its grant too late.
+            except (errors.BusyError, errors.TooLateError) as error:
+                failure: errors.Error = error
+            except errors.GoneError:
+                failure = errors.BusyError(_WAIT_IS_OVER)
+            except errors.Error as error:
+                raise self._lost_turn or error from None
+            await asyncio.sleep(min(pause, self._left))
+            if not self._left or self._session.closing:
+                raise self._lost_turn or failure
+            pause = min(2 * pause, _LONGEST_PAUSE)
+
+    @property
+    def _left(self) -> float:
+        return max(0, self._until - now())
+
+    async def _ask(self, operation: m.Operation) -> AsyncLease | m.Queued:
+        try:
+            result, first_sent = await self._session.timed_write(operation)
+            if isinstance(result, m.Queued):
+                return result
+            return believe(self._session, operation, result, first_sent, self._auto_renew)[0]
+        except (errors.UnknownError, errors.TooLateError) as error:
+            if not isinstance(self._lost_turn, errors.UnknownError):
+                self._lost_turn = error
+            raise
+
+    async def _stand_in_line(self, place: m.Handle) -> AsyncLease:
+        session, won = self._session, None
+        turn = session.connection.waiters[place.token] = asyncio.Event()
+        try:
+            with session.delaying_close():
+                while not isinstance(won, AsyncLease):
+                    async with at_most(min(_POLL_INTERVAL, self._left)):
+                        await turn.wait()
+                    turn.clear()
+                    if not self._left or session.closing:
+                        raise errors.BusyError(_WAIT_IS_OVER)
+                    with contextlib.suppress(errors.NotExecutedError, errors.UnknownError):
+                        won = await self._ask(m.Confirm(place))
+                return won
+        except BaseException:
+            session.give_back(place)
+            raise
+        finally:
+            del session.connection.waiters[place.token]

@@ -66,6 +66,7 @@ void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Ins
 Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
   Operation next{
       .began = now, .sent = now, .client = static_cast<std::uint32_t>(write.client.value)};
+  if (auto earlier = postponed_.extract({next.client, write.number})) return earlier.mapped();
   const auto use = [&](Kind kind, const leases::Handle& handle) {
     next.kind = kind;
     return record_use(handle.token, next);
@@ -130,6 +131,10 @@ void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
   const Pending pending = found->second;
   pending_.erase(found);
 
+  const auto* failed = std::get_if<leases::Failed>(&result);
+  if (failed && failed->reason == leases::Failed::Reason::kTooManyInFlight) {
+    postponed_[{pending.records.front().client, pending.number}] = pending;
+  }
   const Outcome outcome = outcome_of(result);
   if (outcome == Outcome::kUnknown) return;
   if (pending.offer && outcome != Outcome::kNotExecuted) pending.offer->completed = now;
@@ -186,6 +191,7 @@ void Recorder::expect_renewal(Token lease, Instant now) {
 
 void Recorder::interrupt() {
   for (auto& [call, pending] : pending_) pending.records.front().interrupted = true;
+  for (auto& [write, pending] : postponed_) pending.records.front().interrupted = true;
 }
 
 }  // namespace tidelock::bench

@@ -46,6 +46,9 @@ class Recorder final : public client::Observer {
   const Names& names_;
   absl::btree_map<nopaxos::CallId, Pending> pending_;
   absl::btree_map<Token, Claim> claims_;
+  // Writes that were told to come back later. A copy that is still on its way may yet be executed,
+  // so the next call with that number carries on with the same records.
+  absl::btree_map<std::pair<std::uint32_t, leases::RequestNumber>, Pending> postponed_;
 };
 
 }  // namespace tidelock::bench

@@ -25,6 +25,12 @@ class ChunkedArray {
     std::construct_at(&element);
   }
 
+  // Frees one chunk. Returns true once none is left.
+  bool dismantle() {
+    if (!chunks_.empty()) chunks_.pop_back();
+    return chunks_.empty();
+  }
+
  private:
   static constexpr std::size_t kChunkSize = 128;
   using Chunk = std::array<T, kChunkSize>;

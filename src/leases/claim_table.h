@@ -50,6 +50,14 @@ class ClaimTable {
   // Adds a claim from a snapshot, unless no machine could have saved it.
   [[nodiscard]] bool restore(Position position, ByteView name, ClaimState state);
 
+  bool dismantle() {
+    // Rows and names go side by side, as a restore will want memory for both.
+    const bool rows_gone = rows_.dismantle();
+    const bool names_gone = names_.dismantle();
+    return by_token_.dismantle() && waiting_.dismantle() && dismantle_tree(alarms_) && rows_gone &&
+           names_gone;
+  }
+
  private:
   using Party = std::pair<const Name*, ClientId>;
   static Party party_of(const Claim& claim) { return {claim.name, claim.client}; }

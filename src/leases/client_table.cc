@@ -93,6 +93,7 @@ void ClientTable::acknowledge(Client& client, RequestNumber number) {
   client.results.erase(client.results.begin(),
                        std::ranges::upper_bound(client.results, number, {}, &StoredResult::number));
   results_ += client.results.size();
+  if (client.results.empty()) client.results.clear();  // This frees what a burst made it allocate.
 }
 
 const Client& ClientTable::index(const Client& client) {

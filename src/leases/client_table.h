@@ -59,6 +59,8 @@ class ClientTable {
   // Adds a client from a snapshot, unless no machine could have saved it.
   [[nodiscard]] bool restore(Position position, Client client);
 
+  bool dismantle() { return by_id_.dismantle() && by_origin_.dismantle() && rows_.dismantle(); }
+
  private:
   // By principal and not by credential, so that a client outlives the rotation of its key.
   using Origin = std::tuple<nopaxos::ConnectionId, PrincipalId, Nonce>;

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <utility>
 
 namespace tidelock::leases {
 
@@ -41,7 +42,16 @@ class HashIndex {
     }
   }
 
+  // Frees a few tables. Returns true once none is left.
+  bool dismantle() {
+    for (std::size_t freed = 0; dismantled_ < shards_.size() && freed < kSlotsPerStep;) {
+      freed += std::exchange(shards_[dismantled_++], {}).capacity();
+    }
+    return dismantled_ == shards_.size();
+  }
+
  private:
+  static constexpr std::size_t kSlotsPerStep = 4096;
   static constexpr std::size_t kCacheLine = 64;
   static constexpr int kShardBits = 10;
 
@@ -77,6 +87,7 @@ class HashIndex {
   }
 
   std::array<absl::flat_hash_set<Entry, Hash, Equal>, 1 << kShardBits> shards_;
+  std::size_t dismantled_ = 0;
 };
 
 }  // namespace tidelock::leases

@@ -31,6 +31,11 @@ class History {
   // Adds a change from a snapshot, unless no machine could have saved it next.
   [[nodiscard]] bool restore(const Change& change);
 
+  bool dismantle() {
+    if (!chunks_.empty()) chunks_.pop_back();
+    return chunks_.empty();
+  }
+
  private:
   struct Chunk;
 

@@ -24,10 +24,16 @@ constexpr Duration kLongestCatchUp = 20ms;
 constexpr std::size_t kAlarmsPerBatch = 16;
 constexpr std::size_t kPatrolPerRow = 16;     // For each row added, so dead rows cannot pile up.
 constexpr std::size_t kExpiriesPerToken = 2;  // Likewise.
+constexpr std::size_t kRestoredPerDismantling = 4 << 10;  // In bytes: at most 128 rows.
 
 std::size_t beats(Duration beat, LeaseTime from, LeaseTime to) {
   return std::min(to.time_since_epoch() / beat - from.time_since_epoch() / beat,
                   kLongestCatchUp / beat);
+}
+
+bool only_reads(const Request& request) {
+  return std::holds_alternative<Get>(request) || std::holds_alternative<List>(request) ||
+         std::holds_alternative<Validate>(request) || std::holds_alternative<Watch>(request);
 }
 
 // Starts to load what the common requests will need.
@@ -56,6 +62,7 @@ void LeaseMachine::begin_session() { state_->clock.begin_session(); }
 
 void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> requests,
                            nopaxos::OutputSink& out) {
+  dismantle_retired(1);
   State& state = *state_;
   const LeaseTime before = state.clock.now;
   state.clock.advance(clock);
@@ -79,13 +86,24 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
 void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
                               nopaxos::OutputSink& out) {
   batch_.clear();
-  for (const auto& request : requests) batch_.push_back(wire::decode<Request>(request.body));
+  for (const auto& request : requests) {
+    auto& decoded = batch_.emplace_back(wire::decode<Request>(request.body));
+    if (!out.listens() && decoded && only_reads(*decoded)) decoded.reset();
+  }
+  Token to_be_issued = state_->registrar.revision();
+  for (const auto& request : batch_) {
+    const auto* write = request ? std::get_if<Write>(&*request) : nullptr;
+    if (write && std::holds_alternative<Acquire>(write->operation)) {
+      state_->claims.prefetch(++to_be_issued, Depth::kIndex);
+    }
+  }
   for (const Depth depth : {Depth::kIndex, Depth::kRow}) {
     for (const auto& request : batch_) {
       if (request) prefetch(*state_, *request, depth);
     }
   }
   for (std::size_t i = 0; i < requests.size(); ++i) {
+    if (!batch_[i] && !out.listens()) continue;
     reply_.clear();
     answer(requests[i].caller, batch_[i]);
     check(reply_.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");
@@ -143,10 +161,19 @@ void LeaseMachine::abandon_snapshot() { writer_.reset(); }
 void LeaseMachine::reset() {
   writer_.reset();
   reader_.reset();
-  state_ = std::make_unique<State>(state_->limits);
+  retired_.push_back(std::exchange(state_, std::make_unique<State>(state_->limits)));
+}
+
+// Both restoring and executing free rows faster than they can add them, so the new state grows into
+// the memory of the old.
+void LeaseMachine::dismantle_retired(std::size_t steps) {
+  for (; steps > 0 && !retired_.empty(); --steps) {
+    if (retired_.back()->dismantle()) retired_.pop_back();
+  }
 }
 
 bool LeaseMachine::restore(ByteView piece) {
+  dismantle_retired(1 + piece.size() / kRestoredPerDismantling);
   if (!reader_) reader_ = std::make_unique<SnapshotReader>(*state_);
   return reader_->read(piece);
 }

@@ -51,12 +51,14 @@ class LeaseMachine final : public nopaxos::StateMachine {
   [[nodiscard]] std::uint64_t fingerprint() const;
 
  private:
+  void dismantle_retired(std::size_t steps);
   void answer_all(std::span<const nopaxos::Request> requests, nopaxos::OutputSink& out);
   void answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
 
   std::unique_ptr<State> state_;
-  std::unique_ptr<SnapshotWriter> writer_;  // While a snapshot is being taken.
-  std::unique_ptr<SnapshotReader> reader_;  // While one is being restored.
+  std::vector<std::unique_ptr<State>> retired_;  // By reset(), and yet to be freed.
+  std::unique_ptr<SnapshotWriter> writer_;       // While a snapshot is being taken.
+  std::unique_ptr<SnapshotReader> reader_;       // While one is being restored.
   std::vector<std::optional<Request>> batch_;
   Bytes reply_;
 };

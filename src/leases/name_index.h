@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "leases/chunked_array.h"
 #include "leases/claim.h"
+#include "leases/dismantle.h"
 #include "leases/hash_index.h"
 
 namespace tidelock::leases {
@@ -27,6 +28,10 @@ class NameIndex {
 
   // Calls `visit` with each name from `first` on, in byte order, for as long as it returns true.
   void scan(const Bytes& first, absl::FunctionRef<bool(const Name&)> visit) const;
+
+  bool dismantle() {
+    return by_text_.dismantle() && dismantle_tree(buckets_) && names_.dismantle();
+  }
 
  private:
   using Bucket = std::vector<const Name*>;

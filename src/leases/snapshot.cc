@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "wire/codec.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxRecord = 2 * kMaxInFlight * nopaxos::kMaxOutputBody;
 
 constexpr std::size_t kHistoryPerPiece = 16 << 10;
+constexpr std::size_t kClaimsAtOnce = 16;
 
 // No real count or time comes near this, and below it none can overflow.
 constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
@@ -85,6 +87,7 @@ bool SnapshotReader::read(ByteView piece) {
     malformed_ = !accepted;
     rest = in.rest();
   }
+  if (!add_claims()) malformed_ = true;
   unread_.erase(0, unread_.size() - rest.size());
   return !malformed_;
 }
@@ -136,9 +139,22 @@ bool SnapshotReader::read_claim(Position position, wire::Cursor& in) {
   ClaimState claim;
   wire::get(in, name);
   wire::get(in, claim);
-  return in.ok() && claim.token <= header_->revision &&
-         claim.deadline < LeaseTime(Duration(kImplausible)) &&
-         state_.claims.restore(position, name, std::move(claim));
+  if (!in.ok() || claim.token > header_->revision ||
+      claim.deadline >= LeaseTime(Duration(kImplausible))) {
+    return false;
+  }
+  state_.claims.prefetch(claim.token, Depth::kIndex);
+  state_.claims.names().prefetch(name, Depth::kIndex);
+  claims_.push_back({position, name, std::move(claim)});
+  return claims_.size() < kClaimsAtOnce || add_claims();
+}
+
+bool SnapshotReader::add_claims() {
+  const bool added = std::ranges::all_of(claims_, [&](ReadClaim& claim) {
+    return state_.claims.restore(claim.position, claim.name, std::move(claim.state));
+  });
+  claims_.clear();
+  return added;
 }
 
 bool SnapshotReader::read_client(Position position, wire::Cursor& in) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "leases/snapshot_format.h"
@@ -40,6 +41,14 @@ class SnapshotReader {
   [[nodiscard]] bool finish();
 
  private:
+  // Claims are added some at a time, so that their misses of the cache overlap.
+  struct ReadClaim {
+    Position position = 0;
+    ByteView name;
+    ClaimState state;
+  };
+
+  bool add_claims();
   bool read_record(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
   bool read_change(wire::Cursor& in);
@@ -50,6 +59,7 @@ class SnapshotReader {
   State& state_;
   std::optional<SnapshotHeader> header_;
   Bytes unread_;  // The start of a record that the next piece goes on with.
+  std::vector<ReadClaim> claims_;
   bool malformed_ = false;
 };
 

@@ -17,6 +17,9 @@ struct State {
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
+  // See dismantle.h.
+  bool dismantle() { return claims.dismantle() && clients.dismantle() && history.dismantle(); }
+
   const Limits limits;
   LeaseClock clock;
   ClientTable clients{clock.now, limits};

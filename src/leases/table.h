@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "leases/chunked_array.h"
+#include "leases/dismantle.h"
 #include "leases/snapshot_format.h"
 
 namespace tidelock::leases {
@@ -98,6 +99,9 @@ class Table {
     }
     return shape_.rows == rows_to_restore_;
   }
+
+  // Frees a few rows. Returns true once none is left.
+  bool dismantle() { return cells_.dismantle() && dismantle_tree(holes_); }
 
  private:
   static constexpr std::size_t kStepsPerRemoval = 8;

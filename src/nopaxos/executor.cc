@@ -13,6 +13,7 @@ constexpr std::size_t kRestoredPerTurn = 16 << 10;
 
 class Discard : public OutputSink {
   void emit(const Output& /*output*/) override {}
+  [[nodiscard]] bool listens() const override { return false; }
 };
 
 }  // namespace

@@ -12,6 +12,8 @@ class OutputSink {
  public:
   virtual ~OutputSink() = default;
   virtual void emit(const Output& output) = 0;  // Copies it.
+  // If not, the machine may skip whatever changes no state.
+  [[nodiscard]] virtual bool listens() const { return true; }
 };
 
 // The replicated application. The same calls must give the same outputs on every replica, whether

@@ -18,16 +18,19 @@ void put_fixed(Bytes& out, std::uint64_t value) {
   out.append(bytes.data(), bytes.size());
 }
 
-std::uint64_t Cursor::varint() {
+std::uint64_t Cursor::long_varint() {
+  constexpr std::size_t kLongest = 10;
   std::uint64_t value = 0;
-  for (unsigned shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-    const std::uint64_t byte = static_cast<unsigned char>(rest_.front());
-    rest_.remove_prefix(1);
-    const bool padded = shift > 0 && byte == 0;
-    const bool overflows = shift == 63 && byte > 1;
+  const ByteView bytes = rest_.substr(0, kLongest);
+  for (std::size_t i = 0; i < bytes.size(); ++i) {
+    const std::uint64_t byte = static_cast<unsigned char>(bytes[i]);
+    value |= (byte & 0x7f) << (7 * i);
+    if (byte >= 0x80) continue;
+    const bool padded = i > 0 && byte == 0;
+    const bool overflows = i == kLongest - 1 && byte > 1;
     if (padded || overflows) break;
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) return value;
+    rest_.remove_prefix(i + 1);
+    return value;
   }
   fail();
   return 0;

@@ -17,7 +17,12 @@ class Cursor {
  public:
   explicit Cursor(ByteView bytes) : rest_(bytes) {}
 
-  std::uint64_t varint();
+  std::uint64_t varint() {
+    if (rest_.empty() || static_cast<unsigned char>(rest_.front()) >= 0x80) return long_varint();
+    const auto value = static_cast<unsigned char>(rest_.front());
+    rest_.remove_prefix(1);
+    return value;
+  }
   std::uint64_t fixed();
   ByteView take(std::uint64_t size);
   void fail();
@@ -26,6 +31,8 @@ class Cursor {
   [[nodiscard]] ByteView rest() const { return rest_; }
 
  private:
+  std::uint64_t long_varint();
+
   ByteView rest_;
   bool ok_ = true;
 };

@@ -33,7 +33,7 @@ class Timings {
     const double total = std::reduce(micros_.begin(), micros_.end());
     const auto at = [&](double share) { return micros_[share * (micros_.size() - 1)]; };
     fmt::print(
-        "{:16} {:6} calls {:7.1f} ms; us each: mean {:.1f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f}\n",
+        "{:17} {:6} calls {:7.1f} ms; us each: mean {:.1f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f}\n",
         what, micros_.size(), total / 1000, total / micros_.size(), at(0.99), at(0.999), at(1));
     micros_.clear();
   }
@@ -66,6 +66,19 @@ class Fleet : nopaxos::OutputSink {
     write(Release{released});
   }
 
+  // Leases that all end a second from now, each with another client in line for it.
+  void doom(std::size_t leases) {
+    for (std::size_t i = 0; i < leases; ++i) {
+      const Bytes doomed = name();
+      write(Acquire{doomed, {}, {1s}});
+      write(Acquire{doomed, {}, {1s}, 1min});
+    }
+  }
+  void tick() {
+    timings.time([&] { machine.execute(clock_ += 20ms, {}, *this); });
+    replies_.clear();
+  }
+
   LeaseMachine machine;
   Timings timings;
 
@@ -91,7 +104,9 @@ class Fleet : nopaxos::OutputSink {
     replies_.clear();
   }
 
-  void emit(const nopaxos::Output& output) override { replies_.append(output.body); }
+  void emit(const nopaxos::Output& output) override {
+    if (output.call != nopaxos::CallId{}) replies_.append(output.body);
+  }
 
   Bytes prefix_;
   std::mt19937_64 random_;
@@ -113,6 +128,15 @@ void measure(std::size_t clients, const Bytes& prefix) {
   for (int i = 0; i < 2'000'000; ++i) fleet.one_of_the_mix();
   fleet.timings.report("20 of the mix");
 
+  fleet.doom(12'000);
+  fleet.timings.report("20 that queue");
+  for (int i = 0; i < 500'000; ++i) fleet.one_of_the_mix();
+  fleet.timings.report("20, in a die-off");
+  fleet.doom(12'000);
+  fleet.timings.report("20 that queue");
+  for (int i = 0; i < 100; ++i) fleet.tick();
+  fleet.timings.report("die-off, by ticks");
+
   Timings timings;
   std::vector<Bytes> pieces;
   fleet.machine.begin_snapshot();
@@ -124,12 +148,14 @@ void measure(std::size_t clients, const Bytes& prefix) {
   fleet.timings.report("20, in snapshot");
   timings.report("snapshot piece");
 
+  fmt::print("{} MiB of heap, in use or not\n", mallinfo2().arena >> 20);
   timings.time([&] { fleet.machine.reset(); });
   timings.report("reset");
   for (const Bytes& piece : pieces) {
     timings.time([&] { check(fleet.machine.restore(piece), "a snapshot can be restored"); });
   }
   timings.report("restore piece");
+  fmt::print("{} MiB of heap, in use or not\n", mallinfo2().arena >> 20);
 }
 
 }  // namespace

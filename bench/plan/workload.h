@@ -90,6 +90,7 @@ struct Target {
 
 enum class Action : std::uint8_t {
   kKill,
+  kStop,
   kPause,
   kIsolate,
   kDeafen,
@@ -98,8 +99,8 @@ enum class Action : std::uint8_t {
   kWipe,
   kRollback,
 };
-inline constexpr std::array<std::string_view, 8> kActionNames{
-    "kill", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback"};
+inline constexpr std::array<std::string_view, 9> kActionNames{
+    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback"};
 
 struct Fault {
   Duration at{};

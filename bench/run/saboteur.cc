@@ -132,10 +132,13 @@ bool Saboteur::strike(const Fault& fault) {
 void Saboteur::inflict(const Blow& blow, Member victim, bool on) {
   switch (blow.fault->action) {
     case Action::kKill:
+    case Action::kStop:
     case Action::kWipe:
     case Action::kRollback:
       if (!on) return cluster_.start(victim);
-      if (const pid_t pid = cluster_.pid(victim)) ::kill(pid, SIGKILL);
+      if (const pid_t pid = cluster_.pid(victim)) {
+        ::kill(pid, blow.fault->action == Action::kStop ? SIGTERM : SIGKILL);
+      }
       return;
     case Action::kPause:
       return on ? cluster_.pause(victim) : cluster_.resume(victim);

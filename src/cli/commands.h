@@ -67,6 +67,8 @@ void add_up(Commands& commands);
 void add_servers(Commands& commands);
 void add_monitoring(Commands& commands);
 void add_operations(Commands& commands);
+void add_maintenance(Commands& commands);
+void add_backups(Commands& commands);
 void add_lease_grants(Commands& commands);
 void add_campaign(Commands& commands);
 void add_run(Commands& commands);

@@ -13,6 +13,9 @@ int main(int argc, char** argv) {
   add_operations(commands);
   add_servers(commands);
   add_monitoring(commands);
+  commands.begin_family("Maintenance");
+  add_maintenance(commands);
+  add_backups(commands);
   commands.begin_family("Principals and keys");
   add_principals(commands);
   add_cluster_key(commands);

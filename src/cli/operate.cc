@@ -1,9 +1,8 @@
 // The commands that look at a running cluster, or step in.
 #include <fmt/core.h>
 
-#include "cli/commands.h"
+#include "cli/operating.h"
 #include "monitor/status_view.h"
-#include "server/diagnosis.h"
 #include "server/operator.h"
 
 namespace tidelock::cli {
@@ -11,19 +10,6 @@ namespace {
 
 using monitor::text_of;
 using server::ClusterStatus;
-
-constexpr Duration kSurveyPatience = 500ms;
-constexpr Duration kOrderPatience = 10s;
-
-Exit answer(const Options& options, const nlohmann::ordered_json& json, const std::string& text) {
-  fmt::print("{}\n", options.json ? json.dump() : text);
-  return Exit::kDone;
-}
-
-Exit fail(const Options& options, Exit exit, const std::string& error) {
-  report_error(options, error);
-  return exit;
-}
 
 struct Status {
   static void declare(CLI::App& app) {
@@ -47,11 +33,7 @@ struct Failover {
     const config::Config config = options.load_config();
     server::Operator admin(config);
     const ClusterStatus before = admin.survey(kSurveyPatience);
-    if (!before.serving()) {
-      const server::Finding why = diagnose(before, config).front();
-      return fail(options, Exit::kUnavailable,
-                  fmt::format("the cluster is not serving: {}; {}", why.problem, why.advice));
-    }
+    if (!before.serving()) return fail_unserved(options, before, config);
     const auto standby = std::ranges::find_if(
         before.sequencers, [](const auto& report) { return report && !report->status.active; });
     if (standby == before.sequencers.end()) {
@@ -86,9 +68,11 @@ struct Vouch {
       "copy, and was not emptied or damaged. If that is untrue, saved writes may be lost, fencing\n"
       "tokens may repeat, and TWO CLIENTS MAY HOLD ONE LEASE. Prefer to bring the other replicas "
       "back.";
+  static constexpr const char* kLossFlag = "--saved-writes-may-be-lost";
 
   unsigned index = 0;
   std::string incarnation;
+  bool accept_loss = false;
 
   void declare(CLI::App& app) {
     app.add_option("replica", index, "Its place in the configuration, from 0")
@@ -96,6 +80,7 @@ struct Vouch {
         ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
     app.add_option("--incarnation", incarnation,
                    "The run of its process that you mean. Without it, nothing is changed");
+    app.add_flag(kLossFlag, accept_loss, "Needed as well for a disk that is known to be lost");
     app.footer(kWarning);
   }
 
@@ -127,15 +112,16 @@ struct Vouch {
     if (status.standing.trust == nopaxos::Trust::kVerified) {
       return fmt::format("replica {} is verified already", index);
     }
-    if (incarnation == text_of(status.incarnation)) return std::nullopt;
-    if (!incarnation.empty()) {
+    const bool lost = status.standing.trust == nopaxos::Trust::kLost;
+    const bool named = incarnation == text_of(status.incarnation);
+    if (named && (!lost || accept_loss)) return std::nullopt;
+    if (!named && !incarnation.empty()) {
       return fmt::format("replica {} is not incarnation {}; if it has restarted, look at it again",
                          index, incarnation);
     }
-    const bool lost = status.standing.trust == nopaxos::Trust::kLost;
-    return fmt::format("nothing was changed.\n{}\n{}To go ahead, add: --incarnation {}", kWarning,
-                       lost ? "This disk is KNOWN to have lost data.\n" : "",
-                       text_of(status.incarnation));
+    return fmt::format("nothing was changed.\n{}\n{}To go ahead, add: --incarnation {} {}",
+                       kWarning, lost ? "This disk is KNOWN to have lost data.\n" : "",
+                       text_of(status.incarnation), lost ? kLossFlag : "");
   }
 };
 

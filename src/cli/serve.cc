@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "net/udp_socket.h"
 #include "server/huge_pages.h"
 #include "server/init.h"
 #include "server/setup.h"
@@ -39,7 +38,12 @@ struct Init {
       note(server::create_config(file, server::default_config(file)), file);
     }
     const config::Config config = options.load_config();
-    const std::vector<unsigned> chosen = replicas.empty() ? local_replicas(config) : named(config);
+    if (!config.restored_from.empty()) {
+      throw Error("this cluster comes from a backup, so its disks are made by `tidelock restore`");
+    }
+    if (!replicas.empty()) server::require_ready_for(replicas, config);
+    const std::vector<unsigned> chosen =
+        replicas.empty() ? server::local_replicas(config) : replicas;
     if (replicas.empty()) {
       note(server::create_cluster_key(config), config.cluster_key);
       note(server::create_client_key(config), config.client_key);
@@ -55,24 +59,6 @@ struct Init {
       for (const std::string& path : made) fmt::print("created {}\n", path);
     }
     return Exit::kDone;
-  }
-
-  static std::vector<unsigned> local_replicas(const config::Config& config) {
-    std::vector<unsigned> local;
-    for (unsigned index = 0; index < config.replicas.size(); ++index) {
-      const net::Address any_port = config.replicas[index].address.with_port(0);
-      if (net::UdpSocket::is_free(any_port)) local.push_back(index);
-    }
-    return local;
-  }
-
-  [[nodiscard]] std::vector<unsigned> named(const config::Config& config) const {
-    for (const unsigned index : replicas) require_member(server::replica_member(index), config);
-    if (!exists(config.cluster_key)) {
-      throw Error("{} is missing; copy it from the machine where `tidelock init` made it",
-                  config.cluster_key.string());
-    }
-    return replicas;
   }
 };
 
@@ -93,7 +79,7 @@ struct Serve {
     if (kRole != Member::Role::kController) server::use_huge_pages();
     const Member member{kRole, static_cast<std::uint8_t>(index)};
     kRun(server::Setup({member, options.config_file, fault_board}));
-    return Exit::kError;
+    return Exit::kDone;
   }
 };
 

@@ -47,6 +47,7 @@ struct Config {
   std::vector<Sequencer> sequencers;
   std::vector<Controller> controllers;
 
+  std::string restored_from;  // The checksum of a backup; empty if the cluster began with nothing.
   leases::Limits limits;
   storage::Layout layout;
   nopaxos::Settings protocol;  // Its group is the number of replicas.
@@ -59,6 +60,9 @@ struct Config {
 
 // The text of a `file` that load() turns into `config`.
 [[nodiscard]] std::string format(const Config& config, const Path& file);
+
+// The part of that text which says that the cluster was restored, if it was.
+[[nodiscard]] std::string format_restoration(const Config& config);
 
 // Five replicas, two sequencers and their controller, on consecutive ports from `first`, with a
 // fresh identity, and with keys and data in `folder`.

@@ -69,6 +69,14 @@ std::string format(const Config& config, const Path& file) {
   }
   text += changes("limits", config, [](auto& all, auto key) { each_limit_key(all, key); });
   text += changes("tuning", config, [](auto& all, auto key) { each_tuning_key(all, key); });
+  return text + format_restoration(config);
+}
+
+std::string format_restoration(const Config& config) {
+  if (config.restored_from.empty()) return "";
+  std::string text = "\n[restored]  # Written by `tidelock restore`. Never change it.\n";
+  text += line("backup", config.restored_from);
+  each_restoration_key(config, [&](auto key, auto value, auto...) { text += line(key, value); });
   return text;
 }
 

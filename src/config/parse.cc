@@ -26,6 +26,7 @@ class Parser {
     if (root.has("multicast")) read_multicast(root);
     read_limits(root.table("limits"));
     read_tuning(root.table("tuning"));
+    if (root.has("restored")) read_restoration(root.table("restored"));
     root.reject_unknown_keys();
     return std::move(config_);
   }
@@ -91,6 +92,25 @@ class Parser {
     if (config_.layout.segment_bytes % storage::kPage != 0) {
       table.reject("segment_bytes", fmt::format("a multiple of {}", storage::kPage));
     }
+    // A snapshot begins once the journal has grown by up to twice that, and takes a while. The
+    // oldest and the newest segment are partly spent. The log's tail is kept in memory only.
+    const std::size_t room = (config_.layout.max_segments - 2) * config_.layout.segment_bytes;
+    if (config_.protocol.snapshot_after_bytes > room / 3) {
+      table.reject(
+          "snapshot_after_bytes",
+          fmt::format("at most {}, or the journal could outgrow its max_segments ({}) of "
+                      "segment_bytes ({}); lower it or raise those",
+                      room / 3, config_.layout.max_segments, config_.layout.segment_bytes));
+    }
+  }
+
+  void read_restoration(Table table) {
+    config_.restored_from = table.text("backup");
+    each_restoration_key(config_, [&](auto key, auto&&... rest) {
+      if (!table.has(key)) table.reject(key, "as `tidelock restore` wrote it");
+      table.read(key, rest...);
+    });
+    table.reject_unknown_keys();
   }
 
   net::Address own_address(Table& table, std::string_view key) {

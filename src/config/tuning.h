@@ -23,6 +23,11 @@ void each_limit_key(auto& config, auto key) {
   key("max_changes", limits.max_changes, 1U, kMost);
 }
 
+void each_restoration_key(auto& config, auto key) {
+  key("counts_from", config.limits.counts_from, 1U, std::uint64_t{1} << 61);
+  key("grants_from", config.limits.grants_from, 1ms, 400 * 24h);
+}
+
 void each_tuning_key(auto& config, auto key) {
   auto& protocol = config.protocol;
   key("heartbeat_interval", protocol.heartbeat_interval, 1ms, 10s);

@@ -24,6 +24,14 @@ inline Failed over_quota(std::string_view things, std::uint32_t quota) {
           fmt::format("this key's principal is at its quota of {} {}", quota, things)};
 }
 
+inline Failed quarantined(Duration left) {
+  return {
+      Failed::Reason::kFull,
+      fmt::format("the cluster was restored from a backup, and grants nothing for another {} s, "
+                  "while a holder from before may still believe",
+                  std::chrono::ceil<std::chrono::seconds>(left).count())};
+}
+
 inline Failed too_many_in_flight() {
   return {Failed::Reason::kTooManyInFlight,
           fmt::format("too many writes are unacknowledged; a client may have {}, or one while the "

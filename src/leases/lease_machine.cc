@@ -183,6 +183,10 @@ bool LeaseMachine::finish_restore() {
   return reader && reader->finish();
 }
 
+void LeaseMachine::inherit_principals(const LeaseMachine& predecessor) {
+  state_->principals.inherit(predecessor.state_->principals);
+}
+
 Census LeaseMachine::census() const {
   return {.lease_time = state_->clock.now.time_since_epoch(),
           .revision = state_->registrar.revision().value,
@@ -190,7 +194,8 @@ Census LeaseMachine::census() const {
           .leases = state_->claims.size() - state_->claims.waiters(),
           .waiters = state_->claims.waiters(),
           .clients = state_->clients.size(),
-          .results = state_->clients.results()};
+          .results = state_->clients.results(),
+          .principals = state_->principals.size()};
 }
 
 std::uint64_t LeaseMachine::fingerprint() const { return fingerprint_of(*state_); }

@@ -27,6 +27,7 @@ struct Census {
   std::size_t waiters = 0;  // With those who have been called and have yet to confirm.
   std::size_t clients = 0;
   std::size_t results = 0;
+  std::size_t principals = 0;
 };
 
 class LeaseMachine final : public nopaxos::StateMachine {
@@ -45,6 +46,10 @@ class LeaseMachine final : public nopaxos::StateMachine {
   void reset() override;
   [[nodiscard]] bool restore(ByteView piece) override;
   [[nodiscard]] bool finish_restore() override;
+
+  // For a new machine: takes the names, rights and quotas of another's principals, and nothing
+  // else.
+  void inherit_principals(const LeaseMachine& predecessor);
 
   [[nodiscard]] Census census() const;
   // Equal on machines in the same state, however they came by it. Reads the whole state.

@@ -37,6 +37,11 @@ struct Limits {
   std::uint32_t max_results = 1'000'000;  // Beyond it, each client runs one write at a time.
   std::uint32_t max_changes = 250'000;    // Kept for watchers; older ones are forgotten.
 
+  // For a cluster that was restored from a backup. Its predecessor's tokens, client ids and
+  // revisions are all below the first; its holders may believe until the second, in lease time.
+  std::uint64_t counts_from = 0;
+  Millis grants_from{};
+
   friend bool operator==(const Limits&, const Limits&) = default;
 };
 

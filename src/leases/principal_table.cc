@@ -93,6 +93,15 @@ Result PrincipalTable::rotate(const Account& account, Millis grace) {
   return describe(rotated);
 }
 
+void PrincipalTable::inherit(const PrincipalTable& predecessor) {
+  const Bytes first(kDefaultPrincipal);
+  if (!predecessor.by_name_.contains(first)) apply({first, Administer::Remove{}});
+  for (const auto& [name, account] : predecessor.by_name_) {
+    apply(name == first ? Administer{name, Administer::Amend{account->policy}}
+                        : Administer{name, Administer::Add{account->policy}});
+  }
+}
+
 void PrincipalTable::begin_restore(PrincipalId last_id) {
   remove(*by_name_.begin()->second);
   last_id_ = last_id;

@@ -37,6 +37,9 @@ class PrincipalTable {
   [[nodiscard]] PrincipalId last_id() const { return last_id_; }
   [[nodiscard]] Table<Account>& rows() { return rows_; }  // For snapshots.
 
+  // For a new table. The principals get new ids, and `default` keeps the first.
+  void inherit(const PrincipalTable& predecessor);
+
   // Takes out the default principal, since a snapshot says for itself whether that is still there.
   void begin_restore(PrincipalId last_id);
   // Adds an account from a snapshot, unless no machine could have saved it.

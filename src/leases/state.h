@@ -13,7 +13,11 @@ namespace tidelock::leases {
 
 // The parts of the machine, wired together. Each refers only to those above it.
 struct State {
-  explicit State(const Limits& limits) : limits(limits) {}
+  explicit State(const Limits& limits) : limits(limits) {
+    registrar.restore_revision({limits.counts_from});
+    clients.restore_last_id({limits.counts_from});
+    history.start_after({limits.counts_from});
+  }
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 

@@ -14,11 +14,21 @@ auto rank(const DoViewChange& promise) {
 
 }  // namespace
 
-Candidacy::Candidacy(Context& context, const View& view, const Roster& heard)
-    : context_(context), view_(view), heard_(heard), began_at_(context.now()) {}
+Trust trust_in(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
+  const bool replaced = promise.generations[from] < present[from] && !promise.pardoned;
+  return replaced ? Trust::kLost : promise.trust;
+}
+
+Candidacy::Candidacy(Context& context, const View& view, const Roster& heard,
+                     const Roster& newcomers)
+    : context_(context),
+      view_(view),
+      heard_(heard),
+      began_at_(context.now()),
+      newcomers_(newcomers) {}
 
 void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
-  if (promise.view != view_ || decided_) return;
+  if (promise.view != view_ || start_) return;
   std::optional<Promiser>& known = promisers_[from];
   if (known && known->promise.incarnation == promise.incarnation) {
     if (promise.round >= known->promise.round) known->promise = promise;
@@ -32,24 +42,27 @@ bool Candidacy::confirmed(const Promiser& promiser) const {
   return promiser.first_heard_in < round_ && promiser.promise.round == round_;
 }
 
-Tally Candidacy::tally(auto counts) const {
+Tally Candidacy::tally(const Generations& present, auto counts) const {
   Tally tally;
-  for (const auto& promiser : promisers_) {
-    if (promiser && counts(*promiser)) tally.add(promiser->promise.trust);
+  for (ReplicaIndex from = 0; from < kMaxReplicas; ++from) {
+    const std::optional<Promiser>& promiser = promisers_[from];
+    if (promiser && counts(*promiser)) tally.add(trust_in(promiser->promise, from, present));
   }
   return tally;
 }
 
 std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log) {
   const Group group = context_.settings.group;
-  const Tally sure = tally([&](const Promiser& promiser) { return confirmed(promiser); });
-  if (!decided_ && sure.is_quorum(group)) {
-    decided_ = true;
+  const Choice best = best_log(own_log);
+  const Generations& present = best.promise.generations;
+  const Tally sure = tally(present, [&](const Promiser& promiser) { return confirmed(promiser); });
+  if (!start_ && sure.is_quorum(group)) {
+    decide(best.promise, own_log);
     if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
-    return best_log(own_log);
+    return best;
   }
   bool ask = context_.agenda.every(context_.settings.heartbeat_interval / 4, ask_at_);
-  if (!decided_ && needs_new_round(ask)) {
+  if (!start_ && needs_new_round(present, ask)) {
     ++round_;
     roster_ = heard_;
     ask = true;
@@ -61,13 +74,13 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
 
 // A round counts only those who promised before it began. Latecomers are worth a new one if they
 // complete a quorum, or if those who came in time have stopped answering.
-bool Candidacy::needs_new_round(bool overdue) const {
+bool Candidacy::needs_new_round(const Generations& present, bool overdue) const {
   const Group group = context_.settings.group;
   const auto in_time = [&](const Promiser& promiser) { return promiser.first_heard_in < round_; };
   const bool latecomers = std::ranges::any_of(
       promisers_, [&](const auto& promiser) { return promiser && !in_time(*promiser); });
-  return latecomers && tally([](const Promiser&) { return true; }).is_quorum(group) &&
-         (overdue || !tally(in_time).is_quorum(group));
+  return latecomers && tally(present, [](const Promiser&) { return true; }).is_quorum(group) &&
+         (overdue || !tally(present, in_time).is_quorum(group));
 }
 
 Candidacy::Choice Candidacy::best_log(const DoViewChange& own_log) const {
@@ -79,6 +92,16 @@ Candidacy::Choice Candidacy::best_log(const DoViewChange& own_log) const {
     }
   });
   return best;
+}
+
+void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
+  start_ = {.view = view_, .roster = roster_, .generations = best.generations};
+  // If another view has come between, it may have admitted these, or their successors.
+  if (best.last_normal != own_log.last_normal) return;
+  start_->newcomers = newcomers_;
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    if (newcomers_[peer] != Incarnation{}) ++start_->generations[peer];
+  });
 }
 
 }  // namespace tidelock::nopaxos

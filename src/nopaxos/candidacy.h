@@ -8,6 +8,10 @@
 
 namespace tidelock::nopaxos {
 
+// What a replica's word is worth: nothing, if its place has passed to a later generation.
+[[nodiscard]] Trust trust_in(const DoViewChange& promise, ReplicaIndex from,
+                             const Generations& present);
+
 // Collects the promises for one view, and picks the log that it starts from.
 //
 // A promise may be forgotten while it is on its way, if its sender loses its disk. So it counts
@@ -20,15 +24,17 @@ class Candidacy {
     DoViewChange promise;
   };
 
-  // `heard` is kept up to date with the last incarnation heard from each replica.
-  Candidacy(Context& context, const View& view, const Roster& heard);
+  // `heard` is kept up to date with the last incarnation heard from each replica. `newcomers` are
+  // the lost ones that were following in the view which this one renews.
+  Candidacy(Context& context, const View& view, const Roster& heard, const Roster& newcomers);
 
   void record(ReplicaIndex from, const DoViewChange& promise);
   // Asks, and goes on asking as a sign of life. Returns the best log, once.
   [[nodiscard]] std::optional<Choice> advance(const DoViewChange& own_log);
 
   [[nodiscard]] StartViewChange question() const { return {view_, round_}; }
-  [[nodiscard]] const Roster& roster() const { return roster_; }
+  // Once the best log is known.
+  [[nodiscard]] const StartView& start() const { return *start_; }
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
  private:
@@ -38,9 +44,10 @@ class Candidacy {
   };
 
   [[nodiscard]] bool confirmed(const Promiser& promiser) const;
-  [[nodiscard]] Tally tally(auto counts) const;
-  [[nodiscard]] bool needs_new_round(bool overdue) const;
+  [[nodiscard]] Tally tally(const Generations& present, auto counts) const;
+  [[nodiscard]] bool needs_new_round(const Generations& present, bool overdue) const;
   [[nodiscard]] Choice best_log(const DoViewChange& own_log) const;
+  void decide(const DoViewChange& best, const DoViewChange& own_log);
 
   Context& context_;
   View view_;
@@ -48,9 +55,10 @@ class Candidacy {
   Instant began_at_;
   Round round_{1};
   Roster roster_{};
+  Roster newcomers_;
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
-  bool decided_ = false;
+  std::optional<StartView> start_;
 };
 
 }  // namespace tidelock::nopaxos

@@ -37,6 +37,7 @@ std::optional<ViewNumber> Election::advance(const Suspicion& own) {
     return std::nullopt;
   }
   if (!quorum_since_) quorum_since_ = context_.now();
+  if (own.trust == Trust::kLost) return std::nullopt;  // Only another's view can admit it.
   const Duration timeout = context_.timeout();
   const bool standing_back = context_.now() - failed_at_ < kStandBackForTimeouts * timeout;
   const Duration wait = ahead_in_line * timeout / 16 + (standing_back ? timeout : 0s);
@@ -64,6 +65,7 @@ const Suspicion* Election::recent(ReplicaIndex peer) const {
 
 // Whoever can answer clients sooner; among equals, whoever comes sooner after the last leader.
 bool Election::better_placed(ReplicaIndex peer, const Suspicion& own) const {
+  if (heard_[peer].suspicion.trust == Trust::kLost) return false;
   const Slot executed = heard_[peer].suspicion.executed;
   if (lead(executed, own.executed) > kNotableLag) return true;
   if (lead(own.executed, executed) > kNotableLag) return false;

@@ -28,6 +28,8 @@ namespace tidelock::nopaxos {
   EVENT(kLogDiverged, "logs_diverged")                               \
   EVENT(kSpeculationUndone, "speculations_undone")                   \
   EVENT(kVerified, "verifications")                                  \
+  EVENT(kFoundReplaced, "found_replaced")                            \
+  EVENT(kHandedOver, "handovers")                                    \
   EVENT(kSessionOpened, "sessions_opened")                           \
   EVENT(kSequencerClockDoubted, "sequencer_clocks_doubted")          \
   EVENT(kSnapshotTaken, "snapshots_taken")                           \

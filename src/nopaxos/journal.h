@@ -1,6 +1,7 @@
 // What a replica keeps on disk besides its snapshot.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -19,11 +20,19 @@ enum class Trust : std::uint8_t {
   kLast = kVerified,
 };
 
+// Counts the disks that have held one replica's place. A replica that has lost its disk may be a
+// new machine, and the old one may still run, so a view ends the old generation before admitting
+// it.
+using Generation = Ordinal<struct GenerationTag>;
+using Generations = std::array<Generation, kMaxReplicas>;
+
 struct Standing {
   View promised;     // The replica takes no part in any lower view.
   View last_normal;  // The last view whose starting log it installed.
   Slot sync_point;   // The log is saved, and so final, up to here.
   Trust trust = Trust::kLost;
+  Generations generations{};  // Those of `last_normal`.
+  bool pardoned = false;      // Lost, but vouched for: it passes for any generation, for one view.
 
   friend bool operator==(const Standing&, const Standing&) = default;
 };

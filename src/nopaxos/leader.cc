@@ -15,12 +15,9 @@ constexpr int kBetweenRenewals = 2;
 
 }  // namespace
 
-Leader::Leader(Context& context, Ledger& ledger, GapRepair& gaps, const Roster& roster)
-    : context_(context),
-      ledger_(ledger),
-      gaps_(gaps),
-      start_{ledger.view(), ledger.log().tip().mark, roster},
-      started_at_(context.now()) {
+Leader::Leader(Context& context, Ledger& ledger, GapRepair& gaps, StartView start)
+    : context_(context), ledger_(ledger), gaps_(gaps), start_(start), started_at_(context.now()) {
+  start_.log = ledger.log().tip().mark;
   for (Peer& peer : peers_) {
     peer.supported_at = started_at_;
     peer.reply.last_noop = ledger.log().tip().last_noop;
@@ -47,6 +44,7 @@ void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
   if (reply.end > log.end() && ledger_.sync_point() >= log.session().opened_at) {
     gaps_.note_stamped(log.session().number, reply.end);
   }
+  if (reply.vote) peer.voted = true;
   if (reply.vote && log.holds(*reply.vote)) peer.matched = std::max(peer.matched, reply.vote->slot);
   send_noops(from);
 }
@@ -98,13 +96,20 @@ void Leader::send_sync(ReplicaIndex peer) const {
   const Log& log = ledger_.log();
   const Slot saved = std::clamp(peers_[peer].reply.end, log.trimmed(), ledger_.sync_point());
   context_.send(peer, Sync{start_.view, log.prefix(saved).mark, log.trimmed(),
-                           ledger_.durable_end(), log.end(), context_.real_time});
+                           ledger_.durable_end(), log.end(), context_.real_time, upheld()});
 }
 
 bool Leader::supports(ReplicaIndex peer) const {
   const SyncReply& reply = peers_[peer].reply;
+  const Roster& named = reply.trust == Trust::kLost ? start_.newcomers : start_.roster;
   return reply.promised == start_.view &&
-         (reply.trust == Trust::kVerified || reply.incarnation == start_.roster[peer]);
+         (reply.trust == Trust::kVerified || reply.incarnation == named[peer]);
+}
+
+bool Leader::awaits_verification(ReplicaIndex peer) const {
+  const SyncReply& reply = peers_[peer].reply;
+  return reply.promised == start_.view && reply.normal && !supports(peer) &&
+         lead(ledger_.sync_point(), reply.end) < kCaughtUpWithin;
 }
 
 bool Leader::recently(Instant instant) const {
@@ -115,6 +120,11 @@ std::size_t Leader::count_peers(auto counts) const {
   std::size_t count = 0;
   context_.for_each_peer([&](ReplicaIndex peer) { count += counts(peer, peers_[peer]) ? 1 : 0; });
   return count;
+}
+
+bool Leader::upheld() const {
+  const std::size_t voters = count_peers([](ReplicaIndex, const Peer& peer) { return peer.voted; });
+  return ledger_.may_vote() && voters + 1 >= context_.settings.group.majority();
 }
 
 bool Leader::lost_majority() const {
@@ -141,13 +151,19 @@ bool Leader::may_renew() const {
 bool Leader::keeps_someone_out() const {
   if (context_.now() - started_at_ < kBetweenRenewals * context_.timeout()) return false;
   return 0 < count_peers([&](ReplicaIndex index, const Peer& peer) {
-           const SyncReply& reply = peer.reply;
-           const bool caught_up =
-               reply.normal && lead(ledger_.sync_point(), reply.end) < kCaughtUpWithin;
            return recently(peer.heard_at) &&
-                  (reply.promised > start_.view ||
-                   (reply.promised == start_.view && caught_up && !supports(index)));
+                  (peer.reply.promised > start_.view || awaits_verification(index));
          });
+}
+
+Roster Leader::newcomers() const {
+  Roster newcomers{};
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const SyncReply& reply = peers_[peer].reply;
+    if (reply.trust == Trust::kLost && awaits_verification(peer))
+      newcomers[peer] = reply.incarnation;
+  });
+  return newcomers;
 }
 
 bool Leader::majority_doubts_clock(bool own_doubt) const {

@@ -11,7 +11,7 @@ namespace tidelock::nopaxos {
 // What only the leader of a view does: decide no-ops, and move the sync point.
 class Leader {
  public:
-  Leader(Context& context, Ledger& ledger, GapRepair& gaps, const Roster& roster);
+  Leader(Context& context, Ledger& ledger, GapRepair& gaps, StartView start);
 
   void receive(ReplicaIndex from, const SyncReply& reply);
   void extend_log();
@@ -24,6 +24,8 @@ class Leader {
   [[nodiscard]] bool may_renew() const;
   // Whether some replica can vote again only in a new view.
   [[nodiscard]] bool keeps_someone_out() const;
+  // The lost replicas that have caught up, and that a renewal would admit.
+  [[nodiscard]] Roster newcomers() const;
   [[nodiscard]] bool majority_doubts_clock(bool own_doubt) const;
   [[nodiscard]] ViewNumber next_view_number() const;
 
@@ -34,9 +36,12 @@ class Leader {
     Instant supported_at;
     Instant answered_sync;  // When the latest sync that it has answered was sent.
     Slot matched;
+    bool voted = false;
   };
 
   [[nodiscard]] bool supports(ReplicaIndex peer) const;
+  [[nodiscard]] bool awaits_verification(ReplicaIndex peer) const;
+  [[nodiscard]] bool upheld() const;
   [[nodiscard]] bool recently(Instant instant) const;
   [[nodiscard]] std::size_t count_peers(auto counts) const;
   void send_noops(ReplicaIndex peer) const;

@@ -59,13 +59,26 @@ void Ledger::promise(const View& view) {
   must_write_ = true;
 }
 
-void Ledger::install() {
+void Ledger::install(const Generations& generations, ReplicaIndex self) {
+  if (standing_.generations[self] < generations[self] && !standing_.pardoned) distrust();
   standing_.last_normal = standing_.promised;
+  standing_.generations = generations;
+  standing_.pardoned = false;
   must_write_ = true;
 }
 
 void Ledger::verify() {
   standing_.trust = Trust::kVerified;
+  must_write_ = true;
+}
+
+void Ledger::pardon() {
+  standing_.pardoned = true;
+  verify();
+}
+
+void Ledger::distrust() {
+  standing_.trust = Trust::kLost;
   must_write_ = true;
 }
 

@@ -89,6 +89,7 @@ struct Sync {
   Slot durable;
   Slot end;
   Instant sent_at;
+  bool upheld = false;  // A majority has voted in this view, so every later one builds on it.
 };
 
 struct SyncReply {
@@ -131,6 +132,8 @@ struct DoViewChange {
   View last_normal;
   Prefix log;
   Slot trimmed;
+  Generations generations{};
+  bool pardoned = false;
 };
 
 // For each replica, an incarnation that was running before the view's deciding round began.
@@ -139,7 +142,9 @@ using Roster = std::array<Incarnation, kMaxReplicas>;
 struct StartView {
   View view;
   Mark log;
-  Roster roster{};  // Installing the view verifies these.
+  Roster roster{};  // Installing the view verifies these, unless they are lost.
+  Generations generations{};
+  Roster newcomers{};  // Lost, and given a new generation. They are verified once it is upheld.
 };
 
 // Asks for LogEntries, no-ops included. They count only as part of a log with a known digest.
@@ -165,6 +170,11 @@ struct SessionRequest {
 // The latest saved session: a grant to its owner, and news to every other sequencer.
 struct SessionSaved {
   Session session;
+};
+
+// A sequencer is about to stop, and asks to be replaced first.
+struct SessionEnding {
+  SessionNumber session;
 };
 
 // ---- Catch-up
@@ -196,9 +206,10 @@ struct Chunk {
   ByteView bytes;
 };
 
-using Message = std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest,
-                             GapCommit, Sync, SyncReply, Suspicion, StartViewChange, DoViewChange,
-                             StartView, LogRequest, LogEntry, SessionRequest, SessionSaved,
-                             SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk>;
+using Message =
+    std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
+                 SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
+                 LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding>;
 
 }  // namespace tidelock::nopaxos

@@ -75,7 +75,24 @@ Instant Replica::advance(Instant now) {
 void Replica::vouch() {
   // A disk that is known to be lost has nothing left to vouch for, but the operator may prefer
   // losing saved writes to waiting for ever.
-  ledger_.verify();
+  ledger_.standing().trust == Trust::kLost ? ledger_.pardon() : ledger_.verify();
+}
+
+void Replica::hand_over(const View& view, Instant now) {
+  if (!leader_ || view != ledger_.view()) return;
+  set_time(now);
+  context_.events.count(Event::kHandedOver);
+  resign();
+}
+
+// A replica never lends to itself, so its own place among the loans is free for the operator.
+std::optional<SnapshotOffer> Replica::offer_backup(Slot at_least) {
+  if (donor_.takes_new_one({at_least, at_least}, executor_.executed())) return std::nullopt;
+  return donor_.lend(context_.self, at_least);
+}
+
+std::optional<Bytes> Replica::read_backup(SnapshotId id, std::uint64_t chunk) {
+  return donor_.read(context_.self, id, chunk);
 }
 
 void Replica::set_time(Instant now) {
@@ -122,12 +139,14 @@ ReplicaStatus Replica::status() const {
                        .incarnation = context_.incarnation,
                        .standing = ledger_.standing(),
                        .voting = close_behind && ledger_.may_vote(),
+                       .rebuilding = !executor_.in_step(),
                        .failure_timeout = context_.timeout(),
                        .session = log.session(),
                        .trimmed = log.trimmed(),
                        .executed = executor_.executed(),
                        .durable = ledger_.durable_end(),
                        .end = log.end(),
+                       .fetched_percent = fetch_ ? fetch_->percent() : std::uint8_t{0},
                        .events = context_.events};
   if (status.phase == ReplicaStatus::Phase::kLeaderless) status.waiting_for = election_.absent();
   return status;

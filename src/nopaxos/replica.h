@@ -42,6 +42,11 @@ class Replica {
 
   // An operator's word that this replica's disk has forgotten nothing.
   void vouch();
+  // If it leads `view`, it lets the others elect a successor now.
+  void hand_over(const View& view, Instant now);
+  // Lends a snapshot for a backup. Ask again until there is an offer.
+  [[nodiscard]] std::optional<SnapshotOffer> offer_backup(Slot at_least);
+  [[nodiscard]] std::optional<Bytes> read_backup(SnapshotId id, std::uint64_t chunk);
 
   [[nodiscard]] ReplicaStatus status() const;
   // The entry at `slot`, or null if the log does not hold it.
@@ -71,9 +76,10 @@ class Replica {
   void advance_as_candidate();
   void advance_as_follower();
   void promise(const View& view);
-  void stand(ViewNumber number);
+  void stand(ViewNumber number, const Roster& newcomers);
   void resign();
-  void install(const Roster& roster);
+  void install(const StartView& start);
+  void verify();
   [[nodiscard]] DoViewChange describe_log(Round round) const;
 
   Context context_;
@@ -96,7 +102,7 @@ class Replica {
 
   std::optional<Round> promise_owed_;  // To be sent once it is on disk.
   std::optional<Adoption> adoption_;
-  Roster adopted_roster_{};
+  StartView adopted_;
   std::optional<SnapshotFetch> fetch_;
 };
 

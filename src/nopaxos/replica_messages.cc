@@ -45,6 +45,10 @@ void Replica::from_sequencer(Node from, const Message& message) {
         sequencer_.offered(from.index, request);
         announce_session(from.index, request.replaces);
       },
+      [&](const SessionEnding& ending) {
+        sequencer_.ending(ending.session);
+        announce_session(from.index, ending.session);
+      },
       [&](const auto&) { context_.events.count(Event::kMessageDropped); },
   };
   std::visit(handlers, message);
@@ -103,6 +107,11 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
   if (!follower_) return;
   // A leader that learns of our higher promise can renew its view above it.
   if (sync.view < ledger_.view()) return follower_->report(from);
+
+  // Only now is it certain that no later view will count this place's former holder.
+  const bool admitted = sync.upheld && ledger_.installed() && adopted_.view == sync.view &&
+                        adopted_.newcomers[context_.self] == context_.incarnation;
+  if (admitted && ledger_.standing().trust == Trust::kLost) verify();
 
   follower_->receive(sync);
   // The leader's first sync may name a mark beyond our log, and the next one within it.

@@ -44,7 +44,7 @@ void Replica::on_start_view(const StartView& start) {
   if (ledger_.installed() || adoption_) return;
   follower_->watch().heard();
   adoption_.emplace(context_, ledger_, start.view.leader, start.log);
-  adopted_roster_ = start.roster;
+  adopted_ = start;
 }
 
 void Replica::advance_as_follower() {
@@ -53,7 +53,7 @@ void Replica::advance_as_follower() {
     promise_owed_.reset();
   }
   if (adoption_ && !fetch_ && adoption_->advance()) {
-    install(adopted_roster_);
+    install(adopted_);
     follower_->installed();
   }
   follower_->advance();
@@ -63,7 +63,7 @@ void Replica::advance_as_follower() {
   const Slot readiness = std::min(executor_.executed(), ledger_.durable_end());
   const std::optional<ViewNumber> number = election_.advance(
       {ledger_.view(), context_.incarnation, ledger_.standing().trust, readiness});
-  if (number && !fetch_) stand(*number);
+  if (number && !fetch_) stand(*number, {});
 }
 
 void Replica::advance_as_candidate() {
@@ -71,6 +71,11 @@ void Replica::advance_as_candidate() {
   if (ledger_.promise_is_durable()) candidacy_->record(context_.self, own);
   if (const auto best = candidacy_->advance(own)) {
     const DoViewChange& promise = best->promise;
+    if (trust_in(own, context_.self, promise.generations) == Trust::kLost) {
+      context_.events.count(Event::kFoundReplaced);
+      ledger_.distrust();
+      return resign();
+    }
     if (!ledger_.log().holds(promise.log.mark) && ledger_.sync_point() < promise.trimmed) {
       resign();
       return fetch_snapshot(promise.trimmed, promise.log.mark.slot);
@@ -81,16 +86,16 @@ void Replica::advance_as_candidate() {
   }
 
   if (adoption_ && adoption_->advance()) {
-    const Roster roster = candidacy_->roster();
+    const StartView start = candidacy_->start();
     candidacy_.reset();
     sequencer_.advance();
     if (const std::optional<Session> session = sequencer_.successor()) {
       ledger_.append(*session);
       context_.events.count(Event::kSessionOpened);
     }
-    install(roster);
+    install(start);
     check(ledger_.standing().trust == Trust::kVerified, "a leader is on its own roster");
-    leader_.emplace(context_, ledger_, gaps_, roster);
+    leader_.emplace(context_, ledger_, gaps_, start);
     context_.events.count(Event::kViewStarted);
     return context_.agenda.continue_at_once();
   }
@@ -122,7 +127,7 @@ void Replica::advance_as_leader() {
     // The renewal gives the sequencer's progress a fresh start, which must not acquit it.
     if (sequencer_.failing()) sequencer_.condemn();
     context_.events.count(Event::kViewRenewed);
-    stand(leader_->next_view_number());
+    stand(leader_->next_view_number(), leader_->newcomers());
   }
 }
 
@@ -137,10 +142,10 @@ void Replica::promise(const View& view) {
   follower_.emplace(context_, ledger_, gaps_, sequencer_);
 }
 
-void Replica::stand(ViewNumber number) {
+void Replica::stand(ViewNumber number, const Roster& newcomers) {
   promise({number, context_.self, context_.incarnation});
   follower_.reset();
-  candidacy_.emplace(context_, ledger_.view(), heard_);
+  candidacy_.emplace(context_, ledger_.view(), heard_, newcomers);
   context_.events.count(Event::kStoodForElection);
 }
 
@@ -154,19 +159,23 @@ void Replica::resign() {
 }
 
 // The adopted log, the view and the trust reach the disk in one write.
-void Replica::install(const Roster& roster) {
+void Replica::install(const StartView& start) {
   if (ledger_.view().leader != ledger_.standing().last_normal.leader) {
     context_.patience.note_failover(context_.now());
   }
   adoption_.reset();
-  ledger_.install();
-  if (roster[context_.self] == context_.incarnation &&
-      ledger_.standing().trust != Trust::kVerified) {
-    ledger_.verify();
-    context_.events.count(Event::kVerified);
-  }
+  const Trust before = ledger_.standing().trust;
+  ledger_.install(start.generations, context_.self);
+  if (ledger_.standing().trust < before) context_.events.count(Event::kFoundReplaced);
+  const bool on_roster = start.roster[context_.self] == context_.incarnation;
+  if (on_roster && ledger_.standing().trust == Trust::kUnproven) verify();
   sequencer_.advance();
   sequencer_.view_started();
+}
+
+void Replica::verify() {
+  ledger_.verify();
+  context_.events.count(Event::kVerified);
 }
 
 DoViewChange Replica::describe_log(Round round) const {
@@ -176,7 +185,9 @@ DoViewChange Replica::describe_log(Round round) const {
           .trust = ledger_.standing().trust,
           .last_normal = ledger_.standing().last_normal,
           .log = ledger_.log().tip(),
-          .trimmed = ledger_.log().trimmed()};
+          .trimmed = ledger_.log().trimmed(),
+          .generations = ledger_.standing().generations,
+          .pardoned = ledger_.standing().pardoned};
 }
 
 }  // namespace tidelock::nopaxos

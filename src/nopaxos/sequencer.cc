@@ -39,7 +39,9 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
 
 Instant Sequencer::advance(Instant now) {
   agenda_.set_time(now);
-  stamper_ ? stamper_->advance(agenda_, events_) : apply_for_session();
+  if (stamper_) stamper_->advance(agenda_, events_);
+  if (stamper_ && retiring_) ask_to_be_replaced();
+  if (!stamper_ && !retiring_) apply_for_session();
   return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
 }
 
@@ -78,6 +80,11 @@ void Sequencer::apply_for_session() {
       urgent ? settings_.heartbeat_interval / 4 : settings_.heartbeat_interval * 2;
   if (!agenda_.every(interval, apply_at_)) return;
   network_.multicast(SessionRequest{latest_.number, id_, urgent});
+}
+
+void Sequencer::ask_to_be_replaced() {
+  if (!agenda_.every(settings_.heartbeat_interval / 8, apply_at_)) return;
+  network_.multicast(SessionEnding{latest_.number});
 }
 
 }  // namespace tidelock::nopaxos

@@ -25,11 +25,15 @@ class Sequencer {
   // Asks the group to replace session `replaces` with ours, even if its sequencer seems to work.
   void take_over(SessionNumber replaces);
 
+  // Asks to be replaced, and stamps until it is. It never applies for a session again.
+  void retire() { retiring_ = true; }
+
   [[nodiscard]] SequencerStatus status() const;
 
  private:
   void learn(const Session& session, Instant now);
   void apply_for_session();
+  void ask_to_be_replaced();
 
   Settings settings_;
   Network& network_;
@@ -42,6 +46,7 @@ class Sequencer {
   Session latest_;  // The latest session known to be saved.
   std::optional<SessionNumber> urgently_replacing_;
   Instant apply_at_;
+  bool retiring_ = false;
   std::optional<Stamper> stamper_;  // Set while `latest_` is ours.
 };
 

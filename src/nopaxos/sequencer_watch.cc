@@ -35,6 +35,10 @@ void SequencerWatch::offered(std::uint8_t sequencer_index, const SessionRequest&
   standbys_[sequencer_index] = {request, context_.now()};
 }
 
+void SequencerWatch::ending(SessionNumber session) {
+  if (session == present_.session.number) condemn();
+}
+
 void SequencerWatch::unreachable(std::uint8_t sequencer_index) {
   if (sequencer_index == present_.session.sequencer_index) present_.unreachable = true;
 }

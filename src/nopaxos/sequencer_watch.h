@@ -16,6 +16,7 @@ class SequencerWatch {
 
   void heard(const Heartbeat& heartbeat);
   void offered(std::uint8_t sequencer_index, const SessionRequest& request);
+  void ending(SessionNumber session);
   void unreachable(std::uint8_t sequencer_index);
   // The sequencer deserves time to collect a new view's votes.
   void view_started();

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "nopaxos/context.h"
 #include "nopaxos/snapshotter.h"
@@ -18,6 +19,13 @@ class SnapshotDonor {
 
   void answer(ReplicaIndex laggard, const SnapshotRequest& request, Slot executed);
   void answer(ReplicaIndex laggard, const ChunkRequest& request);
+
+  // The steps of those answers.
+  [[nodiscard]] bool takes_new_one(const SnapshotRequest& request, Slot executed);
+  [[nodiscard]] std::optional<SnapshotOffer> lend(ReplicaIndex borrower, Slot at_least);
+  [[nodiscard]] std::optional<Bytes> read(ReplicaIndex borrower, SnapshotId id,
+                                          std::uint64_t chunk);
+
   // Lets go of the snapshots that nobody reads any more.
   void advance();
 

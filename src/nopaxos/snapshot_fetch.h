@@ -22,6 +22,9 @@ class SnapshotFetch {
   void receive(ReplicaIndex from, const Chunk& chunk);
   // Returns true when it is over: the ledger has the snapshot, or no peer would give one.
   [[nodiscard]] bool advance();
+  [[nodiscard]] std::uint8_t percent() const {
+    return offer_ ? 100 * next_chunk_ / (last_chunk() + 1) : 0;
+  }
 
  private:
   [[nodiscard]] std::uint64_t last_chunk() const;

@@ -25,12 +25,14 @@ struct ReplicaStatus {
   Incarnation incarnation;
   Standing standing;
   bool voting = false;         // Verified, in a view, and close behind its leader.
+  bool rebuilding = false;     // It is reading its state from a snapshot.
   Duration failure_timeout{};  // As false alarms have lengthened it.
   Session session;
   Slot trimmed;
   Slot executed;
   Slot durable;
   Slot end;
+  std::uint8_t fetched_percent = 0;       // If catching up.
   std::vector<ReplicaIndex> waiting_for;  // If leaderless: who has not joined the call for a view.
   Events events;
 };

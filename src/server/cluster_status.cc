@@ -49,6 +49,13 @@ bool ClusterStatus::votes(std::uint8_t replica) const {
          report->status.standing.last_normal == replicas[*leading]->status.standing.last_normal;
 }
 
+bool ClusterStatus::could_lead(std::uint8_t replica) const {
+  constexpr std::uint64_t kLittle = 256;  // Slots.
+  if (!votes(replica)) return false;
+  const nopaxos::ReplicaStatus& status = replicas[replica]->status;
+  return !status.rebuilding && lead(status.standing.sync_point, status.executed) < kLittle;
+}
+
 std::size_t ClusterStatus::voters() const {
   std::size_t count = 0;
   for (std::size_t replica = 0; replica < replicas.size(); ++replica) count += votes(replica);

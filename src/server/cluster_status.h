@@ -25,6 +25,8 @@ struct ClusterStatus {
   [[nodiscard]] std::optional<std::uint8_t> active_sequencer() const;
   // Whether `replica` votes in the leader's view.
   [[nodiscard]] bool votes(std::uint8_t replica) const;
+  // Whether it votes, and has executed enough of the log to lead without a pause.
+  [[nodiscard]] bool could_lead(std::uint8_t replica) const;
   [[nodiscard]] std::size_t voters() const;
 
   [[nodiscard]] bool silent() const;  // No server answered.

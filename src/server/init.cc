@@ -30,12 +30,6 @@ bool has_free_ports(const config::Config& config) {
   });
 }
 
-bool holds_data(const config::Replica& replica) {
-  return fs::exists(replica.data) &&
-         std::ranges::any_of(fs::directory_iterator(replica.data),
-                             [](const auto& entry) { return entry.is_regular_file(); });
-}
-
 // Whether `file` has yet to be made. If so, its folder now exists.
 bool prepare_for(const config::Path& file) {
   if (fs::exists(file)) return false;
@@ -87,12 +81,35 @@ bool create_client_key(const config::Config& config) {
   return true;
 }
 
-bool create_disk(const config::Config& config, std::uint8_t replica) {
+bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot) {
   if (holds_data(config.replicas.at(replica))) return false;
   const storage::PosixDisk::Options options = disk_options(config, replica);
   storage::PosixDisk disk(options);
-  storage::format(disk, options.owner, net::system_entropy);
+  storage::format(disk, options.owner, net::system_entropy, snapshot);
   return true;
+}
+
+bool holds_data(const config::Replica& replica) {
+  return fs::exists(replica.data) &&
+         std::ranges::any_of(fs::directory_iterator(replica.data),
+                             [](const auto& entry) { return entry.is_regular_file(); });
+}
+
+std::vector<unsigned> local_replicas(const config::Config& config) {
+  std::vector<unsigned> local;
+  for (unsigned index = 0; index < config.replicas.size(); ++index) {
+    const net::Address any_port = config.replicas[index].address.with_port(0);
+    if (net::UdpSocket::is_free(any_port)) local.push_back(index);
+  }
+  return local;
+}
+
+void require_ready_for(const std::vector<unsigned>& replicas, const config::Config& config) {
+  for (const unsigned index : replicas) require_member(replica_member(index), config);
+  if (!exists(config.cluster_key)) {
+    throw Error("{} is missing; copy it from the machine where it was made",
+                config.cluster_key.string());
+  }
 }
 
 storage::PosixDisk::Options disk_options(const config::Config& config, std::uint8_t replica) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "config/config.h"
 #include "storage/posix_disk.h"
@@ -15,7 +16,13 @@ namespace tidelock::server {
 bool create_config(const config::Path& file, const config::Config& config);
 bool create_cluster_key(const config::Config& config);
 bool create_client_key(const config::Config& config);
-bool create_disk(const config::Config& config, std::uint8_t replica);
+bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {});
+
+[[nodiscard]] bool holds_data(const config::Replica& replica);
+// Those whose addresses are this machine's.
+[[nodiscard]] std::vector<unsigned> local_replicas(const config::Config& config);
+// Throws Error unless they exist, and so does the key that was made for them.
+void require_ready_for(const std::vector<unsigned>& replicas, const config::Config& config);
 
 [[nodiscard]] storage::PosixDisk::Options disk_options(const config::Config& config,
                                                        std::uint8_t replica);

@@ -19,6 +19,8 @@ void record(ClusterStatus& status, std::uint8_t index, const SequencerReport& re
   }
 }
 
+void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const BackupReport& /*report*/) {}
+
 }  // namespace
 
 Operator::Operator(const config::Config& config)

@@ -25,8 +25,8 @@ void OperatorPort::drain(Handler handle) {
   const auto on_peer = [&](const seal::FromPeer& peer) {
     const auto report = wire::decode<Numbered<Report>>(peer.message);
     if (!report || !peer.from || !exists(member_at(*peer.from), config_) ||
-        std::holds_alternative<ReplicaReport>(report->body) !=
-            (peer.from->role == nopaxos::Role::kReplica)) {
+        std::holds_alternative<SequencerReport>(report->body) !=
+            (peer.from->role == nopaxos::Role::kSequencer)) {
       return drops_.count(seal::Drop::kMalformed);
     }
     handle(peer.from->index, *report);

@@ -11,6 +11,7 @@ static_assert(sizeof(Charter) + wire::kMaxMessage <= seal::PeerChannel::kFullPla
 
 PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, std::uint64_t token)
     : setup_(setup),
+      addresses_(setup.config, setup.invocation.config_file),
       socket_(setup.address),
       intake_(setup.peer_intake()),
       outbox_(socket_),
@@ -84,6 +85,7 @@ void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, I
                         Listener& listener) {
   const auto numbered = wire::decode<Numbered<Order>>(order.message);
   if (!numbered) return drops_.count(seal::Drop::kMalformed);
+  if (std::holds_alternative<ReadAddresses>(numbered->body)) addresses_.read_again();
   const Numbered<Report> report{numbered->number, listener.on_order(numbered->body, now)};
   sealed_.clear();
   channel_.seal_for_operator(order.run, wire::encode(report), sealed_);
@@ -92,7 +94,7 @@ void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, I
 
 std::optional<nopaxos::Node> PeerPort::take_unreachable() {
   while (const auto address = socket_.take_unreachable()) {
-    const auto member = member_with(*address, setup_.config);
+    const auto member = member_with(*address, addresses_.config());
     if (!member || member->role == Member::Role::kController) continue;
     // No such news could cross a link that a fault has cut.
     const net::Station ours = station_of(setup_.self());
@@ -102,6 +104,12 @@ std::optional<nopaxos::Node> PeerPort::take_unreachable() {
     return node_of(*member);
   }
   return std::nullopt;
+}
+
+ProcessReport PeerPort::report() const {
+  ProcessReport report = setup_.report(drops_, keys_.key());
+  report.replica_addresses = digest_addresses(addresses_.config());
+  return report;
 }
 
 ByteView PeerPort::frame(const nopaxos::Message& message) {
@@ -117,7 +125,7 @@ void PeerPort::send(nopaxos::Node to, const nopaxos::Message& message) {
   if (!exists(member_at(to), setup_.config)) return;
   sealed_.clear();
   channel_.seal(to, frame(message), sealed_);
-  outbox_.add(address_of(member_at(to), setup_.config), sealed_);
+  outbox_.add(address_of(member_at(to), addresses_.config()), sealed_);
 }
 
 void PeerPort::multicast(const nopaxos::Message& message) {
@@ -129,7 +137,7 @@ void PeerPort::multicast(const nopaxos::Message& message) {
 }
 
 void PeerPort::send_copies() {
-  for (const config::Replica& replica : setup_.config.replicas) {
+  for (const config::Replica& replica : addresses_.config().replicas) {
     for (std::size_t i = 0; i < waiting_copies_; ++i) outbox_.add(replica.address, copies_[i]);
   }
   waiting_copies_ = 0;

@@ -36,7 +36,7 @@ class PeerPort final : public nopaxos::Network {
   void multicast(const nopaxos::Message& message) override;
   void flush();
 
-  [[nodiscard]] ProcessReport report() const { return setup_.report(drops_, keys_.key()); }
+  [[nodiscard]] ProcessReport report() const;
 
  private:
   static constexpr std::size_t kMaxDrained = 4096;
@@ -54,6 +54,7 @@ class PeerPort final : public nopaxos::Network {
                 Listener& listener);
 
   const Setup& setup_;
+  AddressBook addresses_;
   net::UdpSocket socket_;
   std::optional<net::UdpSocket> group_socket_;
   Intake intake_;

@@ -5,6 +5,7 @@
 #include "net/entropy.h"
 #include "nopaxos/replica.h"
 #include "server/change_log.h"
+#include "server/departure.h"
 #include "server/init.h"
 #include "server/peer_port.h"
 #include "server/words.h"
@@ -41,13 +42,14 @@ class ReplicaServer final : PeerPort::Listener {
     if (!storage_.doubt().empty()) log::warn("disk in doubt", {{"why", storage_.doubt()}});
   }
 
-  [[noreturn]] void run() {
+  void run() {
     for (Instant next = net::now();;) {
       wait_until(std::min(next, port_.deadline()));
       port_.drain(*this);  // First, or a pause of our own would look like the others' silence.
       if (setup_.board) disk_.delay_syncs(setup_.board->sync_delay(station_of(setup_.self())));
       storage_.poll();
       const Instant now = net::now();
+      if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = replica_.advance(now);
       port_.flush();
       log_.observe(now, [&] { return describe(replica_.status()); });
@@ -65,11 +67,26 @@ class ReplicaServer final : PeerPort::Listener {
     }
   }
 
+  // A leader resigns, and then stays to help elect its successor.
+  bool is_ready_to_leave(Instant now) {
+    using enum nopaxos::ReplicaStatus::Phase;
+    const nopaxos::ReplicaStatus status = replica_.status();
+    replica_.hand_over(status.standing.promised, now);
+    return status.phase == kFollowing || status.phase == kCatchingUp || departure_.overdue(now);
+  }
+
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
     replica_.receive(from, message, now);
   }
 
-  Report on_order(const Order& order, Instant /*now*/) override {
+  Report on_order(const Order& order, Instant now) override {
+    if (const auto* begin = std::get_if<BeginBackup>(&order)) {
+      return BackupReport{.offer = replica_.offer_backup(begin->at_least)};
+    }
+    if (const auto* read = std::get_if<ReadBackup>(&order)) {
+      return BackupReport{.chunk = replica_.read_backup(read->snapshot, read->chunk)};
+    }
+    if (const auto* hand = std::get_if<HandOver>(&order)) replica_.hand_over(hand->view, now);
     const auto* vouch = std::get_if<Vouch>(&order);
     if (vouch && vouch->incarnation == replica_.status().incarnation) {
       log::warn("disk vouched for by an operator");
@@ -89,6 +106,7 @@ class ReplicaServer final : PeerPort::Listener {
   leases::LeaseMachine machine_;
   nopaxos::Replica replica_;
   ChangeLog log_;
+  Departure departure_;
 };
 
 }  // namespace

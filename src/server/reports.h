@@ -7,9 +7,11 @@
 #include <variant>
 #include <vector>
 
+#include "nopaxos/messages.h"
 #include "nopaxos/status.h"
 #include "seal/drop.h"
 #include "seal/keys.h"
+#include "server/address_book.h"
 #include "server/charter.h"
 #include "server/latencies.h"
 
@@ -31,6 +33,7 @@ struct ProcessReport {
   Charter charter;
   seal::Fingerprint keys;
   Drops drops;
+  AddressesDigest replica_addresses;  // Of those that it sends to; not for a controller.
 };
 
 struct ReplicaReport {
@@ -64,9 +67,15 @@ struct SequencerReport {
   std::vector<ControllerReport> controllers;  // Those heard from just now.
 };
 
-using Report = std::variant<ReplicaReport, SequencerReport>;
+// A replica's answer to BeginBackup or ReadBackup; empty if it has nothing to give, or not yet.
+struct BackupReport {
+  std::optional<nopaxos::SnapshotOffer> offer;
+  std::optional<Bytes> chunk;
+};
 
-// A replay of an order does no harm, since each names the session or the run that it is meant for.
+using Report = std::variant<ReplicaReport, SequencerReport, BackupReport>;
+
+// A replay of an order does no harm, since those that change anything name what they are meant for.
 struct Inquire {
   std::optional<ControllerReport> from;
 };
@@ -76,7 +85,19 @@ struct TakeOver {
 struct Vouch {
   nopaxos::Incarnation incarnation;
 };
-using Order = std::variant<Inquire, TakeOver, Vouch>;
+struct HandOver {
+  nopaxos::View view;
+};
+struct ReadAddresses {};  // Again, from its own configuration file.
+struct BeginBackup {
+  nopaxos::Slot at_least;
+};
+struct ReadBackup {
+  nopaxos::SnapshotId snapshot;
+  std::uint64_t chunk = 0;
+};
+using Order =
+    std::variant<Inquire, TakeOver, Vouch, HandOver, ReadAddresses, BeginBackup, ReadBackup>;
 
 // Every order is answered with a report, under the same number.
 using OrderNumber = Ordinal<struct OrderNumberTag>;

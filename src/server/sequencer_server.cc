@@ -6,6 +6,7 @@
 #include "net/entropy.h"
 #include "nopaxos/sequencer.h"
 #include "server/change_log.h"
+#include "server/departure.h"
 #include "server/doors.h"
 #include "server/nameplate.h"
 #include "server/peer_port.h"
@@ -32,13 +33,14 @@ class SequencerServer final : PeerPort::Listener {
                {"doors", doors_.size()}});
   }
 
-  [[noreturn]] void run() {
+  void run() {
     Instant next = net::now();
     for (bool busy = false;;) {
       wait_until(std::min(next, port_.deadline()), busy);
       port_.drain(*this);
       busy = doors_.pass_requests_to(sequencer_);
       const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
+      if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = sequencer_.advance(now);
       port_.flush();
       note_session(now);
@@ -66,6 +68,14 @@ class SequencerServer final : PeerPort::Listener {
       if (ready.token == kBell) bell_.waker().clear();
     }
     bell_.stop_listening();
+  }
+
+  // It stays a while after its session, to tell clients to look elsewhere, and until the replicas
+  // have forgotten that it stood by.
+  bool is_ready_to_leave(Instant now) {
+    sequencer_.retire();
+    if (!idle_since_ || sequencer_.status().active) idle_since_ = now;
+    return now - *idle_since_ > setup_.config.protocol.failure_timeout || departure_.overdue(now);
   }
 
   void note_session(Instant now) {
@@ -106,6 +116,8 @@ class SequencerServer final : PeerPort::Listener {
   nopaxos::Session session_;
   std::map<std::uint8_t, Visit> visits_;  // The latest from each controller.
   ChangeLog log_;
+  Departure departure_;
+  std::optional<Instant> idle_since_;
 };
 
 }  // namespace

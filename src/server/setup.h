@@ -42,8 +42,9 @@ struct Setup {
 };
 
 // These serve until the process is killed, which is always safe. They throw Error if they cannot.
-[[noreturn]] void run_replica(const Setup& setup);
-[[noreturn]] void run_sequencer(const Setup& setup);
+// On SIGTERM the first two hand their work to another server, and return.
+void run_replica(const Setup& setup);
+void run_sequencer(const Setup& setup);
 [[noreturn]] void run_controller(const Setup& setup);
 
 }  // namespace tidelock::server

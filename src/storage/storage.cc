@@ -44,14 +44,31 @@ Files unused_files(Files files, const JournalEnd& end) {
   return files;
 }
 
+// It stands for a log of one slot.
+void write_first_snapshot(Disk& disk, const Owner& owner, Salt salt, ByteView snapshot) {
+  const Found<SnapshotHeader> found{
+      unused_name(kSnapshotFile, {}),
+      {.number = {1},
+       .prefix = {.mark = {{1}, {checksum(snapshot, 0)}}},
+       .size = snapshot.size(),
+       .piece_bytes = static_cast<std::uint32_t>(Layout().piece_bytes),
+       .salt = salt}};
+  const std::size_t capacity = piece_capacity(found.header);
+  for (std::size_t index = 0; index * capacity < snapshot.size(); ++index) {
+    disk.write_now(piece_write(found, index, snapshot.substr(index * capacity, capacity)));
+  }
+  disk.write_now({found.file, 0, encode_header({owner, found.header}), Sync::kWholeFile});
+}
+
 }  // namespace
 
-void format(Disk& disk, const Owner& owner, const Entropy& entropy) {
+void format(Disk& disk, const Owner& owner, const Entropy& entropy, ByteView snapshot) {
   if (!take_inventory(disk, owner).empty()) {
     throw Error("{} already holds a replica's data; to destroy that data, empty it by hand",
                 disk.name());
   }
   disk.set_marker(std::nullopt);
+  if (!snapshot.empty()) write_first_snapshot(disk, owner, {entropy()}, snapshot);
   JournalWriter(disk, owner, {}, entropy, {}, {}).open({.trust = Trust::kUnproven}, {});
 }
 

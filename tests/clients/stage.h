@@ -22,6 +22,7 @@ struct Stage {
   [[nodiscard]] config::Config small_config() const {
     config::Config config = server::LocalCluster::scratch_config(folder.path());
     config.layout.segment_bytes = 256 << 10;
+    config.layout.max_segments = 4096;
     config.doors = 2;
     return config;
   }

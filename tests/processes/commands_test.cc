@@ -97,6 +97,20 @@ TEST_F(Commands, AfterAPowerCutStatusSaysForWhomItWaitsAndVouchEndsTheWait) {
   EXPECT_TRUE(client->renew(handle).wait());
 }
 
+TEST_F(Commands, VouchingForALostDiskTakesAFlagThatSaysWhatItCosts) {
+  start();
+  for (std::uint8_t replica = 0; replica < 3; ++replica) cluster->wipe(replica);
+  for (std::uint8_t replica = 0; replica < 3; ++replica) cluster->start(replica_member(replica));
+  cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); });
+
+  const std::string vouch =
+      "vouch 0 --incarnation " + status()["replicas"][0]["incarnation"].get<std::string>();
+  EXPECT_THAT(tidelock(vouch), Exits(1, "--saved-writes-may-be-lost"));
+  EXPECT_EQ(status()["replicas"][0]["trust"], "lost");
+  EXPECT_THAT(tidelock(vouch + " --saved-writes-may-be-lost"), Exits(0, "verified"));
+  await_health();
+}
+
 TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {
   EXPECT_THAT(tidelock("status"), Exits(2, "tidelock up"));
   EXPECT_THAT(tidelock("status --json"), Exits(2, R"({"error":)"));

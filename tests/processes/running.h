@@ -34,6 +34,7 @@ class Running : public testing::Test {
  protected:
   Running() {
     config.layout.segment_bytes = 256 << 10;
+    config.layout.max_segments = 4096;
     config.doors = 3;
   }
 

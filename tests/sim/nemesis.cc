@@ -22,11 +22,13 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"client restart", &Nemesis::restart_client},
       {"flood of requests", &Nemesis::flood},
       {"needless take-over", &Nemesis::take_over},
+      {"handover", &Nemesis::hand_over},
       {"slow sequencer clock", &Nemesis::slow_sequencer_clock},
       {"ambush", &Nemesis::ambush},
       {"wipe", &Nemesis::wipe},
       {"rollback", &Nemesis::roll_back},
       {"corruption", &Nemesis::corrupt},
+      {"change of machine", &Nemesis::change_machine},
       {"slow disk", &Nemesis::slow_disk},
       {"failing disk", &Nemesis::fail_disk},
       {"vouch", &Nemesis::vouch},
@@ -45,6 +47,7 @@ Nemesis::Nemesis(Cluster& cluster)
                          [&](const Fault&) { return random_.chance(share); });
   }
   for (const ReplicaHost& replica : cluster.replicas()) backups_.push_back(replica.copy_disk());
+  other_machines_backups_.resize(backups_.size());
 }
 
 void Nemesis::rage(Duration duration) {
@@ -168,6 +171,17 @@ void Nemesis::take_over() {
   } while (random_.chance(0.5));
 }
 
+void Nemesis::hand_over() {
+  if (random_.chance(0.5)) return any_replica().hand_over();
+  SequencerHost& sequencer = any_sequencer();
+  sequencer.retire();
+  // Even if the storm is over by then: it would never stamp again.
+  world_.timeline.after(random_.spread(1ms, 50ms), [&sequencer] {
+    sequencer.crash();
+    sequencer.start();
+  });
+}
+
 // A slow one only makes leases last longer. For a fast one, see the trials.
 void Nemesis::slow_sequencer_clock() {
   Clock& clock = any_sequencer().clock();
@@ -215,6 +229,13 @@ void Nemesis::roll_back() {
 }
 
 void Nemesis::corrupt() { make_forget(any_replica(), &ReplicaHost::corrupt); }
+
+void Nemesis::change_machine() {
+  make_forget(any_replica(), [&](ReplicaHost& replica) {
+    replica.change_machine();
+    std::swap(backups_[replica.index()], other_machines_backups_[replica.index()]);
+  });
+}
 
 void Nemesis::slow_disk() {
   ReplicaHost& replica = any_replica();

@@ -40,12 +40,14 @@ class Nemesis {
   void restart_client();
   void flood();
   void take_over();
+  void hand_over();
   void slow_sequencer_clock();
   void ambush();
   // Disks.
   void wipe();
   void roll_back();
   void corrupt();
+  void change_machine();
   void slow_disk();
   void fail_disk();
   void vouch();
@@ -69,6 +71,7 @@ class Nemesis {
   bool raging_ = false;
   ReplicaHost* ambushed_ = nullptr;
   std::vector<ReplicaHost::DiskImage> backups_;  // By replica.
+  std::vector<ReplicaHost::DiskImage> other_machines_backups_;
 };
 
 }  // namespace tidelock::sim

@@ -68,7 +68,9 @@ struct ReplicaHost::Running {
 };
 
 ReplicaHost::ReplicaHost(World& world, ReplicaIndex index)
-    : Server(world, Address::of(replica_node(index))), disk_(world.random.bits()) {
+    : Server(world, Address::of(replica_node(index))),
+      disk_(world.random.bits()),
+      other_machine_(world.random.bits()) {
   storage::format(disk_, owner_of(index), world.random.entropy());
 }
 
@@ -122,6 +124,12 @@ void ReplicaHost::corrupt() {
   disk_.corrupt();
 }
 
+void ReplicaHost::change_machine() {
+  forget("changed machine");
+  std::swap(disk_, other_machine_);
+  changed_machine_ = true;
+}
+
 void ReplicaHost::forget(std::string_view how) {
   crash();
   world_.trace(how, address());
@@ -155,6 +163,13 @@ void ReplicaHost::vouch() {
   wake();
 }
 
+void ReplicaHost::hand_over() {
+  if (!up() || paused()) return;
+  world_.trace("told to hand over", address());
+  running_->replica.hand_over(status().standing.promised, now());
+  wake();
+}
+
 ReplicaStatus ReplicaHost::status() const { return running_->replica.status(); }
 
 const LoggedEntry* ReplicaHost::logged(Slot slot) const { return running_->replica.logged(slot); }
@@ -174,6 +189,7 @@ Instant ReplicaHost::advance(Instant now) {
     const Instant next = running_->replica.advance(now);
     world_.invariants.after_turn(index(), running_->replica, running_->machine);
     if (deserved_ != Trust::kVerified && status().voting) deserved_ = Trust::kVerified;
+    changed_machine_ = changed_machine_ && has_forgotten();
     keep_disk_busy();
     return next;
   } catch (const Error& error) {

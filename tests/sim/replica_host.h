@@ -25,14 +25,20 @@ class ReplicaHost final : public Server {
   void wipe();
   void roll_back(const DiskImage& image);
   void corrupt();
+  // Moves to its other machine, which is empty at first and later has the disk and the marker that
+  // it was left with. To the others, this is as if the two took turns at being cut off.
+  void change_machine();
   // From one of those faults until it votes again.
   [[nodiscard]] bool has_forgotten() const { return deserved_ == nopaxos::Trust::kLost; }
+  // Its place may have passed to its other machine, whatever its own trust says.
+  [[nodiscard]] bool may_be_replaced() const { return changed_machine_; }
 
   [[nodiscard]] DiskImage copy_disk() const { return disk_.copy(); }
   void slow_disk(Duration extra);  // For each write, those under way included.
   void fail_disk_after(std::size_t writes);
   void mend_disk();
   void vouch();
+  void hand_over();
 
   [[nodiscard]] bool up() const override { return running_ != nullptr; }
   // Only while it is up.
@@ -52,11 +58,13 @@ class ReplicaHost final : public Server {
   void stop_for(const Error& error);
 
   storage::SimulatedDisk disk_;
+  storage::SimulatedDisk other_machine_;
   Duration disk_slowness_{};
   // The lanes with a write that is due to finish. A new epoch calls those off.
   std::array<bool, storage::kLanes> writing_{};
   std::uint64_t disk_epoch_ = 0;
   bool disk_failing_ = false;
+  bool changed_machine_ = false;                         // And has not voted since.
   nopaxos::Trust deserved_ = nopaxos::Trust::kUnproven;  // The least that a restart may find.
   std::unique_ptr<Running> running_;
 };

@@ -35,6 +35,13 @@ void SequencerHost::take_over(SessionNumber replaces) {
   wake();
 }
 
+void SequencerHost::retire() {
+  if (!up() || paused()) return;
+  world_.trace("told to retire", address());
+  sequencer_->retire();
+  wake();
+}
+
 void SequencerHost::receive(const Packet& packet, Instant now) {
   if (packet.between_servers()) return sequencer_->receive(packet.from.node(), decode(packet), now);
 

@@ -18,6 +18,7 @@ class SequencerHost final : public Server, private nopaxos::Courier {
   void crash() override;
   // Lost if it is not running.
   void take_over(nopaxos::SessionNumber replaces);
+  void retire();
 
   [[nodiscard]] bool up() const override { return sequencer_ != nullptr; }
   [[nodiscard]] bool active() const { return up() && status().active; }

@@ -42,11 +42,9 @@ std::vector<ReplicaHost*> shuffled_replicas(Cluster& cluster) {
 
 // Whichever disks have forgotten something, a majority of these has not.
 bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
-  const auto with = [&](Trust trust) -> std::size_t {
-    return std::ranges::count(
-        replicas, trust, [](ReplicaHost* replica) { return replica->status().standing.trust; });
-  };
-  const std::size_t suspects = replicas.size() - with(Trust::kVerified);
+  const std::size_t suspects = std::ranges::count_if(replicas, [](ReplicaHost* replica) {
+    return replica->status().standing.trust != Trust::kVerified || replica->may_be_replaced();
+  });
   return replicas.size() >= group.majority() + std::min(suspects, group.tolerated_failures());
 }
 

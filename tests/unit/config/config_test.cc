@@ -50,6 +50,10 @@ TEST(Config, WhatIsWrittenReadsBackTheSame) {
   config.protocol.linger = 1500ns;
   config.protocol.max_clock_disagreement = 0.25;
   config.layout.segment_bytes = 1 << 16;
+  config.protocol.snapshot_after_bytes = 1 << 20;
+  config.restored_from = "0123";
+  config.limits.counts_from = 1'000'000'000'000'000;
+  config.limits.grants_from = 25h;
 
   const std::string text = format(config, kFile);
   const Config read = parse(text, kFile);
@@ -76,6 +80,9 @@ TEST(Config, ABadValueIsNamedWithWhatIsAllowed) {
       {"[tuning]\nmax_clock_disagreement = nan", "must be a number from"},
       {"[tuning]\nheartbeat_interval = '1s'", "at least three times heartbeat_interval"},
       {"[tuning]\nsegment_bytes = 100000", "a multiple of 4096"},
+      {"[tuning]\nsnapshot_after_bytes = 1000000000", "could outgrow its max_segments (160)"},
+      {"[tuning]\nmax_segments = 8", "must be at most 16777216, or the journal"},
+      {"[restored]\nbackup = '0123'", "restored.counts_from is missing"},
       {"[limits]\nmax_ttl = '100.5ms'", "whole number of milliseconds"},
       {"limits = 3", "limits must be a table"},
       {"multicast = '10.0.0.1:9'", "an IPv4 group"},

@@ -72,7 +72,7 @@ TEST_F(LedgerTest, VotingStopsAtAPromiseAndResumesOnceTheNewViewIsOnDisk) {
   ASSERT_TRUE(ledger.may_vote());
   ledger.promise({{2}, 1, {6}});
   EXPECT_FALSE(ledger.may_vote());
-  ledger.install();
+  ledger.install({}, 0);
   EXPECT_FALSE(ledger.may_vote());
   sync();
   EXPECT_TRUE(ledger.may_vote());

@@ -1,7 +1,7 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
-.PHONY: all install-library up deb mutants audit audit-programs lint format clean
+.PHONY: all install-library up deb compare mutants audit audit-programs lint format clean
 .PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit test-deb test-clients
 
 all:
@@ -65,6 +65,11 @@ audit-programs:
 test-deb: deb
 	@tools/install container
 	@tests/package/run build/tidelock.deb
+
+# For example: make compare COMPARE="--quick --systems etcd". See bench/peers/README.md.
+compare: all
+	@tools/install compare
+	@bench/peers/compare $(COMPARE)
 
 mutants:
 	@tools/install build test

@@ -43,5 +43,4 @@ sitting. **Huge pages** (glibc's tunable, on A) gave no clear gain and stalls of
 time. Batches took about 40% longer meanwhile. `fork()` was not tried: it pauses to copy the page
 tables, and the simulator could not run it.
 
-**Still long.** `reset()` frees everything in one call, 0.5 to 1 s at this size. Only a replica
-that is about to restore calls it.
+**Freeing and rebuilding** the tables are in [restart-speed.md](restart-speed.md).

@@ -172,6 +172,10 @@ void LocalCluster::block(Member from, Member to, bool on) {
   board().block(station_of(from), station_of(to), on);
 }
 
+void LocalCluster::withhold_answers(bool on) {
+  for (const Member from : members_of(config_)) board().block(station_of(from), kClientStation, on);
+}
+
 void LocalCluster::cut(Member one, Member other, bool on) {
   block(one, other, on);
   block(other, one, on);

@@ -61,6 +61,7 @@ class LocalCluster {
   void isolate(Member member, bool on = true);
   void deafen(Member member, bool on = true);
   void block(Member from, Member to, bool on = true);  // One direction of one link.
+  void withhold_answers(bool on = true);               // Clients are heard, but hear nothing.
   void cut(Member one, Member other, bool on = true);
   void delay_syncs(std::uint8_t replica, Duration delay);
 

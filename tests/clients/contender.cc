@@ -20,9 +20,13 @@ enum Manner { kRelease, kTransfer, kLetExpire, kManners };
 unsigned draw(unsigned below) { return std::random_device()() % below; }
 
 // Says what it believed, and returns how long it could have gone on.
-Clock::time_point hold(const std::string& name, const tidelock::Lease& lease, bool to_the_end) {
+Clock::time_point hold(const std::string& name, tidelock::Lease& lease, bool to_the_end) {
   const Clock::time_point from = Clock::now();
-  std::this_thread::sleep_for(to_the_end ? kTtl : draw(200) * 1ms);
+  std::this_thread::sleep_for(draw(200) * 1ms);
+  if (to_the_end) {
+    static_cast<void>(lease.renew().wait());
+    std::this_thread::sleep_for(kTtl);
+  }
   const Clock::time_point safe_until = lease.safe_until();
   fmt::print("belief {} {} {} {}\n", name, lease.token(), from.time_since_epoch().count(),
              std::min(safe_until, Clock::now()).time_since_epoch().count());

@@ -2,9 +2,10 @@
 // usage: contest COMMAND...
 //
 // Each command is a contender. For ever, and for each of the names contest/0 to contest/7, it waits
-// for a lease of 300 ms, holds it, and then releases it, or transfers and redeems it, or believes
-// in it until it expires. It gives up on calls early, so that many are resolved. It also watches
-// those names from the first revision. It prints these lines, and any other is a failure:
+// for a lease of 300 ms, holds it, and then releases it, or transfers and redeems it, or renews it
+// once and believes in it until it expires. It gives up on calls early, so that many are resolved.
+// It also watches those names from the first revision. It prints these lines, and any other is a
+// failure:
 //
 //   belief NAME TOKEN FROM UNTIL     in nanoseconds of CLOCK_BOOTTIME
 //   change REVISION KIND NAME TOKEN
@@ -86,6 +87,7 @@ class Contest : Stage {
     cluster.set_weather(kStorm);
     all_get_through("15% loss, duplication and reordering");
     cluster.set_weather(kUsual);
+    delay_answers();
     strike(&Contest::sequencer, "the sequencer");
     strike(&Contest::leader, "the leader");
 
@@ -116,6 +118,17 @@ class Contest : Stage {
  private:
   Member sequencer() { return server::sequencer_member(*await_health().active_sequencer()); }
   Member leader() { return server::replica_member(*await_health().leader()); }
+
+  // Whoever counts a TTL from the answer, and not from the first send, believes for too long.
+  void delay_answers() {
+    for (int i = 0; i < 30; ++i) {
+      for (const bool withheld : {true, false}) {
+        cluster.withhold_answers(withheld);
+        std::this_thread::sleep_for(withheld ? 130ms : 70ms);
+      }
+    }
+    all_get_through("late answers");
+  }
 
   void strike(Member (Contest::*choose)(), const std::string& whom) {
     Member victim = (this->*choose)();

@@ -19,7 +19,11 @@ def say(*words: object) -> None:
 def hold(name: str, lease: tidelock.Lease, to_the_end: bool = False) -> float:
     """Says what it believed, and returns how long it could have gone on."""
     since = tidelock.now()
-    time.sleep(TTL if to_the_end else random.uniform(0, 0.2))
+    time.sleep(random.uniform(0, 0.2))
+    if to_the_end:
+        with contextlib.suppress(tidelock.Error):
+            lease.renew()
+        time.sleep(TTL)
     safe_until = lease.safe_until
     say("belief", name, lease.token, int(since * 1e9), int(min(safe_until, tidelock.now()) * 1e9))
     return safe_until

@@ -28,10 +28,10 @@ const (
 // hold says what it believed, and returns how long it could have gone on.
 func hold(name string, lease *tidelock.Lease, toTheEnd bool) tidelock.Instant {
 	from := tidelock.Now()
+	time.Sleep(time.Duration(rand.Intn(200)) * time.Millisecond)
 	if toTheEnd {
+		_ = lease.Renew(context.Background(), 0)
 		time.Sleep(ttl)
-	} else {
-		time.Sleep(time.Duration(rand.Intn(200)) * time.Millisecond)
 	}
 	asked := tidelock.Now()
 	alive := lease.Context().Err() == nil

@@ -5,6 +5,7 @@ import json
 import ssl
 import subprocess
 import time
+import urllib.request
 
 from running import Running, eventually, get
 
@@ -52,6 +53,23 @@ class Access(Running):
         self.must("revoke-principal", "runners")
         self.assertNotEqual(get(self.url + "api/leases?prefix=lock/", runners)[0], 200)
         self.await_answer("metrics", 401, runners)
+
+    def test_asking_for_a_range_past_the_end_gets_the_whole_and_no_more(self):
+        request = urllib.request.Request(self.url + "healthz", headers={"Range": "bytes=1-99999"})
+        with urllib.request.urlopen(request) as response:
+            self.assertEqual(response.read(), b"ok\n")
+
+    def test_it_follows_the_configuration_but_not_into_a_mistake(self):
+        text = self.config.read_text()
+        self.spawn("monitor", "--listen", f"{self.host}:7480")
+        self.url = f"http://{self.host}:7480/"
+        self.await_answer("readyz/all", 200)
+
+        self.config.write_text("replicas = oops")
+        eventually(lambda: "configuration ignored" in (self.folder / "monitor.log").read_text())
+        self.await_answer("readyz/all", 200)
+        self.config.write_text(text.replace(":7404", ":7414"))
+        self.await_answer("readyz/replica-4", 503)
 
     def test_a_search_is_bounded(self):
         for row in range(4):

@@ -1,9 +1,8 @@
 #include "server/address_book.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/error.h"
 #include "server/charter.h"
+#include "server/log.h"
 #include "storage/checksum.h"
 
 namespace tidelock::server {
@@ -24,7 +23,7 @@ void AddressBook::read_again() {
     problem_.clear();
   } catch (const Error& error) {
     if (std::exchange(problem_, error.what()) == error.what()) return;
-    spdlog::error("keeping the addresses that we have: {}", problem_);
+    log::error("configuration ignored", {{"why", problem_}});
   }
 }
 
@@ -33,7 +32,7 @@ void AddressBook::adopt(const config::Config& latest) {
   for (std::size_t index = 0; index < latest.replicas.size(); ++index) {
     const net::Address& address = latest.replicas[index].address;
     if (std::exchange(config_.replicas[index].address, address) == address) continue;
-    spdlog::info("replica {} has moved to {}", index, address.text());
+    log::info("replica moved", {{"replica", index}, {"address", address.text()}});
   }
 }
 

@@ -1,9 +1,9 @@
 #include "server/departure.h"
 
-#include <spdlog/spdlog.h>
-
 #include <atomic>
 #include <csignal>
+
+#include "server/log.h"
 
 namespace tidelock::server {
 namespace {
@@ -19,7 +19,7 @@ Departure::Departure() {
 
 bool Departure::requested(Instant now) {
   if (signalled && !requested_at_) {
-    spdlog::info("asked to stop; handing over first");
+    log::info("handing over before stopping");
     requested_at_ = now;
   }
   return requested_at_.has_value();

@@ -44,6 +44,8 @@ type connection struct {
 	// While nobody answers, only the oldest call is retried, at every sequencer. So an outage costs
 	// the same however many calls pile up.
 	probing bool
+	// Once welcomed, only these get a hello: behind a NAT, another's welcome may undo the one we need.
+	rejectedBy map[netip.AddrPort]bool
 }
 
 type pending struct {
@@ -75,6 +77,7 @@ func dial(config Config) (*connection, error) {
 		channel: seal.NewChannel(key, randomBytes(), uint64(randomOpaque()/2)),
 		policy:  retryPolicy{first: 5 * time.Millisecond},
 		waiters: map[Token]chan struct{}{}, retryAt: never,
+		rejectedBy: map[netip.AddrPort]bool{},
 	}
 	go c.keepSending()
 	go c.keepReceiving()

@@ -29,7 +29,13 @@ func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 	} else if c.rejectedAt == 0 && c.channel.Complaint() != "" {
 		c.rejectedAt = now
 	}
-	if welcomed := messages == nil && wantedHello && !c.channel.WantsHello(); welcomed {
+	welcomed := messages == nil && wantedHello && !c.channel.WantsHello()
+	if welcomed || messages != nil {
+		delete(c.rejectedBy, from)
+	} else if c.channel.Complaint() != "" {
+		c.rejectedBy[from] = true
+	}
+	if welcomed {
 		c.startOver(from, now)
 	}
 	c.onMessages(from, messages, now)

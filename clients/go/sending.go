@@ -84,7 +84,7 @@ func (c *connection) retry(now Instant) {
 
 // A datagram that cannot be sent is like one that is lost.
 func (c *connection) send(to netip.AddrPort, messages []byte) {
-	if c.channel.WantsHello() {
+	if !c.channel.Welcomed() || c.rejectedBy[to] {
 		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Hello(), to)
 	}
 	if c.channel.Ready() {

@@ -12,15 +12,19 @@ void SealedConnection::receive(SequencerIndex from, ByteView datagram, Instant n
   thread_local Bytes plain;  // One thread may run many thousands of connections.
   const bool wanted_hello = channel_.wants_hello();
   if (const std::optional messages = channel_.open(datagram, plain)) {
+    rejected_by_.reset(from);
     connection_.receive(from, *messages, now);
   } else if (wanted_hello && !channel_.wants_hello()) {
+    rejected_by_.reset(from);
     connection_.start_over(from, now);
+  } else if (channel_.complaint()) {
+    rejected_by_.set(from);
   }
 }
 
 void SealedConnection::send(SequencerIndex to, ByteView messages) {
   thread_local Bytes datagram;
-  if (channel_.wants_hello()) {
+  if (!channel_.welcomed() || rejected_by_.test(to)) {
     datagram.clear();
     channel_.hello(datagram);
     link_.send(to, datagram);

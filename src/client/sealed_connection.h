@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "client/connection.h"
 #include "seal/client_channel.h"
 
@@ -29,6 +31,9 @@ class SealedConnection : private Link {
   Link& link_;
   seal::ClientChannel channel_;
   Connection connection_;
+  // Once welcomed, only these get a hello. Behind a NAT each sequencer may know us by another
+  // address, and a key is for one address, so a standby's welcome would undo the one that we need.
+  std::bitset<nopaxos::kMaxSequencers> rejected_by_;
 };
 
 }  // namespace tidelock::client

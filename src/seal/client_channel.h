@@ -25,7 +25,8 @@ class ClientChannel {
 
   [[nodiscard]] bool connected() const { return current_.has_value(); }
   [[nodiscard]] bool ready() const { return connected() && key_is_ != KeyIs::kUntried; }
-  [[nodiscard]] bool wants_hello() const { return key_is_ != KeyIs::kWelcomed || complaint_; }
+  [[nodiscard]] bool welcomed() const { return key_is_ == KeyIs::kWelcomed; }
+  [[nodiscard]] bool wants_hello() const { return !welcomed() || complaint_; }
 
   // These append one datagram to `out`. Make a new one for each retry: copies are dropped.
   void hello(Bytes& out);

@@ -41,6 +41,7 @@ class Connection:
         self._config, self._sequencers = config, resolve(config)
         key = Key.read(config.key_file)
         self._channel = Channel(key, secrets.token_bytes(32), secrets.randbits(63))
+        self._rejected_by: set[Address] = set()  # Once welcomed, only these get a hello.
         self._loop, self._pid = asyncio.get_running_loop(), os.getpid()
         self._policy = RetryPolicy()
         self._calls: dict[int, _Pending] = {}  # Oldest first.
@@ -169,7 +170,7 @@ class Connection:
 
     def _send(self, to: Address, messages: bytes) -> None:
         with contextlib.suppress(OSError):  # Then it is like one that is lost.
-            if self._channel.wants_hello:
+            if not self._channel.welcomed or to in self._rejected_by:
                 self._socket.sendto(self._channel.hello(), to)
             if self._channel.ready:
                 self._socket.sendto(self._channel.seal(messages), to)
@@ -184,9 +185,13 @@ class Connection:
                     continue
                 wanted_hello = self._channel.wants_hello
                 if messages := self._channel.open(datagram):
+                    self._rejected_by.discard(source[:2])
                     self._on_messages(source[:2], messages)
                 elif wanted_hello and not self._channel.wants_hello:
+                    self._rejected_by.discard(source[:2])
                     self._start_over(source[:2])
+                elif self._channel.complaint:
+                    self._rejected_by.add(source[:2])
 
     def _on_messages(self, source: Address, messages: bytes) -> None:
         proven = False

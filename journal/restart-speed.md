@@ -1,4 +1,4 @@
-# Rebuilding a million leases
+# Rebuilding a million leases, and pauses
 
 **Problem.** A replica rebuilds its state after a restart, a fetched snapshot or undone speculation.
 `reset()` freed the old state in one call of 0.5 s, in which the replica was deaf. And all five must
@@ -28,3 +28,10 @@ often each replica spends half a second of CPU on a snapshot, which bears on p99
 **The longest batch.** When 12,000 awaited leases expired within a tenth of a second under the peak's load, batches
 of 20 took 115 us at p99.9 and 151 us at most. With no load, the same work comes in ticks of up to 3,300
 notices, and the longest took 9 ms. A request that arrives just then waits for it.
+
+**First touches.** The same benchmark showed batches of 6 ms at p99.9 while the heap grew, but only with huge
+pages. We first took that for the busy machine. A test of its own showed that the first touch of a huge page costs
+this VM 0.1 to 7 ms of the thread's CPU time, at the median 6 ms in one run and 0.3 ms in another. A growing log
+touches about seven a second at the peak, and a restart some 280. A thread now touches them ahead of the replica
+(`HeapWarmer`). Run side by side, p99.9 fell from 6,672 to 302 us for batches of acquires, and from 6,280 to 179 us
+for pieces of a snapshot. One page in 16 is still the replica's to touch, so the longest pause is as before.

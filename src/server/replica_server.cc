@@ -6,6 +6,7 @@
 #include "nopaxos/replica.h"
 #include "server/change_log.h"
 #include "server/departure.h"
+#include "server/heap_warmer.h"
 #include "server/init.h"
 #include "server/peer_port.h"
 #include "server/words.h"
@@ -111,6 +112,9 @@ class ReplicaServer final : PeerPort::Listener {
 
 }  // namespace
 
-void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
+void run_replica(const Setup& setup) {
+  const HeapWarmer warmer;
+  ReplicaServer(setup).run();
+}
 
 }  // namespace tidelock::server

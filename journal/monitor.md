@@ -10,7 +10,7 @@ that it cannot reach looks dead. The rules take the `max` over monitors for that
 **Latency.** The monitor's own read gives one sample a second, too few for a p99. The doors already kept
 each call's arrival time, so they now count it into 20 buckets: 15 ns a call in a loop of its own.
 
-**What it costs.** All on a 32-core machine with a load average of 45 to 75, at 50,000 operations a second,
+**What it costs.** All on a 32-core machine with a load average of 45 to 80, at 50,000 operations a second,
 with a scrape, an overview and a search every second.
 
 - Three 10 s runs each way told nothing. CPU for each operation was 72, 76 and 95 us without, and 77, 80
@@ -19,7 +19,10 @@ with a scrape, an overview and a search every second.
   100 ms slices, frozen against running: p50 19.5 against 17.8 ms, and p99 52 against 50 ms. The first
   slice of each second, where its work falls, was worse with it (p50 15 against 26 ms, of 40 slices each,
   where the quartiles of all slices were 7 and 60).
-- That shows no cost, but could not have shown a small one. It should be repeated on a quiet machine.
+- A repeat, on a yet busier machine: p50 72 against 75 ms, and p99 160 against 162 ms; in the first slices,
+  p50 65 against 79.
+- That shows no cost overall, but could not have shown a small one, and the first slices were worse both
+  times. It should be repeated on a quiet machine.
 - The monitor itself used 0.18 s of CPU in a minute with the page open, and 16 MB.
 
 **Getting in.** Pasting a key into a browser would hand out the right to hold leases in order to look at

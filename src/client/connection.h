@@ -85,6 +85,7 @@ class Connection {
 
   void retry(Packer& packer, Instant now);
   void probe(Instant now);
+  void send(ByteView datagram);
 
   Topology topology_;
   Link& link_;
@@ -103,8 +104,8 @@ class Connection {
   nopaxos::Slot newest_slot_;
   Instant last_heard_ = Instant::min();
   Instant over_rate_at_ = Instant::min();
-  // While nobody answers, only the oldest call is retried, at every sequencer. So an outage costs
-  // the same however many calls pile up.
+  // While nobody answers, datagrams go to every sequencer, and only the oldest call is retried. So
+  // an outage costs the same however many calls pile up.
   bool probing_ = false;
 };
 

@@ -9,12 +9,18 @@ namespace {
 
 constexpr Duration kMinFirstDelay = 200us;
 constexpr Duration kMaxFirstDelay = 500ms;
-// Heavy loss fills the top of the window with retried calls, but leaves the median alone.
-constexpr int kMaxTimesMedian = 5;
+// Heavy loss or a stall fills the top of the window with retried calls, but leaves the median
+// alone.
+constexpr int kMaxTimesMedian = 2;
 // A stall catches all the calls in flight. Together they can do no more than double the delay.
 constexpr int kMaxGrowth = 2;
 
-constexpr Duration kFailoverDelay = 16ms;  // While a new sequencer may appear at any moment.
+// An answer this many delays late was not merely lost once: there is a queue somewhere.
+constexpr int kQueuedAfter = 4;
+constexpr Duration kMaxCaution = 12ms;
+
+constexpr int kBackoff = 3;                // Each wait is this many times all the earlier ones.
+constexpr Duration kFailoverDelay = 48ms;  // While a new sequencer may appear at any moment.
 constexpr Duration kOutageDelay = 90ms;    // Then the fleet sends about as much as at its peak.
 
 Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
@@ -25,9 +31,9 @@ Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
 }  // namespace
 
 Duration RetryPolicy::later_delay(Duration waited, std::uint64_t random) const {
-  const Duration doubling = std::min(waited, kFailoverDelay);
+  const Duration growing = std::min(waited * kBackoff, kFailoverDelay);
   const Duration creeping = std::min(waited / 4, kOutageDelay);
-  return give_or_take_a_quarter(std::max({first_delay_, doubling, creeping}), random);
+  return give_or_take_a_quarter(std::max({first_delay_, growing, creeping}), random);
 }
 
 Duration RetryPolicy::delay_when_overloaded(Duration waited, std::uint64_t random) const {
@@ -35,6 +41,8 @@ Duration RetryPolicy::delay_when_overloaded(Duration waited, std::uint64_t rando
 }
 
 void RetryPolicy::record(Duration latency, Duration first_delay) {
+  caution_ = latency > first_delay_ * kQueuedAfter ? std::min(latency, kMaxCaution) : 0ns;
+
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.
   samples_[recorded_++ % kWindow] = std::min(latency, first_delay * kMaxGrowth);

@@ -1,6 +1,7 @@
 // When to send a call again. See journal/client-retries.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -14,7 +15,7 @@ namespace tidelock::client {
 // exceeds that with probability 2/33, so about 6% of calls are sent twice.
 class RetryPolicy {
  public:
-  [[nodiscard]] Duration first_delay() const { return first_delay_; }
+  [[nodiscard]] Duration first_delay() const { return std::max(first_delay_, caution_); }
   // The next delay, for a call that was first sent `waited` ago. `random` spreads a fleet out.
   [[nodiscard]] Duration later_delay(Duration waited, std::uint64_t random) const;
   [[nodiscard]] Duration delay_when_overloaded(Duration waited, std::uint64_t random) const;
@@ -29,6 +30,8 @@ class RetryPolicy {
   std::array<Sample, kWindow> samples_{};
   std::size_t recorded_ = 0;
   Duration first_delay_ = 5ms;
+  // For the one call after a very late answer, so that a fleet stops adding to a queue at once.
+  Duration caution_{};
 };
 
 }  // namespace tidelock::client

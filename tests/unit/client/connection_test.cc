@@ -77,8 +77,21 @@ TEST(Connection, EveryCallFollowsWhenOneFindsTheNewSequencer) {
   world.run_for(50ms);
   world.sequencers[1] = Mode::kActive;
 
-  EXPECT_LE(latency(world.await(first)), 50ms + 21ms);
+  EXPECT_LE(latency(world.await(first)), 50ms + 61ms);  // One wait of 48 ms, plus a quarter.
   EXPECT_EQ(world.await(second).ended, (*first)->ended + 1ms);
+}
+
+TEST(Connection, ANewCallFindsTheNewSequencerAtOnceAndTakesTheOldOnesAlong) {
+  World world;
+  auto& ada = world.user();
+  warm_up(world, ada);
+  world.sequencers = {Mode::kDead, Mode::kStandby};
+  const auto old = ada.get("x");
+  world.run_for(50ms);
+  world.sequencers[1] = Mode::kActive;
+
+  EXPECT_EQ(latency(world.await(ada.get("y"))), 1ms);
+  EXPECT_LE(latency(world.await(old)), 50ms + 2ms);
 }
 
 TEST(Connection, AnOutageCostsTheSameHoweverManyCallsPileUp) {
@@ -127,12 +140,15 @@ TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
   }
 }
 
-TEST(Retries, OneOutlierDoesNotMoveTheDelayAndAStallAtMostDoublesIt) {
+TEST(Retries, AnOutlierSlowsOneCallAndAStallAtMostDoublesTheDelay) {
   RetryPolicy policy;
   for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
   policy.record(10s, 1ms);
+  EXPECT_EQ(policy.first_delay(), 12ms);
+  policy.record(1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 1ms);
   for (int i = 0; i < 100; ++i) policy.record(10s, 1ms);
+  policy.record(1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 2ms);
 }
 

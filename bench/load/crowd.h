@@ -62,7 +62,7 @@ class Crowd {
   std::deque<Household> households_;
   std::vector<Household*> stirred_;
   TimingWheel<Alarm> alarms_;
-  net::Poller poller_;
+  net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   net::Inbox inbox_;
   Instant all_read_at_;  // What had arrived by then has been read.
 };

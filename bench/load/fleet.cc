@@ -1,7 +1,6 @@
 #include "bench/load/fleet.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -13,13 +12,14 @@
 
 #include "bench/load/worker.h"
 #include "net/clock.h"
+#include "net/cores.h"
 #include "seal/key_file.h"
 
 namespace tidelock::bench {
 namespace {
 
 // Leaves a worker room for retries; see journal/load-generator.md.
-constexpr double kRatePerWorker = 22'000;
+constexpr double kRatePerWorker = 25'000;
 constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
 constexpr double kShareOfCores = 0.625;     // The servers need the rest.
 constexpr double kRecordsPerArrival = 1.2;
@@ -40,19 +40,13 @@ double most_sockets_per_worker() {
   return std::max(static_cast<double>(std::min(limit.rlim_cur, kPorts)) - kSpare, kSpare);
 }
 
-int usable_cores() {
-  cpu_set_t cores;
-  net::require(::sched_getaffinity(0, sizeof cores, &cores), "count the cores");
-  return CPU_COUNT(&cores);
-}
-
 std::uint32_t count_workers(const Plan& plan, Share machine) {
   const Workload& workload = plan.workload;
   double sockets = 0;
   for (const Population& each : workload.populations) sockets += machine.of(each.sockets());
   const double wanted =
       std::max(workload.peak_rate() / machine.among / kRatePerWorker, sockets / kSocketsPerWorker);
-  const double affordable = std::floor(usable_cores() * kShareOfCores);
+  const double affordable = std::floor(static_cast<double>(net::usable_cores()) * kShareOfCores);
   const double chosen = plan.workers ? *plan.workers : std::min(wanted, affordable);
   const double needed = std::max(sockets / most_sockets_per_worker(), 1.0);
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));

@@ -8,11 +8,14 @@
 #include <cerrno>
 
 #include "net/clock.h"
+#include "net/cores.h"
 
 namespace tidelock::net {
 namespace {
 
 constexpr Duration kLongestWait = 1h;
+constexpr Duration kLongestSpin = 300us;
+constexpr std::size_t kCoresToSpin = 16;
 
 // By default the kernel may let a thread's timers run 50 us late.
 void sharpen_timers() {
@@ -33,7 +36,10 @@ int wait_on(int epoll, std::span<epoll_event> events, Duration timeout) {
 
 }  // namespace
 
-Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller") {}
+Poller::Poller(Idling idling)
+    : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller"),
+      spins_(idling == Idling::kSpinWhenBusy && usable_cores() >= kCoresToSpin),
+      usual_wait_(kLongestSpin) {}
 
 void Poller::watch(int fd, std::uint64_t token) {
   epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
@@ -45,6 +51,18 @@ void Poller::forget(int fd) {
 }
 
 std::span<const Ready> Poller::wait_for(Duration timeout) {
+  if (!spins_ || timeout <= 0ns) return poll(timeout);
+  const Instant began = now();
+  const Duration spin = usual_wait_ < kLongestSpin / 2 ? std::min(kLongestSpin, timeout) : 0ns;
+  std::span<const Ready> ready;
+  Duration waited{};
+  for (; ready.empty() && waited < spin; waited = now() - began) ready = poll(0ns);
+  if (ready.empty() && waited < timeout) ready = poll(timeout - waited);
+  usual_wait_ += (std::min(now() - began, 4 * kLongestSpin) - usual_wait_) / 16;
+  return ready;
+}
+
+std::span<const Ready> Poller::poll(Duration timeout) {
   sharpen_timers();
   const std::size_t count =
       std::max(0, wait_on(epoll_.get(), events_, std::clamp(timeout, 0ns, kLongestWait)));

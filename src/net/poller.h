@@ -22,7 +22,13 @@ class Poller {
  public:
   static constexpr std::size_t kMaxReady = 256;
 
-  Poller();
+  // Waking a thread costs the waker microseconds, and the sleeper tens of them.
+  enum class Idling : std::uint8_t {
+    kSleep,
+    kSpinWhenBusy,  // Stay awake while waits are short, if the machine has cores to spare.
+  };
+
+  explicit Poller(Idling idling = Idling::kSleep);
 
   // Reports `token` for as long as `fd` is readable, until it is closed or forgotten.
   void watch(int fd, std::uint64_t token = 0);
@@ -33,7 +39,11 @@ class Poller {
   std::span<const Ready> wait_until(Instant deadline);  // On the clock of now(), or kNever.
 
  private:
+  std::span<const Ready> poll(Duration timeout);
+
   Descriptor epoll_;
+  bool spins_;
+  Duration usual_wait_;
   std::array<epoll_event, kMaxReady> events_{};
   std::array<Ready, kMaxReady> ready_{};
 };

@@ -83,6 +83,12 @@ bool UdpSocket::enlarge_buffers() {
   return ::getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &granted, &size) == 0 && granted >= kLargeBuffer;
 }
 
+void UdpSocket::limit_backlog(int bytes) {
+  // The kernel doubles what it is given, to allow for its own bookkeeping.
+  if (set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, bytes / 2) == 0) return;
+  require(set_option(fd(), SOL_SOCKET, SO_RCVBUF, bytes / 2), "limit a socket's backlog");
+}
+
 void UdpSocket::multicast_from_own_interface() {
   require(set_option(fd(), IPPROTO_IP, IP_MULTICAST_IF, address().ipv4_host()),
           "choose an interface for multicast");

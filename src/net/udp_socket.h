@@ -25,8 +25,9 @@ class UdpSocket {
 
   [[nodiscard]] static bool is_free(const Address& local);  // Whether we could listen there now.
 
-  bool enlarge_buffers();  // False if the system allows less than a burst needs.  // For servers:
-                           // room for a pause of a good part of a second.
+  // Room for a pause of a good part of a second. False if the system allows less.
+  bool enlarge_buffers();
+  void limit_backlog(int bytes);  // The kernel drops what arrives beyond it.
   void multicast_from_own_interface();
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 

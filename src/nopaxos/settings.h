@@ -13,12 +13,12 @@ struct Settings {
   Group group;
 
   Duration heartbeat_interval = 10ms;
-  Duration failure_timeout = 80ms;  // At least; it grows for a while after each false alarm.
+  Duration failure_timeout = 50ms;  // At least; it grows for a while after each false alarm.
   Duration min_retry = 300us;       // At least; retries follow the measured round trip.
   unsigned asks_before_noop = 6;
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
-  Duration linger = 80us;         // Under load, the least time between two rounds of stamps.
+  Duration linger = 120us;        // Under load, the least time between two rounds of stamps.
   // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 4096;

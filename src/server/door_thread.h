@@ -24,6 +24,8 @@ class DoorThread final : Door::Outlet {
 
  private:
   static constexpr std::size_t kMaxDrained = 64;  // Then the answers have their turn.
+  // About 1,300 calls. A longer queue would fill with the retries of those who wait in it.
+  static constexpr int kMaxBacklog = 1 << 20;
   enum Token : std::uint8_t { kClients, kBell };
 
   void run(const std::stop_token& stop);
@@ -33,7 +35,7 @@ class DoorThread final : Door::Outlet {
 
   const net::Station station_;
   net::UdpSocket socket_;
-  net::Poller poller_;
+  net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   Bell bell_;
   Mailbox<nopaxos::Request> requests_;
   Mailbox<ToDoor> letters_{bell_};

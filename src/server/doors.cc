@@ -4,18 +4,19 @@
 #include <bitset>
 #include <tuple>
 
+#include "net/cores.h"
+
 #include "net/clock.h"
 
 namespace tidelock::server {
 namespace {
 
 constexpr std::size_t kCoresPerDoor = 4;
-constexpr std::size_t kMostDoorsByDefault = 8;
+constexpr std::size_t kMostDoorsByDefault = 6;
 
 std::size_t door_count(const config::Config& config) {
   if (config.doors > 0) return config.doors;
-  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / kCoresPerDoor, 1,
-                                 kMostDoorsByDefault);
+  return std::clamp<std::size_t>(net::usable_cores() / kCoresPerDoor, 1, kMostDoorsByDefault);
 }
 
 }  // namespace

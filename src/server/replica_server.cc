@@ -9,6 +9,7 @@
 #include "server/heap_warmer.h"
 #include "server/init.h"
 #include "server/peer_port.h"
+#include "server/warm_heap.h"
 #include "server/words.h"
 #include "storage/posix_disk.h"
 #include "storage/storage.h"
@@ -53,6 +54,7 @@ class ReplicaServer final : PeerPort::Listener {
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = replica_.advance(now);
       port_.flush();
+      heap_.keep_ahead(now);
       log_.observe(now, [&] { return describe(replica_.status()); });
     }
   }
@@ -100,6 +102,7 @@ class ReplicaServer final : PeerPort::Listener {
 
   const Setup& setup_;
   const storage::Owner owner_;
+  WarmHeap heap_;
   net::Poller poller_;
   PeerPort port_;
   storage::PosixDisk disk_;

@@ -10,6 +10,7 @@
 #include "server/doors.h"
 #include "server/nameplate.h"
 #include "server/peer_port.h"
+#include "server/warm_heap.h"
 
 namespace tidelock::server {
 namespace {
@@ -43,6 +44,7 @@ class SequencerServer final : PeerPort::Listener {
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = sequencer_.advance(now);
       port_.flush();
+      heap_.keep_ahead(now);
       note_session(now);
       doors_.post();
     }
@@ -107,7 +109,8 @@ class SequencerServer final : PeerPort::Listener {
   }
 
   const Setup& setup_;
-  net::Poller poller_;
+  WarmHeap heap_;
+  net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   Bell bell_;
   PeerPort port_;
   Nameplate nameplate_;

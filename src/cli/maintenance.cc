@@ -26,6 +26,7 @@ std::string activity(const ClusterStatus& status, std::uint8_t index) {
     return say(fmt::format("is copying a snapshot: {}%", replica.fetched_percent));
   }
   if (replica.rebuilding) return say("is loading its snapshot");
+  if (replica.phase == kChangingView && status.serving()) return say("is copying the leader's log");
   if (replica.phase != kFollowing || !status.leader()) {
     return say(fmt::format("is {}", server::name(replica.phase)));
   }

@@ -40,6 +40,11 @@ view that knows nothing of it, and then both machines are verified. Hence *uphel
 cause one. The leader raises only for a replica that says that it is lost *and* has installed the
 leader's present view, and only if the renewal finds no view in between.
 
+**The simulator** got a fault in which a replica swaps between two machines, each keeping its disk and
+marker. No seed broke a promise. Three of the first 3,000 failed for lack of progress: the trial had
+counted a returned machine as verified when it chose a bare majority, and the group rightly refused.
+The trial now counts it as suspect, and 9,000 seeds pass.
+
 **Cost.** Eight bytes in each journal frame. A lost replica cannot lead, and waits for one more sync
 message before it votes. One that returns during an election needs a renewal afterwards.
 

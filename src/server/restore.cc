@@ -31,6 +31,7 @@ std::uint64_t ticks_now() { return std::max(Tick(wall_time() - kFirstTick), Tick
 // Any server turns away a key that it does not know, and so gives itself away.
 void require_stopped(const BackupLabel& label) {
   std::vector<net::Address> addresses;
+  addresses.reserve(label.replica_addresses.size());
   for (const Bytes& text : label.replica_addresses)
     addresses.push_back(net::Address::resolve(text));
   seal::PeerChannel stranger(seal::Keyring::generate(), std::nullopt);

@@ -1,0 +1,55 @@
+#include "bench/load/recorder.h"
+
+#include <gtest/gtest.h>
+
+#include "bench/check/checker.h"
+
+namespace tidelock::bench {
+namespace {
+
+class Recorded : public testing::Test {
+ protected:
+  // A call for the first write of `client`, who asks for a name of its own.
+  nopaxos::CallId call(std::uint32_t client, Duration at, bool resolve = false) {
+    leases::Write write{.client = {client}, .number = {1}, .operation = leases::Resolve{}};
+    if (!resolve) write.operation = leases::Acquire{.name = names_.text(client), .terms = {1s}};
+    recorder_.on_call(++last_call_, write, Instant(at));
+    return last_call_;
+  }
+  void answer(nopaxos::CallId call, const leases::Result& result, Duration at) {
+    recorder_.on_answer(call, result, {}, Instant(at));
+  }
+  std::uint64_t violations() {
+    ledger_.operations.publish();
+    return check_history({ledger_.operations.published()}, names_.count()).violations();
+  }
+
+  static constexpr std::uint32_t kAda = 1;
+  static constexpr std::uint32_t kBob = 2;
+  const leases::Result kComeBackLater = leases::Failed{leases::Failed::Reason::kTooManyInFlight};
+
+ private:
+  const Names names_{Workload{.preload = 10}};
+  Ledger ledger_{100};
+  Recorder recorder_{ledger_, names_};
+  nopaxos::CallId last_call_;
+};
+
+// One copy of Ada's write is put off, and another is then executed, before Bob's.
+TEST_F(Recorded, AWriteThatWasPutOffMayHaveRunSinceItWasFirstSent) {
+  answer(call(kAda, 1ms), kComeBackLater, 2ms);
+  answer(call(kBob, 3ms), leases::Granted{{8}, 1s}, 4ms);
+  answer(call(kAda, 12ms), kComeBackLater, 13ms);
+  answer(call(kAda, 23ms, true), leases::Granted{{7}, 1s}, 24ms);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(Recorded, ButNotBefore) {
+  answer(call(kBob, 1ms), leases::Granted{{8}, 1s}, 2ms);
+  answer(call(kAda, 3ms), kComeBackLater, 4ms);
+  answer(call(kAda, 14ms), leases::Granted{{7}, 1s}, 15ms);
+  EXPECT_EQ(violations(), 1);
+}
+
+}  // namespace
+}  // namespace tidelock::bench

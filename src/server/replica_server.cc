@@ -6,7 +6,6 @@
 #include "nopaxos/replica.h"
 #include "server/change_log.h"
 #include "server/departure.h"
-#include "server/heap_warmer.h"
 #include "server/init.h"
 #include "server/peer_port.h"
 #include "server/warm_heap.h"
@@ -116,7 +115,6 @@ class ReplicaServer final : PeerPort::Listener {
 }  // namespace
 
 void run_replica(const Setup& setup) {
-  const HeapWarmer warmer;
   ReplicaServer(setup).run();
 }
 

@@ -16,7 +16,10 @@ Adoption::Adoption(Context& context, Ledger& ledger, ReplicaIndex source, Mark t
 }
 
 void Adoption::receive(const LogEntry& entry) {
-  if (asks_.arrived(entry.mark.slot.value, context_.now())) early_.emplace(entry.mark.slot, entry);
+  const auto* stamped = std::get_if<Stamped>(&entry.entry);
+  if (asks_.arrived(entry.mark.slot.value, stamped ? stamped->batch.size() : 0, context_.now())) {
+    early_.emplace(entry.mark.slot, entry);
+  }
 }
 
 bool Adoption::advance() {

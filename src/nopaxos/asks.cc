@@ -1,11 +1,15 @@
 #include "nopaxos/asks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/limits.h"
 
 namespace tidelock::nopaxos {
 namespace {
+
+constexpr std::uint64_t kMostStretch = 1024;  // In items.
+constexpr std::size_t kLeastCharge = 100;     // In bytes: no datagram is free.
 
 void add(std::vector<Asks::Request>& requests, unsigned attempt, std::uint64_t item) {
   auto request = std::ranges::find(requests, attempt, &Asks::Request::attempt);
@@ -17,44 +21,57 @@ void add(std::vector<Asks::Request>& requests, unsigned attempt, std::uint64_t i
 
 }  // namespace
 
-Asks::Asks(const Settings& settings)
+Asks::Asks(const Settings& settings, int haste)
     : window_(settings.fetch_window),
       min_retry_(settings.min_retry),
       max_retry_(std::max(settings.failure_timeout, settings.min_retry)),
-      pace_(Duration(1s) * wire::kMaxMessage / settings.catch_up_bytes_per_second) {}
+      pace_(Duration(1s) * wire::kMaxMessage / settings.catch_up_bytes_per_second / haste) {}
 
 std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
                                      absl::FunctionRef<bool(std::uint64_t)> have, Agenda& agenda) {
   open_.erase(open_.begin(), open_.lower_bound(first));
   const Instant now = agenda.now();
+  // Pace and window both stretch as the sequence grows, so that no load can outrun a laggard.
+  const std::uint64_t grown = last - std::min(last, std::exchange(last_, last));
+  paid_until_ -= 2 * pace_ * static_cast<int>(std::min<std::uint64_t>(grown, kMostPerRequest));
+  paid_until_ = std::max(paid_until_, now);
+  const std::uint64_t last_then = open_.empty() ? last : open_.begin()->second.last_then;
+  const std::uint64_t window = window_ + std::min(last - std::min(last, last_then), kMostStretch);
+
   const Duration burst = pace_ * static_cast<int>(kMostPerRequest);
   if (first > last || !agenda.reached(paid_until_ - burst)) return {};
 
   std::vector<Request> requests;
   std::size_t asked = 0;
-  for (std::uint64_t item = first; item <= last && item - first < window_; ++item) {
+  for (std::uint64_t item = first; item <= last && item - first < window; ++item) {
     if (have(item)) continue;
     if (asked == kMostPerRequest) {
       agenda.continue_at_once();
       break;
     }
-    Ask& ask = open_.try_emplace(item, Ask{now, now}).first->second;
+    Ask& ask = open_.try_emplace(item, Ask{now, now, last}).first->second;
     if (!agenda.every(wait_after(ask.attempts), ask.again_at)) continue;
     add(requests, ask.attempts++, item);
-    paid_until_ = std::max(paid_until_, now) + pace_;
+    paid_until_ += pace_;
     ++asked;
   }
   return requests;
 }
 
-bool Asks::arrived(std::uint64_t item, Instant now) {
+bool Asks::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const auto ask = open_.find(item);
   if (ask == open_.end()) return false;
   // Timed from the first ask, or a distant peer would never give a sample. The cap keeps an outage
   // from passing for distance.
   const Duration sample = std::min(now - ask->second.first_at, 2 * wait_after(0));
   round_trip_ += (sample - round_trip_) / 8;
-  open_.erase(ask);
+  return close(item, bytes);
+}
+
+bool Asks::close(std::uint64_t item, std::size_t bytes) {
+  if (open_.erase(item) == 0) return false;
+  const std::size_t unused = wire::kMaxMessage - std::clamp(bytes, kLeastCharge, wire::kMaxMessage);
+  paid_until_ -= pace_ * static_cast<int>(unused) / static_cast<int>(wire::kMaxMessage);
   return true;
 }
 

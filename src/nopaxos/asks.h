@@ -24,15 +24,16 @@ class Asks {
     Runs items;
   };
 
-  explicit Asks(const Settings& settings);
+  // `haste` multiplies the pace.
+  explicit Asks(const Settings& settings, int haste = 1);
 
   // What to ask for now among the items from `first` to `last`. Earlier ones are forgotten.
   [[nodiscard]] std::vector<Request> due(std::uint64_t first, std::uint64_t last,
                                          absl::FunctionRef<bool(std::uint64_t)> have,
                                          Agenda& agenda);
   // These return whether it had been asked for. Only the first takes it as a measure of distance.
-  bool arrived(std::uint64_t item, Instant now);
-  bool close(std::uint64_t item) { return open_.erase(item) > 0; }
+  bool arrived(std::uint64_t item, std::size_t bytes, Instant now);
+  bool close(std::uint64_t item, std::size_t bytes);
   // Whether `attempts` requests for it have all had time to be answered.
   [[nodiscard]] bool in_vain(std::uint64_t item, unsigned attempts, Instant now) const;
   void clear() { open_.clear(); }
@@ -41,6 +42,7 @@ class Asks {
   struct Ask {
     Instant first_at;
     Instant again_at;
+    std::uint64_t last_then = 0;  // The end of the sequence at `first_at`.
     unsigned attempts = 0;
   };
 
@@ -49,8 +51,9 @@ class Asks {
   std::size_t window_;
   Duration min_retry_;
   Duration max_retry_;
-  Duration pace_;  // For each item.
+  Duration pace_;  // For a full datagram. What an item leaves unused is given back.
   Instant paid_until_;
+  std::uint64_t last_ = 0;
   Duration round_trip_{};
   absl::btree_map<std::uint64_t, Ask> open_;
 };

@@ -38,9 +38,12 @@ std::optional<ViewNumber> Election::advance(const Suspicion& own) {
   }
   if (!quorum_since_) quorum_since_ = context_.now();
   if (own.trust == Trust::kLost) return std::nullopt;  // Only another's view can admit it.
-  const Duration timeout = context_.timeout();
-  const bool standing_back = context_.now() - failed_at_ < kStandBackForTimeouts * timeout;
-  const Duration wait = ahead_in_line * timeout / 16 + (standing_back ? timeout : 0s);
+  // The least timeout, since all must measure their places in line alike. Of those that stand back,
+  // the one that failed last goes last.
+  const Duration timeout = context_.settings.failure_timeout;
+  const Duration since_failure = context_.now() - failed_at_;
+  const Duration standing_back = (kStandBackForTimeouts * timeout - since_failure) / 32;
+  const Duration wait = ahead_in_line * timeout / 16 + std::max<Duration>(standing_back, 0s);
   if (!context_.agenda.reached(*quorum_since_ + wait)) return std::nullopt;
   return highest.next();
 }

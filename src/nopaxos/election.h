@@ -20,8 +20,8 @@ class Election {
   [[nodiscard]] std::optional<ViewNumber> advance(const Suspicion& own);
   // This replica has a leader, or a candidate, again.
   void withdraw();
-  // This replica has failed as leader, so for a while it lets all the others go first. Those who
-  // cannot hear each other cannot take turns, and the same two could win for ever.
+  // This replica has failed as leader or candidate, so for a while it lets the others go first.
+  // Those who cannot hear each other cannot take turns, and the same two could win for ever.
   void stand_back() { failed_at_ = context_.now(); }
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;

@@ -1,6 +1,7 @@
 #include "nopaxos/follower.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::nopaxos {
 namespace {
@@ -49,7 +50,11 @@ void Follower::extend_log() {
   const Log& log = ledger_.log();
   for (int i = 0; i < kAppendedPerTurn; ++i) {
     // What is not known to be saved cannot be trimmed, so it must not grow without bound.
-    if (log.bytes_after(ledger_.sync_point()) > context_.settings.max_buffered_bytes) return;
+    if (log.bytes_after(ledger_.sync_point()) > context_.settings.max_buffered_bytes) {
+      const Slot durable = ledger_.durable_end();
+      if (std::exchange(reported_when_full_, durable) != durable) report(ledger_.view().leader);
+      return;
+    }
     while (!coming_noops_.empty() && coming_noops_.front() <= log.end()) coming_noops_.pop_front();
     if (!coming_noops_.empty() && coming_noops_.front() == log.end().next()) {
       ledger_.append(NoOp{});

@@ -41,6 +41,7 @@ class Follower {
   LeaderWatch watch_;
   std::deque<Slot> coming_noops_;  // Decided, and beyond the end of our log.
   Slot leader_end_;
+  Slot reported_when_full_;
   Instant sync_sent_at_;
   Instant probe_at_;
   bool first_vote_owed_ = false;

@@ -32,8 +32,8 @@ void GapRepair::add(Node from, const Stamp& stamp) {
   // Peers are asked in turn, or after the sequencer. Timing their answers from the first ask would
   // count our own wait as distance, and so lengthen the next wait without end.
   if (from.role == Role::kSequencer) {
-    asks_.arrived(stamp.slot.value, context_.now());
-  } else if (asks_.close(stamp.slot.value)) {
+    asks_.arrived(stamp.slot.value, stamp.batch.size(), context_.now());
+  } else if (asks_.close(stamp.slot.value, stamp.batch.size())) {
     context_.events.count(Event::kRepairedByPeer);
   }
   while (buffered_bytes_ > context_.settings.max_buffered_bytes && buffer_.size() > 1) {

@@ -69,6 +69,9 @@ void Leader::extend_log() {
 
 void Leader::sync() {
   advance_sync_point();
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    if (needs_room(peer)) send_sync(peer);
+  });
   const Slot end = ledger_.log().end();
   if (lead(end, end_at_last_sync_) >= kSlotsPerSync) heartbeat_at_ = {};
   if (!context_.agenda.every(context_.settings.heartbeat_interval, heartbeat_at_)) return;
@@ -92,9 +95,23 @@ void Leader::send_noops(ReplicaIndex peer) const {
   context_.send(peer, GapCommit{start_.view, after, log.noops_after(after, kNoOpsPerMessage)});
 }
 
-void Leader::send_sync(ReplicaIndex peer) const {
+Slot Leader::saved_at(ReplicaIndex peer) const {
+  return std::clamp(peers_[peer].reply.end, ledger_.log().trimmed(), ledger_.sync_point());
+}
+
+// A follower logs only so much beyond what it knows to be saved. Were it told only once a
+// heartbeat, that would limit its pace.
+bool Leader::needs_room(ReplicaIndex peer) const {
   const Log& log = ledger_.log();
-  const Slot saved = std::clamp(peers_[peer].reply.end, log.trimmed(), ledger_.sync_point());
+  const Slot told = std::max(peers_[peer].told_saved, log.trimmed());
+  const Slot saved = saved_at(peer);
+  return saved > told &&
+         log.bytes_after(told) - log.bytes_after(saved) > context_.settings.max_buffered_bytes / 2;
+}
+
+void Leader::send_sync(ReplicaIndex peer) {
+  const Log& log = ledger_.log();
+  const Slot saved = peers_[peer].told_saved = saved_at(peer);
   context_.send(peer, Sync{start_.view, log.prefix(saved).mark, log.trimmed(),
                            ledger_.durable_end(), log.end(), context_.real_time, upheld()});
 }

@@ -36,6 +36,7 @@ class Leader {
     Instant supported_at;
     Instant answered_sync;  // When the latest sync that it has answered was sent.
     Slot matched;
+    Slot told_saved;
     bool voted = false;
   };
 
@@ -45,7 +46,9 @@ class Leader {
   [[nodiscard]] bool recently(Instant instant) const;
   [[nodiscard]] std::size_t count_peers(auto counts) const;
   void send_noops(ReplicaIndex peer) const;
-  void send_sync(ReplicaIndex peer) const;
+  [[nodiscard]] Slot saved_at(ReplicaIndex peer) const;
+  [[nodiscard]] bool needs_room(ReplicaIndex peer) const;
+  void send_sync(ReplicaIndex peer);
   void advance_sync_point();
 
   Context& context_;

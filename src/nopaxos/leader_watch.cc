@@ -3,8 +3,7 @@
 namespace tidelock::nopaxos {
 
 void LeaderWatch::heard() {
-  const bool false_alarm = context_->now() - heard_at_ >= context_->timeout();
-  if (false_alarm && established_) context_->patience.grow(context_->now());
+  if (established_) context_->patience.note_silence(context_->now() - heard_at_, context_->now());
   heard_at_ = context_->now();
   unreachable_ = false;
 }

@@ -7,7 +7,8 @@ namespace tidelock::nopaxos {
 // A follower's opinion of the leader, or candidate, of the view that it promised.
 class LeaderWatch {
  public:
-  explicit LeaderWatch(Context& context) : context_(&context), heard_at_(context.now()) {}
+  explicit LeaderWatch(Context& context)
+      : context_(&context), began_at_(context.now()), heard_at_(context.now()) {}
 
   void heard();
   void heard(const Sync& sync, Slot own_durable);
@@ -19,9 +20,13 @@ class LeaderWatch {
   [[nodiscard]] bool suspects() const;
   // Whether it has been seen to lead, rather than only to ask for promises.
   [[nodiscard]] bool established() const { return established_; }
+  [[nodiscard]] Duration watched_for() const { return context_->now() - began_at_; }
+  // Whether it has said so itself, or its machine has, that it no longer leads.
+  [[nodiscard]] bool known_to_be_gone() const { return resigned_ || unreachable_; }
 
  private:
   Context* context_;
+  Instant began_at_;
   Instant heard_at_;
   bool established_ = false;
   bool unreachable_ = false;

@@ -56,7 +56,7 @@ void Relay::receive(const Results& results, Instant now) {
     open.has_part[results.part] = true;
     open.undelivered.emplace_back(results.outputs);
   }
-  if (open.has_results()) asks_.arrived(results.slot.value, now);
+  if (open.has_results()) asks_.arrived(results.slot.value, results.outputs.size(), now);
   if (results.slot > saved_) return;
   deliver(results.slot);
   close_answered();

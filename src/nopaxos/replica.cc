@@ -52,7 +52,7 @@ void Replica::unreachable(Node node, Instant now) {
 
 Instant Replica::advance(Instant now) {
   set_time(now);
-  context_.patience.relax(context_.now());
+  context_.patience.advance(has_working_leader() && !sequencer_.saves_slowly(), context_.now());
   ledger_.note_syncs();
   sequencer_.advance();
   if (follower_ || adoption_) sequencer_.excuse_stall();
@@ -116,6 +116,7 @@ void Replica::extend_log() {
 void Replica::advance_catch_up() {
   donor_.advance();
   if (fetch_ && fetch_->advance()) {
+    if (fetch_->succeeded()) fetched_at_ = context_.now();
     fetch_.reset();
     context_.agenda.continue_at_once();
   }

@@ -75,6 +75,7 @@ class Replica {
   void advance_as_leader();
   void advance_as_candidate();
   void advance_as_follower();
+  [[nodiscard]] bool has_working_leader() const;
   void promise(const View& view);
   void stand(ViewNumber number, const Roster& newcomers);
   void resign();
@@ -104,6 +105,8 @@ class Replica {
   std::optional<Adoption> adoption_;
   StartView adopted_;
   std::optional<SnapshotFetch> fetch_;
+  Instant fetched_at_;
+  int haste_ = 1;
 };
 
 }  // namespace tidelock::nopaxos

@@ -21,15 +21,20 @@ void Replica::on_suspicion(ReplicaIndex from, const Suspicion& suspicion) {
   heard_[from] = suspicion.incarnation;
   election_.record(from, suspicion);
   const View& view = ledger_.view();
-  if (follower_ && from == view.leader && suspicion.promised >= view) follower_->watch().resigned();
+  if (!follower_ || from != view.leader || suspicion.promised < view) return;
+  // All learn from a candidacy that timed out, or each in turn would have to fail in the same way.
+  LeaderWatch& watch = follower_->watch();
+  if (!ledger_.installed() && !watch.established() && !watch.known_to_be_gone() &&
+      watch.watched_for() > context_.settings.failure_timeout) {
+    context_.patience.note_failed_candidacy(context_.now());
+  }
+  watch.resigned();
 }
 
 void Replica::on_start_view_change(const StartViewChange& question) {
   if (question.view < ledger_.view()) return;
   if (question.view > ledger_.view()) {
-    const bool has_working_leader = leader_ || (follower_ && follower_->watch().established() &&
-                                                !follower_->watch().suspects());
-    if (has_working_leader && question.view.leader != ledger_.view().leader) return;
+    if (has_working_leader() && question.view.leader != ledger_.view().leader) return;
     promise(question.view);
   }
   if (ledger_.installed()) return;
@@ -101,7 +106,8 @@ void Replica::advance_as_candidate() {
   }
   const Instant progressed_at = adoption_ ? adoption_->progressed_at() : candidacy_->began_at();
   if (context_.agenda.reached(progressed_at + kCandidacyTimeouts * context_.timeout())) {
-    context_.patience.grow(context_.now());
+    context_.patience.note_failed_candidacy(context_.now());
+    election_.stand_back();
     resign();
   }
 }
@@ -131,7 +137,16 @@ void Replica::advance_as_leader() {
   }
 }
 
+bool Replica::has_working_leader() const {
+  return leader_ ||
+         (follower_ && follower_->watch().established() && !follower_->watch().suspects());
+}
+
 void Replica::promise(const View& view) {
+  if (follower_ && view.leader != ledger_.view().leader && follower_->watch().established() &&
+      !follower_->watch().known_to_be_gone()) {
+    context_.patience.note_unproven_failure(context_.now());
+  }
   ledger_.promise(view);
   leader_.reset();
   candidacy_.reset();
@@ -160,9 +175,6 @@ void Replica::resign() {
 
 // The adopted log, the view and the trust reach the disk in one write.
 void Replica::install(const StartView& start) {
-  if (ledger_.view().leader != ledger_.standing().last_normal.leader) {
-    context_.patience.note_failover(context_.now());
-  }
   adoption_.reset();
   const Trust before = ledger_.standing().trust;
   ledger_.install(start.generations, context_.self);

@@ -13,9 +13,10 @@ constexpr int kSeenBits = 16;
 
 }  // namespace
 
-void RequestQueue::push(const Request& request) {
+void RequestQueue::push(const Request& request, bool held_up) {
   check(request.body.size() <= kMaxRequestBody, "a request fits a datagram");
-  Seen* last = packs_.size() < kBacklog ? nullptr : &seen(request);
+  const bool backlog = held_up || packs_.size() >= kBacklog;
+  Seen* last = backlog ? &seen(request.caller.connection, request.call) : nullptr;
   if (last != nullptr && last->pack > packs_popped_ && last->call == request.call &&
       last->connection == request.caller.connection) {
     return;
@@ -33,10 +34,17 @@ void RequestQueue::push(const Request& request) {
     *last = {request.caller.connection, request.call, packs_popped_ + packs_.size()};
 }
 
-RequestQueue::Seen& RequestQueue::seen(const Request& request) {
+bool RequestQueue::claim_reserved_place(ConnectionId connection) {
+  Seen& last = seen(connection, CallId{});
+  if (last.pack > packs_popped_ && last.connection == connection) return false;
+  last = {connection, CallId{}, packs_popped_ + packs_.size()};
+  return true;
+}
+
+RequestQueue::Seen& RequestQueue::seen(ConnectionId connection, CallId call) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   seen_.resize(std::size_t{1} << kSeenBits);
-  const std::uint64_t hash = (request.caller.connection.value + request.call.value) * kGoldenRatio;
+  const std::uint64_t hash = (connection.value + call.value) * kGoldenRatio;
   return seen_[hash >> (64 - kSeenBits)];
 }
 

@@ -16,9 +16,13 @@ class RequestQueue {
     std::size_t count = 0;
   };
 
-  // Behind a backlog, it usually drops a copy of a request that is still waiting. Otherwise the
-  // retries of those who wait would lengthen the wait, and the queue might never drain.
-  void push(const Request& request);
+  // Behind a backlog, or while stamping is `held_up`, it usually drops a copy of a request that is
+  // still waiting. Otherwise the retries of those who wait would lengthen the wait, and the queue
+  // might never drain.
+  void push(const Request& request, bool held_up);
+  // Each connection has one place beyond a full queue, which is free again when what is queued now
+  // has left. Without it, every opening goes to whoever asks most often.
+  [[nodiscard]] bool claim_reserved_place(ConnectionId connection);
   // The oldest pack; an empty one if there is none.
   [[nodiscard]] Pack pop();
 
@@ -33,7 +37,7 @@ class RequestQueue {
     std::uint64_t pack = 0;  // Counted from 1.
   };
 
-  [[nodiscard]] Seen& seen(const Request& request);
+  [[nodiscard]] Seen& seen(ConnectionId connection, CallId call);
 
   std::deque<Pack> packs_;
   std::uint64_t packs_popped_ = 0;

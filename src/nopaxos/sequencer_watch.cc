@@ -8,6 +8,7 @@ namespace {
 // In timeouts. The leader tries other sequencers before it blames itself.
 constexpr int kDeafAfter = 2;
 constexpr int kStalledAfter = 6;
+constexpr int kSlowAfter = 2;
 
 }  // namespace
 
@@ -73,7 +74,12 @@ std::optional<Session> SequencerWatch::successor() const {
 }
 
 bool SequencerWatch::stalled() const {
-  return context_.now() - progressed_at_ > kStalledAfter * context_.timeout();
+  return context_.now() - std::max(progressed_at_, excused_at_) >
+         kStalledAfter * context_.timeout();
+}
+
+bool SequencerWatch::saves_slowly() const {
+  return context_.now() - progressed_at_ > kSlowAfter * context_.timeout();
 }
 
 bool SequencerWatch::failing() const {

@@ -21,7 +21,7 @@ class SequencerWatch {
   // The sequencer deserves time to collect a new view's votes.
   void view_started();
   // If nothing has been saved until now, that was not this replica's doing as leader.
-  void excuse_stall() { progressed_at_ = context_.now(); }
+  void excuse_stall() { excused_at_ = context_.now(); }
   void advance();
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
@@ -36,6 +36,8 @@ class SequencerWatch {
   [[nodiscard]] bool hears_any() const { return fresh(any_heard_at_); }
   // For long, and through any changes of session, no sequencer has been heard to get stamps saved.
   [[nodiscard]] bool stalled() const;
+  // Stamps take so long to be saved that, with a shorter timeout, it could pass for a stall.
+  [[nodiscard]] bool saves_slowly() const;
 
  private:
   struct Present {
@@ -63,6 +65,7 @@ class SequencerWatch {
   Present present_;
   Instant any_heard_at_;
   Instant progressed_at_;  // Some sequencer last saw a new quorum, or had nothing to wait for.
+  Instant excused_at_;
   std::array<Standby, kMaxSequencers> standbys_{};
 };
 

@@ -13,7 +13,7 @@ struct Settings {
   Group group;
 
   Duration heartbeat_interval = 10ms;
-  Duration failure_timeout = 50ms;  // At least; it grows for a while after each false alarm.
+  Duration failure_timeout = 50ms;  // At least; it grows for a few seconds after false alarms.
   Duration min_retry = 300us;       // At least; retries follow the measured round trip.
   unsigned asks_before_noop = 6;
 
@@ -22,14 +22,14 @@ struct Settings {
   // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 4096;
-  std::size_t max_queued_bytes = 4 << 20;  // Requests that wait for a stamp.
+  std::size_t max_queued_bytes = 4 << 20;  // Requests that wait; as much again is reserved.
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
   std::size_t snapshot_after_bytes = 256 << 20;  // Of log since the last snapshot.
   std::size_t log_tail_bytes = 64 << 20;         // Kept behind a snapshot, for short absences.
-  std::uint64_t catch_up_bytes_per_second = 80 << 20;
+  std::uint64_t catch_up_bytes_per_second = 80 << 20;  // On top of the live rate.
 
   // A sequencer is replaced if its clock gains or loses this much, over this long, on a majority.
   double max_clock_disagreement = 0.005;

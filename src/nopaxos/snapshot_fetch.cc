@@ -13,7 +13,7 @@ constexpr Duration kLongestPending = 20s;
 }  // namespace
 
 SnapshotFetch::SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots,
-                             SnapshotRequest wanted)
+                             SnapshotRequest wanted, int haste)
     : context_(context),
       ledger_(ledger),
       snapshots_(snapshots),
@@ -22,7 +22,7 @@ SnapshotFetch::SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& sn
       donor_(context.donor(0, leader_)),
       donor_chosen_at_(context.now()),
       heard_at_(context.now()),
-      asks_(context.settings) {}
+      asks_(context.settings, haste) {}
 
 void SnapshotFetch::receive(ReplicaIndex from, const SnapshotPending& /*pending*/) {
   const bool overdue = context_.now() - donor_chosen_at_ > kLongestPending;
@@ -40,7 +40,7 @@ void SnapshotFetch::receive(ReplicaIndex from, const SnapshotOffer& offer) {
 
 void SnapshotFetch::receive(ReplicaIndex from, const Chunk& chunk) {
   if (from != donor_ || !offer_ || chunk.id != offer_->id) return;
-  if (!asks_.arrived(chunk.index, context_.now())) return;
+  if (!asks_.arrived(chunk.index, chunk.bytes.size(), context_.now())) return;
   const std::uint64_t size = std::min(kChunkBytes, offer_->size - chunk.index * kChunkBytes);
   if (chunk.bytes.size() != size) return;
   early_.emplace(chunk.index, chunk.bytes);
@@ -54,7 +54,9 @@ bool SnapshotFetch::advance() {
     context_.events.count(Event::kSnapshotFetched);
     return true;
   }
-  if (context_.agenda.reached(heard_at_ + kSilentTimeouts * context_.timeout())) try_next_donor();
+  // Until a transfer has begun, little is lost by giving up on a donor too soon.
+  const Duration timeout = offer_ ? context_.timeout() : context_.settings.failure_timeout;
+  if (context_.agenda.reached(heard_at_ + kSilentTimeouts * timeout)) try_next_donor();
   if (offer_) {
     pull();
     return false;

@@ -15,13 +15,15 @@ namespace tidelock::nopaxos {
 // disturb it; only a silent donor does.
 class SnapshotFetch {
  public:
-  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted);
+  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted,
+                int haste);
 
   void receive(ReplicaIndex from, const SnapshotPending& pending);
   void receive(ReplicaIndex from, const SnapshotOffer& offer);
   void receive(ReplicaIndex from, const Chunk& chunk);
   // Returns true when it is over: the ledger has the snapshot, or no peer would give one.
   [[nodiscard]] bool advance();
+  [[nodiscard]] bool succeeded() const { return publishing_; }  // Once it is over.
   [[nodiscard]] std::uint8_t percent() const {
     return offer_ ? 100 * next_chunk_ / (last_chunk() + 1) : 0;
   }

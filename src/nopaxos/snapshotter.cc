@@ -13,6 +13,7 @@ Snapshotter::Snapshotter(Context& context, Ledger& ledger, const Executor& execu
 }
 
 void Snapshotter::advance(bool yield) {
+  yielding_ = yield;
   const bool drafting = stage_ == Stage::kWriting || stage_ == Stage::kAwaitingSync;
   if (drafting && (yield || !executor_.in_step())) {
     machine_.abandon_snapshot();
@@ -35,7 +36,7 @@ void Snapshotter::advance(bool yield) {
 }
 
 bool Snapshotter::can_take_one() const {
-  return executor_.in_step() && executor_.executed() > ledger_.snapshot_slot() &&
+  return !yielding_ && executor_.in_step() && executor_.executed() > ledger_.snapshot_slot() &&
          executor_.executed() <= ledger_.sync_point();
 }
 

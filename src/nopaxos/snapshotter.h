@@ -18,7 +18,7 @@ class Snapshotter {
   // Takes one soon, however short the log is, unless one is under way.
   void hurry() { hurried_ = hurried_ || stage_ == Stage::kIdle; }
 
-  // Whether a new snapshot could be published at once, without waiting for any quorum.
+  // Whether a new snapshot could be published at once, without waiting for a quorum or a fetch.
   [[nodiscard]] bool can_take_one() const;
 
  private:
@@ -37,6 +37,7 @@ class Snapshotter {
   Stage stage_ = Stage::kIdle;
   Prefix draft_;
   bool hurried_ = false;
+  bool yielding_ = false;
   std::uint64_t threshold_ = 0;
   std::uint64_t written_at_last_ = 0;
   Bytes piece_;

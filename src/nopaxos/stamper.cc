@@ -22,8 +22,10 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       spoke_at_(now) {}
 
 bool Stamper::submit(const Request& request) {
-  if (queue_.bytes() >= settings_.max_queued_bytes) return false;
-  queue_.push(request);
+  const bool full = queue_.bytes() >= settings_.max_queued_bytes;
+  if (queue_.bytes() >= 2 * settings_.max_queued_bytes) return false;
+  if (full && !queue_.claim_reserved_place(request.caller.connection)) return false;
+  queue_.push(request, held_up_);
   return true;
 }
 
@@ -47,6 +49,7 @@ void Stamper::advance(Agenda& agenda, Events& events) {
     } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now));
     if (agenda.reached(now + rest())) agenda.continue_at_once();
   }
+  held_up_ = !may_stamp(now);
   if (agenda.reached(spoke_at_ + heartbeat_interval())) {
     network_.multicast(Heartbeat{session_, relay_.stamped(), relay_.saved(), now - began_at_});
     spoke_at_ = now;

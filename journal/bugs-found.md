@@ -19,27 +19,41 @@ stories, each of which fails when its fix is taken out.
 | 121519 | After a flood, a healthy but slow group never worked off its queue. | Every retry joined the queue behind its own first copy. 200 calls became 2,325 requests in the story that now tests it, and 297 after the fix. | Behind a backlog, a copy of a waiting request is dropped (0851ccc). |
 | 310 | For one turn, a replica reported a state that its log no longer led to. Nothing used it. | A fetched snapshot was taken in after the executor's turn. | It is taken in before (24eecc1). |
 
-### Failures that were the simulator's fault
+### Failures that were first blamed on the simulator
 
-Each of these changed the test and not the system, so each is a limit on what the sweep shows.
+Five times a failing seed changed the test and not the system. A second reader went through each.
 
-- Windows of 2 slots, or a pace of 200 KB/s, could not outrun the workload, so laggards never caught
-  up. The plan now keeps the load below what a laggard can gain.
-- A storm lengthens the replicas' timeouts up to 32 times, and that wears off slowly by design. Seeds
-  10178, 109026 and 126054 ran out of a flat 10 s. The bound is now 10 s or 30 present timeouts,
-  whichever is longer, and 900 least timeouts for replacing a slow disk. So **for about a minute after
-  a bad spell, a failover can take seconds**.
-- With a 500 ms disk and a 2 KB queue the workload was an overload, and one call was refused for 10 s
-  (seed 1000597). That trial now runs without the workload. Admission under overload is not fair.
+| the change | reproduced | verdict |
+|---|---|---|
+| The 10 s bound on progress became 30 present timeouts if longer, and 900 least timeouts for a leader's slow disk. | 109026 and 126054 fail at ae5e9a1. 10178 passed at the three commits tried. | **The system's fault.** Real faults grew timeouts 32 times, for a minute. Now false alarms grow them 4 times at most, only view changes that time out go further, and each calm second halves them. The flat 10 s is back. |
+| Windows of 2 slots and a pace of 200 KB/s went, and the load was cut to fit the window. | With them (and the flat bound) back, 38 of 3,000 seeds failed. | **The system's fault.** Every slot cost a full datagram, and pace and window were fixed. Now a slot costs its size, and both stretch with the live rate. The old plan is back. |
+| The trial of a slow disk in a bare majority lost its load. | 1000597 fails at 0851ccc. | **Both.** The system starved a newcomer at a full queue, and each candidate had to learn patience alone. With those fixed, 7 of 4,000 loaded trials still failed, all with writes of 540 or 720 ms: 10 s is then 14 to 18 writes, and elections and the backlog used them up. Now three trials: a write of one timeout, with load, in 10 s; of three, once the workload's calls have ended, in 10 s; and of three, always with load, in 60 s. **That last bound is wider than the original.** |
+| The checker let a replica write on its own log below a fetched snapshot. | No: 1088903 passed or hit another fault of the checker at the commits tried. Judged by reading. | **The test's fault**, since recovery drops such entries, but the correction allowed it at any time. Now only until the replica has noticed the snapshot. |
+| Watches from random revisions left the workload. | They crash the checker (`map::at`) at cfd8c94's parent. | **The test's fault**: it knows only places that some answer gave. The sweep does not cover made-up revisions. |
+
+The changes to the audit, the command tests and the bench's tests were read too, and loosen no bound.
+
+The strict tests then found more. These seeds ran on drafts between commits, and do not replay.
+
+| symptom | cause | fix |
+|---|---|---|
+| Three laggards waited 20 s for each other's snapshots. | A replica that was fetching one still promised to take one. | It does not. |
+| A bare majority waited 10 s for its laggard. | Each dead donor cost four grown timeouts. | Least timeouts, until a transfer has begun. |
+| A laggard fetched snapshots for ever. | Each was out of date, by more than its buffer, when it came. | Each that follows within a second comes twice as fast, up to 16 times. |
+| Under a partial partition, one useless leader won every election. | Each replica waited its turn in its own timeouts, and the useless one had the shortest. | All use the least timeout, and whoever failed last goes last. |
+| Two candidates that no majority could hear took turns for ever. | Only failed leaders stood back. | Failed candidates do too. |
+| "One troubled follower" changed the leader. | Another was still 370 slots behind, and the simulator had called it caught up. | Laggards gain faster, and `settle` now also demands that they be within 16 slots. |
+| With that stricter `settle`, 5 of 14,000 seeds never caught up. | A follower logs only one buffer beyond what it knows to be saved, and learned that once a heartbeat. | It reports when it is full, and the leader tells it at once. |
+| A former machine "lost more trust than it must". | The simulator's fault: it took a vote in a stale view for proof that the machine had not been replaced. | Only a vote in the newest view is. |
+
+Still open: a retry of a request that is stamped but not yet saved is stamped again, which wastes a
+slow disk's time; and under overload the queue is first come, first served, with no bound on its delay.
 
 ## By the audit
 
 | symptom | cause | fix |
 |---|---|---|
 | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
-- Seed 1088903 broke "a digest covers the log before it". A replica had written on top of its own log
-  in the turn before it noticed a fetched snapshot, and the checker assumed the snapshot's. Recovery
-  drops such entries. With only the checker corrected, that seed passes.
 
 ## By the bench
 

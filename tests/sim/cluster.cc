@@ -66,10 +66,9 @@ void Cluster::run_until(std::string_view what, const Condition& condition) {
 }
 
 void Cluster::eventually(std::string_view what, const Condition& condition, Duration within) {
-  const TrueTime began = world_.now();
+  const TrueTime deadline = world_.now() + within;
   while (!condition()) {
-    const Duration waited = world_.now() - began;
-    if (waited > within && waited > kProgressBoundInTimeouts * longest_timeout()) give_up(what);
+    if (world_.now() >= deadline) give_up(what);
     run_for(5ms);
   }
 }
@@ -80,11 +79,13 @@ CallPtr Cluster::await(const CallPtr& call) {
 }
 
 void Cluster::settle() {
+  constexpr std::uint64_t kCaughtUpWithin = 16;  // In slots.
   const nopaxos::Slot needed = saved().end().next();
   const auto sound = [&](const ReplicaHost& replica) {
     if (!replica.up()) return false;
     const nopaxos::ReplicaStatus status = replica.status();
     return status.voting && status.executed >= needed &&
+           lead(saved().end(), status.end) <= kCaughtUpWithin &&
            status.standing.last_normal == world_.invariants.newest_view();
   };
   eventually("every replica is verified, voting and caught up", [&] {
@@ -109,14 +110,6 @@ std::uint64_t Cluster::count(nopaxos::Event event) const {
   return probes()[nopaxos::kEventNames[static_cast<std::size_t>(event)]];
 }
 
-Duration Cluster::longest_timeout() const {
-  Duration longest{};
-  for (const ReplicaHost& replica : replicas_) {
-    if (replica.up()) longest = std::max(longest, replica.status().failure_timeout);
-  }
-  return longest;
-}
-
 void Cluster::give_up(std::string_view what) const {
   std::string report = fmt::format("no progress: {} | at {}", what, describe(world_.now()));
   const auto add = [&](const auto& hosts, auto details) {
@@ -126,9 +119,10 @@ void Cluster::give_up(std::string_view what) const {
     }
   };
   add(replicas_, [](const nopaxos::ReplicaStatus& is) {
-    return fmt::format("phase {} standing {} session {} trimmed {} executed {} end {}",
+    return fmt::format("phase {} standing {} session {} trimmed {} executed {} end {} timeout {}",
                        describe(is.phase), describe(is.standing), is.session.number.value,
-                       is.trimmed.value, is.executed.value, is.end.value);
+                       is.trimmed.value, is.executed.value, is.end.value,
+                       describe(is.failure_timeout));
   });
   add(sequencers_, [](const nopaxos::SequencerStatus& is) {
     return fmt::format("active {} session {} stamped {} saved {}", is.active, describe(is.session),

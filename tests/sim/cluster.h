@@ -11,10 +11,8 @@
 
 namespace tidelock::sim {
 
-// Whatever should happen at all happens within this long; or, if a storm has made the replicas very
-// patient, within this many of their timeouts.
+// Whatever should happen at all happens within this long.
 inline constexpr Duration kProgressBound = 10s;
-inline constexpr int kProgressBoundInTimeouts = 30;
 
 // A whole deployment in one thread. Time passes only inside the functions that say so.
 class Cluster {
@@ -58,7 +56,6 @@ class Cluster {
   [[nodiscard]] std::uint64_t count(nopaxos::Event event) const;
 
  private:
-  [[nodiscard]] Duration longest_timeout() const;
   [[noreturn]] void give_up(std::string_view what) const;
 
   World world_;

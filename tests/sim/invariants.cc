@@ -40,8 +40,8 @@ void Invariants::on_write(ReplicaIndex replica, WriteNumber number, const Standi
 
   // A fetched snapshot replaces the log, but the replica may write once more before it notices.
   const Log* log = &logs_.cut(*before.log, keep);
-  const bool continues_own =
-      !entries.empty() && log->prefix.extended_by(entries[0]->entry) == entries[0]->prefix;
+  const bool continues_own = standing.sync_point < snapshot && !entries.empty() &&
+                             log->prefix.extended_by(entries[0]->entry) == entries[0]->prefix;
   if (keep <= snapshot && !continues_own) log = &logs_.saved(keep);
   for (const LoggedEntry* logged : entries) {
     log = &logs_.extend(*log, logged->entry);

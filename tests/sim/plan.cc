@@ -21,11 +21,11 @@ nopaxos::Settings draw_settings(Random& random) {
       .max_unanswered_slots = unanswered,
       .max_queued_bytes = random.one_of<std::size_t>({2 << 10, 4 << 20}),
       .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
-      .fetch_window = random.one_of<std::size_t>({4, 16, 256}),
+      .fetch_window = random.one_of<std::size_t>({2, 8, 256}),
       .max_buffered_bytes = random.one_of<std::size_t>({8 << 10, 64 << 10, 160 << 20}),
       .snapshot_after_bytes = random.one_of<std::size_t>({1 << 10, 4 << 10, 16 << 10, 256 << 20}),
       .log_tail_bytes = random.one_of<std::size_t>({0, 512, 4 << 10}),
-      .catch_up_bytes_per_second = random.one_of<std::uint64_t>({4 << 20, 80 << 20}),
+      .catch_up_bytes_per_second = random.one_of<std::uint64_t>({200 << 10, 80 << 20}),
       .clock_check_interval = random.one_of<Duration>({2s, 4s}),
   };
 }
@@ -59,12 +59,9 @@ Weather draw_storm(Random& random, Weather weather) {
 Plan Plan::draw(std::uint64_t seed) {
   Random random(~seed);
   const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
-  const nopaxos::Settings settings = draw_settings(random);
-  // A laggard gains a window of slots in each round trip. No load may outrun that for ever.
-  const Duration least_think_time = Duration(400ms) / settings.fetch_window;
   return {
       .seed = seed,
-      .settings = settings,
+      .settings = draw_settings(random),
       .layout = draw_layout(random),
       .limits = draw_limits(random),
       .sequencers = random.one_of<std::uint8_t>({2, 2, 3}),
@@ -77,7 +74,7 @@ Plan Plan::draw(std::uint64_t seed) {
       .icmp = random.one_of({0.0, 0.3, 1.0}),
       .clients = 2 + random.below(4),
       .names = 1 + random.below(4),
-      .think_time = std::max(random.one_of<Duration>({10ms, 40ms, 150ms}), least_think_time),
+      .think_time = random.one_of<Duration>({10ms, 40ms, 150ms}),
       .ballast = random.chance(0.1) ? 80U : 0U,
   };
 }

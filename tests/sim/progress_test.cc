@@ -64,5 +64,49 @@ TEST(Progress, ALaggardWhoseFirstChoiceOfPeerIsDeadDoesNotSlowDown) {
   EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
 }
 
+TEST(Progress, ALaggardGainsOnALoadThatIsFasterThanItsPace) {
+  Cluster cluster(
+      {.settings = {
+           .tick_interval = 200us, .fetch_window = 2, .catch_up_bytes_per_second = 200 << 10}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(200ms);
+
+  laggard.start();
+  cluster.run_for(1s);
+  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+}
+
+TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
+  Cluster cluster(
+      {.settings = {.max_unanswered_slots = 1, .max_queued_bytes = 2 << 10}, .sync_time = 50ms});
+  ClientHost& glutton = cluster.add_client({.retry_for = 1h});
+  for (int i = 0; i < 500; ++i) glutton.read(leases::Get{fmt::format("{:x>200}", i)});
+  run_until_counted(cluster, Event::kRequestRefused);
+
+  const TrueTime began = cluster.world().now();
+  cluster.await(cluster.add_client({.retry_for = 1h}).read(leases::Get{"printer"}));
+  EXPECT_LT(cluster.world().now() - began, 500ms);
+}
+
+TEST(Patience, GrowsFromANearMissButNotFromARealFaultAndSoonWearsOff) {
+  Cluster cluster;
+  const Duration least = Settings().failure_timeout;
+  ReplicaHost& follower = cluster.follower(0);
+  const auto deafen_for = [&](Duration silence) {
+    Trap& trap = cluster.trap(to(follower));
+    cluster.run_for(silence);
+    trap.lift();
+    cluster.run_for(least / 2);
+    return follower.status().failure_timeout;
+  };
+  EXPECT_EQ(deafen_for(10 * least), least);
+  for (int i = 0; i < 4; ++i) deafen_for(follower.status().failure_timeout);
+  EXPECT_EQ(follower.status().failure_timeout, 4 * least);
+
+  cluster.run_for(2s);
+  EXPECT_EQ(follower.status().failure_timeout, least);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

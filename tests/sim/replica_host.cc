@@ -182,13 +182,20 @@ void ReplicaHost::unreachable(Address peer, Instant now) {
   running_->replica.unreachable(peer.node(), now);
 }
 
+// A former machine may go on voting in an old view until it learns that it has been replaced.
+bool ReplicaHost::votes_by_right() const {
+  const nopaxos::ReplicaStatus is = status();
+  return is.voting &&
+         (!changed_machine_ || is.standing.last_normal >= world_.invariants.newest_view());
+}
+
 Instant ReplicaHost::advance(Instant now) {
   try {
     running_->storage.poll();
     world_.invariants.on_synced(index(), running_->journal.synced());
     const Instant next = running_->replica.advance(now);
     world_.invariants.after_turn(index(), running_->replica, running_->machine);
-    if (deserved_ != Trust::kVerified && status().voting) deserved_ = Trust::kVerified;
+    if (deserved_ != Trust::kVerified && votes_by_right()) deserved_ = Trust::kVerified;
     changed_machine_ = changed_machine_ && has_forgotten();
     keep_disk_busy();
     return next;

@@ -53,6 +53,7 @@ class ReplicaHost final : public Server {
   Instant advance(Instant now) override;
   void on_sending(const nopaxos::Message& message) override;
 
+  [[nodiscard]] bool votes_by_right() const;
   void keep_disk_busy();
   void forget(std::string_view how);
   void stop_for(const Error& error);

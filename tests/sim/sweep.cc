@@ -29,6 +29,9 @@ const Trial& draw_trial(Random& random) {
 void live_through(Cluster& cluster) {
   World& world = cluster.world();
   Workload workload(cluster);
+  const auto finish_calls = [&] {
+    cluster.eventually("every call ends", [&] { return workload.all_calls_ended(); });
+  };
   Nemesis nemesis(cluster);
   nemesis.rage(world.random.between(500ms, 3s));
 
@@ -39,7 +42,10 @@ void live_through(Cluster& cluster) {
   // The storm's last replays are still on their way, and must not count as the trial's trouble.
   world.network.drop_stragglers();
   const Trial& trial = draw_trial(world.random);
-  if (!trial.bears_load || world.random.chance(0.7)) workload.stop();
+  const bool loaded = trial.load == Trial::Load::kSometimes ? world.random.chance(0.3)
+                                                            : trial.load == Trial::Load::kAlways;
+  if (!loaded) workload.stop();
+  if (trial.load == Trial::Load::kNever) finish_calls();
   cluster.run_for(2 * world.plan.settings.failure_timeout);
   cluster.settle();
   world.trace(trial.name);
@@ -49,7 +55,7 @@ void live_through(Cluster& cluster) {
   workload.stop();
   cluster.heal();
   cluster.settle();
-  cluster.eventually("every call ends", [&] { return workload.all_calls_ended(); });
+  finish_calls();
 }
 
 }  // namespace

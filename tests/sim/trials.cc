@@ -10,13 +10,14 @@ using nopaxos::Trust;
 constexpr client::Settings kPatient{.retry_for = 1h};
 
 // A newcomer can register, acquire and read.
-void expect_service(Cluster& cluster, std::string_view despite) {
+void expect_service(Cluster& cluster, std::string_view despite, Duration within = kProgressBound) {
   ClientHost& newcomer = cluster.add_client(kPatient);
   const Bytes name = describe(newcomer.address());
   const CallPtr write = newcomer.write(leases::Acquire{name, {}, {.ttl = 100ms}});
   const CallPtr read = newcomer.read(leases::Get{name});
-  cluster.eventually(fmt::format("calls complete despite {}", despite),
-                     [&] { return write->ended() && read->ended(); });
+  cluster.eventually(
+      fmt::format("calls complete despite {}", despite),
+      [&] { return write->ended() && read->ended(); }, within);
 }
 
 // And goes on doing so, rather than now and then between elections.
@@ -88,12 +89,10 @@ void troubled_leader(Cluster& cluster) {
     trouble(cluster, leader);
     return expect_steady_service(cluster, "a troubled leader");
   }
-  // The storm may have made the followers patient. That wears off within 900 timeouts.
   const Duration timeout = cluster.world().plan.settings.failure_timeout;
   leader.slow_disk(timeout * random.one_of({4, 40}));
-  cluster.eventually(
-      "a leader with a slow disk is replaced", [&] { return &cluster.leader() != &leader; },
-      900 * timeout);
+  cluster.eventually("a leader with a slow disk is replaced",
+                     [&] { return &cluster.leader() != &leader; });
   expect_steady_service(cluster, "a replica with a slow disk");
 }
 
@@ -137,12 +136,28 @@ void steady_loss(Cluster& cluster) {
 }
 
 // No view can do without the slow one, so elections must not starve it.
-void slow_majority(Cluster& cluster) {
+void slow_down_bare_majority(Cluster& cluster, int timeouts_per_write) {
   const nopaxos::Settings& settings = cluster.world().plan.settings;
   const std::vector<ReplicaHost*> replicas = shuffled_replicas(cluster);
   for (std::size_t i = 0; i < settings.group.tolerated_failures(); ++i) replicas[i]->crash();
-  replicas.back()->slow_disk(settings.failure_timeout * cluster.world().random.one_of({1, 3}));
+  replicas.back()->slow_disk(settings.failure_timeout * timeouts_per_write);
+}
+
+void slow_majority(Cluster& cluster) {
+  slow_down_bare_majority(cluster, 1);
   expect_service(cluster, "a slow disk in a bare majority");
+}
+
+void very_slow_majority(Cluster& cluster) {
+  slow_down_bare_majority(cluster, 3);
+  expect_service(cluster, "a very slow disk in a bare majority");
+}
+
+// Such a disk may manage only 14 writes in the usual bound, fewer than the workload's backlog
+// needs. The newcomer must wait its turn, but must not be starved.
+void overload(Cluster& cluster) {
+  slow_down_bare_majority(cluster, 3);
+  expect_service(cluster, "overload", 6 * kProgressBound);
 }
 
 void outage_expires_nothing(Cluster& cluster) {
@@ -227,7 +242,9 @@ std::span<const Trial> trials() {
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
       {"trial: steady loss", steady_loss, 2},
-      {"trial: slow majority", slow_majority, 2, /*bears_load=*/false},
+      {"trial: slow majority", slow_majority, 1},
+      {"trial: very slow majority", very_slow_majority, 1, Trial::Load::kNever},
+      {"trial: overload", overload, 1, Trial::Load::kAlways},
       {"trial: outage", outage_expires_nothing, 3},
       {"trial: repeated failovers", failovers_revive_nothing, 2},
       {"trial: bad clock", bad_clock_is_replaced, 1},

@@ -13,10 +13,12 @@ namespace tidelock::sim {
 void recover_with_a_majority(Cluster& cluster);
 
 struct Trial {
+  enum class Load { kSometimes, kNever, kAlways };
+
   std::string_view name;
   void (*run)(Cluster& settled);
-  int weight;              // The long ones are chosen less often.
-  bool bears_load = true;  // If not, the workload would overload it, and calls would be refused.
+  int weight;  // The long ones are chosen less often.
+  Load load = Load::kSometimes;
 };
 [[nodiscard]] std::span<const Trial> trials();
 

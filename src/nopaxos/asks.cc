@@ -31,12 +31,13 @@ std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
                                      absl::FunctionRef<bool(std::uint64_t)> have, Agenda& agenda) {
   open_.erase(open_.begin(), open_.lower_bound(first));
   const Instant now = agenda.now();
-  // Pace and window both stretch as the sequence grows, so that no load can outrun a laggard.
+  // Pace and window stretch by twice what the sequence grows, so no load can outrun a laggard.
   const std::uint64_t grown = last - std::min(last, std::exchange(last_, last));
   paid_until_ -= 2 * pace_ * static_cast<int>(std::min<std::uint64_t>(grown, kMostPerRequest));
   paid_until_ = std::max(paid_until_, now);
   const std::uint64_t last_then = open_.empty() ? last : open_.begin()->second.last_then;
-  const std::uint64_t window = window_ + std::min(last - std::min(last, last_then), kMostStretch);
+  const std::uint64_t window =
+      window_ + std::min(2 * (last - std::min(last, last_then)), kMostStretch);
 
   const Duration burst = pace_ * static_cast<int>(kMostPerRequest);
   if (first > last || !agenda.reached(paid_until_ - burst)) return {};

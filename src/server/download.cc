@@ -62,7 +62,7 @@ void Download::append_to(Bytes& out, std::uint64_t bytes_per_second,
     port_.send(donor_, {{index}, ReadBackup{offer_->id, index}});
   };
   const auto store = [&](OrderNumber index, const BackupReport& report) {
-    if (!report.chunk || !asks.arrived(index.value, net::now())) return;
+    if (!report.chunk || !asks.arrived(index.value, report.chunk->size(), net::now())) return;
     const std::size_t offset = index.value * kChunkBytes;
     if (report.chunk->size() != std::min(kChunkBytes, offer_->size - offset)) return;
     out.replace(start + offset, report.chunk->size(), *report.chunk);

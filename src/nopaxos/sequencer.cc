@@ -11,8 +11,8 @@ Sequencer::Sequencer(const Settings& settings, Network& network, Courier& courie
       entropy_(std::move(entropy)),
       id_{entropy_()} {}
 
-std::optional<Refusal::Reason> Sequencer::submit(const Request& request) {
-  if (stamper_ && stamper_->submit(request)) return std::nullopt;
+std::optional<Refusal::Reason> Sequencer::submit(const Request& request, UrgencyTest is_urgent) {
+  if (stamper_ && stamper_->submit(request, is_urgent)) return std::nullopt;
   events_.count(Event::kRequestRefused);
   return stamper_ ? Refusal::Reason::kOverloaded : Refusal::Reason::kStandby;
 }

@@ -17,7 +17,8 @@ class Sequencer {
   Sequencer& operator=(const Sequencer&) = delete;
 
   // Queues a request for the next stamp, or says why not. Its body is at most kMaxRequestBody.
-  [[nodiscard]] std::optional<Refusal::Reason> submit(const Request& request);
+  [[nodiscard]] std::optional<Refusal::Reason> submit(const Request& request,
+                                                      UrgencyTest is_urgent);
   void receive(Node from, const Message& message, Instant now);
   // Returns when to call again. `now` must have been read after every submitted request arrived.
   Instant advance(Instant now);

@@ -21,8 +21,9 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
-bool Stamper::submit(const Request& request) {
-  const bool full = queue_.bytes() >= settings_.max_queued_bytes;
+bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
+  const bool full = queue_.bytes() >= settings_.max_queued_bytes ||
+                    (queue_.bytes() >= settings_.max_queued_bytes / 2 && !is_urgent(request.body));
   if (queue_.bytes() >= 2 * settings_.max_queued_bytes) return false;
   if (full && !queue_.claim_reserved_place(request.caller.connection)) return false;
   queue_.push(request, held_up_);

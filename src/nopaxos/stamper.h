@@ -7,13 +7,16 @@
 
 namespace tidelock::nopaxos {
 
+// Whether a request with this body may join a queue that is over half full.
+using UrgencyTest = bool (*)(ByteView body);
+
 // A sequencer at work in its one session.
 class Stamper {
  public:
   Stamper(const Settings& settings, const Session& session, Network& network, Courier& courier,
           Instant now);
 
-  [[nodiscard]] bool submit(const Request& request);  // False if the queue is full.
+  [[nodiscard]] bool submit(const Request& request, UrgencyTest is_urgent);  // False if full.
   void answer(Node to, const GapRequest& request);
   void advance(Agenda& agenda, Events& events);
 

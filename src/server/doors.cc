@@ -6,6 +6,7 @@
 
 #include "net/cores.h"
 
+#include "leases/urgency.h"
 #include "net/clock.h"
 
 namespace tidelock::server {
@@ -39,7 +40,7 @@ bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
   bool any = false;
   for (const auto& door : doors_) {
     any |= door->requests().read([&](const nopaxos::Request& request) {
-      const auto why = sequencer.submit(request);
+      const auto why = sequencer.submit(request, leases::is_urgent);
       if (!why) return;
       std::ignore = door->letters().put(Refused{request.caller.connection, {request.call, *why}});
     });

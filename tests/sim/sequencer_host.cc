@@ -1,5 +1,6 @@
 #include "sim/sequencer_host.h"
 
+#include "leases/urgency.h"
 #include "sim/world.h"
 
 namespace tidelock::sim {
@@ -48,7 +49,8 @@ void SequencerHost::receive(const Packet& packet, Instant now) {
   clients_[packet.connection] = packet.from;
   wire::decode_each<ToSequencer>(*packet.bytes, [&](const ToSequencer& message) {
     const auto& call = std::get<nopaxos::Call>(message);
-    const auto refused = sequencer_->submit({{packet.connection}, call.id, call.body});
+    const auto refused =
+        sequencer_->submit({{packet.connection}, call.id, call.body}, leases::is_urgent);
     if (!refused) return;
     send_bytes(packet.from, wire::encode(ToClient(Refusal{call.id, *refused})), packet.connection);
   });

@@ -90,7 +90,6 @@ Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
       [&](const leases::Confirm& confirm) { return use(Kind::kConfirm, confirm.place); },
       [&](const leases::Renew& renew) { return use(Kind::kRenew, renew.lease); },
       [&](const leases::Release& release) { return use(Kind::kRelease, release.handle); },
-      [&](const leases::Resolve&) { return take_unresolved(write); },
       [](const auto&) { return Pending{}; }};
   return std::visit(note, write.operation);
 }
@@ -115,13 +114,13 @@ Recorder::Pending Recorder::record_use(Token token, Operation operation) {
   return {.records = {&ledger_.operations.append(operation), 1}, .offer = offer};
 }
 
-// The answer to a Resolve is that of the write that it asks about.
-Recorder::Pending Recorder::take_unresolved(const leases::Write& resolve) {
-  const auto found = std::ranges::find_if(pending_, [&](const auto& entry) {
-    return entry.second.number == resolve.number &&
-           entry.second.records.front().client == static_cast<std::uint32_t>(resolve.client.value);
-  });
-  return found == pending_.end() ? Pending{} : pending_.extract(found).mapped();
+void Recorder::on_cancel(nopaxos::CallId call) {
+  if (const auto cancelled = pending_.extract(call)) postpone(cancelled.mapped());
+}
+
+void Recorder::postpone(const Pending& pending) {
+  const Operation& first = pending.records.front();
+  if (first.kind != Kind::kGet) postponed_[{first.client, pending.number}] = pending;
 }
 
 void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
@@ -132,9 +131,7 @@ void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
   pending_.erase(found);
 
   const auto* failed = std::get_if<leases::Failed>(&result);
-  if (failed && failed->reason == leases::Failed::Reason::kTooManyInFlight) {
-    postponed_[{pending.records.front().client, pending.number}] = pending;
-  }
+  if (failed && failed->reason == leases::Failed::Reason::kTooManyInFlight) postpone(pending);
   const Outcome outcome = outcome_of(result);
   if (outcome == Outcome::kUnknown) return;
   if (pending.offer && outcome != Outcome::kNotExecuted) pending.offer->completed = now;

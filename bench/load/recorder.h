@@ -16,6 +16,7 @@ class Recorder final : public client::Observer {
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
                  const nopaxos::Certificate& proof, Instant now) override;
+  void on_cancel(nopaxos::CallId call) override;
   void on_belief(const client::Belief& belief, Instant now) override;
 
   // The load is about to renew this lease. Any other renewal is the library's own.
@@ -38,7 +39,7 @@ class Recorder final : public client::Observer {
 
   Pending record(const leases::Write& write, Instant now);
   Pending record_use(Token token, Operation operation);
-  Pending take_unresolved(const leases::Write& resolve);
+  void postpone(const Pending& pending);
   void conclude(std::span<Operation> records, const leases::Result& result);
   void grant(Operation& operation, Token token, leases::Millis ttl);
 
@@ -46,8 +47,9 @@ class Recorder final : public client::Observer {
   const Names& names_;
   absl::btree_map<nopaxos::CallId, Pending> pending_;
   absl::btree_map<Token, Claim> claims_;
-  // Writes that were told to come back later. A copy that is still on its way may yet be executed,
-  // so the next call with that number carries on with the same records.
+  // Writes that were told to come back later, or are about to be resolved. A copy that is still on
+  // its way may yet be executed, so the next call with that number carries on with the same
+  // records.
   absl::btree_map<std::pair<std::uint32_t, leases::RequestNumber>, Pending> postponed_;
 };
 

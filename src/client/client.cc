@@ -12,8 +12,6 @@ namespace {
 using leases::Failed;
 using leases::Write;
 
-constexpr Duration kPauseWhenTooMany = 10ms;
-
 bool failed_as(const leases::Result& result, Failed::Reason reason) {
   const auto* failed = std::get_if<Failed>(&result);
   return failed != nullptr && failed->reason == reason;
@@ -77,6 +75,14 @@ leases::RequestNumber Client::acknowledged() const {
   return last_number_;
 }
 
+// A write that found no room is sure of it once it is the oldest. Sending it sooner would only add
+// to the load that filled the service's table.
+void Client::resume_oldest_write(Instant now) {
+  const auto oldest = std::ranges::find_if(
+      in_flight_, [](const Task& task) { return std::holds_alternative<Write>(task.request); });
+  if (oldest != in_flight_.end() && oldest->call == nopaxos::CallId{}) send(oldest, now);
+}
+
 void Client::send(Tasks::iterator task, Instant now) {
   auto* write = std::get_if<Write>(&task->request);
   if (write != nullptr) write->acknowledged = acknowledged();
@@ -115,9 +121,7 @@ void Client::on_result(Tasks::iterator task, leases::Result&& result, Instant no
   task->call = {};
   if (const auto* write = std::get_if<Write>(&task->request)) {
     if (failed_as(result, Failed::Reason::kUnknownClient)) return on_evicted(result, now);
-    if (failed_as(result, Failed::Reason::kTooManyInFlight)) {
-      return task->timer->set(now + kPauseWhenTooMany);
-    }
+    if (failed_as(result, Failed::Reason::kTooManyInFlight)) return resume_oldest_write(now);
     last_seen_ = std::max(last_seen_, task->first_sent);
     if (task->stage == Stage::kOrphaned) give_back(write->operation, result, now);
   }
@@ -138,6 +142,7 @@ void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases:
   connection_.cancel(task->call);
   Tasks ended;
   ended.splice(ended.end(), task->stage == Stage::kQueued ? queued_ : in_flight_, task);
+  resume_oldest_write(now);
   start_queued(now);
   report(*task, outcome, std::move(result), now);
 }

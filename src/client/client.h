@@ -66,6 +66,7 @@ class Client {
 
   void submit(leases::Request request, Instant now, ReplyHandler on_reply);
   void start_queued(Instant now);
+  void resume_oldest_write(Instant now);
   void send(Tasks::iterator task, Instant now);
   void on_timer(Tasks::iterator task, Instant now);
   void on_result(Tasks::iterator task, leases::Result&& result, Instant now);

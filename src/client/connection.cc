@@ -16,19 +16,20 @@ using nopaxos::CallId;
 // Joins messages into datagrams.
 class Connection::Packer {
  public:
-  explicit Packer(Connection& connection) : connection_(connection) {}
+  Packer(Connection& connection, Instant now) : connection_(connection), now_(now) {}
 
   void add(ByteView message) {
     if (datagram_.size() + message.size() > wire::kMaxMessage) flush();
     datagram_ += message;
   }
   void flush() {
-    if (!datagram_.empty()) connection_.send(datagram_);
+    if (!datagram_.empty()) connection_.send(datagram_, now_);
     datagram_.clear();
   }
 
  private:
   Connection& connection_;
+  Instant now_;
   Bytes datagram_;
 };
 
@@ -40,16 +41,15 @@ CallId Connection::call(const leases::Request& request, Instant now, AnswerHandl
   const Bytes body = wire::encode(request);
   check(body.size() <= nopaxos::kMaxRequestBody, "a request fits a datagram");
 
-  const Duration delay = policy_.first_delay();
   calls_.emplace_hint(calls_.end(), id,
                       Call{.message = wire::encode(nopaxos::ToSequencer{nopaxos::Call{id, body}}),
-                           .on_answer = std::move(on_answer),
-                           .began = now,
-                           .first_delay = delay,
-                           .retry_at = now + delay});
-  if (!probing_) retry_at_ = std::min(retry_at_, now + delay);
+                           .on_answer = std::move(on_answer)});
   if (observer_ != nullptr) observer_->on_call(id, request, now);
   return id;
+}
+
+void Connection::cancel(CallId id) {
+  if (calls_.erase(id) > 0 && observer_ != nullptr) observer_->on_cancel(id);
 }
 
 void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
@@ -74,20 +74,20 @@ void Connection::on_saved(SequencerIndex from, const nopaxos::Certificate& certi
   if (from != active_ && certificate.slot <= newest_slot_) return;
   newest_slot_ = std::max(newest_slot_, certificate.slot);
   last_heard_ = now;
-  if (from != active_) return start_over(from, now);
+  if (from != active_) return start_over(from);
   // A stall is over. The answers to the other calls are probably just behind this one.
-  if (std::exchange(probing_, false)) retry_at_ = now + policy_.first_delay();
+  if (std::exchange(probing_, false)) {
+    retry_at_ = now + policy_.first_delay();
+    spoke_at_ = {};
+  }
 }
 
-void Connection::start_over(SequencerIndex sequencer, Instant now) {
+void Connection::start_over(SequencerIndex sequencer) {
   active_ = sequencer;
   probing_ = false;
   last_sent_ = {};
-  retry_at_ = now + policy_.first_delay();
-  for (auto& [id, call] : calls_) {
-    call.retry_at = retry_at_;
-    call.retried_at = Instant::min();
-  }
+  spoke_at_ = {};
+  retry_at_ = kNever;
 }
 
 void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof,
@@ -100,7 +100,7 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
 
   const Call call = std::move(found->second);
   calls_.erase(found);
-  policy_.record(now - call.began, call.first_delay);
+  if (call.sent()) policy_.record(now - call.began, call.first_delay);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   call.on_answer(std::move(*result), now);
 }
@@ -114,7 +114,7 @@ void Connection::on_notice(ByteView body, Instant now) {
 
 void Connection::on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now) {
   const auto found = calls_.find(refusal.call);
-  if (found == calls_.end() || from != active_) return;
+  if (found == calls_.end() || !found->second.sent() || from != active_) return;
   Call& call = found->second;
 
   if (refusal.reason == nopaxos::Refusal::Reason::kOverRate) over_rate_at_ = now;
@@ -123,6 +123,7 @@ void Connection::on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal
     if (probing_) retry_at_ = call.retry_at;
   } else if (!std::exchange(probing_, true)) {
     retry_at_ = now;
+    spoke_at_ = {};
   }
 }
 
@@ -134,14 +135,35 @@ Instant Connection::advance(Instant now) {
     return schedule_.next();
   }
 
-  Packer packer(*this);
-  if (retry_at_ <= now) retry(packer, now);
-  for (auto next = calls_.upper_bound(last_sent_); next != calls_.end(); ++next) {
-    packer.add(next->second.message);
+  if (const Instant resume_at = quiet_until(); now < resume_at) {
+    return std::min(resume_at, schedule_.next());
   }
-  last_sent_ = last_call_;
+  Packer packer(*this, now);
+  if (retry_at_ <= now) retry(packer, now);
+  send_new(packer, now);
   packer.flush();
   return std::min(retry_at_, schedule_.next());
+}
+
+Instant Connection::quiet_until() const {
+  const Call& oldest = calls_.begin()->second;
+  if (oldest.began >= spoke_at_) return {};
+  return spoke_at_ + RetryPolicy::pause(spoke_at_ - oldest.began);
+}
+
+void Connection::send_new(Packer& packer, Instant now) {
+  const CallId oldest = calls_.begin()->first;
+  for (auto next = calls_.upper_bound(last_sent_);
+       next != calls_.end() && lead(next->first, oldest) < kWindow; ++next) {
+    Call& call = next->second;
+    packer.add(call.message);
+    last_sent_ = next->first;
+    call.began = std::min(call.began, now);
+    call.first_delay = policy_.first_delay();
+    call.retry_at = now + call.first_delay;
+    call.retried_at = Instant::min();
+    if (!probing_) retry_at_ = std::min(retry_at_, call.retry_at);
+  }
 }
 
 void Connection::retry(Packer& packer, Instant now) {
@@ -151,8 +173,9 @@ void Connection::retry(Packer& packer, Instant now) {
 
   retry_at_ = kNever;
   for (auto& [id, call] : calls_) {
+    if (id > last_sent_) break;
     if (call.retry_at <= now) {
-      if (id <= last_sent_) packer.add(call.message);
+      packer.add(call.message);
       call.retried_at = now;
       call.retry_at = now + policy_.later_delay(now - call.began, entropy_());
     }
@@ -163,11 +186,12 @@ void Connection::retry(Packer& packer, Instant now) {
 void Connection::probe(Instant now) {
   const Call& oldest = calls_.begin()->second;
   probing_ = true;
-  send(oldest.message);
-  retry_at_ = now + policy_.later_delay(now - oldest.began, entropy_());
+  if (oldest.sent()) send(oldest.message, now);
+  retry_at_ = now + policy_.later_delay(now - std::min(oldest.began, now), entropy_());
 }
 
-void Connection::send(ByteView datagram) {
+void Connection::send(ByteView datagram, Instant now) {
+  spoke_at_ = now;
   if (!probing_) return link_.send(active_, datagram);
   for (SequencerIndex to = 0; to < topology_.sequencers; ++to) link_.send(to, datagram);
 }

@@ -42,6 +42,10 @@ class Connection {
  public:
   using AnswerHandler = std::function<void(leases::Result&&, Instant now)>;
 
+  // A call is not sent while one that is this many calls older has no answer. So what the service
+  // cannot take yet waits here, where waiting costs nothing.
+  static constexpr std::size_t kWindow = 2048;
+
   Connection(Topology topology, Link& link, Entropy entropy, Observer* observer = nullptr);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
@@ -51,11 +55,11 @@ class Connection {
   // Runs timers, and sends all that is due in as few datagrams as it can.
   Instant advance(Instant now);
   // Sends every call afresh to `sequencer`, when there is a reason to think that it has none.
-  void start_over(SequencerIndex sequencer, Instant now);
+  void start_over(SequencerIndex sequencer);
 
   // For the clients. `request` must fit kMaxRequestBody, as every valid one does.
   nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer);
-  void cancel(nopaxos::CallId id) { calls_.erase(id); }  // A copy may still arrive.
+  void cancel(nopaxos::CallId id);  // A copy may still arrive.
 
   // Makes `timer` due at each notice that the turn of `place` has come.
   void await_turn(leases::Token place, Timer& timer) { waiters_[place] = &timer; }
@@ -71,10 +75,12 @@ class Connection {
   struct Call {
     Bytes message;  // An encoded nopaxos::ToSequencer.
     AnswerHandler on_answer;
-    Instant began;
+    Instant began = kNever;  // When it was first sent.
     Duration first_delay{};
     Instant retry_at;
     Instant retried_at = Instant::min();
+
+    [[nodiscard]] bool sent() const { return began != kNever; }
   };
   class Packer;
 
@@ -83,9 +89,11 @@ class Connection {
   void on_notice(ByteView body, Instant now);
   void on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now);
 
+  [[nodiscard]] Instant quiet_until() const;
+  void send_new(Packer& packer, Instant now);
   void retry(Packer& packer, Instant now);
   void probe(Instant now);
-  void send(ByteView datagram);
+  void send(ByteView datagram, Instant now);
 
   Topology topology_;
   Link& link_;
@@ -99,6 +107,7 @@ class Connection {
   nopaxos::CallId last_call_;
   nopaxos::CallId last_sent_;
   Instant retry_at_ = kNever;  // Nothing is sent again before this.
+  Instant spoke_at_;           // Zero after news that calls for sending at once.
 
   SequencerIndex active_ = 0;  // The one that brought the newest slot.
   nopaxos::Slot newest_slot_;

@@ -28,6 +28,8 @@ class Observer {
   // At most once for each call.
   virtual void on_answer(nopaxos::CallId, const leases::Result&, const nopaxos::Certificate&,
                          Instant /*now*/) {}
+  // Instead of an answer: nobody waits for one any more. A copy may yet be executed.
+  virtual void on_cancel(nopaxos::CallId) {}
   // The token is believed from `now` until `belief.until`, in place of what was said before. That
   // is no later than `now` when the holder has stopped believing.
   virtual void on_belief(const Belief&, Instant /*now*/) {}

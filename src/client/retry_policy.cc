@@ -23,6 +23,9 @@ constexpr int kBackoff = 3;                // Each wait is this many times all t
 constexpr Duration kFailoverDelay = 48ms;  // While a new sequencer may appear at any moment.
 constexpr Duration kOutageDelay = 90ms;    // Then the fleet sends about as much as at its peak.
 
+constexpr Duration kPauseAfter = 16ms;  // Mere loss seldom makes a call wait this long.
+constexpr int kPausesPerWait = 6;       // So a pause is shorter than any retry's delay.
+
 Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
   constexpr int kSteps = 1024;
   return delay * 3 / 4 + delay / 2 * static_cast<int>(random % kSteps) / kSteps;
@@ -38,6 +41,10 @@ Duration RetryPolicy::later_delay(Duration waited, std::uint64_t random) const {
 
 Duration RetryPolicy::delay_when_overloaded(Duration waited, std::uint64_t random) const {
   return later_delay(std::max(waited * 4, kFailoverDelay), random);
+}
+
+Duration RetryPolicy::pause(Duration waited) {
+  return std::clamp((waited - kPauseAfter) / kPausesPerWait, 0ns, kOutageDelay * 3 / 4);
 }
 
 void RetryPolicy::record(Duration latency, Duration first_delay) {

@@ -19,6 +19,9 @@ class RetryPolicy {
   // The next delay, for a call that was first sent `waited` ago. `random` spreads a fleet out.
   [[nodiscard]] Duration later_delay(Duration waited, std::uint64_t random) const;
   [[nodiscard]] Duration delay_when_overloaded(Duration waited, std::uint64_t random) const;
+  // How long a connection is silent after sending, if its oldest call had by then `waited`. Its new
+  // calls and its retries then share datagrams, and datagrams are what an overloaded service lacks.
+  [[nodiscard]] static Duration pause(Duration waited);
 
   // `latency` runs from the first send to the answer; `first_delay` is the one that the call had.
   void record(Duration latency, Duration first_delay);

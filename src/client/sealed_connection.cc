@@ -16,7 +16,7 @@ void SealedConnection::receive(SequencerIndex from, ByteView datagram, Instant n
     connection_.receive(from, *messages, now);
   } else if (wanted_hello && !channel_.wants_hello()) {
     rejected_by_.reset(from);
-    connection_.start_over(from, now);
+    connection_.start_over(from);
   } else if (channel_.complaint()) {
     rejected_by_.set(from);
   }

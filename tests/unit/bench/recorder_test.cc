@@ -19,6 +19,7 @@ class Recorded : public testing::Test {
   void answer(nopaxos::CallId call, const leases::Result& result, Duration at) {
     recorder_.on_answer(call, result, {}, Instant(at));
   }
+  void cancel(nopaxos::CallId call) { recorder_.on_cancel(call); }
   std::uint64_t violations() {
     ledger_.operations.publish();
     return check_history({ledger_.operations.published()}, names_.count()).violations();
@@ -49,6 +50,13 @@ TEST_F(Recorded, ButNotBefore) {
   answer(call(kAda, 3ms), kComeBackLater, 4ms);
   answer(call(kAda, 14ms), leases::Granted{{7}, 1s}, 15ms);
   EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Recorded, TheAnswerToAResolveIsThatOfTheWriteInDoubt) {
+  cancel(call(kAda, 1ms));
+  answer(call(kBob, 2ms), leases::Granted{{7}, 1s}, 3ms);
+  answer(call(kAda, 4ms, true), leases::Granted{{7}, 1s}, 5ms);
+  EXPECT_EQ(violations(), 1);  // So the reused token was recorded.
 }
 
 }  // namespace

@@ -100,6 +100,21 @@ TEST(Client, ManyWritesAtOnceAllGetThroughALossyNetworkAndAFullResultTable) {
   }
 }
 
+TEST(Client, AWriteThatFindsTheResultTableFullIsNotSentAgainUntilItIsSureOfRoom) {
+  struct Counter : Observer {
+    void on_call(nopaxos::CallId, const leases::Request&, Instant) override { ++calls; }
+    int calls = 0;
+  } counter;
+  World world({.max_results = 1});
+  world.observer = &counter;
+  auto& ada = world.user();
+  counter.calls = 0;
+  std::vector<Later<Reply>> replies;
+  for (int i = 0; i < 200; ++i) replies.push_back(ada.write(take(std::to_string(i))));
+  for (const auto& reply : replies) ASSERT_NE(world.await(reply).as<Granted>(), nullptr);
+  EXPECT_LE(counter.calls, 2 * 200);
+}
+
 TEST(Client, RequestsBeyondItsQueueAreRefusedAtOnce) {
   World world;
   auto& ada = world.user();

@@ -122,6 +122,38 @@ TEST(Connection, ItBacksOffFromAnOverloadedSequencer) {
   EXPECT_EQ(world.await(reply).outcome, Outcome::kDone);
 }
 
+TEST(Connection, WhileACallIsLongOverdueNewOnesShareDatagrams) {
+  World world;
+  auto& ada = world.user();
+  world.sequencers = {Mode::kDead, Mode::kDead};
+  ada.get("x");
+  world.run_for(1s);
+  ada.datagrams = 0;
+  std::vector<Later<Reply>> calls;
+  for (int i = 0; i < 200; ++i) {
+    calls.push_back(ada.get("x"));
+    world.run_for(1ms);
+  }
+  EXPECT_LE(ada.datagrams, 30);
+
+  world.sequencers[0] = Mode::kActive;
+  EXPECT_EQ(world.await(calls.back()).outcome, Outcome::kDone);
+  EXPECT_EQ(latency(world.await(ada.get("x"))), 1ms);
+}
+
+TEST(Connection, CallsBeyondItsWindowWaitForTheOldestAnswers) {
+  World world;
+  auto& ada = world.user();
+  const Instant began = world.now;
+  std::map<Duration, std::size_t> answered_after;
+  for (std::size_t i = 0; i < Connection::kWindow + 10; ++i) {
+    ada.connection.call(leases::Get{"x"}, began,
+                        [&](auto&&, Instant now) { ++answered_after[now - began]; });
+  }
+  world.run_for(1s);
+  EXPECT_EQ(answered_after, (decltype(answered_after){{1ms, Connection::kWindow}, {2ms, 10}}));
+}
+
 // In simulated time, so this is about the policy and not about the machine.
 TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
   for (const Duration median : {1ms, 10ms}) {

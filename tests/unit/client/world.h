@@ -25,7 +25,7 @@ class World {
     User(World& its_world, const Settings& settings)
         : world(its_world),
           id{world.users_.size()},
-          connection({}, *this, std::ref(world.random)),
+          connection({}, *this, std::ref(world.random), world.observer),
           client(connection, settings) {}
 
     void send(SequencerIndex to, ByteView datagram) override {
@@ -112,6 +112,7 @@ class World {
   std::array<Mode, 2> sequencers{Mode::kActive, Mode::kStandby};
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
+  Observer* observer = nullptr;  // Of the users that come from now on.
 
  private:
   [[nodiscard]] SequencerIndex active() const { return sequencers[0] == Mode::kActive ? 0 : 1; }

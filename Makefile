@@ -77,6 +77,7 @@ mutants:
 
 lint: all
 	@tools/install lint
+	@tools/layers
 	@tools/lint
 
 format:

@@ -57,9 +57,9 @@ int main(int argc, char** argv) {
   CLI::App app("Runs Tidelock in a simulated world. A seed and a commit replay a run exactly.");
   auto* one = app.add_option("--seed", seed, "Replay this seed");
   app.add_flag("--trace", trace, "Print every packet, write and fault")->needs(one);
-  auto* many = app.add_option("--seeds", range, "Outcome the seeds from A to B")->type_name("A..B");
+  auto* many = app.add_option("--seeds", range, "Run the seeds from A to B")->type_name("A..B");
   many->excludes(one);
-  app.add_option("--count", count, "Outcome this many fresh seeds")->excludes(one, many);
+  app.add_option("--count", count, "Run this many fresh seeds")->excludes(one, many);
   app.add_option("--threads", threads, "By default, one for each core")->check(CLI::Range(1, 1024));
   app.add_flag("--probes", probes, "Print how often each rare path was reached")->excludes(one);
   CLI11_PARSE(app, argc, argv);

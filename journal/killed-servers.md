@@ -1,7 +1,7 @@
 # Noticing a killed server in milliseconds
 
 A replica learns that its leader is dead from the ICMP "port unreachable" that its next datagram
-draws, instead of waiting 80 ms for the failure timeout. We assumed that the port closes when the
+draws, instead of waiting for the failure timeout, which was then 80 ms. We assumed that the port closes when the
 process is killed. It does not: the kernel frees the memory first, and the sockets last.
 
 | resident memory of a test process | from SIGKILL until its port was unreachable (two runs) |

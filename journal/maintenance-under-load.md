@@ -1,6 +1,6 @@
 # What handovers, backups and replacements cost
 
-Every figure is from one run on a 32-core machine that others were using, with all replicas on one
+Every figure is from one run on a busy 32-core machine, with all replicas on one
 disk. None is at the peak rate.
 
 **Handover** needed no new election rule. A leader that resigns already says so, and its followers

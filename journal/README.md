@@ -1,0 +1,54 @@
+# Journal
+
+One file for each key decision: the problem, the options, the numbers, and what went wrong on the way.
+Each tells how things stood when it was written; [docs/](../docs/architecture.md) tells how they are.
+Many figures are from a busy machine, and many options were only reasoned about. The files say which.
+
+## Replication
+
+- [view-change](view-change.md): why a new leader takes one best log instead of merging.
+- [restart](restart.md): how a replica that may have forgotten gets its vote back.
+- [generations](generations.md): keeping a replaced machine from voting.
+- [controller](controller.md): a controller that can be killed, paused or cut off.
+
+## Speed
+
+- [sequencer-threads](sequencer-threads.md): one thread that stamps, and doors that talk to clients.
+- [journal-writes](journal-writes.md): the ways of syncing a write, compared.
+- [background-writes](background-writes.md): keeping new segments and snapshots out of the journal's way.
+- [lease-tables](lease-tables.md): storing 1.4 million leases without a pause.
+- [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
+
+## Failures and maintenance
+
+- [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.
+- [restart-speed](restart-speed.md): rebuilding a million leases without going deaf.
+- [maintenance-under-load](maintenance-under-load.md): what handovers, backups and replacements cost.
+- [restore](restore.md): why a restore brings back no lease, and where its tokens begin.
+- [monitor](monitor.md): metrics and a status page from a process apart.
+
+## Leases and clients
+
+- [lease-rules](lease-rules.md): one limit instead of modes, tokens for waiters, and asking twice.
+- [watch](watch.md): watches as reads of a bounded history, and prompt expiries.
+- [client-belief](client-belief.md): what a client believes, and when a lapsed lease may come back.
+- [run](run.md): how `tidelock run` kills a command when it cannot run itself.
+- [other-languages](other-languages.md): the Go and Python clients, and the contest that holds them to the rules.
+
+## Security
+
+- [choice-of-aead](choice-of-aead.md): why AES-GCM, against the first guess.
+- [connections-without-state](connections-without-state.md): keys that a new sequencer can derive.
+- [behind-a-nat](behind-a-nat.md): a client that each sequencer knows by another address.
+- [where-limits-are-enforced](where-limits-are-enforced.md): rights in the lease machine, rates at the doors.
+- [cost-of-sealing](cost-of-sealing.md): what encryption and junk traffic cost.
+
+## Testing and measuring
+
+- [bugs-found](bugs-found.md): the bugs that the tests found, with their causes and fixes.
+- [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
+- [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
+- [audit](audit.md): real processes under faults, judged by an independent checker.
+- [fuzzing](fuzzing.md): the fuzzers and their inputs.
+- [load-generator](load-generator.md): offering the load of 30,400 clients.
+- [bench-checker](bench-checker.md): checking millions of answers without a search.

@@ -46,8 +46,9 @@ The strict tests then found more. These seeds ran on drafts between commits, and
 | With that stricter `settle`, 5 of 14,000 seeds never caught up. | A follower logs only one buffer beyond what it knows to be saved, and learned that once a heartbeat. | It reports when it is full, and the leader tells it at once. |
 | A former machine "lost more trust than it must". | The simulator's fault: it took a vote in a stale view for proof that the machine had not been replaced. | Only a vote in the newest view is. |
 
-At 8a44d56, 1 of 30,000 fresh seeds failed. But **seed 62035843329564100, found earlier, still fails
-there**: under a partial partition the lead passes through one useless replica after another, each for
+At 8a44d56, 1 of 30,000 fresh seeds failed: in **56994084719433680** a replica does not catch up in
+10 s, and the cause is not yet known. **Seed 62035843329564100, found earlier, fails there too**:
+under a partial partition the lead passes through one useless replica after another, each for
 six timeouts of 240 to 540 ms, and 10 s are not enough. The bound stays. A leader should find out
 sooner that too few of its followers can reach a sequencer.
 

@@ -41,8 +41,8 @@ type connection struct {
 	overRateAt Instant
 	rejectedAt Instant // Zero unless it has been rejected, and never welcomed.
 	retryAt    Instant // Nothing is sent again before this.
-	// While nobody answers, only the oldest call is retried, at every sequencer. So an outage costs
-	// the same however many calls pile up.
+	// While nobody answers, datagrams go to every sequencer, and only the oldest call is retried. So
+	// an outage costs the same however many calls pile up.
 	probing bool
 	// Once welcomed, only these get a hello: behind a NAT, another's welcome may undo the one we need.
 	rejectedBy map[netip.AddrPort]bool
@@ -115,9 +115,9 @@ func (c *connection) begin(body string) *pending {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastCall++
-	now := Now()
+	now, delay := Now(), c.policy.firstDelay()
 	p := &pending{id: c.lastCall, message: encode[toSequencer](call{c.lastCall, body}),
-		answer: make(chan result, 1), firstDelay: c.policy.first, began: now, retryAt: now.Add(c.policy.first)}
+		answer: make(chan result, 1), firstDelay: delay, began: now, retryAt: now.Add(delay)}
 	c.calls = append(c.calls, p)
 	if !c.probing {
 		c.retryAt = least(c.retryAt, p.retryAt)

@@ -72,14 +72,14 @@ func (c *connection) onSaved(from netip.AddrPort, slot uint64, now Instant) {
 		c.startOver(from, now)
 	} else if c.probing {
 		// A stall is over. The answers to the other calls are probably just behind this one.
-		c.probing, c.retryAt = false, now.Add(c.policy.first)
+		c.probing, c.retryAt = false, now.Add(c.policy.firstDelay())
 		nudge(c.wake)
 	}
 }
 
 // startOver sends every call afresh to a sequencer that probably has none of them.
 func (c *connection) startOver(sequencer netip.AddrPort, now Instant) {
-	c.active, c.probing, c.retryAt = sequencer, false, now.Add(c.policy.first)
+	c.active, c.probing, c.retryAt = sequencer, false, now.Add(c.policy.firstDelay())
 	for _, p := range c.calls {
 		p.sent, p.retryAt, p.retriedAt = false, c.retryAt, 0
 	}

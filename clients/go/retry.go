@@ -9,7 +9,8 @@ const (
 	retryWindow   = 32
 	minFirstDelay = time.Millisecond // Go's timers are no finer.
 	maxFirstDelay = 500 * time.Millisecond
-	failoverDelay = 16 * time.Millisecond // While a new sequencer may appear at any moment.
+	maxCaution    = 12 * time.Millisecond
+	failoverDelay = 48 * time.Millisecond // While a new sequencer may appear at any moment.
 	outageDelay   = 90 * time.Millisecond // Then a fleet sends about as much as at its peak.
 )
 
@@ -18,11 +19,15 @@ const (
 type retryPolicy struct {
 	first   time.Duration
 	samples []time.Duration
+	// After a very late answer, and until the next, so that a fleet stops adding to a queue at once.
+	caution time.Duration
 }
+
+func (p *retryPolicy) firstDelay() time.Duration { return most(p.first, p.caution) }
 
 // later is the next delay for a call that was first sent so long ago. Jitter spreads a fleet out.
 func (p *retryPolicy) later(waited time.Duration) time.Duration {
-	delay := most(p.first, most(least(waited, failoverDelay), least(waited/4, outageDelay)))
+	delay := most(p.first, most(least(waited*3, failoverDelay), least(waited/4, outageDelay)))
 	return delay*3/4 + time.Duration(randomOpaque()%opaque(delay/2))
 }
 
@@ -32,6 +37,10 @@ func (p *retryPolicy) whenOverloaded(waited time.Duration) time.Duration {
 
 // record takes a call's time from first send to answer, and the first delay that it had.
 func (p *retryPolicy) record(latency, first time.Duration) {
+	// An answer so late was not merely lost once: there is a queue somewhere.
+	if p.caution = 0; latency > 4*p.first {
+		p.caution = least(latency, maxCaution)
+	}
 	// A stall catches all the calls in flight. Together they can do no more than double the delay.
 	if p.samples = append(p.samples, least(latency, 2*first)); len(p.samples) > retryWindow {
 		p.samples = p.samples[1:]
@@ -43,7 +52,7 @@ func (p *retryPolicy) record(latency, first time.Duration) {
 	if len(falling) >= retryWindow/2 {
 		aim = falling[1]
 	}
-	// Heavy loss fills the top of the window with retried calls, but leaves the median alone.
-	aim = least(aim, 5*falling[len(falling)/2])
+	// Heavy loss or a stall fills the top of the window with retried calls, but leaves the median alone.
+	aim = least(aim, 2*falling[len(falling)/2])
 	p.first = least(most(aim, minFirstDelay), maxFirstDelay)
 }

@@ -46,13 +46,13 @@ func (c *connection) advance() Instant {
 			continue
 		}
 		if len(messages)+len(p.message) > seal.MaxMessages {
-			c.send(c.active, messages)
+			c.send(messages)
 			messages = nil
 		}
 		messages, p.sent = append(messages, p.message...), true
 	}
 	if messages != nil {
-		c.send(c.active, messages)
+		c.send(messages)
 	}
 	return c.retryAt
 }
@@ -67,10 +67,8 @@ func (c *connection) giveUp(now Instant) {
 func (c *connection) retry(now Instant) {
 	oldest := c.calls[0]
 	if retriedInVain := oldest.retryAt <= now && oldest.retriedAt > c.lastHeard; retriedInVain || c.probing {
-		for _, to := range c.sequencers {
-			c.send(to, oldest.message)
-		}
 		c.probing, c.retryAt = true, now.Add(c.policy.later(now.Sub(oldest.began)))
+		c.send(oldest.message)
 		return
 	}
 	c.retryAt = never
@@ -82,8 +80,16 @@ func (c *connection) retry(now Instant) {
 	}
 }
 
+func (c *connection) send(messages []byte) {
+	for _, to := range c.sequencers {
+		if c.probing || to == c.active {
+			c.sendTo(to, messages)
+		}
+	}
+}
+
 // A datagram that cannot be sent is like one that is lost.
-func (c *connection) send(to netip.AddrPort, messages []byte) {
+func (c *connection) sendTo(to netip.AddrPort, messages []byte) {
 	if !c.channel.Welcomed() || c.rejectedBy[to] {
 		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Hello(), to)
 	}

@@ -50,8 +50,8 @@ class Connection:
         self._last_heard = self._over_rate_at = self._key_read_at = -math.inf
         self._retry_at = math.inf  # Nothing is sent again before this.
         self._alarm: asyncio.Handle | None = None
-        # While nobody answers, only the oldest call is retried, at every sequencer. So an outage
-        # costs the same however many calls pile up.
+        # While nobody answers, datagrams go to every sequencer, and only the oldest call is
+        # retried. So an outage costs the same however many calls pile up.
         self._probing = False
 
         family = socket.AF_INET6 if ":" in self._active[0] else socket.AF_INET
@@ -141,11 +141,11 @@ class Connection:
         for call in self._calls.values():
             if not call.sent:
                 if len(messages) + len(call.message) > MAX_MESSAGES:
-                    self._send(self._active, messages)
+                    self._send(messages)
                     messages = b""
                 messages, call.sent = messages + call.message, True
         if messages:
-            self._send(self._active, messages)
+            self._send(messages)
         self._advance_in(self._retry_at - now())
 
     def _reload_key(self) -> None:
@@ -158,9 +158,8 @@ class Connection:
     def _retry(self, at: float) -> None:
         oldest = next(iter(self._calls.values()))
         if self._probing or (oldest.retry_at <= at and oldest.retried_at > self._last_heard):
-            for sequencer in self._sequencers:
-                self._send(sequencer, oldest.message)
             self._probing, self._retry_at = True, at + self._policy.later(at - oldest.began)
+            self._send(oldest.message)
             return
         for call in self._calls.values():
             if call.retry_at <= at:
@@ -168,7 +167,11 @@ class Connection:
                 call.retry_at = at + self._policy.later(at - call.began)
         self._retry_at = min(call.retry_at for call in self._calls.values())
 
-    def _send(self, to: Address, messages: bytes) -> None:
+    def _send(self, messages: bytes) -> None:
+        for sequencer in self._sequencers if self._probing else [self._active]:
+            self._send_to(sequencer, messages)
+
+    def _send_to(self, to: Address, messages: bytes) -> None:
         with contextlib.suppress(OSError):  # Then it is like one that is lost.
             if not self._channel.welcomed or to in self._rejected_by:
                 self._socket.sendto(self._channel.hello(), to)

@@ -115,7 +115,7 @@ TEST(Connection, ItBacksOffFromAnOverloadedSequencer) {
   auto& ada = world.user();
   world.sequencers[0] = Mode::kOverloaded;
   const auto reply = ada.get("x");
-  world.run_for(12ms);
+  world.run_for(36ms);  // One wait of 48 ms, less a quarter.
   EXPECT_EQ(ada.datagrams, 1);
 
   world.sequencers = {Mode::kOverloaded, Mode::kActive};  // It was deposed, and does not know.
@@ -189,7 +189,7 @@ TEST(Retries, HeavyLossDoesNotTeachItToWaitEverLonger) {
   for (int i = 0; i < 1000; ++i) {
     policy.record(i % 4 == 0 ? policy.first_delay() + 1ms : 1ms, policy.first_delay());
   }
-  EXPECT_LE(policy.first_delay(), 5ms);
+  EXPECT_LE(policy.first_delay(), 2ms);
 }
 
 }  // namespace

@@ -49,7 +49,9 @@ CallId Connection::call(const leases::Request& request, Instant now, AnswerHandl
 }
 
 void Connection::cancel(CallId id) {
-  if (calls_.erase(id) > 0 && observer_ != nullptr) observer_->on_cancel(id);
+  if (calls_.erase(id) == 0) return;
+  if (id <= last_sent_) --calls_out_;
+  if (observer_ != nullptr) observer_->on_cancel(id);
 }
 
 void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
@@ -86,6 +88,7 @@ void Connection::start_over(SequencerIndex sequencer) {
   active_ = sequencer;
   probing_ = false;
   last_sent_ = {};
+  calls_out_ = 0;
   spoke_at_ = {};
   retry_at_ = kNever;
 }
@@ -100,6 +103,7 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
 
   const Call call = std::move(found->second);
   calls_.erase(found);
+  if (answer.call <= last_sent_) --calls_out_;
   if (call.sent()) policy_.record(now - call.began, call.first_delay);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   call.on_answer(std::move(*result), now);
@@ -152,9 +156,8 @@ Instant Connection::quiet_until() const {
 }
 
 void Connection::send_new(Packer& packer, Instant now) {
-  const CallId oldest = calls_.begin()->first;
-  for (auto next = calls_.upper_bound(last_sent_);
-       next != calls_.end() && lead(next->first, oldest) < kWindow; ++next) {
+  for (auto next = calls_.upper_bound(last_sent_); next != calls_.end() && calls_out_ < kWindow;
+       ++next, ++calls_out_) {
     Call& call = next->second;
     packer.add(call.message);
     last_sent_ = next->first;

@@ -42,9 +42,9 @@ class Connection {
  public:
   using AnswerHandler = std::function<void(leases::Result&&, Instant now)>;
 
-  // A call is not sent while one that is this many calls older has no answer. So what the service
-  // cannot take yet waits here, where waiting costs nothing.
-  static constexpr std::size_t kWindow = 2048;
+  // The most calls that are out at once. What the service cannot take yet waits here instead,
+  // where waiting costs nothing.
+  static constexpr std::size_t kWindow = 1024;
 
   Connection(Topology topology, Link& link, Entropy entropy, Observer* observer = nullptr);
   Connection(const Connection&) = delete;
@@ -106,6 +106,7 @@ class Connection {
   absl::btree_map<leases::Token, Timer*> waiters_;
   nopaxos::CallId last_call_;
   nopaxos::CallId last_sent_;
+  std::size_t calls_out_ = 0;  // Those in calls_ up to last_sent_.
   Instant retry_at_ = kNever;  // Nothing is sent again before this.
   Instant spoke_at_;           // Zero after news that calls for sending at once.
 

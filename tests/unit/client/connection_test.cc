@@ -141,7 +141,7 @@ TEST(Connection, WhileACallIsLongOverdueNewOnesShareDatagrams) {
   EXPECT_EQ(latency(world.await(ada.get("x"))), 1ms);
 }
 
-TEST(Connection, CallsBeyondItsWindowWaitForTheOldestAnswers) {
+TEST(Connection, CallsBeyondItsWindowWaitForAnswers) {
   World world;
   auto& ada = world.user();
   const Instant began = world.now;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/knob.h"
 #include "bench/load/actor.h"
 #include "bench/load/timing_wheel.h"
 #include "net/poller.h"
@@ -62,7 +63,7 @@ class Crowd {
   std::deque<Household> households_;
   std::vector<Household*> stirred_;
   TimingWheel<Alarm> alarms_;
-  net::Poller poller_;
+  net::Poller poller_{1us * KNOB("SG", 1000)};
   net::Inbox inbox_;
   Instant all_read_at_;  // What had arrived by then has been read.
 };

@@ -13,23 +13,22 @@ namespace tidelock::client {
 
 using nopaxos::CallId;
 
-// Joins messages for one sequencer into datagrams.
+// Joins messages into datagrams.
 class Connection::Packer {
  public:
-  Packer(Link& link, SequencerIndex to) : link_(link), to_(to) {}
+  explicit Packer(Connection& connection) : connection_(connection) {}
 
   void add(ByteView message) {
     if (datagram_.size() + message.size() > wire::kMaxMessage) flush();
     datagram_ += message;
   }
   void flush() {
-    if (!datagram_.empty()) link_.send(to_, datagram_);
+    if (!datagram_.empty()) connection_.send(datagram_);
     datagram_.clear();
   }
 
  private:
-  Link& link_;
-  SequencerIndex to_;
+  Connection& connection_;
   Bytes datagram_;
 };
 
@@ -135,7 +134,7 @@ Instant Connection::advance(Instant now) {
     return schedule_.next();
   }
 
-  Packer packer(link_, active_);
+  Packer packer(*this);
   if (retry_at_ <= now) retry(packer, now);
   for (auto next = calls_.upper_bound(last_sent_); next != calls_.end(); ++next) {
     packer.add(next->second.message);
@@ -163,9 +162,14 @@ void Connection::retry(Packer& packer, Instant now) {
 
 void Connection::probe(Instant now) {
   const Call& oldest = calls_.begin()->second;
-  for (SequencerIndex to = 0; to < topology_.sequencers; ++to) link_.send(to, oldest.message);
   probing_ = true;
+  send(oldest.message);
   retry_at_ = now + policy_.later_delay(now - oldest.began, entropy_());
+}
+
+void Connection::send(ByteView datagram) {
+  if (!probing_) return link_.send(active_, datagram);
+  for (SequencerIndex to = 0; to < topology_.sequencers; ++to) link_.send(to, datagram);
 }
 
 }  // namespace tidelock::client

@@ -85,6 +85,7 @@ class Connection {
 
   void retry(Packer& packer, Instant now);
   void probe(Instant now);
+  void send(ByteView datagram);
 
   Topology topology_;
   Link& link_;

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "client/retry_policy.h"
 
 #include <algorithm>
@@ -25,7 +26,7 @@ Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
 }  // namespace
 
 Duration RetryPolicy::later_delay(Duration waited, std::uint64_t random) const {
-  const Duration doubling = std::min(waited, kFailoverDelay);
+  const Duration doubling = std::min(waited * KNOB("BO", 2), Duration(1ms * KNOB("FD", 64)));
   const Duration creeping = std::min(waited / 4, kOutageDelay);
   return give_or_take_a_quarter(std::max({first_delay_, doubling, creeping}), random);
 }
@@ -55,7 +56,7 @@ void RetryPolicy::record(Duration latency, Duration first_delay) {
   const Duration aim =
       window.size() < kWindow / 2 ? highest + highest / std::ssize(window) : second;
   first_delay_ =
-      std::clamp(std::min(aim, median * kMaxTimesMedian), kMinFirstDelay, kMaxFirstDelay);
+      std::clamp(std::min(aim, median * KNOB("MM", 20) / 10), kMinFirstDelay, kMaxFirstDelay);
 }
 
 }  // namespace tidelock::client

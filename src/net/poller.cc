@@ -1,6 +1,8 @@
+#include "base/knob.h"
 #include "net/poller.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -33,7 +35,7 @@ int wait_on(int epoll, std::span<epoll_event> events, Duration timeout) {
 
 }  // namespace
 
-Poller::Poller() : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller") {}
+Poller::Poller(Duration spin) : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller"), spin_(spin), usual_wait_(spin) {}
 
 void Poller::watch(int fd, std::uint64_t token) {
   epoll_event event{.events = EPOLLIN, .data = {.u64 = token}};
@@ -45,6 +47,21 @@ void Poller::forget(int fd) {
 }
 
 std::span<const Ready> Poller::wait_for(Duration timeout) {
+  if (spin_ == 0ns || timeout <= 0ns) return poll(timeout);
+  const Instant began = now();
+  const Duration spin = usual_wait_ < spin_ / 2 ? std::min(spin_, timeout) : 0ns;
+  std::span<const Ready> ready;
+  Duration waited{};
+  for (; ready.empty() && waited < spin; waited = now() - began) {
+    if (KNOB("YIELD", 0)) ::sched_yield();
+    ready = poll(0ns);
+  }
+  if (ready.empty() && waited < timeout) ready = poll(timeout - waited);
+  usual_wait_ += (std::min(now() - began, 4 * spin_) - usual_wait_) / 16;
+  return ready;
+}
+
+std::span<const Ready> Poller::poll(Duration timeout) {
   sharpen_timers();
   const std::size_t count =
       std::max(0, wait_on(epoll_.get(), events_, std::clamp(timeout, 0ns, kLongestWait)));

@@ -22,7 +22,8 @@ class Poller {
  public:
   static constexpr std::size_t kMaxReady = 256;
 
-  Poller();
+  // While what it waits for keeps coming within `spin`, it does not sleep.
+  explicit Poller(Duration spin = {});
 
   // Reports `token` for as long as `fd` is readable, until it is closed or forgotten.
   void watch(int fd, std::uint64_t token = 0);
@@ -33,7 +34,11 @@ class Poller {
   std::span<const Ready> wait_until(Instant deadline);  // On the clock of now(), or kNever.
 
  private:
+  std::span<const Ready> poll(Duration timeout);
+
   Descriptor epoll_;
+  Duration spin_;
+  Duration usual_wait_;
   std::array<epoll_event, kMaxReady> events_{};
   std::array<Ready, kMaxReady> ready_{};
 };

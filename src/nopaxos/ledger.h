@@ -23,6 +23,7 @@ class Ledger {
   [[nodiscard]] bool installed() const;  // It has the starting log of the view that it promised.
 
   [[nodiscard]] Slot durable_end() const { return durable_.end; }
+  [[nodiscard]] bool writing() const { return !in_flight_.empty(); }
   [[nodiscard]] bool promise_is_durable() const;
   // The one condition for any vote: verified, and installed in the promised view, all on disk.
   [[nodiscard]] bool may_vote() const;

@@ -40,6 +40,10 @@ class Replica {
   // sooner after receive(), and whenever the journal or the snapshot store has made progress.
   Instant advance(Instant now);
 
+  // A follower can do little with a stamp until its last write is done. Its host may then leave
+  // messages waiting for a moment, and save a wake-up for each.
+  [[nodiscard]] bool waits_for_disk() const { return follower_ && normal() && ledger_.writing(); }
+
   // An operator's word that this replica's disk has forgotten nothing.
   void vouch();
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/knob.h"
 #include "base/time.h"
 #include "nopaxos/group.h"
 
@@ -18,7 +19,7 @@ struct Settings {
   unsigned asks_before_noop = 6;
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
-  Duration linger = 80us;         // Under load, the least time between two rounds of stamps.
+  Duration linger = 1us * KNOB("L", 120);         // Under load, the least time between two rounds of stamps.
   // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 4096;
@@ -27,7 +28,7 @@ struct Settings {
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
-  std::size_t snapshot_after_bytes = 256 << 20;  // Of log since the last snapshot.
+  std::size_t snapshot_after_bytes = KNOB("SNAP", 256) << 20;  // Of log since the last snapshot.
   std::size_t log_tail_bytes = 64 << 20;         // Kept behind a snapshot, for short absences.
   std::uint64_t catch_up_bytes_per_second = 80 << 20;
 

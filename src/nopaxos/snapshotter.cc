@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "nopaxos/snapshotter.h"
 
 namespace tidelock::nopaxos {
@@ -27,6 +28,7 @@ void Snapshotter::advance(bool yield) {
   }
   if (stage_ == Stage::kPublishing && !snapshots_.publishing()) {
     ledger_.note_snapshot(draft_);
+  Trace::say("r", context_.self, "DONE", 0);
     context_.events.count(Event::kSnapshotTaken);
     stage_ = Stage::kIdle;
     draw_threshold();
@@ -55,6 +57,7 @@ bool Snapshotter::is_due() const {
 void Snapshotter::begin() {
   draft_ = ledger_.log().prefix(executor_.executed());
   snapshots_.begin(draft_);
+  Trace::say("r", context_.self, "SNAP", 0);
   machine_.begin_snapshot();
   stage_ = Stage::kWriting;
   hurried_ = false;

@@ -1,3 +1,5 @@
+#include "base/trace.h"
+#include "base/knob.h"
 #include "server/door_thread.h"
 
 #include <pthread.h>
@@ -16,8 +18,11 @@ DoorThread::DoorThread(const Setup& setup, std::size_t number, net::UdpSocket so
       keys_(setup.keys),
       door_(keys_.key(), throttle, *this) {
   socket_.enlarge_buffers();
+  int rb = KNOB("RB", 512) << 10;
+  ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUFFORCE, &rb, sizeof rb);
   poller_.watch(socket_.fd(), kClients);
   poller_.watch(bell_.waker().fd(), kBell);
+  napper_.watch(bell_.waker().fd(), kBell);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -28,12 +33,15 @@ DoorThread::~DoorThread() {
 
 void DoorThread::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "door");
+  Trace trace{station_ % 2 ? "D" : "d", socket_.fd()};
   while (!stop.stop_requested()) {
+    trace.turn();
     wait();
     now_ = net::now();
     if (keys_.poll(now_)) door_.rekey(keys_.key());
     letters_.read([&](const ToDoor& letter) { door_.from_core(letter, now_); });
     intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
+      usual_gap_ += (std::min<Duration>(now - std::exchange(heard_at_, now), 2ms) - usual_gap_) / 32;
       door_.from_client(datagram, now);
     });
     requests_.post();
@@ -52,7 +60,9 @@ void DoorThread::run(const std::stop_token& stop) {
 void DoorThread::wait() {
   bell_.listen();
   if (!letters_.has_letters()) {
-    for (const auto ready :
+    const Duration nap = 1us * KNOB("NAP", 0);
+    const bool busy = usual_gap_ < nap && now_ - heard_at_ < 4 * nap;
+    for (const auto ready : busy ? napper_.wait_until(now_ + nap) :
          poller_.wait_until(std::min(intake_.deadline(), way_out_.next_release()))) {
       if (ready.token == kBell) bell_.waker().clear();
     }

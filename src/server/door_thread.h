@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/knob.h"
 #include "net/outbox.h"
 #include "server/door.h"
 #include "server/intake.h"
@@ -33,7 +34,10 @@ class DoorThread final : Door::Outlet {
 
   const net::Station station_;
   net::UdpSocket socket_;
-  net::Poller poller_;
+  net::Poller napper_;
+  Duration usual_gap_ = 2ms;
+  Instant heard_at_;
+  net::Poller poller_{1us * KNOB("SD", 300)};
   Bell bell_;
   Mailbox<nopaxos::Request> requests_;
   Mailbox<ToDoor> letters_{bell_};

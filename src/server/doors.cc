@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "server/doors.h"
 
 #include <algorithm>
@@ -14,6 +15,7 @@ constexpr std::size_t kMostDoorsByDefault = 8;
 
 std::size_t door_count(const config::Config& config) {
   if (config.doors > 0) return config.doors;
+  if (KNOB("D", 0)) return KNOB("D", 0);
   return std::clamp<std::size_t>(std::thread::hardware_concurrency() / kCoresPerDoor, 1,
                                  kMostDoorsByDefault);
 }

@@ -1,5 +1,8 @@
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
+
+#include "base/trace.h"
+#include "base/knob.h"
 #include "leases/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"
@@ -39,6 +42,7 @@ class ReplicaServer final : PeerPort::Listener {
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
     if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
     if (!storage_.doubt().empty()) log::warn("disk in doubt", {{"why", storage_.doubt()}});
+    napper_.watch(disk_.progress().fd(), kDisk);
   }
 
   [[noreturn]] void run() {
@@ -50,6 +54,8 @@ class ReplicaServer final : PeerPort::Listener {
       const Instant now = net::now();
       next = replica_.advance(now);
       port_.flush();
+      trace_.turn();
+      if (KNOB("TR",0)) { auto s = replica_.status(); trace_.high("exec", lead(s.end, s.executed), 200); trace_.high("disk", lead(s.end, s.durable), 200); }
       log_.observe(now, [&] { return describe(replica_.status()); });
     }
   }
@@ -58,7 +64,8 @@ class ReplicaServer final : PeerPort::Listener {
   enum Token : std::uint8_t { kPeers, kDisk };
 
   void wait_until(Instant deadline) {
-    for (const net::Ready ready : poller_.wait_until(deadline)) {
+    const bool nap = KNOB("RN", 1) && replica_.waits_for_disk();
+    for (const net::Ready ready : nap ? napper_.wait_until(std::min(deadline, net::now() + 1ms)) : poller_.wait_until(deadline)) {
       if (ready.token == kDisk) disk_.progress().clear();
       if (!ready.error) continue;
       while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
@@ -82,7 +89,9 @@ class ReplicaServer final : PeerPort::Listener {
 
   const Setup& setup_;
   const storage::Owner owner_;
-  net::Poller poller_;
+  Trace trace_{"r", setup_.self().index};
+  net::Poller napper_;
+  net::Poller poller_{1us * KNOB("SR", 0)};
   PeerPort port_;
   storage::PosixDisk disk_;
   storage::Storage storage_;

@@ -2,6 +2,8 @@
 // clients costs several times as much, and is spread over the doors.
 #include <map>
 
+#include "base/trace.h"
+#include "base/knob.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/sequencer.h"
@@ -36,6 +38,8 @@ class SequencerServer final : PeerPort::Listener {
     Instant next = net::now();
     for (bool busy = false;;) {
       wait_until(std::min(next, port_.deadline()), busy);
+      if (busy) trace_.turn(); else trace_.last = 0;
+      if (KNOB("TR",0)) trace_.high("fly", sequencer_.status().requests_in_flight, 2500);
       port_.drain(*this);
       busy = doors_.pass_requests_to(sequencer_);
       const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
@@ -97,7 +101,8 @@ class SequencerServer final : PeerPort::Listener {
   }
 
   const Setup& setup_;
-  net::Poller poller_;
+  Trace trace_{"c", 0};
+  net::Poller poller_{1us * KNOB("SC", 300)};
   Bell bell_;
   PeerPort port_;
   Nameplate nameplate_;

@@ -60,13 +60,27 @@ if(TIDELOCK_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)
 
-  # Makes the current folder's *_test.cc files the program NAME_test.
+  # A test of a real cluster runs eight servers. With one such test on every core, a killed process
+  # can wait longer for its turn to die than `tidelock run` allows it.
+  set(cores_for_a_cluster 4)
+
+  # Makes the current folder's *_test.cc files the program NAME_test. With CLUSTERS, its tests run
+  # the real program, whose path is TIDELOCK_PROGRAM.
   function(tidelock_test name)
+    cmake_parse_arguments(PARSE_ARGV 1 with CLUSTERS "" "")
     file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
     add_executable(${name}_test ${sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-    target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
+    target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main
+                                               ${with_UNPARSED_ARGUMENTS})
+    set(cores 1)
+    if(with_CLUSTERS)
+      set(cores ${cores_for_a_cluster})
+      add_dependencies(${name}_test tidelock)
+      target_compile_definitions(${name}_test PRIVATE TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>")
+    endif()
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES LABELS ${name} PROCESSORS ${cores})
   endfunction()
 
   tidelock_folders(tests/* tests/unit/*)

@@ -8,6 +8,4 @@ target_link_libraries(tidelock-audit PRIVATE tidelock_api tidelock_server CLI11:
                                              nlohmann_json::nlohmann_json)
 add_dependencies(tidelock-audit tidelock)
 
-tidelock_test(audit tidelock_api tidelock_server)
-add_dependencies(audit_test tidelock)
-target_compile_definitions(audit_test PRIVATE TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>")
+tidelock_test(audit CLUSTERS tidelock_api tidelock_server)

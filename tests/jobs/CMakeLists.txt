@@ -1,6 +1,6 @@
-tidelock_test(jobs tidelock_api tidelock_server)
-add_dependencies(jobs_test tidelock tidelock_archive gang fenced_store)
+tidelock_test(jobs CLUSTERS tidelock_api tidelock_server)
+add_dependencies(jobs_test tidelock_archive gang fenced_store)
 target_compile_definitions(jobs_test PRIVATE
-  TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>" CMAKE="${CMAKE_COMMAND}" CXX="${CMAKE_CXX_COMPILER}"
+  CMAKE="${CMAKE_COMMAND}" CXX="${CMAKE_CXX_COMPILER}"
   BUILD="${PROJECT_BINARY_DIR}" EXAMPLES="${PROJECT_SOURCE_DIR}/examples"
   CXX_FLAGS="$<$<BOOL:${TIDELOCK_SANITIZE}>:-fsanitize=address$<COMMA>undefined>")

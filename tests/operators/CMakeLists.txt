@@ -3,5 +3,6 @@ foreach(subject access mistakes page prometheus status)
   add_test(NAME operators.${subject} COMMAND /usr/bin/python3 -B -m unittest ${subject}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(operators.${subject} PROPERTIES LABELS operators
+                       PROCESSORS ${cores_for_a_cluster}
                        ENVIRONMENT TIDELOCK_PROGRAM=$<TARGET_FILE:tidelock>)
 endforeach()

@@ -6,3 +6,4 @@ add_executable(tidelock-sim main.cc)
 target_link_libraries(tidelock-sim PRIVATE tidelock_sim CLI11::CLI11)
 
 tidelock_test(sim tidelock_sim)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/sweep.cmake)

@@ -41,7 +41,7 @@ test-fuzz:
 
 test-spec:
 	@tools/install build test
-	@spec/check
+	@spec/check --jobs $(shell nproc)
 
 test-audit: audit-programs
 	@tests/audit/run build 2

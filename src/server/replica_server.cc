@@ -114,8 +114,6 @@ class ReplicaServer final : PeerPort::Listener {
 
 }  // namespace
 
-void run_replica(const Setup& setup) {
-  ReplicaServer(setup).run();
-}
+void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
 
 }  // namespace tidelock::server

@@ -18,6 +18,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [background-writes](background-writes.md): keeping new segments and snapshots out of the journal's way.
 - [lease-tables](lease-tables.md): storing 1.4 million leases without a pause.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
+- [separate-machines](separate-machines.md): eleven machines, what limits one group, and a collapse that is still open.
 
 ## Failures and maintenance
 

@@ -98,9 +98,13 @@ void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
   start_ = {.view = view_, .roster = roster_, .generations = best.generations};
   // If another view has come between, it may have admitted these, or their successors.
   if (best.last_normal != own_log.last_normal) return;
-  start_->newcomers = newcomers_;
   context_.for_each_peer([&](ReplicaIndex peer) {
-    if (newcomers_[peer] != Incarnation{}) ++start_->generations[peer];
+    if (newcomers_[peer] == Incarnation{}) return;
+    // The newcomer is gone if another answers in its place, which may be a verified former machine.
+    const std::optional<Promiser>& promiser = promisers_[peer];
+    if (promiser && promiser->promise.incarnation != newcomers_[peer]) return;
+    start_->newcomers[peer] = newcomers_[peer];
+    ++start_->generations[peer];
   });
 }
 

@@ -125,6 +125,8 @@ bool Leader::supports(ReplicaIndex peer) const {
 
 bool Leader::awaits_verification(ReplicaIndex peer) const {
   const SyncReply& reply = peers_[peer].reply;
+  // A delayed report from a former self must not cost a supporter its generation.
+  if (reply.sync_sent_at < peers_[peer].answered_sync) return false;
   return reply.promised == start_.view && reply.normal && !supports(peer) &&
          lead(ledger_.sync_point(), reply.end) < kCaughtUpWithin;
 }

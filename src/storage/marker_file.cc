@@ -69,9 +69,11 @@ MarkerFile::MarkerFile(const std::filesystem::path& directory, const Owner& owne
                               owner.replica, ::geteuid());
   bool held_by_another = false;
   try {
-    file_ = open_trusted(path);
-    held_by_another = ::flock(file_.get(), LOCK_EX | LOCK_NB) != 0;
-    if (!held_by_another) map();
+    lock_ = open_trusted(path);
+    held_by_another = ::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0;
+    // Opened again, since a mapping keeps the lock of its descriptor, and a dead process's mappings
+    // last for as long as anyone, such as `ps`, is looking at its memory.
+    if (!held_by_another) map(open_trusted(path));
   } catch (const Error& error) {
     problem_ = fmt::format("the marker {} is not used, so every restart will be like a reboot: {}",
                            path.string(), error.what());
@@ -85,12 +87,12 @@ MarkerFile::~MarkerFile() {
   if (contents_ != nullptr) ::munmap(contents_, sizeof(Contents));
 }
 
-void MarkerFile::map() {
+void MarkerFile::map(const net::Descriptor& file) {
   const std::uint64_t boot = this_boot();
   // Allocating it now turns a full tmpfs into an error, and not into a signal later.
-  net::require(::fallocate(file_.get(), 0, 0, sizeof(Contents)), "allocate it");
+  net::require(::fallocate(file.get(), 0, 0, sizeof(Contents)), "allocate it");
   void* mapped =
-      ::mmap(nullptr, sizeof(Contents), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+      ::mmap(nullptr, sizeof(Contents), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (mapped == MAP_FAILED) throw Error("cannot map it: {}", net::last_error());
   contents_ = static_cast<Contents*>(mapped);
   if (contents_->boot != boot) {

@@ -27,9 +27,9 @@ class MarkerFile {
  private:
   struct Contents;
 
-  void map();
+  void map(const net::Descriptor& file);
 
-  net::Descriptor file_;
+  net::Descriptor lock_;
   Contents* contents_ = nullptr;
   std::string problem_;
 };

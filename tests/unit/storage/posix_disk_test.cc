@@ -89,6 +89,21 @@ TEST_F(RealDisk, IsForOneProcessAtATime) {
   EXPECT_THAT([&] { PosixDisk{options}; }, fails_saying("already running"));
 }
 
+TEST_F(RealDisk, StartsWhileTheMemoryOfADeadPredecessorLingers) {
+  restart();
+  const pid_t memory = ::fork();
+  if (memory == 0) {
+    ::closefrom(0);
+    ::_exit(::raise(SIGSTOP));
+  }
+  ::waitpid(memory, nullptr, WUNTRACED);
+  stop();
+  fs::remove_all(options.directory);  // Or its lock would make the successor wait.
+  EXPECT_NO_THROW(restart());
+  ::kill(memory, SIGKILL);
+  ::waitpid(memory, nullptr, 0);
+}
+
 TEST_F(RealDisk, ADeletedDirectoryIsLost) {
   fs::remove_all(options.directory);
   EXPECT_EQ(restart(), Trust::kLost);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/check.h"
 #include "base/entropy.h"
 #include "nopaxos/agenda.h"
 #include "nopaxos/events.h"
@@ -40,6 +41,7 @@ struct Context {
   // Whom to ask for bulk data at the given attempt: each peer in turn, the busy leader last.
   [[nodiscard]] ReplicaIndex donor(unsigned attempt, ReplicaIndex leader) const {
     const unsigned size = settings.group.replicas;
+    check(size > 1, "only a replica with peers asks one");
     const unsigned own_place = (self + size - leader - 1) % size;
     const unsigned place = attempt % (size - 1);
     return static_cast<ReplicaIndex>((leader + 1 + place + (place >= own_place ? 1 : 0)) % size);

@@ -15,7 +15,8 @@ const LoggedEntry* Log::find(Slot slot) const {
 
 const Prefix& Log::prefix(Slot slot) const {
   check(slot >= trimmed() && slot <= end(), "the log covers the slot");
-  return slot == trimmed() ? base_ : find(slot)->prefix;
+  const LoggedEntry* logged = find(slot);
+  return logged != nullptr ? logged->prefix : base_;
 }
 
 bool Log::holds(Mark mark) const {

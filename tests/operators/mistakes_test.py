@@ -1,5 +1,6 @@
 """Each mistake gets a short error that says what to do, and changes nothing."""
 
+import re
 import socket
 
 from running import Configured, eventually, get
@@ -13,7 +14,8 @@ class Mistakes(Configured):
     def refused(self, words, exit_code, *expected):
         before = self.files()
         ran = self.tidelock(*words.split())
-        said = ran.stdout + ran.stderr
+        # Unless it runs as root, a server may also warn of the kernel's settings.
+        said = re.sub(r".*event=.socket buffers are small.*\n", "", ran.stdout + ran.stderr)
         self.assertEqual(ran.returncode, exit_code, said)
         self.assertLessEqual(len(said.splitlines()), 3, said)
         self.assertLess(len(said), 300, said)

@@ -20,6 +20,16 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
 - [separate-machines](separate-machines.md): eleven machines, what limits one group, and a collapse that is still open.
 
+## Rival designs, built and measured
+
+- [alternatives](alternatives.md): where they are in the history, the method, and the noise.
+- [direct-replies](direct-replies.md): replies straight from the replicas, as in the paper.
+- [gap-repair](gap-repair.md): asking, copies, parity, and the paper's stop-and-wait.
+- [no-op-storm](no-op-storm.md): 2,700 stamps a second that nobody can recover.
+- [vote-before-sync](vote-before-sync.md): what waiting for the disk costs.
+- [io-uring-and-offload](io-uring-and-offload.md): the doors' system calls.
+- [doors-linger-multicast](doors-linger-multicast.md): threads, batching and copies.
+
 ## Failures and maintenance
 
 - [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.

@@ -1,4 +1,5 @@
 #include "nopaxos/stamper.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 
@@ -40,7 +41,14 @@ void Stamper::answer(Node to, const GapRequest& request) {
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
   const auto rest = [&] { return queue_.empty() ? settings_.tick_interval : settings_.linger; };
-  if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
+  Instant due = stamped_at_ + rest();
+  if (ALTERNATIVE("TICK", 0) && !queue_.empty()) {
+    // Requests wait for the next multiple of the linger, however idle the sequencer is.
+    if (tick_at_ == kNever) tick_at_ = now + settings_.linger - (now - began_at_) % settings_.linger;
+    due = tick_at_;
+  }
+  if (may_stamp(now) && agenda.reached(due)) {
+    tick_at_ = kNever;
     int stamps = 0;
     do {
       stamp(now, events);

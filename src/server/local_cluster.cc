@@ -1,4 +1,5 @@
 #include "server/local_cluster.h"
+#include "base/alternative.h"
 
 #include <csignal>
 #include <fstream>
@@ -40,6 +41,11 @@ config::Config LocalCluster::scratch_config(const config::Path& folder) {
   const auto octet = [] { return 1 + net::system_entropy() % 254; };
   config::Config config = config::on_one_machine(
       folder, net::Address::resolve(fmt::format("127.{}.{}.{}:7400", octet(), octet(), octet())));
+  if (ALTERNATIVE("MULTICAST", 0)) {
+    config.multicast = net::Address::resolve(fmt::format("239.255.{}.{}:7399", octet(), octet()));
+  }
+  config.doors = ALTERNATIVE("DOORS", 0);
+  if (ALTERNATIVE("LINGER", -1) >= 0) config.protocol.linger = 1us * ALTERNATIVE("LINGER", -1);
   for (config::Replica& replica : config.replicas) {
     replica.marker_directory =
         fmt::format("{}{}-{}", kScratchMarkers, config.cluster_id, replica.address.port());

@@ -8,6 +8,8 @@
 
 namespace tidelock::nopaxos {
 
+inline bool weather_is_bad = false;  // Only then are stamps lost for good: not during a preload.
+
 // Timeouts and bounds. None of them affects safety, so the simulator draws them from its seed.
 struct Settings {
   Group group;

@@ -10,6 +10,13 @@ namespace {
 
 constexpr int kStampsPerRound = 32;
 
+bool is_lost_for_good(Slot slot) {
+  if (!weather_is_bad) return false;
+  std::uint64_t hash = slot.value * 0x9e3779b97f4a7c15;
+  hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
+  return static_cast<int>((hash >> 32) % 100) < ALTERNATIVE("LOSE_PERCENT", 0);
+}
+
 }  // namespace
 
 Stamper::Stamper(const Settings& settings, const Session& session, Network& network,
@@ -33,7 +40,7 @@ void Stamper::answer(Node to, const GapRequest& request) {
   for_each_item(request.slots, [&](std::uint64_t number) {
     const Slot slot{number};
     const std::uint64_t age = lead(relay_.stamped(), slot);
-    if (slot > relay_.stamped() || age >= recent_.size()) return;
+    if (slot > relay_.stamped() || age >= recent_.size() || is_lost_for_good(slot)) return;
     network_.send(to, Stamp{session_, slot, {}, recent_[recent_.size() - 1 - age]});
   });
 }
@@ -84,7 +91,9 @@ void Stamper::stamp(Instant now, Events& events) {
   const RequestQueue::Pack pack = queue_.pop();
   Bytes batch = wire::encode(BatchHeader{now - began_at_}) + pack.requests;
   relay_.open(pack.count, now);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch});
+  if (!is_lost_for_good(relay_.stamped())) {
+    network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch});
+  }
   events.count(Event::kRequestStamped, pack.count);
 
   recent_.push_back(std::move(batch));

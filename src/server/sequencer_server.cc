@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/clock.h"
+#include "base/alternative.h"
 #include "net/entropy.h"
 #include "nopaxos/sequencer.h"
 #include "server/change_log.h"
@@ -42,6 +43,9 @@ class SequencerServer final : PeerPort::Listener {
       busy = doors_.pass_requests_to(sequencer_);
       const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
+      if (ALTERNATIVE("LOSE_PERCENT", 0) && setup_.board) {
+        nopaxos::weather_is_bad = setup_.board->weather().loss_percent > 0;
+      }
       next = sequencer_.advance(now);
       port_.flush();
       heap_.keep_ahead(now);

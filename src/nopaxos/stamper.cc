@@ -27,7 +27,9 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       began_at_(now),
       relay_(settings, session, courier),
       stamped_at_(now - settings.tick_interval),
-      spoke_at_(now) {}
+      spoke_at_(now) {
+  covered_ = session.opened_at;
+}
 
 bool Stamper::submit(const Request& request) {
   if (queue_.bytes() >= settings_.max_queued_bytes) return false;
@@ -56,6 +58,11 @@ void Stamper::advance(Agenda& agenda, Events& events) {
   }
   if (may_stamp(now) && agenda.reached(due)) {
     tick_at_ = kNever;
+    for (; ALTERNATIVE("COPIES", 0) && covered_ < relay_.stamped(); ++covered_) {
+      const std::uint64_t age = lead(relay_.stamped(), covered_.next());
+      if (is_lost_for_good(covered_.next())) continue;
+      network_.multicast(Stamp{session_, covered_.next(), {}, recent_[recent_.size() - 1 - age]});
+    }
     int stamps = 0;
     do {
       stamp(now, events);

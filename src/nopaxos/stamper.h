@@ -35,6 +35,7 @@ class Stamper {
   std::deque<Bytes> recent_;  // The batches up to the last one stamped.
   Instant stamped_at_;
   Instant spoke_at_;
+  Slot covered_;  // By a copy or by parity.
   Instant tick_at_ = kNever;
   unsigned heartbeats_since_stamp_ = 0;
 };

@@ -1,4 +1,5 @@
 #include "server/peer_port.h"
+#include "base/alternative.h"
 
 #include "base/check.h"
 #include "net/clock.h"
@@ -117,6 +118,11 @@ ByteView PeerPort::frame(const nopaxos::Message& message) {
   wire::put(framed_, setup_.charter);
   wire::put(framed_, message);
   check(framed_.size() <= sizeof(Charter) + wire::kMaxMessage, "a message fits a datagram");
+  // Padded, a copy rides in the same train as the stamps after it.
+  const auto* stamp = std::get_if<nopaxos::Stamp>(&message);
+  if (ALTERNATIVE("COPIES", 0) && stamp && stamp->saved == nopaxos::Slot{}) {
+    framed_.resize(seal::PeerChannel::kFullPlain);
+  }
   if (framed_.size() >= kPaddedFrom) framed_.resize(seal::PeerChannel::kFullPlain);
   return framed_;
 }

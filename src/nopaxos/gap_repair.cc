@@ -42,6 +42,29 @@ void GapRepair::add(Node from, const Stamp& stamp) {
   }
 }
 
+void GapRepair::mend(Node from, const Parity& parity) {
+  note_stamped(parity.session, parity.first + (parity.count - 1));
+  if (parity.session != session_ || !in_session()) return;
+  std::optional<Slot> missing;
+  std::vector<const Bytes*> others;
+  for (Slot slot = parity.first; slot < parity.first + parity.count; ++slot) {
+    if (slot <= log_.end()) {
+      const LoggedEntry* logged = log_.find(slot);
+      const auto* stamped = logged ? std::get_if<Stamped>(&logged->entry) : nullptr;
+      if (stamped == nullptr) return;
+      others.push_back(&stamped->batch);
+    } else if (const auto waiting = buffer_.find(slot); waiting != buffer_.end()) {
+      others.push_back(&waiting->second);
+    } else if (std::exchange(missing, slot)) {
+      return;
+    }
+  }
+  if (!missing) return;
+  Parity rest = parity;
+  for (const Bytes* batch : others) rest.mix(*batch);
+  add(from, Stamp{session_, *missing, {}, ByteView(rest.bytes).substr(0, rest.length)});
+}
+
 std::optional<Bytes> GapRepair::take_next() {
   if (!in_session()) return std::nullopt;
   while (!buffer_.empty() && buffer_.begin()->first <= log_.end()) remove(buffer_.begin());

@@ -17,6 +17,7 @@ class GapRepair {
   GapRepair(Context& context, const Log& log);
 
   void add(Node from, const Stamp& stamp);
+  void mend(Node from, const Parity& parity);
   // The session is known to have stamped every slot up to `slot`.
   void note_stamped(SessionNumber session, Slot slot);
 

@@ -206,10 +206,33 @@ struct Chunk {
   ByteView bytes;
 };
 
+// The XOR of the batches of `count` slots from `first` on, and of their lengths.
+struct Parity {
+  SessionNumber session;
+  Slot first;
+  std::uint16_t count = 0;
+  std::uint16_t length = 0;
+  Bytes bytes;
+
+  void mix(ByteView batch) {
+    length ^= batch.size();
+    if (bytes.size() < batch.size()) bytes.resize(batch.size());
+    char* __restrict mixed = bytes.data();
+    std::size_t i = 0;
+    for (std::uint64_t a = 0, b = 0; i + 8 <= batch.size(); i += 8) {
+      __builtin_memcpy(&a, mixed + i, 8);
+      __builtin_memcpy(&b, batch.data() + i, 8);
+      a ^= b;
+      __builtin_memcpy(mixed + i, &a, 8);
+    }
+    for (; i < batch.size(); ++i) mixed[i] ^= batch[i];
+  }
+};
+
 using Message =
     std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding>;
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Parity>;
 
 }  // namespace tidelock::nopaxos

@@ -37,6 +37,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
         gaps_.add(from, stamp);
         if (stamp.saved != Slot{}) sequencer_.heard(heartbeat_in(stamp));
       },
+      [&](const Parity& parity) { gaps_.mend(from, parity); },
       [&](const Heartbeat& heartbeat) { on_heartbeat(from, heartbeat); },
       [&](const ResultsRequest& request) {
         if (leader_) executor_.answer(request);

@@ -67,6 +67,13 @@ void Stamper::advance(Agenda& agenda, Events& events) {
     do {
       stamp(now, events);
     } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now));
+    while (ALTERNATIVE("PARITY", 0) && covered_ < relay_.stamped()) {
+      Parity parity{session_, covered_.next()};
+      for (; covered_ < relay_.stamped() && parity.count < 4; ++parity.count) {
+        parity.mix(recent_[recent_.size() - 1 - lead(relay_.stamped(), ++covered_)]);
+      }
+      network_.multicast(std::move(parity));
+    }
     if (agenda.reached(now + rest())) agenda.continue_at_once();
   }
   if (agenda.reached(spoke_at_ + heartbeat_interval())) {

@@ -123,6 +123,9 @@ ByteView PeerPort::frame(const nopaxos::Message& message) {
   if (ALTERNATIVE("COPIES", 0) && stamp && stamp->saved == nopaxos::Slot{}) {
     framed_.resize(seal::PeerChannel::kFullPlain);
   }
+  if (ALTERNATIVE("PARITY", 0) && stamp && stamp->saved != nopaxos::Slot{}) {
+    framed_.resize(seal::PeerChannel::kFullPlain);
+  }
   if (framed_.size() >= kPaddedFrom) framed_.resize(seal::PeerChannel::kFullPlain);
   return framed_;
 }

@@ -1,4 +1,5 @@
 #include "nopaxos/follower.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 
@@ -27,6 +28,7 @@ void Follower::receive(const GapCommit& commit) {
       coming_noops_.push_back(slot);
     }
   }
+  if (ALTERNATIVE("STOP_AND_WAIT", 0)) report(ledger_.view().leader);
 }
 
 void Follower::receive(const Sync& sync) {

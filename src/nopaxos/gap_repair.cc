@@ -1,4 +1,5 @@
 #include "nopaxos/gap_repair.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 
@@ -81,14 +82,18 @@ void GapRepair::ask(ReplicaIndex leader) {
   if (!in_session()) return;
   const bool leading = leader == context_.self;
   const auto have = [&](std::uint64_t slot) { return buffer_.contains(Slot{slot}); };
+  const Slot last =
+      ALTERNATIVE("STOP_AND_WAIT", 0) ? std::min(horizon_, log_.end().next()) : horizon_;
   for (auto& [attempt, slots] :
-       asks_.due(log_.end().next().value, horizon_.value, have, context_.agenda)) {
+       asks_.due(log_.end().next().value, last.value, have, context_.agenda)) {
     if (attempt == 0) {
       context_.events.count(leading ? Event::kLeaderGap : Event::kFollowerGap, count_items(slots));
     }
     const bool recent = lead(horizon_, Slot{slots.front().first}) < kRecentSlots;
     const Message request = GapRequest{session_, std::move(slots)};
-    if (recent || leading) {
+    if (ALTERNATIVE("STOP_AND_WAIT", 0) == 2) {
+      leading ? context_.broadcast(request) : context_.send(leader, request);
+    } else if (recent || leading || ALTERNATIVE("STOP_AND_WAIT", 0)) {
       context_.network.send(sequencer_node(log_.session().sequencer_index), request);
       if (attempt > 0) context_.broadcast(request);
     } else {

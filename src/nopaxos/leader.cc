@@ -1,4 +1,5 @@
 #include "nopaxos/leader.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 #include <functional>
@@ -54,6 +55,7 @@ void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
 void Leader::extend_log() {
   const Slot last_noop = ledger_.log().tip().last_noop;
   while (true) {
+    if (ALTERNATIVE("STOP_AND_WAIT", 0) && awaits_noop()) break;
     if (std::optional<Bytes> batch = gaps_.take_next()) {
       ledger_.append(Stamped{std::move(*batch)});
     } else if (gaps_.next_is_hopeless()) {
@@ -120,6 +122,17 @@ std::size_t Leader::count_peers(auto counts) const {
   std::size_t count = 0;
   context_.for_each_peer([&](ReplicaIndex peer) { count += counts(peer, peers_[peer]) ? 1 : 0; });
   return count;
+}
+
+bool Leader::awaits_noop() {
+  const Slot noop = ledger_.log().tip().last_noop;
+  const std::size_t have =
+      count_peers([&](ReplicaIndex, const Peer& peer) { return peer.reply.last_noop >= noop; });
+  if (have + 1 >= context_.settings.group.majority()) return false;
+  if (context_.agenda.every(context_.settings.min_retry, noop_again_at_)) {
+    context_.for_each_peer([&](ReplicaIndex peer) { send_noops(peer); });
+  }
+  return true;
 }
 
 bool Leader::upheld() const {

@@ -47,6 +47,7 @@ class Leader {
   void send_noops(ReplicaIndex peer) const;
   void send_sync(ReplicaIndex peer) const;
   void advance_sync_point();
+  [[nodiscard]] bool awaits_noop();
 
   Context& context_;
   Ledger& ledger_;
@@ -55,6 +56,7 @@ class Leader {
   Instant started_at_;
   std::array<Peer, kMaxReplicas> peers_{};
   Instant heartbeat_at_;
+  Instant noop_again_at_;
   Slot end_at_last_sync_;
 };
 

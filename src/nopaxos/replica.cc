@@ -1,4 +1,5 @@
 #include "nopaxos/replica.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 
@@ -64,10 +65,15 @@ Instant Replica::advance(Instant now) {
   // The disk is the slowest step, so it starts before the leader executes.
   if (normal()) extend_log();
   ledger_.write();
-  if (normal()) voter_.advance(sequencer_.saved());
+  const bool vote_early = ALTERNATIVE("VOTE_BEFORE_SYNC", 0);
+  if (normal() && !vote_early) voter_.advance(sequencer_.saved(), ledger_.durable_end());
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   executor_.advance(leader_.has_value());
+  if (normal() && vote_early) {
+    const Slot end = ledger_.log().end();
+    voter_.advance(sequencer_.saved(), leader_ ? std::min(end, executor_.executed()) : end);
+  }
 
   return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
 }

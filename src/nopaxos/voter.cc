@@ -14,9 +14,8 @@ Slot back_from(Slot slot, std::uint64_t steps) {
 
 }  // namespace
 
-void Voter::advance(Slot saved) {
+void Voter::advance(Slot saved, Slot last) {
   const Log& log = ledger_.log();
-  const Slot last = ledger_.durable_end();
   if (!ledger_.may_vote() || last < log.trimmed()) return;
   const Mark durable = log.prefix(last).mark;
   if (view_ == ledger_.view() && voted_ == durable && !repeat_) return;

@@ -11,7 +11,7 @@ class Voter {
   Voter(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
 
   // Votes for what is new. The sequencer needs no more votes up to `saved`.
-  void advance(Slot saved);
+  void advance(Slot saved, Slot last);
   // The sequencer is still waiting, so the last votes may have been lost.
   void repeat() { repeat_ = true; }
 

@@ -1,4 +1,5 @@
 #include "bench/load/endpoint.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 
@@ -19,7 +20,10 @@ void Endpoint::receive(net::Inbox& inbox) {
   for (const net::Datagram& datagram : inbox.receive(socket_)) {
     const auto from =
         std::ranges::find(sequencers, datagram.peer, &config::Sequencer::client_address);
-    if (from == sequencers.end()) continue;
+    if (from == sequencers.end()) {
+      if (ALTERNATIVE("DIRECT", 0)) sealed_.receive(0, datagram.bytes, net::now());
+      continue;
+    }
     sealed_.receive(from - sequencers.begin(), datagram.bytes, net::now());
   }
 }

@@ -63,6 +63,7 @@ void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
                           [&](const nopaxos::Answer& answer) {
                             if (proof) on_answer(answer, *proof, now);
                           },
+                          [&](const nopaxos::DirectReply& reply) { on_direct(reply, now); },
                           [&](const nopaxos::Refusal& refusal) { on_refusal(from, refusal, now); }};
   wire::decode_each<nopaxos::ToClient>(datagram,
                                        [&](nopaxos::ToClient& item) { std::visit(handle, item); });
@@ -103,6 +104,25 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
   policy_.record(now - call.began, call.first_delay);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   call.on_answer(std::move(*result), now);
+}
+
+void Connection::on_direct(const nopaxos::DirectReply& reply, Instant now) {
+  const auto found = calls_.find(reply.call);
+  if (found == calls_.end()) return;
+  auto& replies = found->second.direct_replies;
+  replies.reserve(4);
+  replies.emplace_back(reply.vote, reply.answer);
+  nopaxos::Certificate proof{reply.vote.view, reply.vote.mark.slot};
+  const Bytes* answer = nullptr;
+  for (const auto& [vote, body] : replies) {
+    if (vote.view != reply.vote.view || vote.mark != reply.vote.mark) continue;
+    proof.votes.push_back(vote);
+    if (vote.replica == vote.view.leader) answer = &body;
+  }
+  if (!proof.proves_saved(topology_.group)) return;
+  const Bytes body = *answer;
+  on_saved(reply.sequencer, proof, now);
+  on_answer({reply.call, body}, proof, now);
 }
 
 void Connection::on_notice(ByteView body, Instant now) {

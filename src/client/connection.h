@@ -75,11 +75,13 @@ class Connection {
     Duration first_delay{};
     Instant retry_at;
     Instant retried_at = Instant::min();
+    std::vector<std::pair<nopaxos::Vote, Bytes>> direct_replies;
   };
   class Packer;
 
   void on_saved(SequencerIndex from, const nopaxos::Certificate& certificate, Instant now);
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
+  void on_direct(const nopaxos::DirectReply& reply, Instant now);
   void on_notice(ByteView body, Instant now);
   void on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now);
 

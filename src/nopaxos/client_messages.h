@@ -52,7 +52,15 @@ struct Refusal {
   Reason reason = Reason::kStandby;
 };
 
+// One replica's vote for the slot that holds `call`. The leader's also has the answer.
+struct DirectReply {
+  CallId call;
+  std::uint8_t sequencer = 0;
+  Vote vote;
+  ByteView answer;
+};
+
 using ToSequencer = std::variant<Call>;
-using ToClient = std::variant<Certified, Answer, Refusal>;
+using ToClient = std::variant<Certified, Answer, Refusal, DirectReply>;
 
 }  // namespace tidelock::nopaxos

@@ -1,7 +1,9 @@
 #include "nopaxos/executor.h"
+#include "base/alternative.h"
 
 #include "base/error.h"
 #include "nopaxos/asks.h"
+#include "nopaxos/direct.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -14,6 +16,29 @@ constexpr std::size_t kRestoredPerTurn = 16 << 10;
 class Discard : public OutputSink {
   void emit(const Output& /*output*/) override {}
   [[nodiscard]] bool listens() const override { return false; }
+};
+
+// Keeps the answers for the clients, and passes notices on to be relayed.
+struct Sorter : OutputSink {
+  Sorter(const std::vector<Request>& batch, OutputSink& rest, Bytes& kept)
+      : requests(batch), relayed(rest), letters(kept) {}
+
+  void emit(const Output& output) override {
+    if (output.call.value == 0 || output.connection.value == 0) return relayed.emit(output);
+    for (std::size_t tried = 0; tried < requests.size(); ++tried) {
+      const Request& request = requests[next++ % requests.size()];
+      if (request.caller.connection != output.connection || request.call != output.call) continue;
+      const ByteView address(request.body.data() + request.body.size(), kReturnAddress);
+      return wire::put(letters,
+                       DirectLetter{request.caller, address, {output.call, 0, {}, output.body}});
+    }
+    relayed.emit(output);
+  }
+
+  const std::vector<Request>& requests;
+  OutputSink& relayed;
+  Bytes& letters;
+  std::size_t next = 0;
 };
 
 }  // namespace
@@ -82,7 +107,12 @@ void Executor::execute_next(bool leading) {
     return apply(next.entry, discard);
   }
   results_.begin(executed_.slot);
-  apply(next.entry, results_);
+  if (ALTERNATIVE("DIRECT", 0)) {
+    Sorter sorter(requests_, results_, answers_.emplace_back(executed_.slot, Bytes()).second);
+    apply(next.entry, sorter);
+  } else {
+    apply(next.entry, results_);
+  }
   results_.send(executed_.slot, ledger_.view(), log.session());
 }
 
@@ -95,10 +125,49 @@ void Executor::apply(const Entry& entry, OutputSink& out) {
   BatchHeader header;
   wire::get(batch, header);
   requests_.clear();
-  const auto collect = [&](const Request& request) { requests_.push_back(request); };
+  const auto collect = [&](Request request) {
+    if (ALTERNATIVE("DIRECT", 0) && request.caller.connection.value != 0) {
+      request.body.remove_suffix(kReturnAddress);
+    }
+    requests_.push_back(request);
+  };
   // Every replica skips a malformed batch alike.
   if (batch.ok() && wire::decode_each<Request>(batch.rest(), collect)) {
     machine_.execute(header.clock, requests_, out);
+  }
+}
+
+void Executor::reply_directly(bool leading) {
+  if (!ledger_.may_vote()) return answers_.clear();
+  const Log& log = ledger_.log();
+  const Slot durable = ledger_.durable_end();
+  const auto send = [&](DirectLetter letter, Slot slot) {
+    letter.reply.sequencer = log.session().sequencer_index;
+    letter.reply.vote = {context_.self, ledger_.view(), log.prefix(slot).mark};
+    send_directly(letter);
+  };
+  if (leading) {
+    for (; !answers_.empty() && answers_.front().first <= durable; answers_.pop_front()) {
+      wire::decode_each<DirectLetter>(answers_.front().second, [&](const DirectLetter& letter) {
+        send(letter, answers_.front().first);
+      });
+    }
+    replied_ = durable;
+    return;
+  }
+  answers_.clear();
+  replied_ = std::max(std::min(replied_, durable), log.trimmed());
+  while (replied_ < durable) {
+    const auto* stamped = std::get_if<Stamped>(&log.find(++replied_)->entry);
+    if (stamped == nullptr) continue;
+    wire::Cursor batch(stamped->batch);
+    BatchHeader header;
+    wire::get(batch, header);
+    wire::decode_each<Request>(batch.rest(), [&](const Request& request) {
+      if (request.caller.connection.value == 0) return;
+      const ByteView address = request.body.substr(request.body.size() - kReturnAddress);
+      send({request.caller, address, {request.call}}, replied_);
+    });
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -19,6 +20,7 @@ class Executor {
   Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine);
 
   void advance(bool leading);
+  void reply_directly(bool leading);
   void answer(const ResultsRequest& request) const;
 
   // The log that the state comes from, or will come from once it is restored.
@@ -44,6 +46,8 @@ class Executor {
   std::uint64_t restored_bytes_ = 0;
   ResultsWindow results_;
   std::vector<Request> requests_;
+  std::deque<std::pair<Slot, Bytes>> answers_;  // DirectLetters that wait for the sync.
+  Slot replied_;
 };
 
 }  // namespace tidelock::nopaxos

@@ -67,9 +67,11 @@ Instant Replica::advance(Instant now) {
   ledger_.write();
   const bool vote_early = ALTERNATIVE("VOTE_BEFORE_SYNC", 0);
   if (normal() && !vote_early) voter_.advance(sequencer_.saved(), ledger_.durable_end());
+  if (normal() && ALTERNATIVE("DIRECT", 0)) executor_.reply_directly(leader_.has_value());
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   executor_.advance(leader_.has_value());
+  if (normal() && ALTERNATIVE("DIRECT", 0)) executor_.reply_directly(leader_.has_value());
   if (normal() && vote_early) {
     const Slot end = ledger_.log().end();
     voter_.advance(sequencer_.saved(), leader_ ? std::min(end, executor_.executed()) : end);

@@ -111,6 +111,15 @@ std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, 
   return connection->source.view();
 }
 
+void Gate::seal_unasked(nopaxos::Caller to, ByteView source, ByteView messages, Bytes& out) {
+  Connection* connection = table_.find(to.connection);
+  if (!connection) {
+    connection = &table_.add(to.connection);
+    connection->key = connection_key(*keyring_.find(keyring_.current), to, source);
+  }
+  seal_with(connection->key, {.kind = Kind::kToClient, .id = to.connection.value}, messages, out);
+}
+
 void Gate::seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out) {
   ++nonce_.counter;
   encrypt(key, nonce_, bytes_of(ToClientHeader{prefix, nonce_}), plain, out);

@@ -59,6 +59,9 @@ class Gate {
   // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
   std::optional<ByteView> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
 
+  // For a replica, which never hears from the client.
+  void seal_unasked(nopaxos::Caller to, ByteView source, ByteView messages, Bytes& out);
+
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   // When a client last used a cluster key other than the current one.

@@ -1,4 +1,5 @@
 #include "server/door.h"
+#include "base/alternative.h"
 
 #include <algorithm>
 #include <functional>
@@ -14,6 +15,7 @@ Door::Door(const seal::Keyring& keyring, Throttle& throttle, Outlet& outlet)
       outlet_(outlet) {}
 
 void Door::from_client(const net::Datagram& datagram, Instant now) {
+  source_ = datagram.peer;
   std::visit(Overloaded{
                  [&](const seal::FromClient& client) { on_calls(client, now); },
                  [&](const seal::Welcome& welcome) {
@@ -50,6 +52,12 @@ void Door::on_calls(const seal::FromClient& client, Instant now) {
 }
 
 void Door::on_call(const nopaxos::Request& request, Instant now) {
+  if (ALTERNATIVE("DIRECT", 0)) {
+    encoded_.assign(request.body).append(source_.bytes().substr(2, 6));
+    if (outlet_.to_core({request.caller, request.call, encoded_})) return;
+    return refuse(
+        {request.caller.connection, {request.call, nopaxos::Refusal::Reason::kOverloaded}});
+  }
   const RecentCalls::Key key{request.caller.connection, request.call};
   switch (recent_.arrived(key, now)) {
     case RecentCalls::Verdict::kPassOn:

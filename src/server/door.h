@@ -69,6 +69,7 @@ class Door {
   Throttle& throttle_;
   Outlet& outlet_;
   RecentCalls recent_;
+  net::Address source_;  // Of the datagram in hand.
   Bytes proof_;
   std::uint64_t proof_number_ = 0;
   std::array<Parcel, kParcels> parcels_;  // A connection whose place is taken sends that one off.

@@ -1,6 +1,7 @@
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
 #include "leases/lease_machine.h"
+#include "base/alternative.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/replica.h"
@@ -9,6 +10,7 @@
 #include "server/init.h"
 #include "server/peer_port.h"
 #include "server/warm_heap.h"
+#include "server/reply_thread.h"
 #include "server/words.h"
 #include "storage/posix_disk.h"
 #include "storage/storage.h"
@@ -38,6 +40,11 @@ class ReplicaServer final : PeerPort::Listener {
                  {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
+    for (int i = 0; i < ALTERNATIVE("DIRECT", 0); ++i) repliers_.emplace_back(setup, i);
+    nopaxos::send_directly = [this](const nopaxos::DirectLetter& letter) {
+      const std::size_t thread = seal::door_of(letter.caller.connection, repliers_.size());
+      std::ignore = repliers_[thread].letters().put(letter);
+    };
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
     if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
     if (!storage_.doubt().empty()) log::warn("disk in doubt", {{"why", storage_.doubt()}});
@@ -52,6 +59,7 @@ class ReplicaServer final : PeerPort::Listener {
       const Instant now = net::now();
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = replica_.advance(now);
+      for (ReplyThread& replier : repliers_) replier.letters().post();
       port_.flush();
       heap_.keep_ahead(now);
       log_.observe(now, [&] { return describe(replica_.status()); });
@@ -108,6 +116,7 @@ class ReplicaServer final : PeerPort::Listener {
   storage::Storage storage_;
   leases::LeaseMachine machine_;
   nopaxos::Replica replica_;
+  std::deque<ReplyThread> repliers_;
   ChangeLog log_;
   Departure departure_;
 };

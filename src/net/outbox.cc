@@ -1,4 +1,5 @@
 #include "net/outbox.h"
+#include "base/alternative.h"
 
 #include <netinet/udp.h>
 
@@ -39,7 +40,7 @@ msghdr Outbox::Train::header() {
   return header;
 }
 
-Outbox::Outbox(const UdpSocket& socket) : socket_(socket), offload_(can_offload(socket)) {
+Outbox::Outbox(const UdpSocket& socket) : socket_(socket), offload_(ALTERNATIVE("OFFLOAD", 1) && can_offload(socket)) {
   bytes_.reserve(kMaxDatagrams * wire::kMaxDatagram);
 }
 

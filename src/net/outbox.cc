@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "net/ring.h"
 #include "wire/limits.h"
 
 namespace tidelock::net {
@@ -59,7 +60,8 @@ void Outbox::add(const Address& to, ByteView datagram) {
 void Outbox::flush() {
   headers_.clear();
   for (Train& train : trains_) headers_.push_back({.msg_hdr = train.header()});
-  for (std::size_t next = 0; next < headers_.size();) {
+  if (ring) ring->send(headers_);
+  for (std::size_t next = 0; !ring && next < headers_.size();) {
     const int sent = ::sendmmsg(socket_.fd(), &headers_[next], headers_.size() - next, 0);
     if (sent > 0) {
       next += sent;

@@ -11,6 +11,8 @@
 
 namespace tidelock::net {
 
+class Ring;
+
 // Collects datagrams and sends them in order, many in one system call.
 //
 // Consecutive datagrams to one address form a train while all but the last have the same size. The
@@ -21,6 +23,7 @@ class Outbox {
 
   void add(const Address& to, ByteView datagram);  // Copies it, and flushes when full.
   void flush();
+  Ring* ring = nullptr;
 
  private:
   static constexpr std::size_t kMaxDatagrams = 256;

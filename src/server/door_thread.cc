@@ -1,4 +1,5 @@
 #include "server/door_thread.h"
+#include "base/alternative.h"
 
 #include <pthread.h>
 
@@ -17,8 +18,10 @@ DoorThread::DoorThread(const Setup& setup, std::size_t number, net::UdpSocket so
       door_(keys_.key(), throttle, *this) {
   socket_.enlarge_buffers();
   socket_.limit_backlog(kMaxBacklog);
-  poller_.watch(socket_.fd(), kClients);
-  poller_.watch(bell_.waker().fd(), kBell);
+  if (!ALTERNATIVE("URING", 0)) {
+    poller_.watch(socket_.fd(), kClients);
+    poller_.watch(bell_.waker().fd(), kBell);
+  }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -29,6 +32,9 @@ DoorThread::~DoorThread() {
 
 void DoorThread::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "door");
+  if (ALTERNATIVE("URING", 0)) {
+    intake_.ring = outbox_.ring = &ring_.emplace(socket_, bell_.waker().fd());
+  }
   while (!stop.stop_requested()) {
     wait();
     now_ = net::now();
@@ -52,7 +58,11 @@ void DoorThread::run(const std::stop_token& stop) {
 
 void DoorThread::wait() {
   bell_.listen();
-  if (!letters_.has_letters()) {
+  if (ring_ && !letters_.has_letters()) {
+    if (ring_->wait_until(std::min(intake_.deadline(), way_out_.next_release()))) {
+      bell_.waker().clear();
+    }
+  } else if (!letters_.has_letters()) {
     for (const auto ready :
          poller_.wait_until(std::min(intake_.deadline(), way_out_.next_release()))) {
       if (ready.token == kBell) bell_.waker().clear();

@@ -36,6 +36,7 @@ class DoorThread final : Door::Outlet {
   const net::Station station_;
   net::UdpSocket socket_;
   net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
+  std::optional<net::Ring> ring_;
   Bell bell_;
   Mailbox<nopaxos::Request> requests_;
   Mailbox<ToDoor> letters_{bell_};

@@ -13,7 +13,7 @@ Intake::Intake(const net::FaultBoard* faults, net::Station self, std::uint64_t s
 void Intake::drain(const net::UdpSocket& socket, std::size_t limit, Handler handle) {
   std::size_t taken = 0;
   do {
-    const auto datagrams = inbox_.receive(socket);
+    const auto datagrams = ring ? ring->received() : inbox_.receive(socket);
     const Instant now = net::now();
     const auto deliver = [&](const net::Datagram& datagram) { handle(datagram, now); };
     for (const net::Datagram& datagram : datagrams) {
@@ -24,6 +24,7 @@ void Intake::drain(const net::UdpSocket& socket, std::size_t limit, Handler hand
       }
     }
     impairment_.release(now, deliver);
+    if (ring) return ring->give_back();
     taken += datagrams.size();
   } while (inbox_.was_filled() && taken < limit);
 }

@@ -7,6 +7,7 @@
 
 #include "net/impairment.h"
 #include "net/inbox.h"
+#include "net/ring.h"
 
 namespace tidelock::server {
 
@@ -25,6 +26,7 @@ class Intake {
   void drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);
   // When to drain again, even if nothing arrives.
   [[nodiscard]] Instant deadline() const { return impairment_.next_release(); }
+  net::Ring* ring = nullptr;
 
  private:
   net::Inbox inbox_;

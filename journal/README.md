@@ -13,6 +13,9 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Speed
 
+- [targets](targets.md): each target, met or missed.
+- [baseline](baseline.md): the commit that later ones are measured against, and its figures.
+- [latency](latency.md): how the p99 at the peak was brought down from 700 ms.
 - [sequencer-threads](sequencer-threads.md): one thread that stamps, and doors that talk to clients.
 - [journal-writes](journal-writes.md): the ways of syncing a write, compared.
 - [background-writes](background-writes.md): keeping new segments and snapshots out of the journal's way.
@@ -32,6 +35,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Failures and maintenance
 
+- [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.
 - [restart-speed](restart-speed.md): rebuilding a million leases without going deaf.
 - [maintenance-under-load](maintenance-under-load.md): what handovers, backups and replacements cost.

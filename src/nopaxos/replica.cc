@@ -117,6 +117,7 @@ void Replica::advance_catch_up() {
   donor_.advance();
   if (fetch_ && fetch_->advance()) {
     if (fetch_->succeeded()) fetched_at_ = context_.now();
+    lesson_ = fetch_->lesson();
     fetch_.reset();
     context_.agenda.continue_at_once();
   }

@@ -106,7 +106,7 @@ class Replica {
   StartView adopted_;
   std::optional<SnapshotFetch> fetch_;
   Instant fetched_at_;
-  int haste_ = 1;
+  SnapshotFetch::Lesson lesson_;
 };
 
 }  // namespace tidelock::nopaxos

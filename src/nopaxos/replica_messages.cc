@@ -7,7 +7,6 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr Duration kFetchedInVainWithin = 1s;
-constexpr int kMostHaste = 16;
 
 // A live stamp says all that a heartbeat does.
 Heartbeat heartbeat_in(const Stamp& stamp) {
@@ -135,10 +134,8 @@ void Replica::fetch_snapshot(Slot at_least, Slot newest) {
   if (fetch_) return;
   // What lies between the snapshot and the stamps that we buffer from now on is repaired as gaps.
   const Slot wish{newest.value - std::min(newest.value, context_.settings.fetch_window)};
-  // If the last one was out of date when it came, the next must come faster.
-  const bool again = context_.now() - fetched_at_ < kFetchedInVainWithin;
-  haste_ = again ? std::min(2 * haste_, kMostHaste) : 1;
-  fetch_.emplace(context_, ledger_, snapshots_, SnapshotRequest{at_least, wish}, haste_);
+  if (context_.now() - fetched_at_ >= kFetchedInVainWithin) lesson_ = {};
+  fetch_.emplace(context_, ledger_, snapshots_, SnapshotRequest{at_least, wish}, lesson_);
   snapshotter_.advance(/*yield=*/true);
 }
 

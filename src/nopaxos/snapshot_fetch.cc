@@ -8,21 +8,23 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr int kSilentTimeouts = 4;
+constexpr int kMostHaste = 16;
 constexpr Duration kLongestPending = 20s;
 
 }  // namespace
 
 SnapshotFetch::SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots,
-                             SnapshotRequest wanted, int haste)
+                             SnapshotRequest wanted, Lesson lesson)
     : context_(context),
       ledger_(ledger),
       snapshots_(snapshots),
       wanted_(wanted),
+      lesson_(lesson),
       leader_(ledger.view().leader),
-      donor_(context.donor(0, leader_)),
+      donor_(context.donor(lesson.useless_donors, leader_)),
       donor_chosen_at_(context.now()),
       heard_at_(context.now()),
-      asks_(context.settings, haste) {}
+      asks_(context.settings, lesson.haste) {}
 
 void SnapshotFetch::receive(ReplicaIndex from, const SnapshotPending& /*pending*/) {
   const bool overdue = context_.now() - donor_chosen_at_ > kLongestPending;
@@ -68,11 +70,15 @@ bool SnapshotFetch::advance() {
   return everyone_asked || ledger_.sync_point() >= wanted_.at_least;
 }
 
+SnapshotFetch::Lesson SnapshotFetch::lesson() const {
+  return {std::min(2 * lesson_.haste, kMostHaste), lesson_.useless_donors + attempt_};
+}
+
 std::uint64_t SnapshotFetch::last_chunk() const { return offer_->size / kChunkBytes; }
 
 void SnapshotFetch::try_next_donor() {
   context_.events.count(Event::kDonorChanged);
-  donor_ = context_.donor(++attempt_, leader_);
+  donor_ = context_.donor(lesson_.useless_donors + ++attempt_, leader_);
   donor_chosen_at_ = heard_at_ = context_.now();
   offer_.reset();
   next_chunk_ = 0;

@@ -15,8 +15,14 @@ namespace tidelock::nopaxos {
 // disturb it; only a silent donor does.
 class SnapshotFetch {
  public:
+  // What a fetch takes over from one whose snapshot was out of date when it came.
+  struct Lesson {
+    int haste = 1;
+    unsigned useless_donors = 0;  // Waiting for them again would make this one as late.
+  };
+
   SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted,
-                int haste);
+                Lesson lesson);
 
   void receive(ReplicaIndex from, const SnapshotPending& pending);
   void receive(ReplicaIndex from, const SnapshotOffer& offer);
@@ -24,6 +30,7 @@ class SnapshotFetch {
   // Returns true when it is over: the ledger has the snapshot, or no peer would give one.
   [[nodiscard]] bool advance();
   [[nodiscard]] bool succeeded() const { return publishing_; }  // Once it is over.
+  [[nodiscard]] Lesson lesson() const;
   [[nodiscard]] std::uint8_t percent() const {
     return offer_ ? 100 * next_chunk_ / (last_chunk() + 1) : 0;
   }
@@ -37,6 +44,7 @@ class SnapshotFetch {
   Ledger& ledger_;
   SnapshotStore& snapshots_;
   SnapshotRequest wanted_;
+  Lesson lesson_;
   ReplicaIndex leader_;
   unsigned attempt_ = 0;
   ReplicaIndex donor_;

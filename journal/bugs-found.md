@@ -56,6 +56,23 @@ Also open: a retry of a request that is stamped but not yet saved is stamped aga
 slow disk's time; and under overload the queue is first come, first served, with no bound on its delay.
 The stories added for these fixes have not been run with the fixes taken out.
 
+### In a million seeds
+
+At 5ba4907, 20 failed, all on progress or on a vote lost without need. Seeds are given less 7,000,000,000.
+In each fixed group two seeds were read, and the rest were put there by their last state and by passing
+now. A fix changes the course of a run, so passing alone proves little.
+
+| seeds | symptom | cause | fix |
+|---|---|---|---|
+| 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390). The story for the first half fails without it. |
+| 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec). It has no story. |
+| 441322, 231716, 572006 | **Open.** A laggard needs more than 10 s. | In 441322 it adopts a log two slots at a time, since that window does not stretch. 572006 repairs gaps two at a time. 231716 ends like 441322. | |
+| 635167 | **Open.** A laggard fetches 52 snapshots or more. | Not known. | |
+| 321780, 586740 | **Open.** A partial partition takes more than 10 s. | They end like 62035843329564100 above. That and 586740 pass now, by luck. | |
+
+The first fix narrows a window and does not close it: a former machine that returns just as its
+successor is admitted, and is not heard in time, still loses its vote.
+
 ## By the audit
 
 | symptom | cause | fix |

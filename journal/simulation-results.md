@@ -1,13 +1,15 @@
 # What the simulator has shown
 
-**A million seeds have not been run yet.** One core runs about 24 seeds a second, each about four
+**A million seeds broke no safety rule, but 20 made too little progress, and 5 of those still do.**
+One core runs about 24 seeds a second, each about four
 simulated seconds, so a million take an hour on twelve idle cores:
-`build/tidelock-sim --count 1000000`. These runs were on a busy machine, with mimalloc preloaded.
+`build/tidelock-sim --count 1000000`. The first two runs were on a busy machine, with mimalloc preloaded.
 
 | commit | seeds | result |
 |---|---|---|
 | 0851ccc | 120,000, from 1,000,000 | 6 failed. Five ran out of time with a slow disk in a bare majority, under a load that the trial no longer has, and one was a mistake in the checker. See `bugs-found.md`. |
 | 90d1b4e | 60,000, from 3,000,000 | None failed. |
+| 5ba4907 | 1,000,000, from 7,000,000,001: 45 simulated days, in 3 minutes on 320 cores | 20 failed; see [bugs-found](bugs-found.md#in-a-million-seeds). The million has not been repeated since the fixes. |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

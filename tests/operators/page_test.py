@@ -12,7 +12,7 @@ class Page(Running):
         super().setUp()
         options = webdriver.ChromeOptions()
         for flag in ("--headless", "--no-sandbox", "--window-size=1280,1000", "--no-proxy-server",
-                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):
+                     f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE {self.host}"):
             options.add_argument(flag)
         self.browser = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
         self.addCleanup(self.browser.quit)
@@ -44,7 +44,11 @@ class Page(Running):
         self.assertEqual(complaints, [])
 
     def test_it_follows_failovers_an_outage_and_the_loss_of_the_monitor(self):
-        self.browser.get(self.link)
+        # At an address of its own: another test's `up` may take the usual one as soon as it is free.
+        self.url = f"http://{self.host}:7480/"
+        monitor = self.spawn("monitor", "--listen", f"{self.host}:7480")
+        self.await_answer("readyz/all", 200)
+        self.browser.get(f"{self.url}#{self.operator}")
         self.must("failover")
         self.sees("#incidents li", "took over")
 
@@ -59,7 +63,7 @@ class Page(Running):
         self.sees("#state", "Not serving")
         self.sees("#findings li", "bring back 1 of them")
 
-        self.up.terminate()
+        monitor.terminate()
         self.sees("#state", "Out of touch")
 
     def test_a_search_shows_holders_and_waiters_and_a_value_is_never_markup(self):

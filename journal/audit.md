@@ -86,3 +86,14 @@ no check could notice. It now picks one that its caller saw.
   Checking run 1, forgeries and all, took 17 s.
 - **Expiry is the model's free choice,** at any time after the deadline in real time, since lease
   time may pause. So the model catches early expiry, and only the census catches none at all.
+
+## Again, at aa24d3a
+
+By a reader who had written none of the system, apart from the two fixes that
+[a million seeds](bugs-found.md#in-a-million-seeds) had just called for. The guarantees still say all that
+the design promised, and every test that they name exists. Three limits were missing and have been
+added: a second `init`, slow progress under a partial partition, and leases lost to a full network.
+
+| where | faults | calls | spans of belief | verdict |
+|---|---|---|---|---|
+| one busy machine, seed 452635, 6 rounds | 138; all 86 demands for progress met, the slowest in 120 ms | 239,987 | 24,852 | passed |

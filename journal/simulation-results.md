@@ -10,6 +10,7 @@ simulated seconds, so a million take an hour on twelve idle cores:
 | 0851ccc | 120,000, from 1,000,000 | 6 failed. Five ran out of time with a slow disk in a bare majority, under a load that the trial no longer has, and one was a mistake in the checker. See `bugs-found.md`. |
 | 90d1b4e | 60,000, from 3,000,000 | None failed. |
 | 5ba4907 | 1,000,000, from 7,000,000,001: 45 simulated days, in 3 minutes on 320 cores | 20 failed; see [bugs-found](bugs-found.md#in-a-million-seeds). The million has not been repeated since the fixes. |
+| 60137ec | 60,000, from 8,000,000,001 | 1 failed: in 8000013814 a laggard needs more than 10 s. |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

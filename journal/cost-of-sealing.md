@@ -1,8 +1,12 @@
 # What sealing and junk cost
 
-All of this was measured while other work kept the 32 cores at a load average of 50 to 105. **The
-latencies mean nothing, and neither figure has been taken at the full peak.** Repeat both on a quiet
-machine.
+At the full peak on a quiet machine, sealing was 7.9% of the servers' samples (one run; about 3.3 us an
+operation; the total includes the doors' spinning, without which it would be nearer 10%). `junk.toml`
+at the full peak completed every operation and lost no lease in two runs, with p99 of 43 and 48 ms on a
+contended host.
+
+The rest was measured earlier, while other work kept the 32 cores at a load average of 50 to 105, so
+its latencies mean nothing.
 
 ## Sealing
 

@@ -97,3 +97,4 @@ added: a second `init`, slow progress under a partial partition, and leases lost
 | where | faults | calls | spans of belief | verdict |
 |---|---|---|---|---|
 | one busy machine, seed 452635, 6 rounds | 138; all 86 demands for progress met, the slowest in 120 ms | 239,987 | 24,852 | passed |
+| eight virtual machines, as above | those of runs 2 and 3, with dates moved by up to 25 days; all 14 demands met, the slowest in 78 ms | 446,079 | 46,797 | passed |

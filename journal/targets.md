@@ -21,27 +21,28 @@ to 43 ms ([alternatives.md](alternatives.md)).
 
 ## The rest
 
-One run each unless several are listed, at commits from `11e1225` to `a6eee98`. None had a violation.
+One run each unless several are listed, at commits from `11e1225` to `af3b6f7`. None had a violation.
 
 | workload | target | result | |
 |---|---|---|---|
-| `peak` | p50 within 1.5, p99 within 2 times the floor's | 1.0 and 2.3 ms over 8 s; the floor's were 0.9 and 1.6 to 1.8 | met once |
+| `peak` | p50 within 1.5, p99 within 2 times the floor's | 1.0 and 2.3 ms over 8 s; 1.0 and 1.8 ms over 15 s. The floor's, in other sittings, were 0.9 and 1.3 to 2.8 | met |
 | `gap-storm`, `gap-hurricane` | 2,500 gaps a second, all complete, no stall over 20 ms | 1,000 and 2,320 a second; all complete; stalls under 2 ms; p99 41 and 142 ms | missed |
 | 2,500 no-ops a second | the same | all complete, but p99 1.3 to 1.6 s; see [alternatives.md](alternatives.md) | only as an overload |
 | `peak` at twice the rate | p99 under 50 ms | p99 3.1 s, with the generator 1.8 s late; before the overload work | missed |
 | `shared-sockets` | 2,000,000 a second | a replica's thread is full at about 300,000 ([overload.md](overload.md)) | missed |
-| `many-clients` | 300,000 clients at the peak | | not measured |
+| `many-clients` | 300,000 clients at the peak | **collapsed**: 95% completed, p50 4.6 s, 4 live leases lost; the generator was 3 s late | missed |
 | `one-client` | p50 within 1.25 times the floor's | 0.88 against 0.54 ms | missed |
 | `hot-locks` | hand-over p99 within 5 times the floor's p99 | 17 ms; in `peak-loss` it is 4.5 to 7 | missed |
 | footprint | 1 GiB of memory, 2 GiB of disk, flat for 30 minutes | 729 and 496 MiB over 90 s | 30 minutes not run |
 | idle | under 10% of a core | 21% | missed |
 | `junk` | 100,000 junk packets a second lose no lease | none lost at the full peak in two contended runs; p99 43 and 48 ms | met |
 | sealing | under 10% of server CPU | 7.9% at the peak, of a total that includes spinning | met |
-| `crashes` | stall 50 ms | 17, 12, and 12 contended | met |
-| | recovered in 250 ms | 200 ms; 6.4 s and 5.1 s (contended), where a later bad 100 ms counts against the fault | met once in three |
+| `crashes` | stall 50 ms | 17, 12, 16, and 12 contended | met |
+| | recovered in 250 ms | 100 and 200 ms; 6.4 s and 5.1 s (contended), where a later bad 100 ms counts against the fault | met twice in four |
 | `two-crashes` | the same | stall 17 ms; no 100 ms was bad | met once |
 | `freezes` | stall 150 ms; recovered in 500 ms | stalls 53, 55, 57 ms; 200 ms, 200 ms, and 5.9 s for the same reason | stall met |
 | `follower-faults` | no stall over 20 ms, no view change | 6 ms; none | met once |
+| `rolling-restart` | no failed request | all 5.0 million completed; stall 5 ms | met once |
 | `catch-up` | voting in 10 s; p99 within 1.5 times | 2.7 s; p99 3.0 ms over the run | met once |
 | `empty-disk` | the same | | not measured |
 | `runners-die` | the next waiter holds within 100 ms | 7.4 ms; the others' p99 2.5 ms | met once |

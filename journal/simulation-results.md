@@ -27,3 +27,6 @@ seeds missed these, which shows where random search is weak:
 
 Apart from those, the rarest first showed at seeds 455 (`start-view-when-normal`) and 337
 (`best-log-ignores-views`).
+
+On the code of aa24d3a, `make mutants` **caught 26 of 27, and so fails**: nothing that it runs catches
+`no-confirming-round`. That needs a story.

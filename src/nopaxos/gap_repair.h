@@ -11,7 +11,7 @@
 namespace tidelock::nopaxos {
 
 // Holds the stamps that cannot be appended yet, and asks for the ones missing between them. The
-// paper stops at each gap; at thousands of gaps a second that never catches up.
+// paper stops at each gap; asking for all at once lets their round trips overlap.
 class GapRepair {
  public:
   GapRepair(Context& context, const Log& log);

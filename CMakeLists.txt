@@ -33,9 +33,10 @@ find_package(fmt REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
-# Makes the current folder the library tidelock_NAME. The other arguments are what it may use.
+# Makes the current folder, with its subfolders, the library tidelock_NAME. The other arguments are
+# what it may use.
 function(tidelock_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
   add_library(tidelock_${name} STATIC ${sources})
   target_include_directories(tidelock_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src

@@ -16,7 +16,7 @@ So the hint worked in tests, where replicas are small, and would not have for a 
   close. Only reasoned about. The marker's lock would outlive the replica and block a quick restart,
   and whatever kills a whole control group would kill both.
 - *Huge pages,* of which there are 512 times fewer to free. Kept. glibc has a setting for it, but only
-  at start-up, so a server runs itself again with that setting (`server/huge_pages.h`).
+  at start-up, so a server runs itself again with that setting (`server/process/huge_pages.h`).
 
 The leader was killed with a million leases (352 MB), at 10,000 operations a second, on a busy machine
 (load average 23 to 31 on 32 cores). The first four runs alternated.

@@ -25,7 +25,7 @@ marker proves that the disk is current.
 **A hole in the starting quorum rule.** `r - min(u, 2) >= 3` lets five unverified replicas start a
 view even when three of them are visibly empty, and so lose saved writes without a word. Replicas
 that *know* that they have forgotten now count as lost, use up the allowance of two, and never count
-towards the majority (`Tally`).
+towards the majority (`TrustCount`).
 
 **Undo.** A deposed leader does not keep an undo log. It rebuilds from its snapshot and log, as after
 a restart, a little at each turn and while it goes on voting. That costs the request path nothing,

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "bench/report/figures.h"
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 
 namespace tidelock::bench {
 

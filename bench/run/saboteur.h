@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "bench/report/figures.h"
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 
 namespace tidelock::bench {
 

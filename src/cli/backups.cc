@@ -5,9 +5,9 @@
 #include "cli/lease_commands.h"
 #include "cli/operating.h"
 #include "config/table.h"
-#include "server/init.h"
-#include "server/operator.h"
-#include "server/restore.h"
+#include "server/admin/init.h"
+#include "server/admin/operator.h"
+#include "server/admin/restore.h"
 
 namespace tidelock::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "cli/lease_commands.h"
 #include "seal/key_file.h"
-#include "server/operator.h"
+#include "server/admin/operator.h"
 
 namespace tidelock::cli {
 namespace {

@@ -1,6 +1,6 @@
 // The commands for restarting and replacing servers while the cluster serves.
 #include "cli/operating.h"
-#include "server/operator.h"
+#include "server/admin/operator.h"
 #include "server/words.h"
 
 namespace tidelock::cli {

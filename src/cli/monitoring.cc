@@ -4,7 +4,7 @@
 #include "cli/lease_commands.h"
 #include "cli/stop_signals.h"
 #include "monitor/monitor.h"
-#include "server/log.h"
+#include "server/process/log.h"
 
 namespace tidelock::cli {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "cli/operating.h"
 #include "monitor/status_view.h"
-#include "server/operator.h"
+#include "server/admin/operator.h"
 
 namespace tidelock::cli {
 namespace {

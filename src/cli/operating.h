@@ -7,7 +7,7 @@
 
 #include "cli/commands.h"
 #include "net/clock.h"
-#include "server/diagnosis.h"
+#include "server/admin/diagnosis.h"
 
 namespace tidelock::cli {
 

@@ -5,8 +5,8 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
-#include "server/huge_pages.h"
-#include "server/init.h"
+#include "server/admin/init.h"
+#include "server/process/huge_pages.h"
 #include "server/setup.h"
 
 namespace tidelock::cli {

@@ -10,9 +10,9 @@
 #include "cli/stop_signals.h"
 #include "monitor/monitor.h"
 #include "net/clock.h"
-#include "server/diagnosis.h"
-#include "server/init.h"
-#include "server/local_cluster.h"
+#include "server/admin/diagnosis.h"
+#include "server/admin/init.h"
+#include "server/admin/local_cluster.h"
 
 namespace tidelock::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "leases/hash_index.h"
 #include "leases/name_index.h"
 #include "leases/table.h"
-#include "leases/tally.h"
+#include "leases/usage.h"
 
 namespace tidelock::leases {
 
@@ -41,8 +41,8 @@ class ClaimTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
-  [[nodiscard]] const Tally& by_owner() const { return by_owner_; }
-  [[nodiscard]] const Tally& waiters_by_owner() const { return waiters_by_owner_; }
+  [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
+  [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
   [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
@@ -70,8 +70,8 @@ class ClaimTable {
   NameIndex names_;
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;
-  Tally by_owner_;
-  Tally waiters_by_owner_;
+  Usage by_owner_;
+  Usage waiters_by_owner_;
 };
 
 }  // namespace tidelock::leases

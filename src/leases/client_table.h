@@ -10,7 +10,7 @@
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
 #include "leases/table.h"
-#include "leases/tally.h"
+#include "leases/usage.h"
 #include "nopaxos/batch.h"
 
 namespace tidelock::leases {
@@ -51,7 +51,7 @@ class ClientTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t results() const { return results_; }
-  [[nodiscard]] const Tally& by_owner() const { return by_owner_; }
+  [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] ClientId last_id() const { return last_id_; }
   [[nodiscard]] Table<Client>& rows() { return rows_; }  // For snapshots.
 
@@ -78,7 +78,7 @@ class ClientTable {
   Table<Client> rows_;
   HashIndex<ClientId, const Client, &Client::id> by_id_;
   HashIndex<Origin, const Client, &origin_of> by_origin_;
-  Tally by_owner_;
+  Usage by_owner_;
   ClientId last_id_;
   std::size_t results_ = 0;
 };

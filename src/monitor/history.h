@@ -7,7 +7,7 @@
 #include <string>
 
 #include "monitor/pass.h"
-#include "server/cluster_status.h"
+#include "server/admin/cluster_status.h"
 
 namespace tidelock::monitor {
 

@@ -3,8 +3,8 @@
 #include <condition_variable>
 
 #include "base/error.h"
-#include "server/diagnosis.h"
-#include "server/log.h"
+#include "server/admin/diagnosis.h"
+#include "server/process/log.h"
 
 namespace tidelock::monitor {
 namespace {

@@ -9,7 +9,7 @@
 #include "api/administrator.h"
 #include "monitor/history.h"
 #include "seal/key_watch.h"
-#include "server/operator.h"
+#include "server/admin/operator.h"
 
 namespace tidelock::monitor {
 

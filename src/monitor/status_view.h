@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "server/cluster_status.h"
+#include "server/admin/cluster_status.h"
 
 namespace tidelock::monitor {
 

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "server/charter.h"
-#include "server/log.h"
+#include "server/process/log.h"
 #include "storage/checksum.h"
 
 namespace tidelock::server {

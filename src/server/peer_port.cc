@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "net/clock.h"
-#include "server/log.h"
+#include "server/process/log.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {

@@ -7,9 +7,9 @@
 #include "net/faults.h"
 #include "seal/key_watch.h"
 #include "server/intake.h"
-#include "server/log.h"
 #include "server/member.h"
-#include "server/process.h"
+#include "server/process/log.h"
+#include "server/process/process.h"
 #include "server/reports.h"
 
 namespace tidelock::server {

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "processes/running.h"
-#include "server/init.h"
+#include "server/admin/init.h"
 #include "storage/storage.h"
 
 namespace tidelock::server {

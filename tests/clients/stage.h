@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 #include "support/temp_folder.h"
 
 namespace tidelock::clients {

@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 #include "support/temp_folder.h"
 
 namespace tidelock {

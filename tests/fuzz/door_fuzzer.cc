@@ -1,7 +1,7 @@
 // What a client that has a key can put inside its datagrams.
 #include "fuzz/input.h"
 #include "seal/client_channel.h"
-#include "server/door.h"
+#include "server/sequencer/door.h"
 #include "wire/codec.h"
 
 namespace tidelock::fuzz {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "net/clock.h"
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 #include "support/temp_folder.h"
 #include "tidelock/client.h"
 

@@ -11,7 +11,7 @@
 
 #include "client/observer.h"
 #include "client/reply.h"
-#include "nopaxos/replica.h"
+#include "nopaxos/replica/replica.h"
 #include "sim/annals.h"
 #include "sim/log_tree.h"
 #include "sim/plan.h"

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/error.h"
-#include "nopaxos/replica.h"
+#include "nopaxos/replica/replica.h"
 #include "sim/process.h"
 #include "support/simulated_disk.h"
 

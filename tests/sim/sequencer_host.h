@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "nopaxos/sequencer.h"
+#include "nopaxos/sequencer/sequencer.h"
 #include "sim/process.h"
 
 namespace tidelock::sim {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "audit/recorder/dice.h"
-#include "server/local_cluster.h"
+#include "server/admin/local_cluster.h"
 
 namespace tidelock::audit {
 

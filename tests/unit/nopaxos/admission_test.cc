@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "nopaxos/stamper.h"
+#include "nopaxos/sequencer/stamper.h"
 
 namespace tidelock::nopaxos {
 namespace {

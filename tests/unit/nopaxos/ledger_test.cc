@@ -1,4 +1,4 @@
-#include "nopaxos/ledger.h"
+#include "nopaxos/state/ledger.h"
 
 #include <gtest/gtest.h>
 

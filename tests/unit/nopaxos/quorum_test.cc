@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "nopaxos/client_messages.h"
-#include "nopaxos/tally.h"
+#include "nopaxos/views/trust_count.h"
 
 namespace tidelock::nopaxos {
 namespace {
@@ -40,20 +40,20 @@ TEST(Certificate, NeedsVotesThatMatchAndCoverTheSlot) {
 }
 
 bool is_quorum(int verified, int unproven, int lost) {
-  Tally tally;
+  TrustCount tally;
   while (verified-- > 0) tally.add(Trust::kVerified);
   while (unproven-- > 0) tally.add(Trust::kUnproven);
   while (lost-- > 0) tally.add(Trust::kLost);
   return tally.is_quorum(kFive);
 }
 
-TEST(Tally, AnyVerifiedMajorityMayStartAView) {
+TEST(TrustCount, AnyVerifiedMajorityMayStartAView) {
   EXPECT_TRUE(is_quorum(3, 0, 0));
   EXPECT_FALSE(is_quorum(2, 2, 0));
   EXPECT_FALSE(is_quorum(2, 0, 3));
 }
 
-TEST(Tally, AfterAPowerCutAllFiveAreNeededAndTwoMayBeEmpty) {
+TEST(TrustCount, AfterAPowerCutAllFiveAreNeededAndTwoMayBeEmpty) {
   EXPECT_TRUE(is_quorum(0, 5, 0));
   EXPECT_FALSE(is_quorum(0, 4, 0));
   EXPECT_TRUE(is_quorum(0, 3, 2));

@@ -1,4 +1,4 @@
-#include "server/diagnosis.h"
+#include "server/admin/diagnosis.h"
 
 #include <gmock/gmock.h>
 

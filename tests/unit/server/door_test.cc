@@ -1,4 +1,4 @@
-#include "server/door.h"
+#include "server/sequencer/door.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

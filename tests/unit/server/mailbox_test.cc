@@ -1,4 +1,4 @@
-#include "server/mailbox.h"
+#include "server/sequencer/mailbox.h"
 
 #include <gtest/gtest.h>
 

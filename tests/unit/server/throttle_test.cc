@@ -1,4 +1,4 @@
-#include "server/throttle.h"
+#include "server/sequencer/throttle.h"
 
 #include <gtest/gtest.h>
 

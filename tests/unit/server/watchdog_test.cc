@@ -1,4 +1,4 @@
-#include "server/watchdog.h"
+#include "server/controller/watchdog.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

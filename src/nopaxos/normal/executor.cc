@@ -1,0 +1,113 @@
+#include "nopaxos/normal/executor.h"
+
+#include "base/error.h"
+#include "nopaxos/asks.h"
+#include "wire/codec.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+// Little enough that stamps and syncs do not wait long for the next turn.
+constexpr int kSlotsPerTurn = 4;
+constexpr std::size_t kRestoredPerTurn = 16 << 10;
+
+class Discard : public OutputSink {
+  void emit(const Output& /*output*/) override {}
+  [[nodiscard]] bool listens() const override { return false; }
+};
+
+}  // namespace
+
+Executor::Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots,
+                   StateMachine& machine)
+    : context_(context),
+      ledger_(ledger),
+      snapshots_(snapshots),
+      machine_(machine),
+      results_(context) {
+  start_over();
+}
+
+void Executor::advance(bool leading) {
+  const Log& log = ledger_.log();
+  if (!log.holds(executed_)) {
+    if (may_come_true(leading)) return;
+    if (executed_.slot >= log.trimmed()) context_.events.count(Event::kSpeculationUndone);
+    start_over();
+  }
+  in_step_at_ = context_.now();
+  if (restoring_) return restore_some();
+
+  const Slot target = leading ? log.end() : ledger_.sync_point();
+  for (int i = 0; i < kSlotsPerTurn && executed_.slot < target; ++i) execute_next(leading);
+  if (executed_.slot < target) context_.agenda.continue_at_once();
+}
+
+// A deposed leader may have run past the end of the new view's log. The same stamps will probably
+// follow, and then there is nothing to undo.
+bool Executor::may_come_true(bool leading) {
+  return !leading && executed_.slot > ledger_.log().end() &&
+         !context_.agenda.reached(in_step_at_ + context_.timeout());
+}
+
+void Executor::start_over() {
+  machine_.reset();
+  results_.clear();
+  restoring_ = snapshots_.latest();
+  restored_bytes_ = 0;
+  executed_ = restoring_ ? restoring_->prefix().mark : Mark{};
+}
+
+void Executor::restore_some() {
+  const std::optional<Bytes> piece = restoring_->read(restored_bytes_, kRestoredPerTurn);
+  if (piece) restored_bytes_ += piece->size();
+  const bool last = restored_bytes_ == restoring_->size();
+  if (!piece || !machine_.restore(*piece) || (last && !machine_.finish_restore())) {
+    throw Error(
+        "the snapshot of slot {} is damaged; restart this replica to repair it from its peers",
+        executed_.slot.value);
+  }
+  if (last) restoring_.reset();
+  context_.agenda.continue_at_once();
+}
+
+void Executor::execute_next(bool leading) {
+  const Log& log = ledger_.log();
+  const LoggedEntry& next = *log.find(executed_.slot.next());
+  executed_ = next.prefix.mark;
+  const bool awaited = leading && executed_.slot > log.session().opened_at &&
+                       lead(log.end(), executed_.slot) < context_.settings.max_unanswered_slots;
+  if (!awaited) {
+    Discard discard;
+    return apply(next.entry, discard);
+  }
+  results_.begin(executed_.slot);
+  apply(next.entry, results_);
+  results_.send(executed_.slot, ledger_.view(), log.session());
+}
+
+void Executor::apply(const Entry& entry, OutputSink& out) {
+  if (std::holds_alternative<Session>(entry)) machine_.begin_session();
+  const auto* stamped = std::get_if<Stamped>(&entry);
+  if (stamped == nullptr) return;
+
+  wire::Cursor batch(stamped->batch);
+  BatchHeader header;
+  wire::get(batch, header);
+  requests_.clear();
+  const auto collect = [&](const Request& request) { requests_.push_back(request); };
+  // Every replica skips a malformed batch alike.
+  if (batch.ok() && wire::decode_each<Request>(batch.rest(), collect)) {
+    machine_.execute(header.clock, requests_, out);
+  }
+}
+
+void Executor::answer(const ResultsRequest& request) const {
+  const Session& session = ledger_.log().session();
+  if (!in_step() || request.session != session.number) return;
+  for_each_item(request.slots, [&](std::uint64_t slot) {
+    if (Slot{slot} <= executed_.slot) results_.send({slot}, ledger_.view(), session);
+  });
+}
+
+}  // namespace tidelock::nopaxos

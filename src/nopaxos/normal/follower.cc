@@ -1,0 +1,106 @@
+#include "nopaxos/normal/follower.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr std::size_t kMaxComingNoOps = 1 << 16;
+constexpr int kAppendedPerTurn = 256;
+
+}  // namespace
+
+Follower::Follower(Context& context, Ledger& ledger, GapRepair& gaps,
+                   const SequencerWatch& sequencer)
+    : context_(context), ledger_(ledger), gaps_(gaps), sequencer_(sequencer), watch_(context) {}
+
+void Follower::receive(const GapCommit& commit) {
+  // Taking a no-op out of order would let this log outrank one that holds more that is saved.
+  if (!ledger_.installed() || commit.after > last_known_noop()) return;
+  for (const Slot slot : commit.noops) {
+    if (slot <= std::max(last_known_noop(), ledger_.sync_point())) continue;
+    if (slot <= ledger_.log().end()) {
+      // No client has this request's result: the leader never executed it.
+      ledger_.overwrite_with_noop(slot);
+      context_.events.count(Event::kNoOpOverwroteRequest);
+    } else if (coming_noops_.size() < kMaxComingNoOps) {
+      coming_noops_.push_back(slot);
+    }
+  }
+}
+
+void Follower::receive(const Sync& sync) {
+  const Log& log = ledger_.log();
+  watch_.heard(sync, ledger_.installed() ? ledger_.durable_end() : Slot{});
+  leader_end_ = sync.end;
+  sync_sent_at_ = sync.sent_at;
+  // A follower that missed a no-op sees no gap, so only the digest can tell it what is saved.
+  if (log.holds(sync.saved)) {
+    ledger_.advance_sync_point(sync.saved.slot);
+  } else if (sync.saved.slot > ledger_.sync_point() && sync.saved.slot <= log.end()) {
+    context_.events.count(Event::kSyncMismatch);
+  }
+  if (ledger_.installed() && sync.end > log.end())
+    gaps_.note_stamped(log.session().number, sync.end);
+  report(ledger_.view().leader);
+}
+
+void Follower::extend_log() {
+  const Log& log = ledger_.log();
+  for (int i = 0; i < kAppendedPerTurn; ++i) {
+    // What is not known to be saved cannot be trimmed, so it must not grow without bound.
+    if (log.bytes_after(ledger_.sync_point()) > context_.settings.max_buffered_bytes) {
+      const Slot durable = ledger_.durable_end();
+      if (std::exchange(reported_when_full_, durable) != durable) report(ledger_.view().leader);
+      return;
+    }
+    while (!coming_noops_.empty() && coming_noops_.front() <= log.end()) coming_noops_.pop_front();
+    if (!coming_noops_.empty() && coming_noops_.front() == log.end().next()) {
+      ledger_.append(NoOp{});
+    } else if (std::optional<Bytes> batch = gaps_.take_next()) {
+      ledger_.append(Stamped{std::move(*batch)});
+    } else {
+      return;
+    }
+  }
+  context_.agenda.continue_at_once();
+}
+
+void Follower::advance() {
+  const bool first_vote = first_vote_owed_ && ledger_.may_vote();
+  if (first_vote) first_vote_owed_ = false;
+  const Duration interval = context_.settings.heartbeat_interval;
+  if (first_vote || (watch_.overdue() && context_.agenda.every(interval, probe_at_))) {
+    report(ledger_.view().leader);
+  }
+}
+
+void Follower::installed() {
+  leader_end_ = std::max(leader_end_, ledger_.log().end());
+  first_vote_owed_ = true;
+}
+
+void Follower::report(ReplicaIndex leader) const {
+  const Log& log = ledger_.log();
+  SyncReply reply{.promised = ledger_.view(),
+                  .incarnation = context_.incarnation,
+                  .trust = ledger_.standing().trust,
+                  .normal = ledger_.installed(),
+                  .end = log.end(),
+                  .last_noop = last_known_noop(),
+                  .hears_sequencer = sequencer_.hears_any(),
+                  .doubts_sequencer_clock = sequencer_.doubts_clock(),
+                  .sync_sent_at = sync_sent_at_};
+  // The leader can compare digests only as far as its own log goes.
+  const Slot voted = std::min(ledger_.durable_end(), leader_end_);
+  if (ledger_.may_vote() && voted >= log.trimmed()) reply.vote = log.prefix(voted).mark;
+  if (leader != context_.self) context_.send(leader, reply);
+}
+
+Slot Follower::last_known_noop() const {
+  const Slot logged = ledger_.log().tip().last_noop;
+  return coming_noops_.empty() ? logged : std::max(logged, coming_noops_.back());
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "nopaxos/normal/gap_repair.h"
+#include "nopaxos/state/context.h"
+#include "nopaxos/state/ledger.h"
+#include "nopaxos/views/leader_watch.h"
+#include "nopaxos/views/sequencer_watch.h"
+
+namespace tidelock::nopaxos {
+
+// A replica's part in a view that another leads, from its promise on.
+class Follower {
+ public:
+  Follower(Context& context, Ledger& ledger, GapRepair& gaps, const SequencerWatch& sequencer);
+
+  // Both only for the promised view.
+  void receive(const GapCommit& commit);
+  void receive(const Sync& sync);
+
+  // Only once the view is installed.
+  void extend_log();
+  void advance();
+  // The view starts with the log as it is now; the leader is waiting to hear that it is on disk.
+  void installed();
+
+  [[nodiscard]] LeaderWatch& watch() { return watch_; }
+  [[nodiscard]] const LeaderWatch& watch() const { return watch_; }
+  [[nodiscard]] Slot leader_end() const { return leader_end_; }
+  // Tells `leader`, which need not be ours, where we stand.
+  void report(ReplicaIndex leader) const;
+
+ private:
+  [[nodiscard]] Slot last_known_noop() const;
+
+  Context& context_;
+  Ledger& ledger_;
+  GapRepair& gaps_;
+  const SequencerWatch& sequencer_;
+  LeaderWatch watch_;
+  std::deque<Slot> coming_noops_;  // Decided, and beyond the end of our log.
+  Slot leader_end_;
+  Slot reported_when_full_;
+  Instant sync_sent_at_;
+  Instant probe_at_;
+  bool first_vote_owed_ = false;
+};
+
+}  // namespace tidelock::nopaxos

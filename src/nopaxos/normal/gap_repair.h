@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "nopaxos/asks.h"
+#include "nopaxos/state/context.h"
+#include "nopaxos/state/log.h"
+
+namespace tidelock::nopaxos {
+
+// Holds the stamps that cannot be appended yet, and asks for the ones missing between them. The
+// paper stops at each gap; asking for all at once lets their round trips overlap.
+class GapRepair {
+ public:
+  GapRepair(Context& context, const Log& log);
+
+  void add(Node from, const Stamp& stamp);
+  // The session is known to have stamped every slot up to `slot`.
+  void note_stamped(SessionNumber session, Slot slot);
+
+  // The batch for the slot after the log, if it is here.
+  [[nodiscard]] std::optional<Bytes> take_next();
+  // Whether that batch has been asked for often enough to give up on it.
+  [[nodiscard]] bool next_is_hopeless() const;
+  void ask(ReplicaIndex leader);
+  // Answers a peer. It gives stamps only: a no-op counts only in the view that decided it.
+  void answer(Node to, const GapRequest& request) const;
+
+  // If the buffer overflows before a snapshot arrives, it is the oldest stamps that are not needed.
+  void expect_snapshot(bool expected) { snapshot_expected_ = expected; }
+
+ private:
+  using Buffer = absl::btree_map<Slot, Bytes>;
+
+  [[nodiscard]] bool in_session() const { return session_ == log_.session().number; }
+  Bytes remove(Buffer::iterator stamp);
+
+  Context& context_;
+  const Log& log_;
+  SessionNumber session_;  // The latest that has stamped. Only a saved session can have.
+  Slot horizon_;
+  Buffer buffer_;
+  std::size_t buffered_bytes_ = 0;
+  bool snapshot_expected_ = false;
+  Asks asks_;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,202 @@
+#include "nopaxos/normal/leader.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr std::size_t kNoOpsPerMessage = 128;
+constexpr std::uint64_t kSlotsPerSync = 32;
+constexpr std::uint64_t kCaughtUpWithin = 1024;  // In slots.
+// In timeouts.
+constexpr int kStepDownAfter = 3;
+constexpr int kBetweenRenewals = 2;
+
+}  // namespace
+
+Leader::Leader(Context& context, Ledger& ledger, GapRepair& gaps, StartView start)
+    : context_(context), ledger_(ledger), gaps_(gaps), start_(start), started_at_(context.now()) {
+  start_.log = ledger.log().tip().mark;
+  for (Peer& peer : peers_) {
+    peer.supported_at = started_at_;
+    peer.reply.last_noop = ledger.log().tip().last_noop;
+    peer.reply.end = ledger.log().end();
+  }
+  context.broadcast(start_);
+}
+
+void Leader::receive(ReplicaIndex from, const SyncReply& reply) {
+  Peer& peer = peers_[from];
+  peer.reply = reply;
+  peer.heard_at = context_.now();
+  // A deaf follower goes on reporting, but is no help. Only an answer to a new sync is support.
+  if (supports(from) && reply.sync_sent_at > peer.answered_sync) {
+    peer.answered_sync = reply.sync_sent_at;
+    peer.supported_at = context_.now();
+  }
+  if (reply.promised > start_.view) return;
+  if (reply.promised < start_.view || !reply.normal) return context_.send(from, start_);
+
+  const Log& log = ledger_.log();
+  // A follower's log may also have grown by a later view's snapshot. Taking that for the stamps of
+  // a session that is never saved would shut out those of the session that goes on.
+  if (reply.end > log.end() && ledger_.sync_point() >= log.session().opened_at) {
+    gaps_.note_stamped(log.session().number, reply.end);
+  }
+  if (reply.vote) peer.voted = true;
+  if (reply.vote && log.holds(*reply.vote)) peer.matched = std::max(peer.matched, reply.vote->slot);
+  send_noops(from);
+}
+
+// The leader need not wait for its no-op to be accepted, as the paper's does. A follower that lacks
+// it has another digest, so nothing after it is saved until a majority has it.
+void Leader::extend_log() {
+  const Slot last_noop = ledger_.log().tip().last_noop;
+  while (true) {
+    if (std::optional<Bytes> batch = gaps_.take_next()) {
+      ledger_.append(Stamped{std::move(*batch)});
+    } else if (gaps_.next_is_hopeless()) {
+      ledger_.append(NoOp{});
+      context_.events.count(Event::kNoOpDecided);
+    } else {
+      break;
+    }
+  }
+  if (ledger_.log().tip().last_noop == last_noop) return;
+  context_.for_each_peer([&](ReplicaIndex peer) { send_noops(peer); });
+}
+
+void Leader::sync() {
+  advance_sync_point();
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    if (needs_room(peer)) send_sync(peer);
+  });
+  const Slot end = ledger_.log().end();
+  if (lead(end, end_at_last_sync_) >= kSlotsPerSync) heartbeat_at_ = {};
+  if (!context_.agenda.every(context_.settings.heartbeat_interval, heartbeat_at_)) return;
+  end_at_last_sync_ = end;
+  context_.for_each_peer([&](ReplicaIndex peer) { send_sync(peer); });
+}
+
+void Leader::advance_sync_point() {
+  if (!ledger_.may_vote()) return;
+  std::array<Slot, kMaxReplicas> matched;
+  std::ranges::transform(peers_, matched.begin(), &Peer::matched);
+  std::ranges::sort(matched, std::greater());
+  const Slot with_leader_a_majority = matched[context_.settings.group.majority() - 2];
+  ledger_.advance_sync_point(std::min(with_leader_a_majority, ledger_.durable_end()));
+}
+
+void Leader::send_noops(ReplicaIndex peer) const {
+  const Log& log = ledger_.log();
+  const Slot after = std::max(peers_[peer].reply.last_noop, log.base().last_noop);
+  if (after >= log.tip().last_noop) return;
+  context_.send(peer, GapCommit{start_.view, after, log.noops_after(after, kNoOpsPerMessage)});
+}
+
+Slot Leader::saved_at(ReplicaIndex peer) const {
+  return std::clamp(peers_[peer].reply.end, ledger_.log().trimmed(), ledger_.sync_point());
+}
+
+// A follower logs only so much beyond what it knows to be saved. Were it told only once a
+// heartbeat, that would limit its pace.
+bool Leader::needs_room(ReplicaIndex peer) const {
+  const Log& log = ledger_.log();
+  const Slot told = std::max(peers_[peer].told_saved, log.trimmed());
+  const Slot saved = saved_at(peer);
+  return saved > told &&
+         log.bytes_after(told) - log.bytes_after(saved) > context_.settings.max_buffered_bytes / 2;
+}
+
+void Leader::send_sync(ReplicaIndex peer) {
+  const Log& log = ledger_.log();
+  const Slot saved = peers_[peer].told_saved = saved_at(peer);
+  context_.send(peer, Sync{start_.view, log.prefix(saved).mark, log.trimmed(),
+                           ledger_.durable_end(), log.end(), context_.real_time, upheld()});
+}
+
+bool Leader::supports(ReplicaIndex peer) const {
+  const SyncReply& reply = peers_[peer].reply;
+  const Roster& named = reply.trust == Trust::kLost ? start_.newcomers : start_.roster;
+  return reply.promised == start_.view &&
+         (reply.trust == Trust::kVerified || reply.incarnation == named[peer]);
+}
+
+bool Leader::awaits_verification(ReplicaIndex peer) const {
+  const SyncReply& reply = peers_[peer].reply;
+  // A delayed report from a former self must not cost a supporter its generation.
+  if (reply.sync_sent_at < peers_[peer].answered_sync) return false;
+  return reply.promised == start_.view && reply.normal && !supports(peer) &&
+         lead(ledger_.sync_point(), reply.end) < kCaughtUpWithin;
+}
+
+bool Leader::recently(Instant instant) const {
+  return context_.now() - instant < context_.timeout();
+}
+
+std::size_t Leader::count_peers(auto counts) const {
+  std::size_t count = 0;
+  context_.for_each_peer([&](ReplicaIndex peer) { count += counts(peer, peers_[peer]) ? 1 : 0; });
+  return count;
+}
+
+bool Leader::upheld() const {
+  const std::size_t voters = count_peers([](ReplicaIndex, const Peer& peer) { return peer.voted; });
+  return ledger_.may_vote() && voters + 1 >= context_.settings.group.majority();
+}
+
+bool Leader::lost_majority() const {
+  const std::size_t supporters = count_peers([&](ReplicaIndex, const Peer& peer) {
+    return context_.now() - peer.supported_at < kStepDownAfter * context_.timeout();
+  });
+  return supporters + 1 < context_.settings.group.majority();
+}
+
+bool Leader::peer_hears_sequencer() const {
+  return 0 < count_peers([&](ReplicaIndex, const Peer& peer) {
+           return recently(peer.heard_at) && peer.reply.hears_sequencer;
+         });
+}
+
+bool Leader::may_renew() const {
+  const std::size_t voters = count_peers([&](ReplicaIndex, const Peer& peer) {
+    return peer.reply.promised == start_.view && peer.reply.trust == Trust::kVerified &&
+           context_.real_time - peer.reply.sync_sent_at < context_.timeout();
+  });
+  return voters + 1 >= context_.settings.group.majority();
+}
+
+bool Leader::keeps_someone_out() const {
+  if (context_.now() - started_at_ < kBetweenRenewals * context_.timeout()) return false;
+  return 0 < count_peers([&](ReplicaIndex index, const Peer& peer) {
+           return recently(peer.heard_at) &&
+                  (peer.reply.promised > start_.view || awaits_verification(index));
+         });
+}
+
+Roster Leader::newcomers() const {
+  Roster newcomers{};
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const SyncReply& reply = peers_[peer].reply;
+    if (reply.trust == Trust::kLost && awaits_verification(peer))
+      newcomers[peer] = reply.incarnation;
+  });
+  return newcomers;
+}
+
+bool Leader::majority_doubts_clock(bool own_doubt) const {
+  const std::size_t doubters = count_peers([&](ReplicaIndex, const Peer& peer) {
+    return peer.reply.promised == start_.view && peer.reply.normal &&
+           peer.reply.doubts_sequencer_clock;
+  });
+  return doubters + (own_doubt ? 1 : 0) >= context_.settings.group.majority();
+}
+
+ViewNumber Leader::next_view_number() const {
+  ViewNumber highest = start_.view.number;
+  for (const Peer& peer : peers_) highest = std::max(highest, peer.reply.promised.number);
+  return highest.next();
+}
+
+}  // namespace tidelock::nopaxos

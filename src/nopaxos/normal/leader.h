@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+
+#include "nopaxos/normal/gap_repair.h"
+#include "nopaxos/state/context.h"
+#include "nopaxos/state/ledger.h"
+
+namespace tidelock::nopaxos {
+
+// What only the leader of a view does: decide no-ops, and move the sync point.
+class Leader {
+ public:
+  Leader(Context& context, Ledger& ledger, GapRepair& gaps, StartView start);
+
+  void receive(ReplicaIndex from, const SyncReply& reply);
+  void extend_log();
+  void sync();
+
+  [[nodiscard]] bool lost_majority() const;
+  [[nodiscard]] bool peer_hears_sequencer() const;
+  // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
+  // must not use a renewal to depose its successor.
+  [[nodiscard]] bool may_renew() const;
+  // Whether some replica can vote again only in a new view.
+  [[nodiscard]] bool keeps_someone_out() const;
+  // The lost replicas that have caught up, and that a renewal would admit.
+  [[nodiscard]] Roster newcomers() const;
+  [[nodiscard]] bool majority_doubts_clock(bool own_doubt) const;
+  [[nodiscard]] ViewNumber next_view_number() const;
+
+ private:
+  struct Peer {
+    SyncReply reply;
+    Instant heard_at;
+    Instant supported_at;
+    Instant answered_sync;  // When the latest sync that it has answered was sent.
+    Slot matched;
+    Slot told_saved;
+    bool voted = false;
+  };
+
+  [[nodiscard]] bool supports(ReplicaIndex peer) const;
+  [[nodiscard]] bool awaits_verification(ReplicaIndex peer) const;
+  [[nodiscard]] bool upheld() const;
+  [[nodiscard]] bool recently(Instant instant) const;
+  [[nodiscard]] std::size_t count_peers(auto counts) const;
+  void send_noops(ReplicaIndex peer) const;
+  [[nodiscard]] Slot saved_at(ReplicaIndex peer) const;
+  [[nodiscard]] bool needs_room(ReplicaIndex peer) const;
+  void send_sync(ReplicaIndex peer);
+  void advance_sync_point();
+
+  Context& context_;
+  Ledger& ledger_;
+  GapRepair& gaps_;
+  StartView start_;
+  Instant started_at_;
+  std::array<Peer, kMaxReplicas> peers_{};
+  Instant heartbeat_at_;
+  Slot end_at_last_sync_;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,41 @@
+#include "nopaxos/normal/voter.h"
+
+#include <algorithm>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr std::uint64_t kVotesPerMessage = 128;
+constexpr std::uint64_t kVotesRepeated = 64;
+
+Slot back_from(Slot slot, std::uint64_t steps) {
+  return {slot.value - std::min(slot.value, steps)};
+}
+
+}  // namespace
+
+void Voter::advance(Slot saved) {
+  const Log& log = ledger_.log();
+  const Slot last = ledger_.durable_end();
+  if (!ledger_.may_vote() || last < log.trimmed()) return;
+  const Mark durable = log.prefix(last).mark;
+  if (view_ == ledger_.view() && voted_ == durable && !repeat_) return;
+
+  // Replicas sync at different slots, so each votes for every slot, and any three can be matched.
+  // Recent votes are repeated, so that the next message makes up for a lost one.
+  const Slot repeat_after = back_from(std::min(voted_.slot, last), kVotesRepeated);
+  Slot slot = std::max({saved.next(), repeat_after, log.trimmed(), log.session().opened_at.next(),
+                        back_from(last, context_.settings.max_unanswered_slots)});
+  while (slot <= last) {
+    Votes votes{ledger_.view(), log.session().number, slot, {}};
+    for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
+      votes.digests.push_back(log.prefix(slot).mark.digest);
+    }
+    context_.network.send(sequencer_node(log.session().sequencer_index), std::move(votes));
+  }
+  view_ = ledger_.view();
+  voted_ = durable;
+  repeat_ = false;
+}
+
+}  // namespace tidelock::nopaxos

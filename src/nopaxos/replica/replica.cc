@@ -1,0 +1,157 @@
+#include "nopaxos/replica/replica.h"
+
+#include <algorithm>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr std::uint64_t kVotingWithin = 4096;  // Slots behind the leader.
+
+Context make_context(ReplicaIndex self, const Settings& settings, const Surroundings& surroundings,
+                     Instant now) {
+  Context context{.self = self,
+                  .incarnation = {surroundings.entropy()},
+                  .settings = settings,
+                  .network = surroundings.network,
+                  .entropy = surroundings.entropy,
+                  .patience = Patience(settings.failure_timeout),
+                  .real_time = now};
+  context.agenda.set_time(Instant(24h));  // So that a zero Instant means long ago.
+  return context;
+}
+
+Prefix latest_prefix(SnapshotStore& snapshots) {
+  const std::shared_ptr<Snapshot> latest = snapshots.latest();
+  return latest ? latest->prefix() : Prefix{};
+}
+
+}  // namespace
+
+Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surroundings,
+                 Recovered recovered, Instant now)
+    : context_(make_context(self, settings, surroundings, now)),
+      snapshots_(surroundings.snapshots),
+      ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
+      gaps_(context_, ledger_.log()),
+      voter_(context_, ledger_),
+      executor_(context_, ledger_, snapshots_, surroundings.machine),
+      snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
+      donor_(context_, snapshots_, snapshotter_),
+      sequencer_(context_, ledger_),
+      election_(context_) {
+  heard_[self] = context_.incarnation;
+  follower_.emplace(context_, ledger_, gaps_, sequencer_);
+  if (ledger_.view() == View{} || ledger_.view().leader == self) follower_->watch().resigned();
+}
+
+void Replica::unreachable(Node node, Instant now) {
+  set_time(now);
+  if (node.role == Role::kSequencer) return sequencer_.unreachable(node.index);
+  if (follower_ && node.index == ledger_.view().leader) follower_->watch().unreachable();
+}
+
+Instant Replica::advance(Instant now) {
+  set_time(now);
+  context_.patience.advance(has_working_leader() && !sequencer_.saves_slowly(), context_.now());
+  ledger_.note_syncs();
+  sequencer_.advance();
+  if (follower_ || adoption_) sequencer_.excuse_stall();
+
+  if (follower_) advance_as_follower();
+  if (leader_) advance_as_leader();
+  if (candidacy_) advance_as_candidate();
+
+  // The disk is the slowest step, so it starts before the leader executes.
+  if (normal()) extend_log();
+  ledger_.write();
+  if (normal()) voter_.advance(sequencer_.saved());
+  advance_catch_up();
+  snapshotter_.advance(fetch_.has_value());
+  executor_.advance(leader_.has_value());
+
+  return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
+}
+
+void Replica::vouch() {
+  // A disk that is known to be lost has nothing left to vouch for, but the operator may prefer
+  // losing saved writes to waiting for ever.
+  ledger_.standing().trust == Trust::kLost ? ledger_.pardon() : ledger_.verify();
+}
+
+void Replica::hand_over(const View& view, Instant now) {
+  if (!leader_ || view != ledger_.view()) return;
+  set_time(now);
+  context_.events.count(Event::kHandedOver);
+  resign();
+}
+
+// A replica never lends to itself, so its own place among the loans is free for the operator.
+std::optional<SnapshotOffer> Replica::offer_backup(Slot at_least) {
+  if (donor_.takes_new_one({at_least, at_least}, executor_.executed())) return std::nullopt;
+  return donor_.lend(context_.self, at_least);
+}
+
+std::optional<Bytes> Replica::read_backup(SnapshotId id, std::uint64_t chunk) {
+  return donor_.read(context_.self, id, chunk);
+}
+
+void Replica::set_time(Instant now) {
+  // A turn comes at least once a heartbeat, so after two the process was not running.
+  const Duration awake = std::clamp(now - context_.real_time, Duration::zero(),
+                                    2 * context_.settings.heartbeat_interval);
+  context_.agenda.set_time(context_.now() + awake);
+  context_.real_time = now;
+}
+
+// A replica that led its view and then resigned or restarted has no further part in it.
+bool Replica::normal() const {
+  return leader_ || (ledger_.installed() && ledger_.view().leader != context_.self);
+}
+
+void Replica::extend_log() {
+  leader_ ? leader_->extend_log() : follower_->extend_log();
+  if (!fetch_) gaps_.ask(ledger_.view().leader);
+}
+
+void Replica::advance_catch_up() {
+  donor_.advance();
+  if (fetch_ && fetch_->advance()) {
+    if (fetch_->succeeded()) fetched_at_ = context_.now();
+    lesson_ = fetch_->lesson();
+    fetch_.reset();
+    context_.agenda.continue_at_once();
+  }
+  gaps_.expect_snapshot(fetch_.has_value());
+}
+
+ReplicaStatus::Phase Replica::phase() const {
+  using enum ReplicaStatus::Phase;
+  if (leader_) return kLeading;
+  if (fetch_) return kCatchingUp;
+  if (follower_ && follower_->watch().suspects()) return kLeaderless;
+  return normal() ? kFollowing : kChangingView;
+}
+
+ReplicaStatus Replica::status() const {
+  const Log& log = ledger_.log();
+  const bool close_behind =
+      leader_ || (phase() == ReplicaStatus::Phase::kFollowing && follower_->watch().established() &&
+                  lead(follower_->leader_end(), log.end()) < kVotingWithin);
+  ReplicaStatus status{.phase = phase(),
+                       .incarnation = context_.incarnation,
+                       .standing = ledger_.standing(),
+                       .voting = close_behind && ledger_.may_vote(),
+                       .rebuilding = !executor_.in_step(),
+                       .failure_timeout = context_.timeout(),
+                       .session = log.session(),
+                       .trimmed = log.trimmed(),
+                       .executed = executor_.executed(),
+                       .durable = ledger_.durable_end(),
+                       .end = log.end(),
+                       .fetched_percent = fetch_ ? fetch_->percent() : std::uint8_t{0},
+                       .events = context_.events};
+  if (status.phase == ReplicaStatus::Phase::kLeaderless) status.waiting_for = election_.absent();
+  return status;
+}
+
+}  // namespace tidelock::nopaxos

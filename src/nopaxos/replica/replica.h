@@ -1,0 +1,112 @@
+#pragma once
+
+#include <optional>
+
+#include "nopaxos/normal/executor.h"
+#include "nopaxos/normal/follower.h"
+#include "nopaxos/normal/leader.h"
+#include "nopaxos/normal/voter.h"
+#include "nopaxos/snapshots/snapshot_donor.h"
+#include "nopaxos/snapshots/snapshot_fetch.h"
+#include "nopaxos/status.h"
+#include "nopaxos/views/adoption.h"
+#include "nopaxos/views/candidacy.h"
+#include "nopaxos/views/election.h"
+
+namespace tidelock::nopaxos {
+
+// Everything outside a replica. It must outlive the replica.
+struct Surroundings {
+  Network& network;
+  Journal& journal;
+  SnapshotStore& snapshots;
+  StateMachine& machine;
+  Entropy entropy;
+};
+
+// One replica, with no I/O and no thread of its own. Its host passes in whatever has arrived, and
+// then calls advance().
+class Replica {
+ public:
+  Replica(ReplicaIndex self, const Settings& settings, Surroundings surroundings,
+          Recovered recovered, Instant now);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  void receive(Node from, const Message& message, Instant now);
+  // A hint that nothing listens at `node` any more. It only shortens a timeout.
+  void unreachable(Node node, Instant now);
+  // Does a bounded amount of work and returns when to call again: `now` if there is more. Call it
+  // sooner after receive(), and whenever the journal or the snapshot store has made progress.
+  Instant advance(Instant now);
+
+  // An operator's word that this replica's disk has forgotten nothing.
+  void vouch();
+  // If it leads `view`, it lets the others elect a successor now.
+  void hand_over(const View& view, Instant now);
+  // Lends a snapshot for a backup. Ask again until there is an offer.
+  [[nodiscard]] std::optional<SnapshotOffer> offer_backup(Slot at_least);
+  [[nodiscard]] std::optional<Bytes> read_backup(SnapshotId id, std::uint64_t chunk);
+
+  [[nodiscard]] ReplicaStatus status() const;
+  // The entry at `slot`, or null if the log does not hold it.
+  [[nodiscard]] const LoggedEntry* logged(Slot slot) const { return ledger_.log().find(slot); }
+
+ private:
+  // replica.cc: each turn.
+  void set_time(Instant now);
+  [[nodiscard]] bool normal() const;
+  [[nodiscard]] ReplicaStatus::Phase phase() const;
+  void extend_log();
+  void advance_catch_up();
+
+  // replica_messages.cc: who gets which message.
+  void from_sequencer(Node from, const Message& message);
+  void from_replica(ReplicaIndex from, const Message& message);
+  void on_heartbeat(Node from, const Heartbeat& heartbeat);
+  void on_sync(ReplicaIndex from, const Sync& sync);
+  void announce_session(std::uint8_t sequencer_index, SessionNumber known_there);
+  void fetch_snapshot(Slot at_least, Slot newest);
+
+  // replica_views.cc: from one view to the next.
+  void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);
+  void on_start_view_change(const StartViewChange& question);
+  void on_start_view(const StartView& start);
+  void advance_as_leader();
+  void advance_as_candidate();
+  void advance_as_follower();
+  [[nodiscard]] bool has_working_leader() const;
+  void promise(const View& view);
+  void stand(ViewNumber number, const Roster& newcomers);
+  void resign();
+  void install(const StartView& start);
+  void verify();
+  [[nodiscard]] DoViewChange describe_log(Round round) const;
+
+  Context context_;
+  SnapshotStore& snapshots_;
+  Ledger ledger_;
+  GapRepair gaps_;
+  Voter voter_;
+  Executor executor_;
+  Snapshotter snapshotter_;
+  SnapshotDonor donor_;
+  SequencerWatch sequencer_;
+  Election election_;
+  Roster heard_{};  // The last incarnation heard from each replica.
+  SessionNumber announced_;
+
+  // Its part in the promised view. Exactly one is set.
+  std::optional<Follower> follower_;
+  std::optional<Candidacy> candidacy_;
+  std::optional<Leader> leader_;
+
+  std::optional<Round> promise_owed_;  // To be sent once it is on disk.
+  std::optional<Adoption> adoption_;
+  StartView adopted_;
+  std::optional<SnapshotFetch> fetch_;
+  Instant fetched_at_;
+  SnapshotFetch::Lesson lesson_;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,142 @@
+// Which part of a replica gets which message.
+#include "base/overloaded.h"
+#include "nopaxos/replica/replica.h"
+#include "wire/codec.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kFetchedInVainWithin = 1s;
+
+// A live stamp says all that a heartbeat does.
+Heartbeat heartbeat_in(const Stamp& stamp) {
+  wire::Cursor batch(stamp.batch);
+  BatchHeader header;
+  wire::get(batch, header);
+  return {stamp.session, stamp.slot, stamp.saved, header.clock};
+}
+
+}  // namespace
+
+void Replica::receive(Node from, const Message& message, Instant now) {
+  set_time(now);
+  if (from.role == Role::kSequencer && from.index < kMaxSequencers) {
+    from_sequencer(from, message);
+  } else if (from.role == Role::kReplica && from.index < context_.settings.group.replicas &&
+             from.index != context_.self) {
+    from_replica(from.index, message);
+  } else {
+    context_.events.count(Event::kMessageDropped);
+  }
+}
+
+void Replica::from_sequencer(Node from, const Message& message) {
+  const auto handlers = Overloaded{
+      [&](const Stamp& stamp) {
+        if (stamp.session < ledger_.log().session().number) {
+          context_.events.count(Event::kOldSessionStamp);
+        }
+        gaps_.add(from, stamp);
+        if (stamp.saved != Slot{}) sequencer_.heard(heartbeat_in(stamp));
+      },
+      [&](const Heartbeat& heartbeat) { on_heartbeat(from, heartbeat); },
+      [&](const ResultsRequest& request) {
+        if (leader_) executor_.answer(request);
+      },
+      [&](const SessionRequest& request) {
+        sequencer_.offered(from.index, request);
+        announce_session(from.index, request.replaces);
+      },
+      [&](const SessionEnding& ending) {
+        sequencer_.ending(ending.session);
+        announce_session(from.index, ending.session);
+      },
+      [&](const auto&) { context_.events.count(Event::kMessageDropped); },
+  };
+  std::visit(handlers, message);
+}
+
+void Replica::from_replica(ReplicaIndex from, const Message& message) {
+  const auto for_fetch = [&](const auto& part) {
+    if (fetch_) fetch_->receive(from, part);
+  };
+  const auto handlers = Overloaded{
+      [&](const Stamp& stamp) { gaps_.add(replica_node(from), stamp); },
+      [&](const GapRequest& request) { gaps_.answer(replica_node(from), request); },
+      [&](const GapCommit& commit) {
+        if (follower_ && commit.view == ledger_.view()) follower_->receive(commit);
+      },
+      [&](const Sync& sync) { on_sync(from, sync); },
+      [&](const SyncReply& reply) {
+        heard_[from] = reply.incarnation;
+        if (leader_) leader_->receive(from, reply);
+      },
+      [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
+      [&](const StartViewChange& question) {
+        if (question.view.leader == from) on_start_view_change(question);
+      },
+      [&](const DoViewChange& promise) {
+        heard_[from] = promise.incarnation;
+        if (candidacy_) candidacy_->record(from, promise);
+      },
+      [&](const StartView& start) {
+        if (start.view.leader == from) on_start_view(start);
+      },
+      [&](const LogRequest& request) { Adoption::answer(context_, ledger_, from, request); },
+      [&](const LogEntry& entry) {
+        if (adoption_) adoption_->receive(entry);
+      },
+      [&](const SnapshotRequest& request) { donor_.answer(from, request, executor_.executed()); },
+      [&](const ChunkRequest& request) { donor_.answer(from, request); },
+      [&](const SnapshotPending& pending) { for_fetch(pending); },
+      [&](const SnapshotOffer& offer) { for_fetch(offer); },
+      [&](const Chunk& chunk) { for_fetch(chunk); },
+      [&](const auto&) { context_.events.count(Event::kMessageDropped); },
+  };
+  std::visit(handlers, message);
+}
+
+void Replica::on_heartbeat(Node from, const Heartbeat& heartbeat) {
+  gaps_.note_stamped(heartbeat.session, heartbeat.stamped);
+  sequencer_.heard(heartbeat);
+  announce_session(from.index, heartbeat.session);
+  if (heartbeat.saved < heartbeat.stamped) voter_.repeat();
+}
+
+void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
+  if (sync.view.leader != from) return context_.events.count(Event::kMessageDropped);
+  if (sync.view > ledger_.view()) promise(sync.view);
+  if (!follower_) return;
+  // A leader that learns of our higher promise can renew its view above it.
+  if (sync.view < ledger_.view()) return follower_->report(from);
+
+  // Only now is it certain that no later view will count this place's former holder.
+  const bool admitted = sync.upheld && ledger_.installed() && adopted_.view == sync.view &&
+                        adopted_.newcomers[context_.self] == context_.incarnation;
+  if (admitted && ledger_.standing().trust == Trust::kLost) verify();
+
+  follower_->receive(sync);
+  // The leader's first sync may name a mark beyond our log, and the next one within it.
+  const bool may_match_soon =
+      sync.saved.slot > ledger_.log().end() && ledger_.log().end() >= sync.trimmed;
+  if (ledger_.sync_point() < sync.trimmed && !may_match_soon)
+    fetch_snapshot(sync.trimmed, sync.end);
+}
+
+// Tells a sequencer of a later saved session than it knows: a grant, or that it has been replaced.
+void Replica::announce_session(std::uint8_t sequencer_index, SessionNumber known_there) {
+  const Session& saved = ledger_.log().prefix(ledger_.sync_point()).session;
+  if (saved.number <= known_there) return;
+  context_.network.send(sequencer_node(sequencer_index), SessionSaved{saved});
+}
+
+void Replica::fetch_snapshot(Slot at_least, Slot newest) {
+  if (fetch_) return;
+  // What lies between the snapshot and the stamps that we buffer from now on is repaired as gaps.
+  const Slot wish{newest.value - std::min(newest.value, context_.settings.fetch_window)};
+  if (context_.now() - fetched_at_ >= kFetchedInVainWithin) lesson_ = {};
+  fetch_.emplace(context_, ledger_, snapshots_, SnapshotRequest{at_least, wish}, lesson_);
+  snapshotter_.advance(/*yield=*/true);
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,119 @@
+#include "nopaxos/sequencer/relay.h"
+
+#include <algorithm>
+
+namespace tidelock::nopaxos {
+
+bool Relay::Open::has_results() const {
+  return answered || (!has_part.empty() && std::ranges::count(has_part, false) == 0);
+}
+
+Relay::Relay(const Settings& settings, const Session& session, Courier& courier)
+    : group_(settings.group),
+      session_(session.number),
+      courier_(courier),
+      answered_(session.opened_at),
+      saved_(session.opened_at),
+      asks_(settings) {}
+
+void Relay::open(std::size_t requests, Instant now) {
+  slots_.push_back({now, requests});
+  open_requests_ += requests;
+}
+
+void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
+  if (votes.session != session_ || votes.first > stamped() || !enter(votes.view)) return;
+  const Slot first = std::max(votes.first, saved_.next());
+  const Slot after_last = std::min(votes.first + votes.digests.size(), stamped().next());
+  Slot saved = saved_;
+  for (Slot slot = first; slot < after_last; ++slot) {
+    at(slot).votes[from] = votes.digests[lead(slot, votes.first)];
+  }
+  // A quorum for one slot vouches for every slot before it.
+  for (Slot slot = after_last; slot > first && saved == saved_; slot = slot.previous()) {
+    if (certify(slot.previous())) saved = slot.previous();
+  }
+  if (saved == saved_) return;
+
+  const Duration took = now - at(saved_.next()).stamped_at;
+  time_to_save_ += (std::min(took, 2 * time_to_save_ + 1ms) - time_to_save_) / 8;
+  while (saved_ < saved) deliver(++saved_);
+  close_answered();
+}
+
+void Relay::receive(const Results& results, Instant now) {
+  if (results.session != session_ || !enter(results.view)) return;
+  if (results.slot <= answered_ || results.slot > stamped()) return;
+  executed_ = std::max(executed_, results.slot);
+  Open& open = at(results.slot);
+  if (open.has_results()) return;
+
+  if (results.parts == 0) {
+    open.has_part = {true};
+  } else {
+    if (open.has_part.empty()) open.has_part.resize(results.parts);
+    if (results.part >= open.has_part.size() || open.has_part[results.part]) return;
+    open.has_part[results.part] = true;
+    open.undelivered.emplace_back(results.outputs);
+  }
+  if (open.has_results()) asks_.arrived(results.slot.value, results.outputs.size(), now);
+  if (results.slot > saved_) return;
+  deliver(results.slot);
+  close_answered();
+}
+
+void Relay::ask(Network& network, Agenda& agenda, Events& events) {
+  // The leader sends results in order, and before its vote.
+  const Slot overdue{std::max(saved_.value, lead(executed_, Slot{1}))};
+  const auto have = [&](std::uint64_t slot) { return at({slot}).has_results(); };
+  for (auto& [attempt, slots] : asks_.due(answered_.next().value, overdue.value, have, agenda)) {
+    events.count(Event::kResultsAskedAgain, count_items(slots));
+    const Message request = ResultsRequest{session_, std::move(slots)};
+    constexpr unsigned kAttemptsAtKnownLeader = 3;
+    if (attempt < kAttemptsAtKnownLeader) {
+      network.send(replica_node(certificate_.view.leader), request);
+    } else {
+      network.multicast(request);
+    }
+  }
+}
+
+// Results and votes count only together, in one view. Returns false for an older one.
+bool Relay::enter(const View& view) {
+  if (view.leader >= group_.replicas) return false;
+  if (view <= certificate_.view) return view == certificate_.view;
+  certificate_.view = view;
+  saved_ = executed_ = answered_;
+  for (Open& open : slots_) open = {open.stamped_at, open.requests, open.answered};
+  asks_.clear();
+  return true;
+}
+
+bool Relay::certify(Slot slot) {
+  const auto& votes = at(slot).votes;
+  const View& view = certificate_.view;
+  const std::optional<Digest> digest = votes[view.leader];
+  if (!digest || std::cmp_less(std::ranges::count(votes, digest), group_.majority())) return false;
+  certificate_.votes = {{view.leader, view, {slot, *digest}}};
+  for (ReplicaIndex replica = 0; certificate_.votes.size() < group_.majority(); ++replica) {
+    if (replica == view.leader || votes[replica] != digest) continue;
+    certificate_.votes.push_back({replica, view, {slot, *digest}});
+  }
+  return true;
+}
+
+void Relay::deliver(Slot slot) {
+  Open& open = at(slot);
+  certificate_.slot = slot;
+  for (const Bytes& outputs : open.undelivered) courier_.deliver(certificate_, outputs);
+  open.undelivered.clear();
+  if (!open.has_results()) return;
+  open.answered = true;
+  open_requests_ -= std::exchange(open.requests, 0);
+}
+
+void Relay::close_answered() {
+  for (; answered_ < saved_ && slots_.front().answered; ++answered_) slots_.pop_front();
+}
+
+}  // namespace tidelock::nopaxos

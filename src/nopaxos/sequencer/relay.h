@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "nopaxos/asks.h"
+#include "nopaxos/events.h"
+#include "nopaxos/network.h"
+#include "nopaxos/sequencer/courier.h"
+
+namespace tidelock::nopaxos {
+
+// The sequencer's stamps that are not answered yet. It joins each slot's results with the votes
+// that save it, and hands both to the clients.
+class Relay {
+ public:
+  Relay(const Settings& settings, const Session& session, Courier& courier);
+
+  void open(std::size_t requests, Instant now);  // The next slot has been stamped.
+  void receive(ReplicaIndex from, const Votes& votes, Instant now);
+  void receive(const Results& results, Instant now);
+  // Asks for results that are overdue.
+  void ask(Network& network, Agenda& agenda, Events& events);
+
+  [[nodiscard]] Slot stamped() const { return answered_ + slots_.size(); }
+  [[nodiscard]] Slot saved() const { return saved_; }  // In the latest view.
+  [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
+  [[nodiscard]] std::size_t open_requests() const { return open_requests_; }
+  [[nodiscard]] Instant oldest_stamped_at() const { return slots_.front().stamped_at; }
+  [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
+
+ private:
+  struct Open {
+    Instant stamped_at;
+    std::size_t requests = 0;
+    bool answered = false;
+    std::array<std::optional<Digest>, kMaxReplicas> votes{};
+    std::vector<bool> has_part;  // Empty until the first part says how many there are.
+    std::vector<Bytes> undelivered;
+
+    [[nodiscard]] bool has_results() const;
+  };
+
+  [[nodiscard]] Open& at(Slot slot) { return slots_[lead(slot, answered_) - 1]; }
+  [[nodiscard]] bool enter(const View& view);
+  [[nodiscard]] bool certify(Slot slot);
+  void deliver(Slot slot);
+  void close_answered();
+
+  Group group_;
+  SessionNumber session_;
+  Courier& courier_;
+  Slot answered_;  // With every slot before it.
+  std::deque<Open> slots_;
+  std::size_t open_requests_ = 0;
+
+  Certificate certificate_;  // The latest view, and its votes for `saved_`.
+  Slot saved_;
+  Slot executed_;  // The latest slot for which results have come.
+  Duration time_to_save_{};
+  Asks asks_;
+};
+
+}  // namespace tidelock::nopaxos

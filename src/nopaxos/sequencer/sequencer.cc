@@ -1,0 +1,90 @@
+#include "nopaxos/sequencer/sequencer.h"
+
+#include "base/overloaded.h"
+
+namespace tidelock::nopaxos {
+
+Sequencer::Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy)
+    : settings_(settings),
+      network_(network),
+      courier_(courier),
+      entropy_(std::move(entropy)),
+      id_{entropy_()} {}
+
+std::optional<Refusal::Reason> Sequencer::submit(const Request& request, UrgencyTest is_urgent) {
+  if (stamper_ && stamper_->submit(request, is_urgent)) return std::nullopt;
+  events_.count(Event::kRequestRefused);
+  return stamper_ ? Refusal::Reason::kOverloaded : Refusal::Reason::kStandby;
+}
+
+void Sequencer::receive(Node from, const Message& message, Instant now) {
+  if (from.role != Role::kReplica || from.index >= settings_.group.replicas) {
+    return events_.count(Event::kMessageDropped);
+  }
+  const auto handlers = Overloaded{
+      [&](const Votes& votes) {
+        if (stamper_) stamper_->relay().receive(from.index, votes, now);
+      },
+      [&](const Results& results) {
+        if (stamper_ && results.view.leader == from.index) stamper_->relay().receive(results, now);
+      },
+      [&](const GapRequest& request) {
+        if (stamper_) stamper_->answer(from, request);
+      },
+      [&](const SessionSaved& saved) { learn(saved.session, now); },
+      [&](const auto&) { events_.count(Event::kMessageDropped); },
+  };
+  std::visit(handlers, message);
+}
+
+Instant Sequencer::advance(Instant now) {
+  agenda_.set_time(now);
+  if (stamper_) stamper_->advance(agenda_, events_);
+  if (stamper_ && retiring_) ask_to_be_replaced();
+  if (!stamper_ && !retiring_) apply_for_session();
+  return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
+}
+
+void Sequencer::take_over(SessionNumber replaces) {
+  urgently_replacing_ = replaces;
+  apply_at_ = {};
+}
+
+SequencerStatus Sequencer::status() const {
+  SequencerStatus status{.active = stamper_.has_value(), .session = latest_, .events = events_};
+  if (stamper_) {
+    status.stamped = stamper_->relay().stamped();
+    status.saved = stamper_->relay().saved();
+    status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
+  }
+  return status;
+}
+
+void Sequencer::learn(const Session& session, Instant now) {
+  if (session.number <= latest_.number) return;
+  latest_ = session;
+  apply_at_ = {};
+  if (stamper_) {
+    events_.count(Event::kSequencerSuperseded);
+    stamper_.reset();
+    id_ = {entropy_()};
+  } else if (session.sequencer == id_) {
+    // The clock starts only now, after every stamp that the last session got into the log.
+    stamper_.emplace(settings_, session, network_, courier_, now);
+  }
+}
+
+void Sequencer::apply_for_session() {
+  const bool urgent = urgently_replacing_ == latest_.number;
+  const Duration interval =
+      urgent ? settings_.heartbeat_interval / 4 : settings_.heartbeat_interval * 2;
+  if (!agenda_.every(interval, apply_at_)) return;
+  network_.multicast(SessionRequest{latest_.number, id_, urgent});
+}
+
+void Sequencer::ask_to_be_replaced() {
+  if (!agenda_.every(settings_.heartbeat_interval / 8, apply_at_)) return;
+  network_.multicast(SessionEnding{latest_.number});
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "base/entropy.h"
+#include "nopaxos/sequencer/stamper.h"
+#include "nopaxos/status.h"
+
+namespace tidelock::nopaxos {
+
+// Stamps requests and relays their results. It starts as a standby, and becomes one again when the
+// group saves another's session. Like Replica, it has no I/O and no thread of its own.
+class Sequencer {
+ public:
+  Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy);
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
+
+  // Queues a request for the next stamp, or says why not. Its body is at most kMaxRequestBody.
+  [[nodiscard]] std::optional<Refusal::Reason> submit(const Request& request,
+                                                      UrgencyTest is_urgent);
+  void receive(Node from, const Message& message, Instant now);
+  // Returns when to call again. `now` must have been read after every submitted request arrived.
+  Instant advance(Instant now);
+
+  // Asks the group to replace session `replaces` with ours, even if its sequencer seems to work.
+  void take_over(SessionNumber replaces);
+
+  // Asks to be replaced, and stamps until it is. It never applies for a session again.
+  void retire() { retiring_ = true; }
+
+  [[nodiscard]] SequencerStatus status() const;
+
+ private:
+  void learn(const Session& session, Instant now);
+  void apply_for_session();
+  void ask_to_be_replaced();
+
+  Settings settings_;
+  Network& network_;
+  Courier& courier_;
+  Entropy entropy_;
+  Agenda agenda_;
+  Events events_;
+
+  SequencerId id_;
+  Session latest_;  // The latest session known to be saved.
+  std::optional<SessionNumber> urgently_replacing_;
+  Instant apply_at_;
+  bool retiring_ = false;
+  std::optional<Stamper> stamper_;  // Set while `latest_` is ours.
+};
+
+}  // namespace tidelock::nopaxos

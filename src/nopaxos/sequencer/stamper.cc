@@ -1,0 +1,92 @@
+#include "nopaxos/sequencer/stamper.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr int kStampsPerRound = 32;
+
+}  // namespace
+
+Stamper::Stamper(const Settings& settings, const Session& session, Network& network,
+                 Courier& courier, Instant now)
+    : settings_(settings),
+      session_(session.number),
+      network_(network),
+      began_at_(now),
+      relay_(settings, session, courier),
+      stamped_at_(now - settings.tick_interval),
+      spoke_at_(now) {}
+
+bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
+  const bool full = queue_.bytes() >= settings_.max_queued_bytes ||
+                    (queue_.bytes() >= settings_.max_queued_bytes / 2 && !is_urgent(request.body));
+  if (queue_.bytes() >= 2 * settings_.max_queued_bytes) return false;
+  if (full && !queue_.claim_reserved_place(request.caller.connection)) return false;
+  queue_.push(request, held_up_);
+  return true;
+}
+
+void Stamper::answer(Node to, const GapRequest& request) {
+  if (request.session != session_) return;
+  for_each_item(request.slots, [&](std::uint64_t number) {
+    const Slot slot{number};
+    const std::uint64_t age = lead(relay_.stamped(), slot);
+    if (slot > relay_.stamped() || age >= recent_.size()) return;
+    network_.send(to, Stamp{session_, slot, {}, recent_[recent_.size() - 1 - age]});
+  });
+}
+
+void Stamper::advance(Agenda& agenda, Events& events) {
+  const Instant now = agenda.now();
+  const auto rest = [&] { return queue_.empty() ? settings_.tick_interval : settings_.linger; };
+  if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
+    int stamps = 0;
+    do {
+      stamp(now, events);
+    } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now));
+    if (agenda.reached(now + rest())) agenda.continue_at_once();
+  }
+  held_up_ = !may_stamp(now);
+  if (agenda.reached(spoke_at_ + heartbeat_interval())) {
+    network_.multicast(Heartbeat{session_, relay_.stamped(), relay_.saved(), now - began_at_});
+    spoke_at_ = now;
+    ++heartbeats_since_stamp_;
+    agenda.continue_at_once();
+  }
+  relay_.ask(network_, agenda, events);
+}
+
+// While nothing is being saved, nothing is stamped, ticks included. So an outage stops lease time,
+// and no log runs far beyond its sync point.
+bool Stamper::may_stamp(Instant now) const {
+  if (relay_.open_slots() == 0) return true;
+  return relay_.open_slots() < settings_.max_unanswered_slots &&
+         now - relay_.oldest_stamped_at() < settings_.max_stamp_wait;
+}
+
+// With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.
+Duration Stamper::heartbeat_interval() const {
+  if (relay_.saved() == relay_.stamped()) return settings_.heartbeat_interval;
+  const Duration overdue = std::max(settings_.min_retry, relay_.usual_time_to_save() * 2);
+  return std::min(overdue * (1 << std::min(heartbeats_since_stamp_, 8U)),
+                  settings_.heartbeat_interval);
+}
+
+void Stamper::stamp(Instant now, Events& events) {
+  const RequestQueue::Pack pack = queue_.pop();
+  Bytes batch = wire::encode(BatchHeader{now - began_at_}) + pack.requests;
+  relay_.open(pack.count, now);
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch});
+  events.count(Event::kRequestStamped, pack.count);
+
+  recent_.push_back(std::move(batch));
+  if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();
+  stamped_at_ = spoke_at_ = now;
+  heartbeats_since_stamp_ = 0;
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "nopaxos/sequencer/relay.h"
+#include "nopaxos/sequencer/request_queue.h"
+
+namespace tidelock::nopaxos {
+
+// Whether a request with this body may join a queue that is over half full.
+using UrgencyTest = bool (*)(ByteView body);
+
+// A sequencer at work in its one session.
+class Stamper {
+ public:
+  Stamper(const Settings& settings, const Session& session, Network& network, Courier& courier,
+          Instant now);
+
+  [[nodiscard]] bool submit(const Request& request, UrgencyTest is_urgent);  // False if full.
+  void answer(Node to, const GapRequest& request);
+  void advance(Agenda& agenda, Events& events);
+
+  [[nodiscard]] Relay& relay() { return relay_; }
+  [[nodiscard]] const Relay& relay() const { return relay_; }
+  [[nodiscard]] std::size_t queued() const { return queue_.count(); }
+
+ private:
+  [[nodiscard]] bool may_stamp(Instant now) const;
+  [[nodiscard]] Duration heartbeat_interval() const;
+  void stamp(Instant now, Events& events);
+
+  const Settings& settings_;
+  SessionNumber session_;
+  Network& network_;
+  Instant began_at_;
+  RequestQueue queue_;
+  Relay relay_;
+  std::deque<Bytes> recent_;  // The batches up to the last one stamped.
+  Instant stamped_at_;
+  Instant spoke_at_;
+  bool held_up_ = false;  // At the end of the last turn, it could not have stamped.
+  unsigned heartbeats_since_stamp_ = 0;
+};
+
+}  // namespace tidelock::nopaxos

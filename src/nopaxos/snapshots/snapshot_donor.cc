@@ -1,0 +1,64 @@
+#include "nopaxos/snapshots/snapshot_donor.h"
+
+#include "nopaxos/asks.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kLoanLasts = 10s;
+
+}  // namespace
+
+void SnapshotDonor::answer(ReplicaIndex laggard, const SnapshotRequest& request, Slot executed) {
+  if (takes_new_one(request, executed)) return context_.send(laggard, SnapshotPending{});
+  if (const auto offer = lend(laggard, request.at_least)) context_.send(laggard, *offer);
+}
+
+void SnapshotDonor::answer(ReplicaIndex laggard, const ChunkRequest& request) {
+  for_each_item(request.chunks, [&](std::uint64_t index) {
+    const std::optional<Bytes> bytes = read(laggard, request.id, index);
+    if (bytes) context_.send(laggard, Chunk{request.id, index, *bytes});
+  });
+}
+
+bool SnapshotDonor::takes_new_one(const SnapshotRequest& request, Slot executed) {
+  const std::shared_ptr<Snapshot> latest = snapshots_.latest();
+  const Slot slot = latest ? latest->prefix().mark.slot : Slot{};
+  if (slot >= request.wish || executed < request.at_least || !snapshotter_.can_take_one()) {
+    return false;
+  }
+  snapshotter_.hurry();
+  return true;
+}
+
+std::optional<SnapshotOffer> SnapshotDonor::lend(ReplicaIndex borrower, Slot at_least) {
+  std::shared_ptr<Snapshot> latest = snapshots_.latest();
+  if (!latest || latest->prefix().mark.slot < at_least) return std::nullopt;
+  Loan& loan = loans_[borrower];
+  if (!loan.snapshot || loan.snapshot->prefix() != latest->prefix()) {
+    loan = {SnapshotId{context_.entropy()}, std::move(latest)};
+  }
+  loan.used_at = context_.now();
+  return SnapshotOffer{loan.id, loan.snapshot->prefix(), loan.snapshot->size()};
+}
+
+std::optional<Bytes> SnapshotDonor::read(ReplicaIndex borrower, SnapshotId id,
+                                         std::uint64_t chunk) {
+  Loan& loan = loans_[borrower];
+  if (!loan.snapshot || loan.id != id || chunk > loan.snapshot->size() / kChunkBytes) {
+    return std::nullopt;
+  }
+  loan.used_at = context_.now();
+  std::optional<Bytes> bytes = loan.snapshot->read(chunk * kChunkBytes, kChunkBytes);
+  // The state in memory is sound, so a new snapshot repairs the disk.
+  if (!bytes) snapshotter_.hurry();
+  return bytes;
+}
+
+void SnapshotDonor::advance() {
+  for (Loan& loan : loans_) {
+    if (loan.snapshot && context_.now() - loan.used_at > kLoanLasts) loan = {};
+  }
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,106 @@
+#include "nopaxos/snapshots/snapshot_fetch.h"
+
+#include <algorithm>
+
+#include "nopaxos/snapshots/snapshot_donor.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr int kSilentTimeouts = 4;
+constexpr int kMostHaste = 16;
+constexpr Duration kLongestPending = 20s;
+
+}  // namespace
+
+SnapshotFetch::SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots,
+                             SnapshotRequest wanted, Lesson lesson)
+    : context_(context),
+      ledger_(ledger),
+      snapshots_(snapshots),
+      wanted_(wanted),
+      lesson_(lesson),
+      leader_(ledger.view().leader),
+      donor_(context.donor(lesson.useless_donors, leader_)),
+      donor_chosen_at_(context.now()),
+      heard_at_(context.now()),
+      asks_(context.settings, lesson.haste) {}
+
+void SnapshotFetch::receive(ReplicaIndex from, const SnapshotPending& /*pending*/) {
+  const bool overdue = context_.now() - donor_chosen_at_ > kLongestPending;
+  if (from == donor_ && !offer_ && !overdue) heard_at_ = context_.now();
+}
+
+void SnapshotFetch::receive(ReplicaIndex from, const SnapshotOffer& offer) {
+  if (from != donor_ || offer_ || snapshots_.publishing()) return;
+  const Slot slot = offer.prefix.mark.slot;
+  if (slot < wanted_.at_least || slot <= ledger_.sync_point()) return;
+  offer_ = offer;
+  heard_at_ = context_.now();
+  snapshots_.begin(offer.prefix);
+}
+
+void SnapshotFetch::receive(ReplicaIndex from, const Chunk& chunk) {
+  if (from != donor_ || !offer_ || chunk.id != offer_->id) return;
+  if (!asks_.arrived(chunk.index, chunk.bytes.size(), context_.now())) return;
+  const std::uint64_t size = std::min(kChunkBytes, offer_->size - chunk.index * kChunkBytes);
+  if (chunk.bytes.size() != size) return;
+  early_.emplace(chunk.index, chunk.bytes);
+  heard_at_ = context_.now();
+}
+
+bool SnapshotFetch::advance() {
+  if (publishing_) {
+    if (snapshots_.publishing()) return false;
+    ledger_.note_snapshot(offer_->prefix);
+    context_.events.count(Event::kSnapshotFetched);
+    return true;
+  }
+  // Until a transfer has begun, little is lost by giving up on a donor too soon.
+  const Duration timeout = offer_ ? context_.timeout() : context_.settings.failure_timeout;
+  if (context_.agenda.reached(heard_at_ + kSilentTimeouts * timeout)) try_next_donor();
+  if (offer_) {
+    pull();
+    return false;
+  }
+  if (context_.agenda.every(context_.settings.heartbeat_interval, ask_at_)) {
+    context_.send(donor_, wanted_);
+  }
+  const bool everyone_asked = attempt_ + 1 >= context_.settings.group.replicas;
+  return everyone_asked || ledger_.sync_point() >= wanted_.at_least;
+}
+
+SnapshotFetch::Lesson SnapshotFetch::lesson() const {
+  return {std::min(2 * lesson_.haste, kMostHaste), lesson_.useless_donors + attempt_};
+}
+
+std::uint64_t SnapshotFetch::last_chunk() const { return offer_->size / kChunkBytes; }
+
+void SnapshotFetch::try_next_donor() {
+  context_.events.count(Event::kDonorChanged);
+  donor_ = context_.donor(lesson_.useless_donors + ++attempt_, leader_);
+  donor_chosen_at_ = heard_at_ = context_.now();
+  offer_.reset();
+  next_chunk_ = 0;
+  early_.clear();
+  asks_.clear();
+}
+
+void SnapshotFetch::pull() {
+  for (; early_.contains(next_chunk_); ++next_chunk_) {
+    heard_at_ = context_.now();  // If anything is slow now, it is our own disk.
+    if (!snapshots_.ready()) break;
+    snapshots_.append(early_.extract(next_chunk_).mapped());
+  }
+  if (next_chunk_ > last_chunk()) {
+    snapshots_.publish();
+    publishing_ = true;
+    return context_.agenda.continue_at_once();
+  }
+  const auto have = [&](std::uint64_t index) { return early_.contains(index); };
+  for (Asks::Request& request : asks_.due(next_chunk_, last_chunk(), have, context_.agenda)) {
+    context_.send(donor_, ChunkRequest{offer_->id, std::move(request.items)});
+  }
+}
+
+}  // namespace tidelock::nopaxos

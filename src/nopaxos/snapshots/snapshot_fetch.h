@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "nopaxos/asks.h"
+#include "nopaxos/snapshot_store.h"
+#include "nopaxos/state/context.h"
+#include "nopaxos/state/ledger.h"
+
+namespace tidelock::nopaxos {
+
+// A laggard's pull of one snapshot. A snapshot is saved in every view, so view changes do not
+// disturb it; only a silent donor does.
+class SnapshotFetch {
+ public:
+  // What a fetch takes over from one whose snapshot was out of date when it came.
+  struct Lesson {
+    int haste = 1;
+    unsigned useless_donors = 0;  // Waiting for them again would make this one as late.
+  };
+
+  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted,
+                Lesson lesson);
+
+  void receive(ReplicaIndex from, const SnapshotPending& pending);
+  void receive(ReplicaIndex from, const SnapshotOffer& offer);
+  void receive(ReplicaIndex from, const Chunk& chunk);
+  // Returns true when it is over: the ledger has the snapshot, or no peer would give one.
+  [[nodiscard]] bool advance();
+  [[nodiscard]] bool succeeded() const { return publishing_; }  // Once it is over.
+  [[nodiscard]] Lesson lesson() const;
+  [[nodiscard]] std::uint8_t percent() const {
+    return offer_ ? 100 * next_chunk_ / (last_chunk() + 1) : 0;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t last_chunk() const;
+  void try_next_donor();
+  void pull();
+
+  Context& context_;
+  Ledger& ledger_;
+  SnapshotStore& snapshots_;
+  SnapshotRequest wanted_;
+  Lesson lesson_;
+  ReplicaIndex leader_;
+  unsigned attempt_ = 0;
+  ReplicaIndex donor_;
+  Instant donor_chosen_at_;
+  Instant heard_at_;
+  Instant ask_at_;
+
+  std::optional<SnapshotOffer> offer_;
+  std::uint64_t next_chunk_ = 0;
+  absl::btree_map<std::uint64_t, Bytes> early_;
+  Asks asks_;
+  bool publishing_ = false;
+};
+
+}  // namespace tidelock::nopaxos

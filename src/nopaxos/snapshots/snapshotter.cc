@@ -1,0 +1,79 @@
+#include "nopaxos/snapshots/snapshotter.h"
+
+namespace tidelock::nopaxos {
+
+Snapshotter::Snapshotter(Context& context, Ledger& ledger, const Executor& executor,
+                         SnapshotStore& snapshots, StateMachine& machine)
+    : context_(context),
+      ledger_(ledger),
+      executor_(executor),
+      snapshots_(snapshots),
+      machine_(machine) {
+  draw_threshold();
+}
+
+void Snapshotter::advance(bool yield) {
+  yielding_ = yield;
+  const bool drafting = stage_ == Stage::kWriting || stage_ == Stage::kAwaitingSync;
+  if (drafting && (yield || !executor_.in_step())) {
+    machine_.abandon_snapshot();
+    stage_ = Stage::kIdle;
+  }
+  if (stage_ == Stage::kIdle && !yield && is_due()) begin();
+  if (stage_ == Stage::kWriting) write_some();
+  // The leader's state is speculative, and must not be published before it is saved.
+  if (stage_ == Stage::kAwaitingSync && ledger_.sync_point() >= draft_.mark.slot) {
+    snapshots_.publish();
+    stage_ = Stage::kPublishing;
+  }
+  if (stage_ == Stage::kPublishing && !snapshots_.publishing()) {
+    ledger_.note_snapshot(draft_);
+    context_.events.count(Event::kSnapshotTaken);
+    stage_ = Stage::kIdle;
+    draw_threshold();
+  }
+  ledger_.trim(executor_.mark().slot, context_.settings.log_tail_bytes);
+}
+
+bool Snapshotter::can_take_one() const {
+  return !yielding_ && executor_.in_step() && executor_.executed() > ledger_.snapshot_slot() &&
+         executor_.executed() <= ledger_.sync_point();
+}
+
+bool Snapshotter::is_due() const {
+  if (!executor_.in_step() || executor_.executed() <= ledger_.snapshot_slot()) return false;
+  if (hurried_) return true;
+  // After a restart, one snapshot at the end of the replay is enough.
+  const Log& log = ledger_.log();
+  if (log.bytes_after(executor_.executed()) >
+      log.bytes_after(ledger_.sync_point()) + threshold_ / 4) {
+    return false;
+  }
+  return log.bytes_after(ledger_.snapshot_slot()) > threshold_ ||
+         ledger_.bytes_written() - written_at_last_ > 2 * threshold_;
+}
+
+void Snapshotter::begin() {
+  draft_ = ledger_.log().prefix(executor_.executed());
+  snapshots_.begin(draft_);
+  machine_.begin_snapshot();
+  stage_ = Stage::kWriting;
+  hurried_ = false;
+  written_at_last_ = ledger_.bytes_written();
+}
+
+void Snapshotter::write_some() {
+  if (!snapshots_.ready()) return;
+  piece_.clear();
+  if (machine_.continue_snapshot(piece_)) stage_ = Stage::kAwaitingSync;
+  snapshots_.append(piece_);
+  context_.agenda.continue_at_once();
+}
+
+// Replicas draw different thresholds, so that they are seldom busy at the same time.
+void Snapshotter::draw_threshold() {
+  const std::uint64_t most = context_.settings.snapshot_after_bytes;
+  threshold_ = most - context_.entropy() % (most / 3 + 1);
+}
+
+}  // namespace tidelock::nopaxos

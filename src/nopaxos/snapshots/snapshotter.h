@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "nopaxos/normal/executor.h"
+
+namespace tidelock::nopaxos {
+
+// Takes this replica's snapshots, a piece at each turn, and trims the log behind them.
+class Snapshotter {
+ public:
+  Snapshotter(Context& context, Ledger& ledger, const Executor& executor, SnapshotStore& snapshots,
+              StateMachine& machine);
+
+  // `yield` leaves the store to a snapshot that is being fetched. Call it before the executor, so
+  // that it sees a state that is out of step before that state is rebuilt.
+  void advance(bool yield);
+  // Takes one soon, however short the log is, unless one is under way.
+  void hurry() { hurried_ = hurried_ || stage_ == Stage::kIdle; }
+
+  // Whether a new snapshot could be published at once, without waiting for a quorum or a fetch.
+  [[nodiscard]] bool can_take_one() const;
+
+ private:
+  enum class Stage { kIdle, kWriting, kAwaitingSync, kPublishing };
+
+  [[nodiscard]] bool is_due() const;
+  void begin();
+  void write_some();
+  void draw_threshold();
+
+  Context& context_;
+  Ledger& ledger_;
+  const Executor& executor_;
+  SnapshotStore& snapshots_;
+  StateMachine& machine_;
+  Stage stage_ = Stage::kIdle;
+  Prefix draft_;
+  bool hurried_ = false;
+  bool yielding_ = false;
+  std::uint64_t threshold_ = 0;
+  std::uint64_t written_at_last_ = 0;
+  Bytes piece_;
+};
+
+}  // namespace tidelock::nopaxos

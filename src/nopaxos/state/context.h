@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/check.h"
+#include "base/entropy.h"
+#include "nopaxos/agenda.h"
+#include "nopaxos/events.h"
+#include "nopaxos/network.h"
+#include "nopaxos/settings.h"
+#include "nopaxos/state/patience.h"
+
+namespace tidelock::nopaxos {
+
+// What all the parts of one replica share.
+struct Context {
+  ReplicaIndex self;
+  Incarnation incarnation;
+  Settings settings;
+  Network& network;
+  Entropy entropy;
+  Patience patience;
+  // Its time stands still while the process does not run, so that a replica that was paused does
+  // not blame the silence on others.
+  Agenda agenda;
+  Instant real_time;
+  Events events;
+
+  [[nodiscard]] Instant now() const { return agenda.now(); }
+  [[nodiscard]] Duration timeout() const { return patience.timeout(); }
+
+  void for_each_peer(auto visit) const {
+    for (ReplicaIndex peer = 0; peer < settings.group.replicas; ++peer) {
+      if (peer != self) visit(peer);
+    }
+  }
+  void send(ReplicaIndex peer, const Message& message) const {
+    network.send(replica_node(peer), message);
+  }
+  void broadcast(const Message& message) const {
+    for_each_peer([&](ReplicaIndex peer) { send(peer, message); });
+  }
+  // Whom to ask for bulk data at the given attempt: each peer in turn, the busy leader last.
+  [[nodiscard]] ReplicaIndex donor(unsigned attempt, ReplicaIndex leader) const {
+    const unsigned size = settings.group.replicas;
+    check(size > 1, "only a replica with peers asks one");
+    const unsigned own_place = (self + size - leader - 1) % size;
+    const unsigned place = attempt % (size - 1);
+    return static_cast<ReplicaIndex>((leader + 1 + place + (place >= own_place ? 1 : 0)) % size);
+  }
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,160 @@
+#include "nopaxos/state/ledger.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr std::uint64_t kDiskBlock = 4096;
+constexpr int kTrimmedPerTurn = 32;
+
+}  // namespace
+
+Ledger::Ledger(Journal& journal, const Prefix& snapshot, Recovered recovered)
+    : journal_(journal),
+      log_(snapshot),
+      standing_(recovered.standing),
+      snapshot_slot_(snapshot.mark.slot) {
+  recover(std::move(recovered.entries));
+  written_ = log_.end();
+  durable_ = {journal_.synced(), standing_, written_};
+  bytes_written_ = lead(log_.end(), log_.trimmed()) * kDiskBlock;
+}
+
+void Ledger::recover(std::vector<LoggedEntry> entries) {
+  const bool hole = !entries.empty() && entries.front().prefix.mark.slot > log_.end().next();
+  for (LoggedEntry& found : entries) {
+    if (found.prefix.mark.slot <= log_.trimmed()) continue;
+    log_.append(std::move(found.entry));
+    if (log_.tip().mark == found.prefix.mark) continue;
+    // A fetched snapshot replaced the log that these entries belong to.
+    log_.truncate(log_.end().previous());
+    break;
+  }
+  if (hole || standing_.sync_point > log_.end()) standing_.trust = Trust::kLost;
+  if (standing_.trust == Trust::kLost) {
+    // What is left may be only part of a view's log, and must not win an election in its name.
+    log_.truncate(log_.trimmed());
+    standing_.last_normal = {};
+    standing_.sync_point = {};
+    must_write_ = true;
+  }
+  standing_.sync_point = std::max(standing_.sync_point, log_.trimmed());
+}
+
+bool Ledger::installed() const { return view() != View{} && standing_.last_normal == view(); }
+
+bool Ledger::promise_is_durable() const { return durable_.standing.promised == view(); }
+
+bool Ledger::may_vote() const {
+  return installed() && durable_.standing.last_normal == view() &&
+         durable_.standing.trust == Trust::kVerified;
+}
+
+void Ledger::promise(const View& view) {
+  check(view > standing_.promised, "promises only rise");
+  standing_.promised = view;
+  must_write_ = true;
+}
+
+void Ledger::install(const Generations& generations, ReplicaIndex self) {
+  if (standing_.generations[self] < generations[self] && !standing_.pardoned) distrust();
+  standing_.last_normal = standing_.promised;
+  standing_.generations = generations;
+  standing_.pardoned = false;
+  must_write_ = true;
+}
+
+void Ledger::verify() {
+  standing_.trust = Trust::kVerified;
+  must_write_ = true;
+}
+
+void Ledger::pardon() {
+  standing_.pardoned = true;
+  verify();
+}
+
+void Ledger::distrust() {
+  standing_.trust = Trust::kLost;
+  must_write_ = true;
+}
+
+void Ledger::advance_sync_point(Slot slot) {
+  check(slot <= log_.end(), "the sync point is in the log");
+  standing_.sync_point = std::max(standing_.sync_point, slot);
+}
+
+void Ledger::append(Entry entry) { log_.append(std::move(entry)); }
+
+void Ledger::overwrite_with_noop(Slot slot) {
+  rewind(slot.previous());
+  std::vector<Entry> rest = log_.truncate(slot.previous());
+  rest.front() = NoOp{};
+  for (Entry& entry : rest) log_.append(std::move(entry));
+}
+
+void Ledger::truncate(Slot keep) {
+  if (keep >= log_.end()) return;
+  rewind(keep);
+  log_.truncate(keep);
+}
+
+void Ledger::splice(Slot after, std::vector<Entry> entries) {
+  for (Entry& entry : entries) {
+    const LoggedEntry* own = log_.find(++after);
+    if (own != nullptr && own->entry == entry) continue;
+    truncate(after.previous());
+    log_.append(std::move(entry));
+  }
+}
+
+void Ledger::note_snapshot(const Prefix& prefix) {
+  snapshot_slot_ = prefix.mark.slot;
+  if (!log_.holds(prefix.mark)) {
+    rewind(sync_point());
+    log_ = Log(prefix);
+  }
+  advance_sync_point(snapshot_slot_);
+  journal_.trim(snapshot_slot_);
+}
+
+void Ledger::trim(Slot needed, std::uint64_t tail_bytes) {
+  const std::uint64_t keep = log_.bytes_after(snapshot_slot_) + tail_bytes;
+  for (int i = 0; i < kTrimmedPerTurn; ++i) {
+    if (log_.trimmed() >= std::min(snapshot_slot_, needed)) return;
+    if (log_.bytes_after(log_.trimmed()) <= keep) return;
+    log_.trim_one();
+  }
+}
+
+void Ledger::rewind(Slot keep) {
+  check(keep >= sync_point(), "a saved entry never changes");
+  written_ = std::min(written_, keep);
+  durable_.end = std::min(durable_.end, keep);
+  for (Write& write : in_flight_) write.end = std::min(write.end, keep);
+  must_write_ = true;
+}
+
+void Ledger::note_syncs() {
+  while (!in_flight_.empty() && in_flight_.front().number <= journal_.synced()) {
+    durable_ = in_flight_.front();
+    in_flight_.pop_front();
+  }
+}
+
+void Ledger::write() {
+  if ((!must_write_ && written_ == log_.end()) || !journal_.ready()) return;
+  const Slot keep = std::max(written_, log_.trimmed());
+  std::vector<const LoggedEntry*> entries;
+  entries.reserve(lead(log_.end(), keep));
+  for (Slot slot = keep.next(); slot <= log_.end(); ++slot) entries.push_back(log_.find(slot));
+  in_flight_.push_back({journal_.write(standing_, keep, entries), standing_, log_.end()});
+  bytes_written_ += (log_.bytes_after(keep) / kDiskBlock + 1) * kDiskBlock;
+  written_ = log_.end();
+  must_write_ = false;
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "nopaxos/journal.h"
+#include "nopaxos/state/log.h"
+
+namespace tidelock::nopaxos {
+
+// A replica's log and standing, and how much of them is on disk. Changes take effect in memory at
+// once; all those made between two calls of write() reach the disk together.
+class Ledger {
+ public:
+  // `snapshot` is the prefix of the latest snapshot, or the empty prefix.
+  Ledger(Journal& journal, const Prefix& snapshot, Recovered recovered);
+
+  [[nodiscard]] const Log& log() const { return log_; }
+  [[nodiscard]] const Standing& standing() const { return standing_; }
+  [[nodiscard]] const View& view() const { return standing_.promised; }
+  [[nodiscard]] Slot sync_point() const { return standing_.sync_point; }
+  [[nodiscard]] bool installed() const;  // It has the starting log of the view that it promised.
+
+  [[nodiscard]] Slot durable_end() const { return durable_.end; }
+  [[nodiscard]] bool promise_is_durable() const;
+  // The one condition for any vote: verified, and installed in the promised view, all on disk.
+  [[nodiscard]] bool may_vote() const;
+
+  [[nodiscard]] Slot snapshot_slot() const { return snapshot_slot_; }
+  // An upper estimate of the disk that the journal has used, which only grows.
+  [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
+
+  void promise(const View& view);
+  // If this replica's place has passed to a later generation, it is lost from now on.
+  void install(const Generations& generations, ReplicaIndex self);
+  void verify();
+  void pardon();
+  void distrust();
+  void advance_sync_point(Slot slot);
+
+  void append(Entry entry);
+  void overwrite_with_noop(Slot slot);
+  void truncate(Slot keep);
+  // Makes the log begin with its own entries up to `after` and then `entries`. If it does already,
+  // what follows them stays: this replica may have voted for it.
+  void splice(Slot after, std::vector<Entry> entries);
+  // A snapshot of `prefix` has been published, whether taken here or fetched.
+  void note_snapshot(const Prefix& prefix);
+  // Frees some of what the snapshot covers, but nothing after `needed`.
+  void trim(Slot needed, std::uint64_t tail_bytes);
+
+  void note_syncs();
+  void write();
+
+ private:
+  struct Write {
+    WriteNumber number;
+    Standing standing;
+    Slot end;  // How much of what it wrote is still part of the log.
+  };
+
+  void recover(std::vector<LoggedEntry> entries);
+  void rewind(Slot keep);
+
+  Journal& journal_;
+  Log log_;
+  Standing standing_;
+  Slot snapshot_slot_;
+  bool must_write_ = false;  // There is more to write than new entries.
+  Slot written_;
+  std::deque<Write> in_flight_;
+  Write durable_;
+  std::uint64_t bytes_written_ = 0;
+};
+
+}  // namespace tidelock::nopaxos

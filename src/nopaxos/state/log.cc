@@ -1,0 +1,63 @@
+#include "nopaxos/state/log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidelock::nopaxos {
+
+const Prefix& Log::tip() const { return entries_.empty() ? base_ : entries_.back().logged.prefix; }
+
+const LoggedEntry* Log::find(Slot slot) const {
+  if (slot <= trimmed() || slot > end()) return nullptr;
+  return &entries_[lead(slot, trimmed()) - 1].logged;
+}
+
+const Prefix& Log::prefix(Slot slot) const {
+  check(slot >= trimmed() && slot <= end(), "the log covers the slot");
+  const LoggedEntry* logged = find(slot);
+  return logged != nullptr ? logged->prefix : base_;
+}
+
+bool Log::holds(Mark mark) const {
+  return mark.slot >= trimmed() && mark.slot <= end() && prefix(mark.slot).mark == mark;
+}
+
+std::uint64_t Log::bytes_after(Slot slot) const {
+  const std::uint64_t next = lead(slot, trimmed());
+  return next < entries_.size() ? bytes_ - entries_[next].bytes_before : 0;
+}
+
+std::vector<Slot> Log::noops_after(Slot slot, std::size_t at_most) const {
+  const auto first = std::ranges::upper_bound(noops_, slot);
+  return {first, first + std::min(noops_.end() - first, static_cast<std::ptrdiff_t>(at_most))};
+}
+
+void Log::append(Entry entry) {
+  const Prefix longer = tip().extended_by(entry);
+  if (longer.last_noop == longer.mark.slot) noops_.push_back(longer.last_noop);
+  const auto* stamped = std::get_if<Stamped>(&entry);
+  const std::size_t size = sizeof(Held) + (stamped != nullptr ? stamped->batch.size() : 0);
+  entries_.push_back({{longer, std::move(entry)}, bytes_});
+  bytes_ += size;
+}
+
+std::vector<Entry> Log::truncate(Slot keep) {
+  check(keep >= trimmed(), "what was trimmed was saved, and so is never truncated");
+  std::vector<Entry> removed(lead(end(), keep));
+  for (auto entry = removed.rbegin(); entry != removed.rend(); ++entry) {
+    *entry = std::move(entries_.back().logged.entry);
+    bytes_ = entries_.back().bytes_before;
+    entries_.pop_back();
+  }
+  noops_.erase(std::ranges::upper_bound(noops_, keep), noops_.end());
+  return removed;
+}
+
+void Log::trim_one() {
+  base_ = entries_.front().logged.prefix;
+  entries_.pop_front();
+  if (!noops_.empty() && noops_.front() == trimmed()) noops_.pop_front();
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,80 @@
+#include "nopaxos/views/adoption.h"
+
+#include <algorithm>
+
+namespace tidelock::nopaxos {
+
+Adoption::Adoption(Context& context, Ledger& ledger, ReplicaIndex source, Mark target)
+    : context_(context),
+      ledger_(ledger),
+      source_(source),
+      target_(target),
+      asks_(context.settings),
+      progressed_at_(context.now()) {
+  // Usually our log is merely shorter. The first digest will tell.
+  start_from(ledger.log().end() < target.slot ? ledger.log().end() : ledger.sync_point());
+}
+
+void Adoption::receive(const LogEntry& entry) {
+  const auto* stamped = std::get_if<Stamped>(&entry.entry);
+  if (asks_.arrived(entry.mark.slot.value, stamped ? stamped->batch.size() : 0, context_.now())) {
+    early_.emplace(entry.mark.slot, entry);
+  }
+}
+
+bool Adoption::advance() {
+  const Log& log = ledger_.log();
+  if (!log.holds(fork_) || fork_.slot < ledger_.sync_point()) start_from(ledger_.sync_point());
+  while (auto next = early_.extract(tip_.mark.slot.next())) stage(std::move(next.mapped()));
+
+  if (log.holds(target_) || ledger_.sync_point() > target_.slot) {
+    ledger_.truncate(std::max(target_.slot, ledger_.sync_point()));
+    return true;
+  }
+  const auto have = [&](std::uint64_t slot) { return early_.contains(Slot{slot}); };
+  for (Asks::Request& request :
+       asks_.due(tip_.mark.slot.next().value, target_.slot.value, have, context_.agenda)) {
+    context_.send(source_, LogRequest{std::move(request.items)});
+  }
+  return false;
+}
+
+void Adoption::answer(const Context& context, const Ledger& ledger, ReplicaIndex to,
+                      const LogRequest& request) {
+  for_each_item(request.slots, [&](std::uint64_t number) {
+    const Slot slot{number};
+    if (const LoggedEntry* logged = ledger.log().find(slot)) {
+      context.send(to, LogEntry{logged->prefix.mark, slot <= ledger.sync_point(), logged->entry});
+    }
+  });
+}
+
+void Adoption::start_from(Slot slot) {
+  tip_ = ledger_.log().prefix(slot);
+  fork_ = tip_.mark;
+  staged_.clear();
+  early_.clear();
+  asks_.clear();
+}
+
+void Adoption::stage(LogEntry next) {
+  const Prefix longer = tip_.extended_by(next.entry);
+  const bool last = longer.mark.slot == target_.slot;
+  if (longer.mark != next.mark || (last && longer.mark != target_)) {
+    // The logs part somewhere earlier, but not before the sync point.
+    context_.events.count(Event::kLogDiverged);
+    return start_from(ledger_.sync_point());
+  }
+  tip_ = longer;
+  staged_.push_back(std::move(next.entry));
+  progressed_at_ = context_.now();
+  if (last || next.saved) splice();
+  if (next.saved) ledger_.advance_sync_point(tip_.mark.slot);
+}
+
+void Adoption::splice() {
+  ledger_.splice(fork_.slot, std::exchange(staged_, {}));
+  fork_ = tip_.mark;
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "nopaxos/asks.h"
+#include "nopaxos/state/context.h"
+#include "nopaxos/state/ledger.h"
+
+namespace tidelock::nopaxos {
+
+// Makes this replica's log equal to a view's starting log. What it fetches is held beside its own
+// log until it is complete or known to be saved, so that a crash half way forgets no vote.
+class Adoption {
+ public:
+  Adoption(Context& context, Ledger& ledger, ReplicaIndex source, Mark target);
+
+  void receive(const LogEntry& entry);
+  // Returns true once the log ends at the target, or at a sync point beyond it.
+  [[nodiscard]] bool advance();
+  [[nodiscard]] Instant progressed_at() const { return progressed_at_; }
+
+  static void answer(const Context& context, const Ledger& ledger, ReplicaIndex to,
+                     const LogRequest& request);
+
+ private:
+  void start_from(Slot slot);
+  void stage(LogEntry next);
+  void splice();
+
+  Context& context_;
+  Ledger& ledger_;
+  ReplicaIndex source_;
+  Mark target_;
+  Mark fork_;                  // Where the staged entries join our own log.
+  std::vector<Entry> staged_;  // They lead from there to `tip_`.
+  Prefix tip_;
+  absl::btree_map<Slot, LogEntry> early_;
+  Asks asks_;
+  Instant progressed_at_;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "nopaxos/group.h"
+#include "nopaxos/journal.h"
+
+namespace tidelock::nopaxos {
+
+// Counts replicas by trust, to tell whether a view may start from their word.
+class TrustCount {
+ public:
+  void add(Trust trust) {
+    ++(trust == Trust::kVerified ? verified_ : trust == Trust::kUnproven ? unproven_ : lost_);
+  }
+
+  // A majority must remember everything. At most f disks have forgotten something, and as many of
+  // those as are not known to be lost may hide among the unproven.
+  [[nodiscard]] bool is_quorum(Group group) const {
+    const std::size_t failures = group.tolerated_failures();
+    const std::size_t hidden = std::min(unproven_, failures - std::min(failures, lost_));
+    return verified_ + unproven_ - hidden >= group.majority();
+  }
+  [[nodiscard]] bool needs_unproven(Group group) const { return verified_ < group.majority(); }
+
+ private:
+  std::size_t verified_ = 0;
+  std::size_t unproven_ = 0;
+  std::size_t lost_ = 0;
+};
+
+}  // namespace tidelock::nopaxos

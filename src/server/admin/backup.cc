@@ -1,0 +1,131 @@
+#include "server/admin/backup.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "net/descriptor.h"
+#include "server/admin/download.h"
+#include "storage/checksum.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFormat = "tidelock backup 1\n";
+constexpr std::size_t kPiece = 1 << 20;
+
+// The replica whose copy is the most complete; but a follower, if one can do.
+std::uint8_t choose_donor(const ClusterStatus& status) {
+  const auto merit = [&](std::uint8_t index) {
+    const bool spare = status.could_lead(index) && status.leader() != index;
+    return std::pair(spare, status.replicas[index]->status.standing.sync_point);
+  };
+  std::optional<std::uint8_t> best;
+  for (std::size_t index = 0; index < status.replicas.size(); ++index) {
+    if (status.replicas[index] && (!best || merit(index) > merit(*best))) best = index;
+  }
+  if (!best) throw Error("no replica answers; see `tidelock status`");
+  return *best;
+}
+
+void write_all(const net::Descriptor& out, ByteView bytes, std::string_view action) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(out.get(), bytes.data(), bytes.size());
+    net::require(written, action);
+    bytes.remove_prefix(written);
+  }
+  net::require(::fsync(out.get()), action);
+}
+
+Bytes read_all(const config::Path& file) {
+  std::error_code problem;
+  const std::uintmax_t size = fs::file_size(file, problem);
+  if (problem) throw Error("cannot read {}: {}", file.string(), problem.message());
+  Bytes contents(size, '\0');
+  if (!std::ifstream(file, std::ios::binary).read(contents.data(), std::ssize(contents))) {
+    throw Error("cannot read {}: {}", file.string(), net::last_error());
+  }
+  return contents;
+}
+
+std::optional<Backup> parse(ByteView contents, const OnProgress& on_progress) {
+  if (contents.size() < kFormat.size() + sizeof(std::uint64_t)) return std::nullopt;
+  const ByteView covered = contents.substr(0, contents.size() - sizeof(std::uint64_t));
+  const std::uint64_t sum = wire::Cursor(contents.substr(covered.size())).fixed();
+  if (sum != storage::checksum(covered, 0)) return std::nullopt;
+
+  Backup backup{.checksum = fmt::format("{:016x}", sum), .bytes = contents.size()};
+  wire::Cursor in(covered.substr(kFormat.size()));
+  wire::get(in, backup.label);
+  if (!in.ok()) return std::nullopt;
+  backup.state = std::make_unique<leases::LeaseMachine>(backup.label.limits);
+  const ByteView snapshot = in.rest();
+  for (std::size_t done = 0; done < snapshot.size(); done += kPiece) {
+    on_progress("checking", done, snapshot.size());
+    if (!backup.state->restore(snapshot.substr(done, kPiece))) return std::nullopt;
+  }
+  if (!backup.state->finish_restore()) return std::nullopt;
+  return backup;
+}
+
+}  // namespace
+
+WallTime wall_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+Backup take_backup(const config::Config& config, const ClusterStatus& status,
+                   const config::Path& file, std::uint64_t bytes_per_second,
+                   const OnProgress& on_progress) {
+  if (fs::exists(file)) throw Error("{} exists already; choose another name", file.string());
+  const std::uint8_t donor = choose_donor(status);
+  if (status.replicas[donor]->process.charter != charter_of(config)) {
+    throw Error("replica {} runs with another configuration: {}", donor, kCharterRule);
+  }
+  // It holds the secrets of all handles, so it is for its owner's eyes only.
+  std::string draft = file.string() + ".draft-XXXXXX";
+  const std::string action = "write " + file.string();
+  const net::Descriptor out(::mkostemp(draft.data(), O_CLOEXEC), action);
+  const absl::Cleanup remove_draft = [&] { ::unlink(draft.c_str()); };
+
+  // The sequencer has seen every acknowledged write saved.
+  Download download(config, donor,
+                    status.serving() ? status.sequencers[*status.active_sequencer()]->status.saved
+                                     : status.replicas[donor]->status.standing.sync_point);
+  BackupLabel label{.cluster_id = config.cluster_id,
+                    .limits = config.limits,
+                    .taken_at = wall_time(),
+                    .slot = download.await_snapshot(on_progress)};
+  for (const config::Replica& replica : config.replicas) {
+    label.replica_addresses.push_back(replica.address.text());
+  }
+  Bytes contents = Bytes(kFormat) + wire::encode(label);
+  download.append_to(contents, bytes_per_second, on_progress);
+  wire::put_fixed(contents, storage::checksum(contents, 0));
+  std::optional<Backup> backup = parse(contents, on_progress);
+  if (!backup) throw Error("replica {} gave a snapshot that cannot be read", donor);
+
+  write_all(out, contents, action);
+  net::require(::link(draft.c_str(), file.c_str()), action);
+  const net::Descriptor folder(::open(fs::absolute(file).parent_path().c_str(), O_RDONLY), action);
+  net::require(::fsync(folder.get()), action);
+  return std::move(*backup);
+}
+
+Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
+  const Bytes contents = read_all(file);
+  if (!contents.starts_with(kFormat)) {
+    throw Error("{} is not a backup that this version can read", file.string());
+  }
+  std::optional<Backup> backup = parse(contents, on_progress);
+  if (!backup) throw Error("{} is damaged or cut short; use another backup", file.string());
+  return std::move(*backup);
+}
+
+}  // namespace tidelock::server

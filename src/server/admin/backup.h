@@ -1,0 +1,45 @@
+// A backup is one file: a line that names the format, a BackupLabel, a snapshot, and a checksum of
+// all those.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "leases/lease_machine.h"
+#include "server/admin/cluster_status.h"
+
+namespace tidelock::server {
+
+using WallTime = std::chrono::sys_time<std::chrono::microseconds>;
+[[nodiscard]] WallTime wall_time();
+
+// Told how much of some long work is done.
+using OnProgress =
+    std::function<void(std::string_view work, std::uint64_t done, std::uint64_t all)>;
+
+struct BackupLabel {
+  Bytes cluster_id;
+  leases::Limits limits;
+  std::vector<Bytes> replica_addresses;
+  WallTime taken_at;
+  nopaxos::Slot slot;
+};
+
+// A backup that has been read through, and found whole.
+struct Backup {
+  BackupLabel label;
+  std::string checksum;
+  std::uint64_t bytes = 0;
+  std::unique_ptr<leases::LeaseMachine> state;
+};
+
+// These throw Error. `file` appears whole or not at all, and is never overwritten.
+Backup take_backup(const config::Config& config, const ClusterStatus& status,
+                   const config::Path& file, std::uint64_t bytes_per_second,
+                   const OnProgress& on_progress);
+Backup read_backup(const config::Path& file, const OnProgress& on_progress);
+
+}  // namespace tidelock::server

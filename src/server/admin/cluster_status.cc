@@ -1,0 +1,81 @@
+#include "server/admin/cluster_status.h"
+
+#include <algorithm>
+
+namespace tidelock::server {
+namespace {
+
+// The index of the report with the highest rank, among those that have one.
+std::optional<std::uint8_t> highest(const auto& reports, auto has_rank, auto rank) {
+  std::optional<std::uint8_t> best;
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    if (!reports[index] || !has_rank(reports[index]->status)) continue;
+    if (!best || rank(reports[index]->status) > rank(reports[*best]->status)) best = index;
+  }
+  return best;
+}
+
+bool all_answered(const auto& reports) {
+  return std::ranges::count(reports, false, [](auto& report) { return report.has_value(); }) == 0;
+}
+
+}  // namespace
+
+const ProcessReport* ClusterStatus::process(Member member) const {
+  const auto in = [&](const auto& reports) {
+    return reports.at(member.index) ? &reports[member.index]->process : nullptr;
+  };
+  if (member.role == Member::Role::kReplica) return in(replicas);
+  return member.role == Member::Role::kSequencer ? in(sequencers) : in(controllers);
+}
+
+std::optional<std::uint8_t> ClusterStatus::leader() const {
+  return highest(
+      replicas,
+      [](auto& status) { return status.phase == nopaxos::ReplicaStatus::Phase::kLeading; },
+      [](auto& status) { return status.standing.last_normal; });
+}
+
+std::optional<std::uint8_t> ClusterStatus::active_sequencer() const {
+  return highest(
+      sequencers, [](auto& status) { return status.active; },
+      [](auto& status) { return status.session.number; });
+}
+
+bool ClusterStatus::votes(std::uint8_t replica) const {
+  const auto leading = leader();
+  const auto& report = replicas.at(replica);
+  return leading && report && report->status.voting &&
+         report->status.standing.last_normal == replicas[*leading]->status.standing.last_normal;
+}
+
+bool ClusterStatus::could_lead(std::uint8_t replica) const {
+  constexpr std::uint64_t kLittle = 256;  // Slots.
+  if (!votes(replica)) return false;
+  const nopaxos::ReplicaStatus& status = replicas[replica]->status;
+  return !status.rebuilding && lead(status.standing.sync_point, status.executed) < kLittle;
+}
+
+std::size_t ClusterStatus::voters() const {
+  std::size_t count = 0;
+  for (std::size_t replica = 0; replica < replicas.size(); ++replica) count += votes(replica);
+  return count;
+}
+
+bool ClusterStatus::silent() const {
+  const auto answered = [](const auto& report) { return report.has_value(); };
+  return std::ranges::none_of(replicas, answered) && std::ranges::none_of(sequencers, answered);
+}
+
+bool ClusterStatus::serving() const {
+  const auto stamping = active_sequencer();
+  return 2 * voters() > replicas.size() && stamping &&
+         sequencers[*stamping]->status.session == replicas[*leader()]->status.session;
+}
+
+bool ClusterStatus::healthy() const {
+  return serving() && voters() == replicas.size() && all_answered(sequencers) &&
+         all_answered(controllers);
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,139 @@
+#include "server/admin/diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "nopaxos/views/trust_count.h"
+
+namespace tidelock::server {
+namespace {
+
+using enum Member::Role;
+using Indexes = std::vector<std::uint8_t>;
+
+std::string list(Member::Role role, const Indexes& indexes) {
+  return fmt::format("{}{} {}", Member{role}.role_name(), indexes.size() == 1 ? "" : "s",
+                     fmt::join(indexes, ", "));
+}
+
+class Diagnosis {
+ public:
+  Diagnosis(const ClusterStatus& status, const config::Config& config)
+      : status_(status), config_(config) {}
+
+  std::vector<Finding> findings() && {
+    if (status_.complaint) add("a server turned us away", status_.complaint->explain());
+    if (status_.silent()) {
+      if (!status_.complaint) {
+        add(fmt::format("no server answers, at {} or the other addresses",
+                        config_.replicas.front().address.text()),
+            "start the servers (on one machine: `tidelock up`), or check their addresses");
+      }
+      return std::move(findings_);
+    }
+    check_charters();
+    if (!status_.serving()) explain_outage();
+    note_absences();
+    if (status_.serving()) note_laggards();
+    return std::move(findings_);
+  }
+
+ private:
+  void check_charters() {
+    for (const Member member : members_of(config_)) {
+      const ProcessReport* process = status_.process(member);
+      if (!process || process->charter == charter_of(config_)) continue;
+      add(fmt::format("{} runs with another configuration than this one", member.name()),
+          std::string(kCharterRule));
+    }
+  }
+
+  void explain_outage() {
+    const std::size_t majority = config_.protocol.group.majority();
+    const Indexes down = absent(kReplica);
+    if (status_.replicas.size() - down.size() < majority) {
+      add(fmt::format("{} replicas are needed, so the group waits for {}", majority,
+                      list(kReplica, down)),
+          fmt::format("bring back {} of them", majority + down.size() - status_.replicas.size()));
+    } else if (status_.voters() < majority) {
+      explain_lack_of_view(down);
+    } else if (absent(kSequencer).size() == status_.sequencers.size()) {
+      add("no sequencer answers", "start a controller, which runs them");
+    } else {
+      add("no sequencer has the group's session",
+          "a standby takes over within a second, unless it cannot reach the replicas");
+    }
+  }
+
+  void explain_lack_of_view(const Indexes& down) {
+    nopaxos::TrustCount tally;
+    Indexes unverified;
+    Indexes unheard;
+    for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
+      if (!status_.replicas[index]) continue;
+      const nopaxos::ReplicaStatus& replica = status_.replicas[index]->status;
+      tally.add(replica.standing.trust);
+      if (replica.standing.trust != nopaxos::Trust::kVerified) unverified.push_back(index);
+      if (unheard.empty() ||
+          (!replica.waiting_for.empty() && replica.waiting_for.size() < unheard.size())) {
+        unheard = replica.waiting_for;
+      }
+    }
+    if (tally.is_quorum(config_.protocol.group)) {
+      return add(unheard.empty()
+                     ? "the replicas are changing view or catching up"
+                     : "there is no leader, and an election waits for " + list(kReplica, unheard),
+                 "if this lasts, check that the replicas can reach each other, and their disks");
+    }
+    const std::string vouching = "see `tidelock vouch --help`, since saved writes may be lost";
+    add(fmt::format("{} may have forgotten saved writes, so the group waits for {}",
+                    list(kReplica, unverified),
+                    down.empty() ? "an operator" : list(kReplica, down)),
+        down.empty() ? vouching : "bring them back; only if they are gone for good, " + vouching);
+  }
+
+  void note_absences() {
+    for (const Member::Role role : {kReplica, kSequencer, kController}) {
+      for (const std::uint8_t index : absent(role)) {
+        const Member member{role, index};
+        add(fmt::format("{} at {} is silent", member.name(), address_of(member, config_).text()),
+            is_run_by_controller(member, config_)
+                ? "its controller restarts it; if not, see that controller's log"
+                : fmt::format("if it is not running, start it there: tidelock {}", member.name()));
+      }
+    }
+  }
+
+  void note_laggards() {
+    for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
+      if (!status_.replicas[index] || status_.votes(index)) continue;
+      add(fmt::format("replica {} does not vote yet", index),
+          "it catches up by itself; if its lag grows instead, check its network and its disk");
+    }
+  }
+
+  [[nodiscard]] Indexes absent(Member::Role role) const {
+    Indexes indexes;
+    for (const Member member : members_of(config_)) {
+      if (member.role == role && !status_.process(member)) indexes.push_back(member.index);
+    }
+    return indexes;
+  }
+
+  void add(std::string problem, std::string advice) {
+    findings_.push_back({std::move(problem), std::move(advice)});
+  }
+
+  const ClusterStatus& status_;
+  const config::Config& config_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+std::vector<Finding> diagnose(const ClusterStatus& status, const config::Config& config) {
+  return Diagnosis(status, config).findings();
+}
+
+}  // namespace tidelock::server

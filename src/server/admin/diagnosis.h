@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "server/admin/cluster_status.h"
+
+namespace tidelock::server {
+
+// Something that is wrong with a cluster, for an operator.
+struct Finding {
+  std::string problem;
+  std::string advice;
+};
+
+// Empty if all is well. If the cluster is not serving, the first says why.
+[[nodiscard]] std::vector<Finding> diagnose(const ClusterStatus& status,
+                                            const config::Config& config);
+
+}  // namespace tidelock::server

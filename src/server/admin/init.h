@@ -1,0 +1,27 @@
+// Making a cluster. Nothing here overwrites anything, and each step may be repeated.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "config/config.h"
+#include "server/disk_options.h"
+
+namespace tidelock::server {
+
+// A cluster on 127.0.0.1 with its data beside `file`, on the first free ports from 7400.
+[[nodiscard]] config::Config default_config(const config::Path& file);
+
+// These return false if it was there already, and throw Error if they fail.
+bool create_config(const config::Path& file, const config::Config& config);
+bool create_cluster_key(const config::Config& config);
+bool create_client_key(const config::Config& config);
+bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {});
+
+[[nodiscard]] bool holds_data(const config::Replica& replica);
+// Those whose addresses are this machine's.
+[[nodiscard]] std::vector<unsigned> local_replicas(const config::Config& config);
+// Throws Error unless they exist, and so does the key that was made for them.
+void require_ready_for(const std::vector<unsigned>& replicas, const config::Config& config);
+
+}  // namespace tidelock::server

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "net/poller.h"
+#include "server/admin/cluster_status.h"
+#include "server/operator_port.h"
+
+namespace tidelock::server {
+
+// Asks and instructs the servers of a running cluster. It needs the cluster key.
+class Operator {
+ public:
+  using Wanted = std::function<bool(const ClusterStatus&)>;
+
+  explicit Operator(const config::Config& config);  // Which must outlive it. Throws Error.
+
+  // Returns when every server has answered or proved to be down, or after `patience`.
+  ClusterStatus survey(Duration patience);
+  // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
+  ClusterStatus await(const Wanted& wanted, Duration patience);
+  // The same, repeating an order meanwhile.
+  ClusterStatus insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
+                       Duration patience);
+
+ private:
+  static constexpr Duration kAskAgainAfter = 20ms;
+  static constexpr Duration kSurveyPatience = 200ms;
+
+  const config::Config& config_;
+  OperatorPort port_;
+  net::Poller poller_;
+  OrderNumber number_;
+};
+
+}  // namespace tidelock::server

@@ -1,0 +1,129 @@
+#include "server/admin/restore.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <numeric>
+
+#include "base/error.h"
+#include "net/poller.h"
+#include "net/udp_socket.h"
+#include "seal/peer_channel.h"
+#include "server/admin/init.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+// No cluster issues a token as often as this ticks, so none ever catches up with it. It stays below
+// 2^53, which any JSON reader can hold, until 2053.
+using Tick = std::chrono::duration<std::int64_t, std::ratio<1, 10'000'000>>;
+constexpr std::chrono::sys_days kFirstTick = std::chrono::year(2025) / 1 / 1;
+
+constexpr Duration kTimeToMakeDisks = 1h;
+constexpr int kProbes = 5;
+constexpr Duration kProbeEvery = 100ms;
+
+std::uint64_t ticks_now() { return std::max(Tick(wall_time() - kFirstTick), Tick{}).count(); }
+
+// Any server turns away a key that it does not know, and so gives itself away.
+void require_stopped(const BackupLabel& label) {
+  std::vector<net::Address> addresses;
+  addresses.reserve(label.replica_addresses.size());
+  for (const Bytes& text : label.replica_addresses)
+    addresses.push_back(net::Address::resolve(text));
+  seal::PeerChannel stranger(seal::Keyring::generate(), std::nullopt);
+  const net::UdpSocket socket(addresses.at(0).any());
+  net::Poller poller;
+  poller.watch(socket.fd());
+  for (int probe = 0; probe < kProbes; ++probe) {
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      Bytes datagram;
+      stranger.seal(nopaxos::replica_node(index), {}, datagram);
+      socket.send(addresses[index], datagram);
+    }
+    if (poller.wait_for(kProbeEvery).empty()) continue;
+    throw Error("a replica of the old cluster still runs (they were at {}); stop them all for good",
+                fmt::join(label.replica_addresses, ", "));
+  }
+}
+
+void require_no_data(const config::Config& config, const std::vector<unsigned>& replicas) {
+  for (const unsigned index : replicas) {
+    if (!holds_data(config.replicas.at(index))) continue;
+    throw Error("{} holds a replica's data; move it away, or name another directory",
+                config.replicas[index].data.string());
+  }
+}
+
+void require_unused(const config::Config& config) {
+  if (!config.restored_from.empty()) {
+    throw Error(
+        "this configuration has been restored into already; add --replica to go on with that, or "
+        "delete its [restored] table to begin anew");
+  }
+  for (const config::Path& key : {config.cluster_key, config.client_key}) {
+    if (fs::exists(key))
+      throw Error("{} exists, but a restored cluster gets new keys; move it away", key.string());
+  }
+  std::vector<unsigned> all(config.replicas.size());
+  std::iota(all.begin(), all.end(), 0);
+  require_no_data(config, all);
+}
+
+}  // namespace
+
+config::Config found_successor(const config::Path& file, const Backup& backup,
+                               leases::Millis longest_ttl) {
+  const leases::Limits& old = backup.label.limits;
+  config::Config config = fs::exists(file) ? config::load(file) : default_config(file);
+  if (!fs::exists(file)) config.limits = old;
+  require_unused(config);
+  require_stopped(backup.label);
+
+  config.restored_from = backup.checksum;
+  config.limits.counts_from = ticks_now();
+  if (wall_time() < backup.label.taken_at ||
+      config.limits.counts_from <= backup.state->census().revision) {
+    throw Error("this machine's clock is behind the backup's, and tokens depend on it; set it");
+  }
+  // The old cluster may itself have been waiting out an older one. The hundredth is for drift.
+  const leases::Millis belief =
+      longest_ttl > 0ms ? longest_ttl : std::max(old.max_ttl, old.grants_from);
+  config.limits.grants_from = belief + belief / 100;
+
+  if (!create_config(file, config) &&
+      !(std::ofstream(file, std::ios::app) << format_restoration(config) << std::flush)) {
+    throw Error("cannot write {}: {}", file.string(), net::last_error());
+  }
+  create_cluster_key(config);
+  create_client_key(config);
+  return config;
+}
+
+void restore_disks(const config::Config& config, const Backup& backup,
+                   const std::vector<unsigned>& replicas) {
+  if (config.restored_from != backup.checksum) {
+    throw Error(
+        "this configuration was not made from that backup; restore without --replica first, "
+        "and copy the configuration and the cluster key from there");
+  }
+  if (Tick(ticks_now() - config.limits.counts_from) > kTimeToMakeDisks) {
+    throw Error(
+        "this restore began over an hour ago, so its tokens may be in use; start the "
+        "replica with an empty directory, or delete the [restored] table to begin anew");
+  }
+  require_ready_for(replicas, config);
+  require_no_data(config, replicas);
+
+  leases::LeaseMachine successor(config.limits);
+  successor.inherit_principals(*backup.state);
+  Bytes snapshot;
+  successor.begin_snapshot();
+  while (!successor.continue_snapshot(snapshot)) continue;
+  for (const unsigned index : replicas) create_disk(config, index, snapshot);
+}
+
+}  // namespace tidelock::server

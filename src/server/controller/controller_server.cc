@@ -1,0 +1,118 @@
+// A controller's process. It keeps its machine's sequencers running, and does what its Watchdog
+// says. It has no state worth keeping: a new controller adopts the sequencers that it finds.
+#include <csignal>
+#include <map>
+
+#include "base/error.h"
+#include "net/clock.h"
+#include "net/poller.h"
+#include "server/controller/watchdog.h"
+#include "server/operator_port.h"
+#include "server/process/log.h"
+#include "server/process/nameplate.h"
+#include "server/setup.h"
+
+namespace tidelock::server {
+namespace {
+
+constexpr Duration kLeastBetweenStarts = 500ms;  // One that cannot start must not make us spin.
+
+class ControllerServer final : Watchdog::Actions {
+ public:
+  explicit ControllerServer(const Setup& setup)
+      : setup_(setup),
+        port_(setup.config, setup.keys, setup.address, setup.peer_intake()),
+        watchdog_(setup.config, setup.self().index, *this) {
+    poller_.watch(port_.socket().fd(), kPort);
+    for (const auto index : setup.config.controllers[setup.self().index].sequencers) wards_[index];
+    log::info("listening", {{"address", setup.address.text()}});
+  }
+
+  [[noreturn]] void run() {
+    const Duration round = setup_.config.protocol.failure_timeout / Watchdog::kRoundsPerTimeout;
+    for (Instant next_round = net::now();;) {
+      const auto all_ready = poller_.wait_until(std::min(next_round, port_.deadline()));
+      port_.drain([&](std::uint8_t index, const Numbered<Report>& report) {
+        const auto* sequencer = std::get_if<SequencerReport>(&report.body);
+        sequencer ? watchdog_.heard(index, sequencer->status) : watchdog_.heard_replica();
+      });
+      for (const net::Ready ready : all_ready) {
+        if (ready.token != kPort) bury(ready.token);
+      }
+      if (net::now() < next_round) continue;
+      for (auto& [index, ward] : wards_) keep_running(index, ward);
+      watchdog_.begin_round();
+      next_round = net::now() + round;
+    }
+  }
+
+ private:
+  static constexpr std::uint64_t kPort = nopaxos::kMaxSequencers;  // Lower tokens are sequencers.
+
+  struct Ward {
+    std::optional<Process> process;
+    Instant next_start;
+  };
+
+  void keep_running(std::uint8_t index, Ward& ward) {
+    if (ward.process || net::now() < ward.next_start) return;
+    ward.next_start = net::now() + kLeastBetweenStarts;
+    ward.process = Nameplate::find(setup_.config.sequencers[index].peer_address);
+    const bool adopted = ward.process.has_value();
+    if (!adopted) {
+      Invocation invocation = setup_.invocation;
+      invocation.member = sequencer_member(index);
+      try {
+        ward.process = Process::spawn(invocation.launch());
+      } catch (const Error& error) {
+        return log::error("cannot start sequencer", {{"sequencer", index}, {"why", error.what()}});
+      }
+      ++sequencers_started_;
+    }
+    poller_.watch(ward.process->fd(), index);
+    log::info(adopted ? "adopted sequencer" : "started sequencer",
+              {{"sequencer", index}, {"pid", ward.process->pid()}});
+  }
+
+  void bury(std::uint8_t index) {
+    watchdog_.exited(index);
+    std::optional<Process>& process = wards_.at(index).process;
+    log::warn("sequencer exited", {{"sequencer", index}, {"pid", process->pid()}});
+    poller_.forget(process->fd());
+    process->kill();
+    process.reset();
+  }
+
+  void probe(nopaxos::Node node) override {
+    const ControllerReport us{setup_.report(port_.drops(), port_.keyring()), setup_.self().index,
+                              sequencers_started_};
+    port_.send(node, {.body = Inquire{us}});
+  }
+
+  void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) override {
+    port_.send(nopaxos::sequencer_node(standby), {.body = TakeOver{replaces}});
+    if (std::exchange(last_replaced_, replaces) == replaces) return;
+    log::warn("ordering a takeover", {{"sequencer", standby}, {"old_session", replaces.value}});
+  }
+
+  void kill(std::uint8_t sequencer) override {
+    const std::optional<Process>& process = wards_.at(sequencer).process;
+    if (!process) return;
+    log::warn("killing silent sequencer", {{"sequencer", sequencer}, {"pid", process->pid()}});
+    process->signal(SIGKILL);
+  }
+
+  const Setup& setup_;
+  net::Poller poller_;
+  OperatorPort port_;
+  Watchdog watchdog_;
+  std::map<std::uint8_t, Ward> wards_;
+  std::uint64_t sequencers_started_ = 0;
+  nopaxos::SessionNumber last_replaced_;
+};
+
+}  // namespace
+
+void run_controller(const Setup& setup) { ControllerServer(setup).run(); }
+
+}  // namespace tidelock::server

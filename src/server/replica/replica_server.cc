@@ -1,0 +1,119 @@
+// A replica's process: one thread for the network, the protocol and the leases. The disk has its
+// own.
+#include "leases/lease_machine.h"
+#include "net/clock.h"
+#include "net/entropy.h"
+#include "nopaxos/replica/replica.h"
+#include "server/disk_options.h"
+#include "server/peer_port.h"
+#include "server/process/change_log.h"
+#include "server/process/departure.h"
+#include "server/process/warm_heap.h"
+#include "server/words.h"
+#include "storage/posix_disk.h"
+#include "storage/storage.h"
+
+namespace tidelock::server {
+namespace {
+
+log::Fields describe(const nopaxos::ReplicaStatus& status) {
+  const nopaxos::View& view = status.standing.promised;
+  return {{"state", name(status.phase)},
+          {"view", view.number.value},
+          {"leader", view.leader},
+          {"session", status.session.number.value},
+          {"trust", name(status.standing.trust)}};
+}
+
+class ReplicaServer final : PeerPort::Listener {
+ public:
+  explicit ReplicaServer(const Setup& setup)
+      : setup_(setup),
+        owner_{setup.charter, setup.self().index},
+        port_(setup, node_of(setup.self()), poller_, kPeers),
+        disk_(disk_options(setup.config, owner_.replica)),
+        storage_(disk_, owner_, net::system_entropy, setup.config.layout),
+        machine_(setup.config.limits),
+        replica_(owner_.replica, setup.config.protocol,
+                 {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
+                 storage_.take_recovered(), net::now()) {
+    poller_.watch(disk_.progress().fd(), kDisk);
+    log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
+    if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
+    if (!storage_.doubt().empty()) log::warn("disk in doubt", {{"why", storage_.doubt()}});
+  }
+
+  void run() {
+    for (Instant next = net::now();;) {
+      wait_until(std::min(next, port_.deadline()));
+      port_.drain(*this);  // First, or a pause of our own would look like the others' silence.
+      if (setup_.board) disk_.delay_syncs(setup_.board->sync_delay(station_of(setup_.self())));
+      storage_.poll();
+      const Instant now = net::now();
+      if (departure_.requested(now) && is_ready_to_leave(now)) return;
+      next = replica_.advance(now);
+      port_.flush();
+      heap_.keep_ahead(now);
+      log_.observe(now, [&] { return describe(replica_.status()); });
+    }
+  }
+
+ private:
+  enum Token : std::uint8_t { kPeers, kDisk };
+
+  void wait_until(Instant deadline) {
+    for (const net::Ready ready : poller_.wait_until(deadline)) {
+      if (ready.token == kDisk) disk_.progress().clear();
+      if (!ready.error) continue;
+      while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
+    }
+  }
+
+  // A leader resigns, and then stays to help elect its successor.
+  bool is_ready_to_leave(Instant now) {
+    using enum nopaxos::ReplicaStatus::Phase;
+    const nopaxos::ReplicaStatus status = replica_.status();
+    replica_.hand_over(status.standing.promised, now);
+    return status.phase == kFollowing || status.phase == kCatchingUp || departure_.overdue(now);
+  }
+
+  void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
+    replica_.receive(from, message, now);
+  }
+
+  Report on_order(const Order& order, Instant now) override {
+    if (const auto* begin = std::get_if<BeginBackup>(&order)) {
+      return BackupReport{.offer = replica_.offer_backup(begin->at_least)};
+    }
+    if (const auto* read = std::get_if<ReadBackup>(&order)) {
+      return BackupReport{.chunk = replica_.read_backup(read->snapshot, read->chunk)};
+    }
+    if (const auto* hand = std::get_if<HandOver>(&order)) replica_.hand_over(hand->view, now);
+    const auto* vouch = std::get_if<Vouch>(&order);
+    if (vouch && vouch->incarnation == replica_.status().incarnation) {
+      log::warn("disk vouched for by an operator");
+      replica_.vouch();
+    }
+    const leases::Census census = machine_.census();
+    return ReplicaReport{port_.report(), replica_.status(), census.leases, census.waiters,
+                         census.clients};
+  }
+
+  const Setup& setup_;
+  const storage::Owner owner_;
+  WarmHeap heap_;
+  net::Poller poller_;
+  PeerPort port_;
+  storage::PosixDisk disk_;
+  storage::Storage storage_;
+  leases::LeaseMachine machine_;
+  nopaxos::Replica replica_;
+  ChangeLog log_;
+  Departure departure_;
+};
+
+}  // namespace
+
+void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
+
+}  // namespace tidelock::server

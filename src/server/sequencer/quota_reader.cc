@@ -1,0 +1,39 @@
+#include "server/sequencer/quota_reader.h"
+
+#include <tuple>
+
+#include "wire/codec.h"
+
+namespace tidelock::server {
+
+void QuotaReader::ask_if_due(nopaxos::Sequencer& sequencer, Instant now) {
+  if (now < ask_at_) return;
+  ask_at_ = now + kInterval;
+  const Bytes body = wire::encode<leases::Request>(leases::ListPrincipals{after_});
+  std::ignore = sequencer.submit({{kConnection, leases::kOperator}, call_, body},
+                                 [](ByteView) { return true; });
+}
+
+void QuotaReader::start_over() {
+  throttle_.doubt();
+  after_.clear();
+  ++call_;
+  ask_at_ = {};
+}
+
+void QuotaReader::on_answer(const nopaxos::Output& output) {
+  const auto result = wire::decode<leases::Result>(output.body);
+  const auto* page = result ? std::get_if<leases::Principals>(&*result) : nullptr;
+  if (page == nullptr || output.call != call_) return;
+  ++call_;
+  for (const leases::Principal& principal : page->principals) throttle_.tell(principal);
+  if (page->more) {
+    after_ = page->principals.back().name;
+    ask_at_ = {};
+  } else {
+    after_.clear();
+    throttle_.end_round();
+  }
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "nopaxos/sequencer/sequencer.h"
+#include "server/sequencer/throttle.h"
+
+namespace tidelock::server {
+
+// Keeps a Throttle informed. A sequencer has no state of its own, so it lists the principals
+// through the log, as an operator would.
+class QuotaReader {
+ public:
+  // Its answers come to this. A client's id is 64 pseudorandom bits, and so in practice never zero.
+  static constexpr nopaxos::ConnectionId kConnection{0};
+
+  explicit QuotaReader(Throttle& throttle) : throttle_(throttle) {}
+
+  // An active sequencer's ticks call this often enough.
+  void ask_if_due(nopaxos::Sequencer& sequencer, Instant now);
+  void on_answer(const nopaxos::Output& output);
+  void start_over();  // For a new session: a standby has heard of no change.
+
+ private:
+  static constexpr Duration kInterval = 250ms;  // Between rounds, and before asking again.
+
+  Throttle& throttle_;
+  Bytes after_;  // The last name that this round has reached.
+  nopaxos::CallId call_{1};
+  Instant ask_at_;
+};
+
+}  // namespace tidelock::server

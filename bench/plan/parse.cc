@@ -150,11 +150,16 @@ Fault parse_fault(const Workload& workload, Table& in) {
 }
 
 net::Weather parse_network(Table in) {
-  allow_only(in, Words{"loss_percent", "loss_run", "duplicate_percent", "reorder_percent"});
+  allow_only(in, Words{"loss_percent", "loss_run", "duplicate_percent", "reorder_percent",
+                       "spares_clients", "doomed_stamp_percent"});
+  bool spares_clients = false;
+  in.read("spares_clients", spares_clients);
   return {.loss_percent = real(in, "loss_percent", 0, 100, 0),
           .loss_run = real(in, "loss_run", 1, 1e6, 1),
           .duplicate_percent = real(in, "duplicate_percent", 0, 100, 0),
-          .reorder_percent = real(in, "reorder_percent", 0, 100, 0)};
+          .reorder_percent = real(in, "reorder_percent", 0, 100, 0),
+          .spares_clients = spares_clients,
+          .doomed_stamp_percent = real(in, "doomed_stamp_percent", 0, 100, 0)};
 }
 
 void parse_burst(Workload& workload, Table& in) {

@@ -1,1 +1,2 @@
-tidelock_library(net tidelock_wire absl::function_ref absl::strings Threads::Threads)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+tidelock_library(net tidelock_wire absl::function_ref absl::strings PkgConfig::xxhash Threads::Threads)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include "base/error.h"
 
@@ -40,6 +41,8 @@ void FaultBoard::set_weather(const Weather& weather) {
   shared_->loss_percent = weather.loss_percent;
   shared_->duplicate_percent = weather.duplicate_percent;
   shared_->reorder_percent = weather.reorder_percent;
+  shared_->spares_clients = weather.spares_clients;
+  shared_->doomed_stamp_percent = weather.doomed_stamp_percent;
 }
 
 void FaultBoard::block(Station from, Station to, bool on) {
@@ -53,11 +56,19 @@ void FaultBoard::delay_syncs(Station station, Duration delay) {
 }
 
 Weather FaultBoard::weather() const {
-  return {shared_->loss_percent, shared_->loss_run, shared_->duplicate_percent,
-          shared_->reorder_percent, shared_->seed};
+  return {shared_->loss_percent,        shared_->loss_run, shared_->duplicate_percent,
+          shared_->reorder_percent,     shared_->seed,     shared_->spares_clients,
+          shared_->doomed_stamp_percent};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }
+
+bool FaultBoard::dooms_stamp(std::uint64_t slot) const {
+  constexpr std::uint64_t kStepsPerPercent = 1000;
+  const std::uint64_t luck = XXH3_64bits_withSeed(&slot, sizeof slot, shared_->seed);
+  return static_cast<double>(luck % (100 * kStepsPerPercent)) <
+         shared_->doomed_stamp_percent * kStepsPerPercent;
+}
 
 Duration FaultBoard::sync_delay(Station station) const { return shared_->sync_delays[station]; }
 

@@ -19,11 +19,14 @@ struct Weather {
   double duplicate_percent = 0;
   double reorder_percent = 0;
   std::uint64_t seed = 0;
+  bool spares_clients = false;
+  double doomed_stamp_percent = 0;  // No copy of these reaches any replica, repairs included.
 };
 
 // One end of a link. The board's owner decides what each number stands for.
 using Station = std::uint8_t;
 inline constexpr std::size_t kMaxStations = 32;
+inline constexpr Station kClientStation = kMaxStations - 1;  // All of them together.
 
 // The faults now in force, in memory that one process writes and all servers read.
 class FaultBoard {
@@ -40,12 +43,15 @@ class FaultBoard {
 
   [[nodiscard]] Weather weather() const;
   [[nodiscard]] bool blocked(Station from, Station to) const;
+  [[nodiscard]] bool dooms_stamp(std::uint64_t slot) const;  // The same for all who ask.
   [[nodiscard]] Duration sync_delay(Station station) const;
 
  private:
   struct Shared {
     std::atomic<double> loss_percent, loss_run, duplicate_percent, reorder_percent;
     std::atomic<std::uint64_t> seed;
+    std::atomic<bool> spares_clients;
+    std::atomic<double> doomed_stamp_percent;
     std::array<std::array<std::atomic<std::uint8_t>, kMaxStations>, kMaxStations> blocks;
     std::array<std::atomic<Duration>, kMaxStations> sync_delays;
   };

@@ -8,6 +8,9 @@ void Impairment::pass(Station from, Station to, const Datagram& datagram, Instan
   if (board_->blocked(from, to)) return;
 
   const Weather weather = board_->weather();
+  if (weather.spares_clients && (from == kClientStation || to == kClientStation)) {
+    return deliver(datagram);
+  }
   if (seed_ != weather.seed) {
     seed_ = weather.seed;
     std::seed_seq sequence{weather.seed, weather.seed >> 32, stream_};

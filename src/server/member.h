@@ -46,7 +46,7 @@ constexpr nopaxos::Node node_of(Member member) {
 constexpr net::Station station_of(Member member) {
   return static_cast<std::size_t>(member.role) * nopaxos::kMaxReplicas + member.index;
 }
-inline constexpr net::Station kClientStation = net::kMaxStations - 1;
+using net::kClientStation;
 
 [[nodiscard]] bool exists(Member member, const config::Config& config);
 void require_member(Member member, const config::Config& config);  // Throws Error unless it exists.

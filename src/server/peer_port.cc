@@ -78,6 +78,8 @@ void PeerPort::on_message(nopaxos::Node from, ByteView framed, Instant now, List
   nopaxos::Message message;
   wire::get(in, message);
   if (!in.ok()) return drops_.count(seal::Drop::kMalformed);
+  const auto* stamp = std::get_if<nopaxos::Stamp>(&message);
+  if (stamp && setup_.faults() && setup_.faults()->dooms_stamp(stamp->slot.value)) return;
   listener.on_message(from, message, now);
 }
 

@@ -27,7 +27,8 @@ enum class Stage : std::uint8_t {
   kLast = kInTransfer
 };
 
-// All that a snapshot holds of a claim, apart from its name.
+// All that a snapshot holds of a claim, apart from its name. A renewal touches only the fields up
+// to the deadline, which share a cache line.
 struct ClaimState {
   Token token;
   Secret secret;
@@ -47,6 +48,7 @@ struct ClaimState {
 };
 
 struct Name;
+struct NameBucket;
 
 struct Claim : ClaimState {
   Name* name = nullptr;
@@ -59,6 +61,8 @@ struct Name {
   Bytes text;
   absl::InlinedVector<const Claim*, 1> occupants;  // Those past waiting: at most kShared.
   std::unique_ptr<Line> line;                      // Null if nobody waits.
+  NameBucket* bucket = nullptr;
+  std::size_t place_in_bucket = 0;
 
   [[nodiscard]] const Claim* first_waiter() const { return line ? line->begin()->second : nullptr; }
 };

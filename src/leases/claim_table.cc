@@ -17,10 +17,16 @@ auto position_of(Token token, Name& name) {
 }  // namespace
 
 void save(Bytes& out, Position position, const Claim& claim) {
-  wire::put(out, RecordKind::kClaim);
-  wire::put(out, position);
-  wire::put(out, claim.name->text);
-  wire::put<ClaimState>(out, claim);
+  wire::Pen pen(out);
+  wire::put(pen, RecordKind::kClaim);
+  wire::put(pen, position);
+  wire::put(pen, claim.name->text);
+  wire::put<ClaimState>(pen, claim);
+}
+
+void prefetch_to_save(const Claim& claim) {
+  prefetch_line(claim.name);
+  prefetch_line(claim.value.data());
 }
 
 const Claim& ClaimTable::add(Name& name, ClaimState state) {

@@ -15,6 +15,7 @@
 namespace tidelock::leases {
 
 void save(Bytes& out, Position position, const Claim& claim);
+void prefetch_to_save(const Claim& claim);
 
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
@@ -32,7 +33,7 @@ class ClaimTable {
   [[nodiscard]] const Claim* find_waiter(const Name& name, ClientId client) const {
     return waiting_.find({&name, client});
   }
-  void prefetch(Token token, Depth depth) const { by_token_.prefetch(token, depth); }
+  [[nodiscard]] const auto& by_token() const { return by_token_; }  // For prefetching.
 
   // The place in line with the earliest alarm, if that is due.
   [[nodiscard]] const Claim* ringing(LeaseTime now) const;

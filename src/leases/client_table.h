@@ -26,7 +26,7 @@ struct Client {
   Nonce nonce;
   LeaseTime deadline;  // For its next write.
   RequestNumber acknowledged;
-  absl::InlinedVector<StoredResult, 1> results;  // In order, all above `acknowledged`.
+  absl::InlinedVector<StoredResult, 3> results;  // In order, all above `acknowledged`.
 };
 
 void save(Bytes& out, Position position, const Client& client);
@@ -47,7 +47,7 @@ class ClientTable {
   // Evicts the idle clients among the next `steps` rows.
   void patrol(std::size_t steps);
 
-  void prefetch(ClientId id, Depth depth) const { by_id_.prefetch(id, depth); }
+  [[nodiscard]] const auto& by_id() const { return by_id_; }  // For prefetching.
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t results() const { return results_; }

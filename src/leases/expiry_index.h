@@ -23,7 +23,8 @@ class ExpiryIndex {
     for (std::deque<LeaseTime>& level : bounds_) {
       run /= kRun;
       if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
-      level[run] = std::min(level[run], deadline);
+      if (level[run] <= deadline) return;  // And so are the bounds above it.
+      level[run] = deadline;
     }
   }
 

@@ -1,45 +1,56 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
+#include <absl/strings/string_view.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "leases/prefetch.h"
 
 namespace tidelock::leases {
 
-// A lookup misses the cache twice in turn. Prefetching each depth for a whole batch before the next
-// lets the misses overlap.
-enum class Depth : std::uint8_t { kIndex, kRow };
+// Seeded afresh in each process, so that no client can choose keys that collide.
+std::uint64_t hash_of(const auto& key) { return absl::HashOf(key); }
+inline std::uint64_t hash_of(ByteView key) {
+  return absl::HashOf(absl::string_view(key.data(), key.size()));
+}
 
 // Finds rows by the key that `kKeyOf` gives. It is a thousand hash tables that each grow on their
 // own, because rehashing one table of a million keys would stop the machine for many milliseconds.
+// They probe linearly, so where a key will be found is known, and can be prefetched, from its hash.
 template <class Key, class Row, auto kKeyOf>
 class HashIndex {
  public:
   // Its key must not be here yet.
   void insert(Row& row) {
-    const Entry entry = entry_for(row);
-    shards_[shard_of(entry.hash)].insert(entry);
+    const std::uint64_t hash = hash_of(key_of(row));
+    shards_[shard_of(hash)].insert({hash, &row});
   }
 
   void erase(Row& row) {
-    const Entry entry = entry_for(row);
-    shards_[shard_of(entry.hash)].erase(entry);
+    const std::uint64_t hash = hash_of(key_of(row));
+    shards_[shard_of(hash)].erase({hash, &row});
   }
 
-  [[nodiscard]] Row* find(const Key& key) const { return find(Probe{hash_of(key), &key}); }
+  [[nodiscard]] Row* find(const Key& key) const {
+    return search(key, [&](const Row& row) { return key_of(row) == key; });
+  }
 
-  void prefetch(const Key& key, Depth depth) const {
-    const Probe probe{hash_of(key), nullptr};
-    if (depth == Depth::kIndex) return shards_[shard_of(probe.hash)].prefetch(probe);
-    if (const auto* row = reinterpret_cast<const char*>(find(probe))) {
-      for (std::size_t at = 0; at < sizeof(Row); at += kCacheLine) __builtin_prefetch(row + at);
-      __builtin_prefetch(row + sizeof(Row));
-    }
+  // Starts to load what guess() will read.
+  void prefetch(const Key& key) const {
+    const std::uint64_t hash = hash_of(key);
+    shards_[shard_of(hash)].prefetch(hash);
+  }
+  // Almost surely what find() would give, but without waiting for the row.
+  [[nodiscard]] Row* guess(const Key& key) const {
+    return search(key, [](const Row&) { return true; });
   }
 
   // Frees a few tables. Returns true once none is left.
@@ -52,41 +63,78 @@ class HashIndex {
 
  private:
   static constexpr std::size_t kSlotsPerStep = 4096;
-  static constexpr std::size_t kCacheLine = 64;
   static constexpr int kShardBits = 10;
 
   struct Entry {
-    std::uint64_t hash;  // Kept here, so that growing reads no row.
-    Row* row;
-  };
-  struct Probe {
-    std::uint64_t hash;
-    const Key* key;  // Null to go by the hash alone.
-  };
-  struct Hash {
-    using is_transparent = void;
-    std::size_t operator()(const auto& item) const { return item.hash; }
-  };
-  struct Equal {
-    using is_transparent = void;
-    bool operator()(Entry a, Entry b) const { return a.row == b.row; }
-    bool operator()(Entry a, Probe b) const {
-      return a.hash == b.hash && (b.key == nullptr || std::invoke(kKeyOf, *a.row) == *b.key);
-    }
+    std::uint64_t hash = 0;  // Kept here, so that neither growing nor probing reads another row.
+    Row* row = nullptr;      // Null in a free slot.
   };
 
-  static std::uint64_t hash_of(const Key& key) { return absl::Hash<Key>{}(key); }
-  static Entry entry_for(Row& row) { return {hash_of(std::invoke(kKeyOf, row)), &row}; }
+  // No free slot lies between an entry and its home, which is where the hash points.
+  class Shard {
+   public:
+    void insert(Entry entry) {
+      if (++size_ * 4 > capacity() * 3) grow();
+      place(entry);
+    }
+
+    void erase(Entry entry) {
+      std::size_t gap = wrap(entry.hash);
+      while (slots_[gap].row != entry.row) gap = wrap(gap + 1);
+      for (std::size_t at = wrap(gap + 1); slots_[at].row != nullptr; at = wrap(at + 1)) {
+        const bool passed_the_gap = wrap(at - slots_[at].hash) >= wrap(at - gap);
+        if (passed_the_gap) slots_[std::exchange(gap, at)] = slots_[at];
+      }
+      slots_[gap] = {};
+      --size_;
+    }
+
+    [[nodiscard]] Row* search(std::uint64_t hash, auto matches) const {
+      if (size_ == 0) return nullptr;
+      for (std::size_t at = wrap(hash); slots_[at].row != nullptr; at = wrap(at + 1)) {
+        if (slots_[at].hash == hash && matches(*slots_[at].row)) return slots_[at].row;
+      }
+      return nullptr;
+    }
+
+    void prefetch(std::uint64_t hash) const {
+      if (size_ == 0) return;
+      prefetch_line(&slots_[wrap(hash)]);
+      prefetch_line(&slots_[wrap(hash + kCacheLine / sizeof(Entry))]);
+    }
+
+    [[nodiscard]] std::size_t capacity() const { return slots_.size(); }
+
+   private:
+    [[nodiscard]] std::size_t wrap(std::uint64_t at) const { return at & (capacity() - 1); }
+
+    void place(Entry entry) {
+      std::size_t at = wrap(entry.hash);
+      while (slots_[at].row != nullptr) at = wrap(at + 1);
+      slots_[at] = entry;
+    }
+
+    void grow() {
+      std::vector<Entry> larger(std::max<std::size_t>(2 * capacity(), 2));
+      for (const Entry& entry : std::exchange(slots_, std::move(larger))) {
+        if (entry.row != nullptr) place(entry);
+      }
+    }
+
+    std::vector<Entry> slots_;  // A power of two of them.
+    std::size_t size_ = 0;
+  };
+
+  static Key key_of(const Row& row) { return std::invoke(kKeyOf, row); }
   // By the top bits, since the tables themselves use the bottom ones.
   static std::size_t shard_of(std::uint64_t hash) { return hash >> (64 - kShardBits); }
 
-  [[nodiscard]] Row* find(Probe probe) const {
-    const auto& shard = shards_[shard_of(probe.hash)];
-    const auto entry = shard.find(probe);
-    return entry == shard.end() ? nullptr : entry->row;
+  [[nodiscard]] Row* search(const Key& key, auto matches) const {
+    const std::uint64_t hash = hash_of(key);
+    return shards_[shard_of(hash)].search(hash, matches);
   }
 
-  std::array<absl::flat_hash_set<Entry, Hash, Equal>, 1 << kShardBits> shards_;
+  std::array<Shard, 1 << kShardBits> shards_;
   std::size_t dismantled_ = 0;
 };
 

@@ -36,22 +36,6 @@ bool only_reads(const Request& request) {
          std::holds_alternative<Validate>(request) || std::holds_alternative<Watch>(request);
 }
 
-// Starts to load what the common requests will need.
-void prefetch(const State& state, const Request& request, Depth depth) {
-  const ClaimTable& claims = state.claims;
-  if (const auto* get = std::get_if<Get>(&request)) claims.names().prefetch(get->name, depth);
-  const auto* write = std::get_if<Write>(&request);
-  if (write == nullptr) return;
-  state.clients.prefetch(write->client, depth);
-  std::visit(Overloaded{
-                 [&](const Renew& renew) { claims.prefetch(renew.lease.token, depth); },
-                 [&](const Release& release) { claims.prefetch(release.handle.token, depth); },
-                 [&](const Acquire& acquire) { claims.names().prefetch(acquire.name, depth); },
-                 [](const auto&) {},
-             },
-             write->operation);
-}
-
 }  // namespace
 
 LeaseMachine::LeaseMachine(const Limits& limits) : state_(std::make_unique<State>(limits)) {}
@@ -86,22 +70,13 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
 void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
                               nopaxos::OutputSink& out) {
   batch_.clear();
+  batch_.reserve(requests.size());  // So that nothing moves once it is noted.
   for (const auto& request : requests) {
     auto& decoded = batch_.emplace_back(wire::decode<Request>(request.body));
     if (!out.listens() && decoded && only_reads(*decoded)) decoded.reset();
+    if (decoded) state_->lookahead.note(*decoded);
   }
-  Token to_be_issued = state_->registrar.revision();
-  for (const auto& request : batch_) {
-    const auto* write = request ? std::get_if<Write>(&*request) : nullptr;
-    if (write && std::holds_alternative<Acquire>(write->operation)) {
-      state_->claims.prefetch(++to_be_issued, Depth::kIndex);
-    }
-  }
-  for (const Depth depth : {Depth::kIndex, Depth::kRow}) {
-    for (const auto& request : batch_) {
-      if (request) prefetch(*state_, *request, depth);
-    }
-  }
+  state_->lookahead.fetch(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     if (!batch_[i] && !out.listens()) continue;
     reply_.clear();

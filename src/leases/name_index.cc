@@ -1,6 +1,9 @@
 #include "leases/name_index.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <iterator>
 #include <utility>
@@ -10,9 +13,20 @@ namespace {
 
 constexpr std::size_t kMaxBucket = 256;
 
-auto bucket_for(const Bytes& text, auto& buckets) { return std::prev(buckets.upper_bound(text)); }
+void file(Name& name, NameBucket& bucket) {
+  name.bucket = &bucket;
+  name.place_in_bucket = bucket.names.size();
+  bucket.names.push_back(&name);
+}
 
 }  // namespace
+
+NameIndex::SortKey::SortKey(ByteView text) : text(text) {
+  std::array<unsigned char, sizeof head> bytes{};
+  std::ranges::copy(text.substr(0, bytes.size()), bytes.begin());
+  head = absl::MakeUint128(boost::endian::load_big_u64(&bytes[0]),
+                           boost::endian::load_big_u64(&bytes[8]));
+}
 
 Name& NameIndex::find_or_add(ByteView text) {
   if (Name* found = find(text)) return *found;
@@ -21,31 +35,37 @@ Name& NameIndex::find_or_add(ByteView text) {
   free_.pop_back();
   name.text = text;
   by_text_.insert(name);
-  Bucket& bucket = bucket_for(name.text, buckets_)->second;
-  bucket.push_back(&name);
-  if (bucket.size() == kMaxBucket) split(bucket);
+  NameBucket& bucket = *std::prev(buckets_.upper_bound(SortKey(text)))->second;
+  file(name, bucket);
+  if (bucket.names.size() == kMaxBucket) split(bucket);
   return name;
 }
 
 void NameIndex::erase(Name& name) {
-  const auto range = bucket_for(name.text, buckets_);
-  Bucket& bucket = range->second;
-  *std::ranges::find(bucket, &name) = bucket.back();
-  bucket.pop_back();
-  if (bucket.empty() && range != buckets_.begin()) {
-    buckets_.erase(range);
-  } else if (bucket.size() < bucket.capacity() / 8) {
-    bucket.shrink_to_fit();
+  std::vector<Name*>& neighbours = name.bucket->names;
+  neighbours.back()->place_in_bucket = name.place_in_bucket;
+  neighbours[name.place_in_bucket] = neighbours.back();
+  neighbours.pop_back();
+  if (neighbours.empty() && !name.bucket->start.empty()) {
+    buckets_.erase(buckets_.find(SortKey(name.bucket->start)));
+  } else if (neighbours.size() < neighbours.capacity() / 8) {
+    neighbours.shrink_to_fit();
   }
   by_text_.erase(name);
   names_.clear(name);
   free_.push_back(&name);
 }
 
-void NameIndex::scan(const Bytes& first, absl::FunctionRef<bool(const Name&)> visit) const {
-  for (auto range = bucket_for(first, buckets_); range != buckets_.end(); ++range) {
+void NameIndex::prefetch_to_erase(const Name& name) const {
+  by_text_.prefetch(name.text);
+  prefetch_line(&name.bucket->names);
+}
+
+void NameIndex::scan(ByteView first, absl::FunctionRef<bool(const Name&)> visit) const {
+  for (auto next = std::prev(buckets_.upper_bound(SortKey(first))); next != buckets_.end();
+       ++next) {
     // A heap sorts no more of the bucket than is visited.
-    Bucket heap = range->second;
+    std::vector<Name*> heap = next->second->names;
     std::erase_if(heap, [&](const Name* name) { return name->text < first; });
     std::ranges::make_heap(heap, std::greater{}, &Name::text);
     for (; !heap.empty(); heap.pop_back()) {
@@ -55,14 +75,25 @@ void NameIndex::scan(const Bytes& first, absl::FunctionRef<bool(const Name&)> vi
   }
 }
 
-void NameIndex::split(Bucket& bucket) {
-  for (const Name* name : bucket) __builtin_prefetch(name);
-  const auto middle = bucket.begin() + kMaxBucket / 2;
-  std::ranges::nth_element(bucket, middle, {}, &Name::text);
-  Bucket upper(middle, bucket.end());
-  bucket.erase(middle, bucket.end());
-  const Bytes& start = upper.front()->text;
-  buckets_.emplace(start, std::move(upper));
+NameBucket& NameIndex::add_bucket(ByteView start) {
+  auto bucket = std::make_unique<NameBucket>(NameBucket{Bytes(start)});
+  const SortKey key(bucket->start);
+  return *buckets_.emplace(key, std::move(bucket)).first->second;
+}
+
+void NameIndex::split(NameBucket& bucket) {
+  for (const Name* name : bucket.names) prefetch_row(name);
+  std::vector<std::pair<SortKey, Name*>> names;
+  names.reserve(kMaxBucket);
+  for (Name* name : bucket.names) names.emplace_back(name->text, name);
+  const auto middle = names.begin() + kMaxBucket / 2;
+  std::nth_element(names.begin(), middle, names.end());
+
+  NameBucket& upper = add_bucket(middle->first.text);
+  bucket.names.clear();
+  for (auto each = names.begin(); each != names.end(); ++each) {
+    file(*each->second, each < middle ? bucket : upper);
+  }
 }
 
 }  // namespace tidelock::leases

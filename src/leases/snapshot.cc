@@ -143,8 +143,8 @@ bool SnapshotReader::read_claim(Position position, wire::Cursor& in) {
       claim.deadline >= LeaseTime(Duration(kImplausible))) {
     return false;
   }
-  state_.claims.prefetch(claim.token, Depth::kIndex);
-  state_.claims.names().prefetch(name, Depth::kIndex);
+  state_.claims.by_token().prefetch(claim.token);
+  state_.claims.names().by_text().prefetch(name);
   claims_.push_back({position, name, std::move(claim)});
   return claims_.size() < kClaimsAtOnce || add_claims();
 }

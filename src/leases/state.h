@@ -6,6 +6,7 @@
 #include "leases/lease_clock.h"
 #include "leases/limits.h"
 #include "leases/lines.h"
+#include "leases/lookahead.h"
 #include "leases/principal_table.h"
 #include "leases/registrar.h"
 
@@ -32,6 +33,7 @@ struct State {
   History history{limits.max_changes};
   Lines lines{claims, history, clock.now, limits.confirm_within};
   Registrar registrar{principals, claims, history, lines, clock.now, limits};
+  Lookahead lookahead{clients, claims};
 };
 
 }  // namespace tidelock::leases

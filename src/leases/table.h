@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "leases/chunked_array.h"
 #include "leases/dismantle.h"
+#include "leases/prefetch.h"
 #include "leases/snapshot_format.h"
 
 namespace tidelock::leases {
@@ -76,6 +77,9 @@ class Table {
   // Scans a few rows. Returns true once all are saved.
   bool continue_snapshot() {
     const Position stop = std::min(scanned_ + kScanRows, scan_end_);
+    if constexpr (requires(const Row& row) { prefetch_to_save(row); }) {
+      for (Position next = scanned_; next < stop; ++next) prefetch_to_save(cells_[next]);
+    }
     while (scanned_ < stop && snapshot_->size() < kScanBytes) save_once(cells_[scanned_++]);
     return scanned_ == scan_end_;
   }
@@ -108,16 +112,17 @@ class Table {
   static constexpr Position kScanRows = 128;
   static constexpr std::size_t kScanBytes = 16 << 10;
 
-  struct Cell : Row {
+  struct Label {
     Position position = 0;
     std::uint32_t saved_for = 0;  // The latest snapshot that has this row or must not have it.
 
     [[nodiscard]] bool in_use() const { return saved_for != 0; }
   };
+  struct alignas(kCacheLine) Cell : Label, Row {};
 
   const Row& put(Position position, Row row) {
     ++shape_.rows;
-    return cells_[position] = {std::move(row), position, snapshot_number_};
+    return cells_[position] = {{position, snapshot_number_}, std::move(row)};
   }
 
   Cell& open(const Row& row) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "wire/cursor.h"
+#include "wire/pen.h"
 
 namespace tidelock::seal {
 namespace {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wire/cursor.h"
+#include "wire/pen.h"
 
 namespace tidelock::storage {
 namespace {

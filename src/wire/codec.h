@@ -26,6 +26,7 @@
 #include "base/bytes.h"
 #include "base/strong.h"
 #include "wire/cursor.h"
+#include "wire/pen.h"
 
 namespace tidelock::wire {
 namespace detail {
@@ -51,32 +52,38 @@ inline std::uint64_t bounded(Cursor& in, std::uint64_t highest) {
 
 }  // namespace detail
 
-// Appends `value` to `out`.
 template <class T>
-void put(Bytes& out, const T& value) {
+void put(Pen& out, const T& value) {
   if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
-    put_varint(out, static_cast<std::uint64_t>(value));
+    out.varint(static_cast<std::uint64_t>(value));
   } else if constexpr (detail::kIs<T, Opaque>) {
-    put_fixed(out, value.value);
+    out.fixed(value.value);
   } else if constexpr (detail::kIs<T, std::chrono::duration>) {
-    put_varint(out, static_cast<std::uint64_t>(value.count()));
+    out.varint(static_cast<std::uint64_t>(value.count()));
   } else if constexpr (detail::kIs<T, std::chrono::time_point>) {
     put(out, value.time_since_epoch());
   } else if constexpr (detail::Text<T>) {
-    put_varint(out, value.size());
-    out.append(value);
+    out.varint(value.size());
+    out.bytes(value);
   } else if constexpr (detail::List<T> || detail::Array<T>) {
-    if constexpr (detail::List<T>) put_varint(out, value.size());
+    if constexpr (detail::List<T>) out.varint(value.size());
     for (const auto& element : value) put(out, element);
   } else if constexpr (detail::kIs<T, std::optional>) {
     put(out, value.has_value());
     if (value) put(out, *value);
   } else if constexpr (detail::kIs<T, std::variant>) {
-    put_varint(out, value.index());
+    out.varint(value.index());
     std::visit([&](const auto& alternative) { put(out, alternative); }, value);
   } else {
     boost::pfr::for_each_field(value, [&](const auto& field) { put(out, field); });
   }
+}
+
+// Appends `value` to `out`.
+template <class T>
+void put(Bytes& out, const T& value) {
+  Pen pen(out);
+  put(pen, value);
 }
 
 // Reads into a default-constructed `value`. A failure is left in `in`.

@@ -1,22 +1,8 @@
 #include "wire/cursor.h"
 
-#include <array>
-#include <bit>
-#include <cstring>
+#include <cstddef>
 
 namespace tidelock::wire {
-
-static_assert(std::endian::native == std::endian::little);
-
-void put_varint(Bytes& out, std::uint64_t value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
-  out.push_back(static_cast<char>(value));
-}
-
-void put_fixed(Bytes& out, std::uint64_t value) {
-  const auto bytes = std::bit_cast<std::array<char, sizeof value>>(value);
-  out.append(bytes.data(), bytes.size());
-}
 
 std::uint64_t Cursor::long_varint() {
   constexpr std::size_t kLongest = 10;
@@ -34,28 +20,6 @@ std::uint64_t Cursor::long_varint() {
   }
   fail();
   return 0;
-}
-
-std::uint64_t Cursor::fixed() {
-  std::uint64_t value = 0;
-  const ByteView bytes = take(sizeof value);
-  if (ok_) std::memcpy(&value, bytes.data(), sizeof value);
-  return value;
-}
-
-ByteView Cursor::take(std::uint64_t size) {
-  if (size > rest_.size()) {
-    fail();
-    return {};
-  }
-  const ByteView taken = rest_.substr(0, size);
-  rest_.remove_prefix(size);
-  return taken;
-}
-
-void Cursor::fail() {
-  ok_ = false;
-  rest_ = {};
 }
 
 }  // namespace tidelock::wire

@@ -1,15 +1,12 @@
-// The primitives of the wire format: varints, fixed words and runs of bytes.
+// Reads the primitives of the wire format: varints, fixed words and runs of bytes.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "base/bytes.h"
 
 namespace tidelock::wire {
-
-void put_varint(Bytes& out, std::uint64_t value);  // LEB128.
-void put_fixed(Bytes& out, std::uint64_t value);   // Eight bytes, little-endian.
 
 // Reads untrusted bytes. After the first failure every read returns zero or nothing, so a caller
 // checks once, at the end.
@@ -23,9 +20,28 @@ class Cursor {
     rest_.remove_prefix(1);
     return value;
   }
-  std::uint64_t fixed();
-  ByteView take(std::uint64_t size);
-  void fail();
+
+  std::uint64_t fixed() {
+    std::uint64_t value = 0;
+    const ByteView bytes = take(sizeof value);
+    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof value);
+    return value;
+  }
+
+  ByteView take(std::uint64_t size) {
+    if (size > rest_.size()) {
+      fail();
+      return {};
+    }
+    const ByteView taken(rest_.data(), size);
+    rest_.remove_prefix(size);
+    return taken;
+  }
+
+  void fail() {
+    ok_ = false;
+    rest_ = {};
+  }
 
   [[nodiscard]] bool ok() const { return ok_; }
   [[nodiscard]] ByteView rest() const { return rest_; }

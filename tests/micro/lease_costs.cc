@@ -1,5 +1,5 @@
 // Measures the lease machine alone, at the fleet's size and mix. It asserts nothing about speed.
-// usage: ninja -C build lease_costs && build/lease_costs [CLIENTS [NAME_PREFIX]]
+// usage: ninja -C build lease_costs && build/lease_costs [BATCH [CLIENTS [NAME_PREFIX]]]
 #include <fmt/core.h>
 #include <malloc.h>
 
@@ -17,8 +17,16 @@ namespace tidelock::leases {
 namespace {
 
 constexpr std::size_t kLeases = 1'400'000;
-constexpr std::size_t kBatch = 20;
-constexpr Duration kBatchInterval = 80us;  // So 250,000 operations a second.
+constexpr Duration kRequestInterval = 4us;  // So 250,000 operations a second.
+constexpr std::size_t kHeap = 900 << 20;
+
+// As in a replica, which has a thread to touch its heap first.
+void warm_heap() {
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, 2 * kHeap);
+  const Bytes heap(kHeap, 'x');
+  check(heap.find('y') == Bytes::npos, "the heap was written");
+}
 
 class Timings {
  public:
@@ -28,13 +36,15 @@ class Timings {
     micros_.push_back((std::chrono::steady_clock::now() - start) / 1.0us);
   }
 
-  void report(std::string_view what) {
+  void report(std::string_view what, std::size_t requests = 0) {
     std::ranges::sort(micros_);
     const double total = std::reduce(micros_.begin(), micros_.end());
     const auto at = [&](double share) { return micros_[share * (micros_.size() - 1)]; };
     fmt::print(
-        "{:17} {:6} calls {:7.1f} ms; us each: mean {:.1f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f}\n",
+        "{:17} {:6} calls {:7.1f} ms; us each: mean {:.1f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f}",
         what, micros_.size(), total / 1000, total / micros_.size(), at(0.99), at(0.999), at(1));
+    if (requests > 0) fmt::print("; {:.0f} ns a request", 1000 * total / micros_.size() / requests);
+    fmt::print("\n");
     micros_.clear();
   }
 
@@ -44,7 +54,7 @@ class Timings {
 
 class Fleet : nopaxos::OutputSink {
  public:
-  Fleet(std::size_t clients, Bytes prefix) : prefix_(std::move(prefix)), numbers_(clients) {
+  Fleet(std::size_t batch, std::size_t clients, Bytes prefix) : batch_(batch), prefix_(std::move(prefix)), numbers_(clients) {
     handles_.reserve(2 * kLeases);
     for (std::size_t i = 0; i < clients; ++i) send(Register{{i}});
     timings.report("register");
@@ -55,12 +65,14 @@ class Fleet : nopaxos::OutputSink {
     write(Acquire{name(), {}, {ttl, kExclusive, Bytes(random_() % 65, 'v')}});
   }
 
+  void renew() { write(Renew{handles_[random_() % handles_.size()]}); }
+
   void one_of_the_mix() {
     const std::uint64_t kind = random_() % 100;
-    Handle& handle = handles_[random_() % handles_.size()];
-    if (kind < 84) return write(Renew{handle});
+    if (kind < 84) return renew();
     if (kind < 89) return send(Get{name()});
     if (kind < 95) return acquire();
+    Handle& handle = handles_[random_() % handles_.size()];
     const Handle released = std::exchange(handle, handles_.back());
     handles_.pop_back();
     write(Release{released});
@@ -93,10 +105,10 @@ class Fleet : nopaxos::OutputSink {
 
   void send(const Request& request) {
     bodies_.push_back(wire::encode(request));
-    if (bodies_.size() < kBatch) return;
+    if (bodies_.size() < batch_) return;
     std::vector<nopaxos::Request> batch;
     for (const Bytes& body : bodies_) batch.push_back({{.credential = kOperator}, {1}, body});
-    timings.time([&] { machine.execute(clock_ += kBatchInterval, batch, *this); });
+    timings.time([&] { machine.execute(clock_ += kRequestInterval * batch_, batch, *this); });
     wire::decode_each<Result>(replies_, [&](const Result& result) {
       if (const auto* granted = std::get_if<Granted>(&result)) handles_.push_back({granted->token});
     });
@@ -108,6 +120,7 @@ class Fleet : nopaxos::OutputSink {
     if (output.call != nopaxos::CallId{}) replies_.append(output.body);
   }
 
+  std::size_t batch_;
   Bytes prefix_;
   std::mt19937_64 random_;
   std::vector<RequestNumber> numbers_;
@@ -117,23 +130,26 @@ class Fleet : nopaxos::OutputSink {
   Duration clock_{};
 };
 
-void measure(std::size_t clients, const Bytes& prefix) {
-  Fleet fleet(clients, prefix);
+void measure(std::size_t batch, std::size_t clients, const Bytes& prefix) {
+  warm_heap();
+  Fleet fleet(batch, clients, prefix);
   const std::size_t heap_before = mallinfo2().uordblks;
   while (fleet.machine.census().leases < kLeases) fleet.acquire();
-  fleet.timings.report("20 acquires");
+  fleet.timings.report("acquires", batch);
   fmt::print("{} bytes a lease, with a value of 0 to 64\n",
              (mallinfo2().uordblks - heap_before) / kLeases);
 
+  for (int i = 0; i < 2'000'000; ++i) fleet.renew();
+  fleet.timings.report("renewals", batch);
   for (int i = 0; i < 2'000'000; ++i) fleet.one_of_the_mix();
-  fleet.timings.report("20 of the mix");
+  fleet.timings.report("the mix", batch);
 
   fleet.doom(12'000);
-  fleet.timings.report("20 that queue");
+  fleet.timings.report("queueing", batch);
   for (int i = 0; i < 500'000; ++i) fleet.one_of_the_mix();
-  fleet.timings.report("20, in a die-off");
+  fleet.timings.report("mix, in a die-off", batch);
   fleet.doom(12'000);
-  fleet.timings.report("20 that queue");
+  fleet.timings.report("queueing", batch);
   for (int i = 0; i < 100; ++i) fleet.tick();
   fleet.timings.report("die-off, by ticks");
 
@@ -141,27 +157,25 @@ void measure(std::size_t clients, const Bytes& prefix) {
   std::vector<Bytes> pieces;
   fleet.machine.begin_snapshot();
   for (bool done = false; !done;) {
-    for (std::size_t i = 0; i < kBatch; ++i) fleet.one_of_the_mix();
+    for (std::size_t i = 0; i < batch; ++i) fleet.one_of_the_mix();
     Bytes& piece = pieces.emplace_back();
     timings.time([&] { done = fleet.machine.continue_snapshot(piece); });
   }
-  fleet.timings.report("20, in snapshot");
+  fleet.timings.report("mix, in snapshot", batch);
   timings.report("snapshot piece");
 
-  fmt::print("{} MiB of heap, in use or not\n", mallinfo2().arena >> 20);
   timings.time([&] { fleet.machine.reset(); });
   timings.report("reset");
   for (const Bytes& piece : pieces) {
     timings.time([&] { check(fleet.machine.restore(piece), "a snapshot can be restored"); });
   }
   timings.report("restore piece");
-  fmt::print("{} MiB of heap, in use or not\n", mallinfo2().arena >> 20);
 }
 
 }  // namespace
 }  // namespace tidelock::leases
 
 int main(int argc, char** argv) {
-  tidelock::leases::measure(argc > 1 ? std::stoul(argv[1]) : 30'400,
-                            argc > 2 ? argv[2] : "machine/");
+  tidelock::leases::measure(argc > 1 ? std::stoul(argv[1]) : 10, argc > 2 ? std::stoul(argv[2]) : 30'400,
+                            argc > 3 ? argv[3] : "machine/");
 }

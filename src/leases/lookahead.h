@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "leases/claim_table.h"
+#include "leases/client_table.h"
+#include "leases/operations.h"
+
+namespace tidelock::leases {
+
+// Brings into the cache what a batch is about to need, and changes no result.
+//
+// The tables are far larger than the cache, and a request follows a chain of up to four pointers
+// through them. Run one by one, requests would wait for memory at each link. So the first link is
+// fetched for the whole batch, then the second, and so on, and the waits overlap.
+class Lookahead {
+ public:
+  Lookahead(const ClientTable& clients, const ClaimTable& claims)
+      : clients_(clients), claims_(claims) {}
+
+  // Each request of a batch is noted, and must last until fetch().
+  void note(const Request& request);
+  void fetch(Token revision);
+
+ private:
+  void note(const Operation& operation);
+  void note_name(ByteView name);
+  void note_token(Token token, std::vector<Token>& list);
+  void fetch_rows();
+  void fetch_neighbours();
+
+  const ClientTable& clients_;
+  const ClaimTable& claims_;
+
+  std::vector<ClientId> writers_;
+  std::vector<Token> renewed_;
+  std::vector<Token> ended_;
+  std::vector<ByteView> named_;
+  std::size_t new_tokens_ = 0;
+
+  std::vector<const Claim*> ended_claims_;
+  std::vector<const Name*> names_;
+};
+
+}  // namespace tidelock::leases

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "bench/history/operation.h"
+#include "bench/history/archive.h"
 
 namespace tidelock::bench {
 
@@ -36,6 +36,12 @@ struct Violation {
   const Operation* contradicts = nullptr;  // Null if no single operation does.
 };
 
+// A violation, with copies of its operations.
+struct Example {
+  Breach breach = Breach::kOverlappingBeliefs;
+  std::vector<Operation> operations;
+};
+
 // A waiter came to know that it holds, `delay` after the name was given up or fell due.
 struct Succession {
   Instant known;
@@ -46,7 +52,8 @@ struct Findings {
   static constexpr std::size_t kMaxExamples = 10;
 
   std::array<std::uint64_t, kBreachNames.size()> counts{};
-  std::vector<Violation> examples;
+  std::vector<Example> examples;
+  std::uint64_t records = 0;
   std::uint64_t live_leases_lost = 0;
   std::vector<Succession> handovers;
   std::vector<Succession> expiries;
@@ -65,7 +72,7 @@ struct Clocks {
   [[nodiscard]] bool before(Instant one, Instant other) const { return one < earliest(other); }
 };
 
-// The findings point into `history`, whose names must be below `names`.
-[[nodiscard]] Findings check_history(const History& history, NameId names, Clocks clocks = {});
+// Reads one shelf at a time on each of a few threads.
+[[nodiscard]] Findings check_history(const Archive& archive, Clocks clocks = {});
 
 }  // namespace tidelock::bench

@@ -83,14 +83,20 @@ void write_json_lines(const Recording& recording, const Plan& plan, Duration clo
                                       {"clock_uncertainty_ns", clock_uncertainty.count()}};
   OutputFile out(file);
   std::string text = header.dump() + '\n';
-  for (std::span<const Operation> rest : recording.history) {
-    while (!rest.empty()) {
-      std::size_t members = 1;
-      while (members < rest.size() && rest[members].member > 0) ++members;
-      append_json(rest.first(members), plan.names, recording.facts.start, text);
-      text += '\n';
-      rest = rest.subspan(members);
-      if (text.size() >= kChunk) out.write(std::exchange(text, {}));
+  for (const auto section : {Shelf::Section::kNames, Shelf::Section::kGangs}) {
+    for (const Shelf shelf : recording.archive.shelves(section)) {
+      std::vector records = recording.archive.read<Operation>(shelf);
+      if (section == Shelf::Section::kNames) {
+        std::erase_if(records, [](const Operation& it) { return it.kind == Kind::kAcquireAll; });
+      }
+      for (std::span<const Operation> rest = records; !rest.empty();) {
+        std::size_t members = 1;
+        while (members < rest.size() && rest[members].member > 0) ++members;
+        append_json(rest.first(members), plan.names, recording.facts.start, text);
+        text += '\n';
+        rest = rest.subspan(members);
+        if (text.size() >= kChunk) out.write(std::exchange(text, {}));
+      }
     }
   }
   out.write(text);

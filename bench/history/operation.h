@@ -4,9 +4,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
-#include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/time.h"
 #include "bench/plan/names.h"
@@ -24,6 +22,7 @@ enum class Kind : std::uint8_t {
   kRenew,
   kRelease,  // Of a lease, or of a place in line.
   kGet,
+  kLast = kGet,
 };
 inline constexpr std::array<std::string_view, 6> kKindNames{"acquire", "acquire_all", "confirm",
                                                             "renew",   "release",     "get"};
@@ -38,6 +37,7 @@ enum class Outcome : std::uint8_t {
   kReleased,
   kGone,  // The lease or the place in line had ended.
   kRead,
+  kLast = kRead,
 };
 inline constexpr std::array<std::string_view, 9> kOutcomeNames{
     "unknown", "not_executed", "granted", "queued", "busy", "renewed", "released", "gone", "read"};
@@ -83,9 +83,5 @@ struct Offer {
   Instant began;               // Later by as much as the generator was late.
   Instant completed = kNever;  // When its client had a saved result.
 };
-
-// One part for each worker.
-using History = std::vector<std::span<const Operation>>;
-using Offers = std::vector<std::span<const Offer>>;
 
 }  // namespace tidelock::bench

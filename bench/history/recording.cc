@@ -1,6 +1,7 @@
-// A saved recording is a line that names the format, a line of JSON, and then each worker's
-// operations and offers as they lie in memory.
+// A saved recording is a line that names the format, a line of JSON, and then the shelves.
 #include "bench/history/recording.h"
+
+#include <fcntl.h>
 
 #include <nlohmann/json.hpp>
 
@@ -19,40 +20,24 @@ namespace {
 using nlohmann::json;
 using Path = std::filesystem::path;
 
-std::string format_line() { return fmt::format("tidelock recording 1.{}", sizeof(Operation)); }
-
-template <class Record>
-ByteView bytes_of(std::span<const Record> records) {
-  return {reinterpret_cast<const char*>(records.data()), records.size_bytes()};
-}
-
-void shift(std::initializer_list<Instant*> times, Duration by) {
-  for (Instant* time : times) {
-    if (*time != kNever && *time != Instant{}) *time += by;
-  }
-}
-void shift(Operation& it, Duration by) {
-  shift({&it.began, &it.sent, &it.answered, &it.believed_until}, by);
-}
-void shift(Offer& it, Duration by) { shift({&it.due, &it.began, &it.completed}, by); }
+constexpr std::string_view kFormatLine = "tidelock recording 2";
 
 class Merger {
  public:
   void add(const Path& file) {
-    in_ = std::ifstream(file);
-    if (!in_) throw Error("{}", net::last_error());
-    room_ = std::filesystem::file_size(file);
+    std::ifstream in(file);
+    if (!in) throw Error("{}", net::last_error());
     std::string line;
-    if (!std::getline(in_, line) || line != format_line() || !std::getline(in_, line)) {
+    if (!std::getline(in, line) || line != kFormatLine || !std::getline(in, line)) {
       throw Error("it is not from `tidelock bench --save` of this version");
     }
     const json header = json::parse(line);
-    const Duration by = join(header);
-    for (const json& worker : header.at("workers")) {
-      merged_.facts.worker_cpu.emplace_back(worker.at("cpu").get<std::int64_t>());
-      merged_.history.push_back(read<Operation>(worker.at("operations"), by));
-      merged_.offers.push_back(read<Offer>(worker.at("offers"), by));
-    }
+    const Duration clock_shift = join(header);
+    const std::uint64_t begin = in.tellg();
+    const std::uint64_t end = begin + header.at("bytes").get<std::uint64_t>();
+    if (std::filesystem::file_size(file) < end) throw Error("it is cut short");
+    net::Descriptor shelves(::open(file.c_str(), O_RDONLY | O_CLOEXEC), "open it");
+    merged_.archive.add(std::make_shared<Shelves>(std::move(shelves), begin, end), clock_shift);
   }
 
   Recording finish() {
@@ -79,24 +64,13 @@ class Merger {
     facts.ended =
         std::max(facts.ended, facts.start + Duration(header.at("ran").get<std::int64_t>()));
     facts.datagrams += header.at("datagrams").get<std::uint64_t>();
+    facts.preloads_seen_held += header.at("preloads_seen_held").get<std::uint64_t>();
+    for (const std::int64_t cpu : header.at("worker_cpu")) facts.worker_cpu.emplace_back(cpu);
     return facts.start - start;
-  }
-
-  template <class Record>
-  std::span<const Record> read(std::size_t count, Duration by) {
-    const auto records =
-        std::make_shared<std::vector<Record>>(std::min(count, room_ / sizeof(Record)));
-    in_.read(reinterpret_cast<char*>(records->data()), std::ssize(*records) * sizeof(Record));
-    if (!in_ || records->size() < count) throw Error("it is cut short");
-    for (Record& record : *records) shift(record, by);
-    merged_.memory.push_back(records);
-    return *records;
   }
 
   Recording merged_;
   std::set<std::uint32_t> shares_;
-  std::ifstream in_;
-  std::size_t room_ = 0;  // The size of that file.
 };
 
 }  // namespace
@@ -107,18 +81,13 @@ void save(const Recording& recording, const Path& file) {
               {"machine", facts.machine},
               {"start", facts.start.time_since_epoch().count()},
               {"ran", (facts.ended - facts.start).count()},
-              {"datagrams", facts.datagrams}};
-  for (std::size_t i = 0; i < recording.history.size(); ++i) {
-    header["workers"].push_back({{"cpu", facts.worker_cpu[i].count()},
-                                 {"operations", recording.history[i].size()},
-                                 {"offers", recording.offers[i].size()}});
-  }
+              {"datagrams", facts.datagrams},
+              {"preloads_seen_held", facts.preloads_seen_held},
+              {"bytes", recording.archive.first_machine().size()}};
+  for (const Duration cpu : facts.worker_cpu) header["worker_cpu"].push_back(cpu.count());
   OutputFile out(file);
-  out.write(fmt::format("{}\n{}\n", format_line(), header.dump()));
-  for (std::size_t i = 0; i < recording.history.size(); ++i) {
-    out.write(bytes_of(recording.history[i]));
-    out.write(bytes_of(recording.offers[i]));
-  }
+  out.write(fmt::format("{}\n{}\n", kFormatLine, header.dump()));
+  recording.archive.first_machine().copy_to(out);
 }
 
 Recording merge(std::span<const Path> files) {

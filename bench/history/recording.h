@@ -2,11 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <span>
 #include <vector>
 
-#include "bench/history/operation.h"
+#include "bench/history/archive.h"
 #include "bench/plan/plan.h"
 
 namespace tidelock::bench {
@@ -18,13 +17,12 @@ struct Recording {
     Instant start;  // Of the measured time.
     Instant ended;  // The last worker stopped waiting for answers.
     std::uint64_t datagrams = 0;
+    std::uint64_t preloads_seen_held = 0;
     std::vector<Duration> worker_cpu;
   };
 
   Facts facts;
-  History history;
-  Offers offers;
-  std::vector<std::shared_ptr<const void>> memory;  // What those two point into.
+  Archive archive;
 };
 
 // The file is meant only for merge() in the same build. These throw Error.

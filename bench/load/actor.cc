@@ -3,75 +3,76 @@
 #include <algorithm>
 
 namespace tidelock::bench {
-namespace {
-
-void complete(Offer& offer, const client::Reply& reply) {
-  if (reply.outcome != client::Outcome::kDone) return;
-  offer.completed = std::min(offer.completed, reply.ended);
-}
-
-client::ReplyHandler completes(Offer& offer) {
-  return [&offer](const client::Reply& reply) { complete(offer, reply); };
-}
-
-}  // namespace
 
 Actor::Actor(Endpoint& endpoint, const Script& script)
     : endpoint_(endpoint), script_(script), client_(endpoint.connection()), acquirer_(client_) {}
 
 void Actor::perform(Verb verb, Instant due, Instant now) {
   Surroundings& around = script_.around;
-  Offer& offer = around.ledger.offers.append({due, now});
+  const Stub offer = around.offers.open(due, now);
   switch (verb) {
     case Verb::kRenew:
     case Verb::kRelease:
       if (Held* held = pick_held(now)) {
-        return verb == Verb::kRenew ? renew(offer, *held) : release(offer, *held);
+        return verb == Verb::kRenew ? renew(offer, *held, now) : release(offer, *held, now);
       }
       [[fallthrough]];
     case Verb::kAcquire:
-      return acquire(offer, 0ms);
+      return acquire(offer, 0ms, now);
     case Verb::kAcquireWait:
-      return acquire(offer, script_.population.wait);
+      return acquire(offer, script_.population.wait, now);
     case Verb::kAcquireAll:
-      return acquire_all(offer);
+      return acquire_all(offer, now);
     case Verb::kGet:
       return client_.read(leases::Get{around.plan.names.text(script_.draws.name(around.choices))},
                           now, completes(offer));
   }
 }
 
-void Actor::acquire(Offer& offer, Duration wait) {
+void Actor::prefetch_next_pick() const {
+  if (held_.empty()) return;
+  const Held& held = held_[next_pick_ % held_.size()];
+  prefetch(*held.holding);
+  endpoint_.recorder().prefetch(held.token);
+}
+
+void Actor::acquire(Stub offer, Duration wait, Instant now) {
   Surroundings& around = script_.around;
   const NameId name = script_.draws.name(around.choices);
   acquirer_.acquire(around.plan.names.text(name), script_.draws.terms(around.choices),
-                    std::chrono::round<leases::Millis>(wait), offer.began, claim_for(offer));
+                    std::chrono::round<leases::Millis>(wait), now, claim_for(offer));
 }
 
-void Actor::acquire_all(Offer& offer) {
+void Actor::acquire_all(Stub offer, Instant now) {
   Surroundings& around = script_.around;
   std::vector<Bytes> names;
   for (const NameId name : script_.draws.gang(around.choices)) {
     names.push_back(around.plan.names.text(name));
   }
-  acquirer_.acquire_all(std::move(names), script_.draws.terms(around.choices), offer.began,
+  acquirer_.acquire_all(std::move(names), script_.draws.terms(around.choices), now,
                         claim_for(offer));
 }
 
-void Actor::renew(Offer& offer, Held& held) {
-  held.last_renewal = &offer;
-  endpoint_.recorder().expect_renewal(held.holding->belief().token, offer.began);
-  held.holding->renew(offer.began, completes(offer));
+void Actor::renew(Stub offer, Held& held, Instant now) {
+  held.last_renewal = offer;
+  endpoint_.recorder().expect_renewal(held.token, now);
+  held.holding->renew(now, completes(offer));
 }
 
-void Actor::release(Offer& offer, Held& held) {
-  held.holding->release(offer.began, completes(offer));
+void Actor::release(Stub offer, Held& held, Instant now) {
+  held.holding->release(now, completes(offer));
   drop(held);
 }
 
-client::Claim Actor::claim_for(Offer& offer) {
-  const auto on_end = [this, &offer](client::Acquired&& acquired) {
-    complete(offer, acquired.reply);
+client::ReplyHandler Actor::completes(Stub offer) const {
+  return [&offers = script_.around.offers, offer](const client::Reply& reply) {
+    if (reply.outcome == client::Outcome::kDone) offers.complete(offer, reply.ended);
+  };
+}
+
+client::Claim Actor::claim_for(Stub offer) {
+  const auto on_end = [this, offer](client::Acquired&& acquired) {
+    completes(offer)(acquired.reply);
     for (auto& holding : acquired.holdings) keep(std::move(holding), acquired.reply.ended);
   };
   return {.upkeep = {.auto_renew = script_.population.auto_renew},
@@ -81,37 +82,36 @@ client::Claim Actor::claim_for(Offer& offer) {
 
 void Actor::keep(std::shared_ptr<client::Holding> holding, Instant now) {
   pick_held(now);  // So that expired leases do not pile up at a client that never picks one.
-  Held& held = *held_.emplace_back(std::make_unique<Held>());
-  held.holding = std::move(holding);
-  held.position = held_.size() - 1;
+  const Token token = holding->belief().token;
+  Held& held = held_.emplace_back(Held{std::move(holding), token});
   if (!script_.population.hold) return;
 
   const Instant planned = now + draw(*script_.population.hold, script_.around.choices);
-  held.release_timer.emplace(endpoint_.connection().schedule(), [this, &held, planned](Instant at) {
-    release(script_.around.ledger.offers.append({std::max(planned, script_.awake_since), at}),
-            held);
-  });
+  held.release_timer = std::make_unique<client::Timer>(
+      endpoint_.connection().schedule(), [this, token, planned](Instant at) {
+        release(script_.around.offers.open(std::max(planned, script_.awake_since), at),
+                *std::ranges::find(held_, token, &Held::token), at);
+      });
   held.release_timer->set(planned);
 }
 
 // Draws until it finds a lease that is still held, and drops those that are not.
 Actor::Held* Actor::pick_held(Instant now) {
   while (!held_.empty()) {
-    Held& held = *held_[draw_below(held_.size(), script_.around.choices)];
-    const bool renewing = script_.population.auto_renew ||
-                          (held.last_renewal && held.last_renewal->completed == kNever);
-    const client::Standing worst =
-        renewing ? client::Standing::kLapsed : client::Standing::kInDoubt;
-    if (held.holding->standing(now) <= worst) return &held;
-    endpoint_.recorder().forget(held.holding->belief().token);
+    Held& held = held_[std::exchange(next_pick_, script_.around.choices()) % held_.size()];
+    const client::Standing standing = held.holding->standing(now);
+    if (standing <= client::Standing::kInDoubt) return &held;
+    const bool renewing =
+        script_.population.auto_renew || script_.around.offers.is_open(held.last_renewal);
+    if (standing == client::Standing::kLapsed && renewing) return &held;
+    endpoint_.recorder().forget(held.token);
     drop(held);
   }
   return nullptr;
 }
 
 void Actor::drop(Held& held) {
-  held_.back()->position = held.position;
-  std::swap(held_[held.position], held_.back());
+  std::swap(held, held_.back());
   held_.pop_back();
 }
 

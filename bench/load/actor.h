@@ -1,8 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
-#include <optional>
-#include <vector>
 
 #include "bench/load/endpoint.h"
 #include "client/acquirer.h"
@@ -23,22 +23,26 @@ class Actor {
   Actor(Endpoint& endpoint, const Script& script);
 
   void perform(Verb verb, Instant due, Instant now);
+  void prefetch_next_pick() const;  // The lease that it would renew or release.
   [[nodiscard]] client::Client& client() { return client_; }
 
  private:
+  using Stub = OpenOffers::Stub;
+
   struct Held {
     std::shared_ptr<client::Holding> holding;
-    std::size_t position = 0;  // In held_.
-    const Offer* last_renewal = nullptr;
-    std::optional<client::Timer> release_timer;
+    Token token;
+    Stub last_renewal;
+    std::unique_ptr<client::Timer> release_timer;
   };
 
-  void acquire(Offer& offer, Duration wait);
-  void acquire_all(Offer& offer);
-  void renew(Offer& offer, Held& held);
-  void release(Offer& offer, Held& held);
+  void acquire(Stub offer, Duration wait, Instant now);
+  void acquire_all(Stub offer, Instant now);
+  void renew(Stub offer, Held& held, Instant now);
+  void release(Stub offer, Held& held, Instant now);
 
-  client::Claim claim_for(Offer& offer);
+  [[nodiscard]] client::ReplyHandler completes(Stub offer) const;
+  client::Claim claim_for(Stub offer);
   void keep(std::shared_ptr<client::Holding> holding, Instant now);
   Held* pick_held(Instant now);
   void drop(Held& held);
@@ -47,7 +51,8 @@ class Actor {
   const Script& script_;
   client::Client client_;
   client::Acquirer acquirer_;
-  std::vector<std::unique_ptr<Held>> held_;
+  std::uint64_t next_pick_ = 0;  // Drawn ahead of time.
+  absl::InlinedVector<Held, 4> held_;
 };
 
 }  // namespace tidelock::bench

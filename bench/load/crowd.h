@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/fixed_array.h>
+
 #include <deque>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "bench/load/actor.h"
@@ -25,7 +27,7 @@ struct Household {
   bool stirred = false;
   Script script;
   Endpoint endpoint;
-  std::vector<std::optional<Actor>> actors;
+  absl::FixedArray<std::optional<Actor>, 1> actors;
 };
 
 // The event loop of a worker: it gives each household its datagrams and its timers.

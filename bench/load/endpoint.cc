@@ -9,7 +9,7 @@ namespace tidelock::bench {
 Endpoint::Endpoint(Surroundings& around)
     : around_(around),
       socket_(around.source),
-      recorder_(around.ledger, around.plan.names),
+      recorder_(around.ledger.operations, around.offers, around.plan.names),
       sealed_({around.config.protocol.group,
                static_cast<std::uint8_t>(around.config.sequencers.size())},
               around.key, *this, std::ref(around.entropy), &recorder_) {}

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <span>
-
+#include "bench/load/ledger.h"
 #include "bench/load/recorder.h"
 #include "bench/plan/draws.h"
 #include "client/sealed_connection.h"
@@ -19,6 +18,7 @@ struct Surroundings {
   net::Address source;
   Random choices;  // For the workload.
   Random entropy;  // For the client library.
+  OpenOffers offers{ledger.offers};
   std::uint64_t datagrams_sent = 0;
 };
 

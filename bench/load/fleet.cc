@@ -22,12 +22,11 @@ namespace {
 constexpr double kRatePerWorker = 25'000;
 constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
 constexpr double kShareOfCores = 0.625;     // The servers need the rest.
-constexpr double kRecordsPerArrival = 1.2;
-constexpr std::size_t kMaxPreparedRecords = 8 << 20;
 constexpr std::size_t kBaseHeap = 24 << 20;
 constexpr std::size_t kHeapPerClient = 6 << 10;
-constexpr std::size_t kHeapPerPreload = 48;
-constexpr std::size_t kMaxRecords = 512 << 20;
+constexpr double kHeapPerWaitingOperation = 1000;
+constexpr double kMaxHeapForBursts = 256 << 20;
+constexpr Duration kArchiveInterval = 10ms;
 
 // Bounded by the descriptors of a process, and by the ports of an address.
 double most_sockets_per_worker() {
@@ -60,17 +59,26 @@ net::Address source_for(const net::Address& sequencer) {
       fmt::format("127.{}.{}.{}:0", 128 + pid / 65536 % 64, pid / 256 % 256, pid % 256));
 }
 
+// What a burst adds to the usual rate may all have to wait inside the clients.
+std::size_t expected_heap(const Workload& workload, Share share) {
+  std::size_t heap = kBaseHeap;
+  double backlog = 0;
+  for (const Population& each : workload.populations) {
+    heap += each.count * kHeapPerClient / share.among;
+    for (const Burst& burst : each.bursts) {
+      const double extra_rate = each.ops_per_second * std::max(burst.factor - 1, 0.0);
+      backlog += extra_rate * in_seconds(burst.length) / share.among;
+    }
+  }
+  return heap +
+         static_cast<std::size_t>(std::min(backlog * kHeapPerWaitingOperation, kMaxHeapForBursts));
+}
+
 void work(Surroundings& around, std::span<const Draws> draws, Share share, Instant latest_start) {
   const Workload& workload = around.plan.workload;
-  const auto records = std::min(
-      static_cast<std::size_t>(workload.expected_arrivals() / share.among * kRecordsPerArrival),
-      kMaxPreparedRecords);
-  around.ledger.operations.prepare(records + share.of(workload.preload));
-  around.ledger.offers.prepare(records);
-  std::size_t heap = kBaseHeap + share.of(workload.preload) * kHeapPerPreload;
-  for (const Population& each : workload.populations)
-    heap += each.count * kHeapPerClient / share.among;
-  warm_heap(heap);
+  around.ledger.operations.prepare();
+  around.ledger.offers.prepare();
+  warm_heap(expected_heap(workload, share));
 
   // It is never destroyed: exiting is a quicker way to close its sockets.
   Worker& worker = *new Worker(around, draws, share);
@@ -93,17 +101,17 @@ void work(Surroundings& around, std::span<const Draws> draws, Share share, Insta
 }  // namespace
 
 Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start)
-    : plan_(plan), machine_(machine) {
+    : plan_(plan),
+      machine_(machine),
+      archivist_(plan.workload.expected_arrivals() + plan.workload.preload) {
   const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
   std::vector<Draws> draws;
   draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
 
   const std::uint32_t workers = count_workers(plan, machine);
-  // Timed releases, gangs, waiting and the library's own renewals all add to the arrivals.
-  const double capacity = plan.workload.expected_arrivals() * 32 / workers + (32 << 20);
   for (std::uint32_t index = 0; index < workers; ++index) {
-    Process& process = workers_.emplace_back(std::min<double>(capacity, kMaxRecords));
+    Process& process = workers_.emplace_back();
     const pid_t pid = ::fork();
     net::require(pid, "start a worker");
     process.pid = pid;
@@ -122,6 +130,19 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     };
     become_worker(as_worker, *process.ledger.header);
   }
+  archiving_ = std::async(std::launch::async, &Fleet::archive_records, this);
+}
+
+// This has a thread of its own, so that neither the workers nor the faults wait for the file.
+void Fleet::archive_records() {
+  for (bool last = false; !last; std::this_thread::sleep_for(kArchiveInterval)) {
+    last = disbanded_;
+    for (Process& worker : workers_) {
+      Ledger& ledger = worker.ledger;
+      ledger.operations.drain([&](const Operation& each) { archivist_.add(each); });
+      ledger.offers.drain([&](const Offer& each) { archivist_.add(each, ledger.header->start); });
+    }
+  }
 }
 
 Fleet::Process::~Process() {
@@ -135,6 +156,7 @@ void Fleet::start_at(Instant start) {
 }
 
 bool Fleet::all_reached(Ledger::Stage stage) {
+  if (archiving_.wait_for(0s) == std::future_status::ready) archiving_.get();  // It has failed.
   bool all = true;
   for (Process& worker : workers_) {
     int status = 0;
@@ -149,8 +171,11 @@ bool Fleet::all_reached(Ledger::Stage stage) {
   return all;
 }
 
-Recording Fleet::recording() const {
+Recording Fleet::recording() {
+  disbanded_ = true;
+  archiving_.get();
   Recording recording;
+  recording.archive.add(archivist_.finish());
   recording.facts.recipe = plan_.recipe;
   recording.facts.machine = machine_;
   for (const Process& worker : workers_) {
@@ -159,9 +184,7 @@ Recording Fleet::recording() const {
     recording.facts.ended = std::max(recording.facts.ended, header.ended);
     recording.facts.datagrams += header.datagrams;
     recording.facts.worker_cpu.push_back(header.cpu);
-    recording.history.push_back(worker.ledger.operations.published());
-    recording.offers.push_back(worker.ledger.offers.published());
-    recording.memory.push_back(std::make_shared<Ledger>(worker.ledger));
+    recording.facts.preloads_seen_held += header.preloads_seen_held;
   }
   return recording;
 }

@@ -2,7 +2,9 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <deque>
+#include <future>
 
 #include "bench/history/recording.h"
 #include "bench/load/ledger.h"
@@ -17,16 +19,18 @@ class Fleet {
  public:
   // The workers begin to set up at once. They will be told to start by `latest_start`.
   Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start);
+  Fleet(const Fleet&) = delete;
+  ~Fleet() { disbanded_ = true; }
 
   [[nodiscard]] bool ready() { return all_reached(Ledger::Stage::kReady); }
   void start_at(Instant start);  // Of the measured time; the warm-up comes before it.
   [[nodiscard]] bool finished() { return all_reached(Ledger::Stage::kFinished); }
 
-  [[nodiscard]] Recording recording() const;  // Once it has finished.
+  [[nodiscard]] Recording recording();  // Once it has finished.
 
  private:
   struct Process {
-    explicit Process(std::size_t capacity) : ledger(capacity) {}
+    Process() = default;
     Process(const Process&) = delete;
     ~Process();
 
@@ -35,10 +39,14 @@ class Fleet {
   };
 
   [[nodiscard]] bool all_reached(Ledger::Stage stage);
+  void archive_records();
 
   const Plan& plan_;
   Share machine_;
   std::deque<Process> workers_;
+  Archivist archivist_;
+  std::atomic<bool> disbanded_ = false;
+  std::future<void> archiving_;
 };
 
 }  // namespace tidelock::bench

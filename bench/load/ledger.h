@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "bench/history/operation.h"
-#include "bench/load/memory.h"
+#include "bench/load/ring.h"
 
 namespace tidelock::bench {
 
@@ -19,14 +19,13 @@ struct Ledger {
     Instant ended;
     std::uint64_t datagrams = 0;  // These two are of the measured time.
     Duration cpu{};
+    std::uint64_t preloads_seen_held = 0;
     std::array<char, 512> failure{};
   };
 
-  explicit Ledger(std::size_t capacity) : operations(capacity), offers(capacity) {}
-
   std::shared_ptr<Header> header = make_shared_across_fork<Header>();
-  Tape<Operation> operations;
-  Tape<Offer> offers;
+  Ring<Operation> operations;
+  Ring<Offer> offers;
 };
 
 }  // namespace tidelock::bench

@@ -3,8 +3,7 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
-#include <cstdint>
-#include <cstring>
+#include <cstdlib>
 
 #include "net/descriptor.h"
 
@@ -30,27 +29,12 @@ void warm_heap(std::size_t bytes) {
   std::free(block);
 }
 
-Mapping::Mapping(std::size_t bytes, Sharing sharing) {
-  const int flags = sharing == Sharing::kPrivate ? MAP_PRIVATE : MAP_SHARED;
-  void* memory =
-      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+SharedMemory::SharedMemory(std::size_t bytes) : bytes_(bytes) {
+  void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   net::require(memory == MAP_FAILED ? -1 : 0, "reserve memory for the records");
   memory_ = {static_cast<std::byte*>(memory), [bytes](void* start) { ::munmap(start, bytes); }};
 }
 
-// Beyond these bytes the pages stay small: a fault on a huge one would be a pause.
-void Mapping::touch(std::size_t bytes) const {
-  ::madvise(data(), bytes, MADV_HUGEPAGE);
-  touch_pages(data(), bytes);
-}
-
-void Mapping::move_into(const Mapping& other, std::size_t bytes) const {
-  constexpr std::size_t kStep = 64 << 20;
-  for (std::size_t at = 0; at < bytes; at += kStep) {
-    const std::size_t step = std::min(kStep, bytes - at);
-    std::memcpy(other.data() + at, data() + at, step);
-    ::madvise(data() + at, step, MADV_DONTNEED);
-  }
-}
+void SharedMemory::touch() const { touch_pages(data(), bytes_); }
 
 }  // namespace tidelock::bench

@@ -1,5 +1,6 @@
 #include "bench/load/preloader.h"
 
+#include "base/error.h"
 #include "net/clock.h"
 
 namespace tidelock::bench {
@@ -33,19 +34,28 @@ void Preloader::load(Duration ttl) {
     ++in_flight_;
     client().write(std::move(all), net::now(), [this](const client::Reply& reply) {
       require_granted(reply);
+      for (const Token token : reply.as<leases::GrantedAll>()->tokens) {
+        household_.endpoint.recorder().forget(token);  // Nobody will use it.
+      }
       --in_flight_;
     });
   }
   wait_until_at_most(0);
 }
 
-void Preloader::look_at_sample() {
+std::uint64_t Preloader::look_at_sample() {
+  std::uint64_t held = 0;
   for (std::uint32_t left = std::min(share_.of(kSampleSize), count_); left > 0; --left) {
     ++in_flight_;
     const std::size_t position = draw_below(count_, household_.script.around.choices);
-    client().read(leases::Get{name(position)}, net::now(), [this](const auto&) { --in_flight_; });
+    client().read(leases::Get{name(position)}, net::now(), [&](const client::Reply& reply) {
+      const auto* lease = reply.as<leases::Lease>();
+      held += lease && lease->holder_count > 0;
+      --in_flight_;
+    });
   }
   wait_until_at_most(0);
+  return held;
 }
 
 Bytes Preloader::name(std::uint32_t position) const {

@@ -57,10 +57,15 @@ void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Ins
     pending = record(*write, now);
     pending.number = write->number;
   } else if (const auto* get = std::get_if<leases::Get>(&request)) {
-    const Operation operation{.began = now, .sent = now, .name = names_.id(get->name)};
-    pending.records = {&ledger_.operations.append(operation), 1};
+    pending = draft({.began = now, .sent = now, .name = names_.id(get->name)});
   }
-  if (!pending.records.empty()) pending_.emplace_hint(pending_.end(), call, pending);
+  if (pending.draft) pending_.emplace_hint(pending_.end(), call, std::move(pending));
+}
+
+Recorder::Pending Recorder::draft(const Operation& first) {
+  Pending pending{std::make_shared<Draft>(filed_)};
+  pending.draft->records.push_back(first);
+  return pending;
 }
 
 Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
@@ -75,17 +80,17 @@ Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
       [&](const leases::Acquire& acquire) {
         next.name = names_.id(acquire.name);
         next.wait = ShortMillis(acquire.wait.count());
-        return Pending{
-            {&ledger_.operations.append(with_terms(next, Kind::kAcquire, acquire.terms)), 1}};
+        return draft(with_terms(next, Kind::kAcquire, acquire.terms));
       },
       [&](const leases::AcquireAll& all) {
         next = with_terms(next, Kind::kAcquireAll, all.terms);
-        Operation* first = nullptr;
-        for (; next.member < all.members.size(); ++next.member) {
+        next.name = names_.id(all.members.front().name);
+        Pending pending = draft(next);
+        while (++next.member < all.members.size()) {
           next.name = names_.id(all.members[next.member].name);
-          first = &ledger_.operations.append(next) - next.member;
+          pending.draft->records.push_back(next);
         }
-        return Pending{{first, all.members.size()}};
+        return pending;
       },
       [&](const leases::Confirm& confirm) { return use(Kind::kConfirm, confirm.place); },
       [&](const leases::Renew& renew) { return use(Kind::kRenew, renew.lease); },
@@ -98,20 +103,24 @@ Recorder::Pending Recorder::record_use(Token token, Operation operation) {
   const auto found = claims_.find(token);
   if (found == claims_.end()) return {};  // It was found gone while this request waited its turn.
   Claim& claim = found->second;
-  operation.name = claim.origin->name;
-  operation.ttl = claim.origin->ttl;
-  operation.limit = claim.origin->limit;
-  operation.value = claim.origin->value;
-  (operation.kind == Kind::kConfirm ? operation.place : operation.token) = token;
+  operation.name = claim.name;
+  operation.ttl = claim.ttl;
+  if (operation.kind == Kind::kConfirm) {
+    operation.limit = claim.origin->limit;
+    operation.value = claim.origin->value;
+    operation.place = token;
+  } else {
+    operation.token = token;
+  }
 
-  Offer* offer = nullptr;
+  Pending pending = draft(operation);
   if (operation.kind == Kind::kRenew && claim.renewals_expected > 0) {
     --claim.renewals_expected;
-    operation.began = std::exchange(claim.renewal_began, operation.sent);
+    pending.draft->records.front().began = std::exchange(claim.renewal_began, operation.sent);
   } else if (operation.kind == Kind::kRenew) {
-    offer = &ledger_.offers.append({operation.sent, operation.sent});
+    pending.offer = offers_.open(operation.sent, operation.sent);
   }
-  return {.records = {&ledger_.operations.append(operation), 1}, .offer = offer};
+  return pending;
 }
 
 void Recorder::on_cancel(nopaxos::CallId call) {
@@ -119,7 +128,7 @@ void Recorder::on_cancel(nopaxos::CallId call) {
 }
 
 void Recorder::postpone(const Pending& pending) {
-  const Operation& first = pending.records.front();
+  const Operation& first = pending.draft->records.front();
   if (first.kind != Kind::kGet) postponed_[{first.client, pending.number}] = pending;
 }
 
@@ -127,30 +136,33 @@ void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
                          const nopaxos::Certificate& /*proof*/, Instant now) {
   const auto found = pending_.find(call);
   if (found == pending_.end()) return;
-  const Pending pending = found->second;
+  const Pending pending = std::move(found->second);
   pending_.erase(found);
 
   const auto* failed = std::get_if<leases::Failed>(&result);
   if (failed && failed->reason == leases::Failed::Reason::kTooManyInFlight) postpone(pending);
   const Outcome outcome = outcome_of(result);
   if (outcome == Outcome::kUnknown) return;
-  if (pending.offer && outcome != Outcome::kNotExecuted) pending.offer->completed = now;
-  for (Operation& operation : pending.records) {
+  if (outcome != Outcome::kNotExecuted) offers_.complete(pending.offer, now);
+  for (Operation& operation : pending.draft->records) {
     operation.outcome = outcome;
     operation.answered = now;
   }
-  conclude(pending.records, result);
+  conclude(pending.draft, result);
 }
 
-void Recorder::conclude(std::span<Operation> records, const leases::Result& result) {
+void Recorder::conclude(const std::shared_ptr<Draft>& draft, const leases::Result& result) {
+  const std::span<Operation> records = draft->records;
   Operation& first = records.front();
   const Overloaded note{
-      [&](const leases::Granted& granted) { grant(first, granted.token, granted.ttl); },
+      [&](const leases::Granted& granted) {
+        grant({draft, &first}, granted.token, granted.ttl);
+      },
       [&](const leases::GrantedAll& all) {
-        for (Operation& each : records) grant(each, all.tokens.at(each.member), all.ttl);
+        for (Operation& each : records) grant({draft, &each}, all.tokens.at(each.member), all.ttl);
       },
       [&](const leases::Queued& queued) {
-        if (first.kind == Kind::kAcquire) claims_[first.place = queued.place] = {&first};
+        if (first.kind == Kind::kAcquire) claim(first.place = queued.place, {draft, &first});
       },
       [&](const leases::Busy& busy) {
         for (Operation& each : records) {
@@ -167,16 +179,28 @@ void Recorder::conclude(std::span<Operation> records, const leases::Result& resu
   }
 }
 
-void Recorder::grant(Operation& operation, Token token, leases::Millis ttl) {
-  operation.token = token;
-  operation.ttl = ShortMillis(ttl.count());
-  if (operation.kind == Kind::kConfirm) forget(operation.place);
-  claims_[token] = {&operation};
+void Recorder::grant(std::shared_ptr<Operation> operation, Token token, leases::Millis ttl) {
+  operation->token = token;
+  operation->ttl = ShortMillis(ttl.count());
+  if (operation->kind == Kind::kConfirm) forget(operation->place);
+  claim(token, std::move(operation));
+}
+
+void Recorder::claim(Token token, std::shared_ptr<Operation> origin) {
+  forget(token);  // A faulty service may have used it before.
+  Claim& claim = claims_[token] = {.name = origin->name, .ttl = origin->ttl};
+  claim.origin = std::move(origin);
 }
 
 void Recorder::on_belief(const client::Belief& belief, Instant /*now*/) {
   const auto found = claims_.find(belief.token);
-  if (found != claims_.end()) found->second.origin->believed_until = belief.until;
+  if (found != claims_.end()) found->second.believed_until = belief.until;
+}
+
+void Recorder::forget(Token lease) {
+  if (const auto claim = claims_.extract(lease)) {
+    claim.mapped().origin->believed_until = claim.mapped().believed_until;
+  }
 }
 
 void Recorder::expect_renewal(Token lease, Instant now) {
@@ -187,8 +211,14 @@ void Recorder::expect_renewal(Token lease, Instant now) {
 }
 
 void Recorder::interrupt() {
-  for (auto& [call, pending] : pending_) pending.records.front().interrupted = true;
-  for (auto& [write, pending] : postponed_) pending.records.front().interrupted = true;
+  for (auto& [call, pending] : pending_) pending.draft->records.front().interrupted = true;
+  for (auto& [write, pending] : postponed_) pending.draft->records.front().interrupted = true;
+}
+
+void Recorder::file_everything() {
+  for (auto next = claims_.begin(); next != claims_.end();) forget((next++)->first);
+  pending_.clear();
+  postponed_.clear();
 }
 
 }  // namespace tidelock::bench

@@ -1,17 +1,22 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include "bench/load/ledger.h"
+#include <memory>
+
+#include "bench/load/open_offers.h"
 #include "client/observer.h"
 
 namespace tidelock::bench {
 
 // Writes down all that the clients of one socket send, get and believe, including what the client
-// library does of its own accord. Its tables are trees, which never pause to grow.
+// library does of its own accord. A record is filed once nothing can change it any more.
 class Recorder final : public client::Observer {
  public:
-  Recorder(Ledger& ledger, const Names& names) : ledger_(ledger), names_(names) {}
+  Recorder(Ring<Operation>& filed, OpenOffers& offers, const Names& names)
+      : filed_(filed), offers_(offers), names_(names) {}
 
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
@@ -21,32 +26,49 @@ class Recorder final : public client::Observer {
 
   // The load is about to renew this lease. Any other renewal is the library's own.
   void expect_renewal(Token lease, Instant now);
-  void forget(Token lease) { claims_.erase(lease); }
+  void prefetch(Token lease) const { claims_.prefetch(lease); }
+  void forget(Token lease);
   void interrupt();  // The clients are killed or paused.
+  void file_everything();
 
  private:
-  struct Pending {
-    std::span<Operation> records;
-    leases::RequestNumber number;
-    Offer* offer = nullptr;  // If it is a renewal of the library's own.
+  // The records of one request. They are filed when its last owner lets go.
+  struct Draft {
+    explicit Draft(Ring<Operation>& filed) : filed(filed) {}
+    Draft(const Draft&) = delete;
+    ~Draft() { filed.push(records); }
+
+    Ring<Operation>& filed;
+    absl::InlinedVector<Operation, 1> records;
   };
-  // A lease, or a place in line.
+  struct Pending {
+    std::shared_ptr<Draft> draft;
+    leases::RequestNumber number;
+    OpenOffers::Stub offer;  // If it is a renewal of the library's own.
+  };
+  // A lease, or a place in line. It has what a renewal needs, to spare that a look at `origin`.
   struct Claim {
-    Operation* origin = nullptr;
+    std::shared_ptr<Operation> origin;
+    NameId name = 0;
+    ShortMillis ttl{};
+    Instant believed_until;
     Instant renewal_began;
     std::uint32_t renewals_expected = 0;
   };
 
+  Pending draft(const Operation& first);
   Pending record(const leases::Write& write, Instant now);
   Pending record_use(Token token, Operation operation);
   void postpone(const Pending& pending);
-  void conclude(std::span<Operation> records, const leases::Result& result);
-  void grant(Operation& operation, Token token, leases::Millis ttl);
+  void conclude(const std::shared_ptr<Draft>& draft, const leases::Result& result);
+  void grant(std::shared_ptr<Operation> operation, Token token, leases::Millis ttl);
+  void claim(Token token, std::shared_ptr<Operation> origin);
 
-  Ledger& ledger_;
+  Ring<Operation>& filed_;
+  OpenOffers& offers_;
   const Names& names_;
   absl::btree_map<nopaxos::CallId, Pending> pending_;
-  absl::btree_map<Token, Claim> claims_;
+  absl::flat_hash_map<Token, Claim> claims_;
   // Writes that were told to come back later, or are about to be resolved. A copy that is still on
   // its way may yet be executed, so the next call with that number carries on with the same
   // records.

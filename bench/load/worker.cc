@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ctime>
 
+#include "base/error.h"
 #include "net/clock.h"
 
 namespace tidelock::bench {
@@ -14,7 +15,7 @@ enum Purpose : std::uint8_t { kArrivals = 2, kVictims };  // Surroundings has th
 constexpr std::size_t kEnrolWindow = 64;
 constexpr Duration kEnrolPatience = 30s;  // For any one client.
 constexpr Duration kDrainPatience = 10s;
-constexpr int kArrivalsInARow = 64;  // Then even a late worker reads its sockets.
+constexpr int kArrivalsInARow = 32;  // Then even a late worker reads its sockets.
 constexpr Duration kWakeSpacing = 20us;
 
 Duration cpu_time() {
@@ -37,16 +38,22 @@ Worker::Worker(Surroundings& around, std::span<const Draws> draws, Share share)
 void Worker::add_troupe(std::size_t index, const Draws& draws) {
   const Population& population = workload_.populations[index];
   std::vector<Household*> households;
-  std::uint32_t members = 0;
+  std::vector<Member> members;
   for (std::uint32_t socket = share_.index; socket < population.sockets(); socket += share_.among) {
     const std::uint32_t size = std::min(population.clients_per_socket,
                                         population.count - socket * population.clients_per_socket);
     households.push_back(&crowd_.add({around_, population, draws}, size));
-    members += size;
+    for (auto& actor : households.back()->actors) members.push_back({households.back(), &actor});
   }
   Random random = random_for(around_.plan.recipe.seed, {kArrivals, share_.index, index});
-  const Arrivals arrivals(population, 1.0 * members / population.count, -workload_.warmup, random);
-  troupes_.push_back({&draws, std::move(households), members, random, arrivals});
+  const Arrivals arrivals(population, static_cast<double>(members.size()) / population.count,
+                          -workload_.warmup, random);
+  Troupe& troupe = troupes_.emplace_back(
+      Troupe{&draws, std::move(households), std::move(members), random, arrivals});
+  if (troupe.members.empty()) return;
+  for (const Member*& each : troupe.upcoming) {
+    each = &troupe.members[draw_below(troupe.members.size(), troupe.random)];
+  }
 }
 
 // Every worker draws the same run of sockets for a fault, and strikes those that are its own.
@@ -114,9 +121,9 @@ void Worker::run() {
   drain();
   header.datagrams = around_.datagrams_sent - datagrams_before;
   header.ended = net::now();
-  preloader_.look_at_sample();
-  around_.ledger.operations.publish();
-  around_.ledger.offers.publish();
+  header.preloads_seen_held = preloader_.look_at_sample();
+  around_.offers.give_up();
+  for (Household& household : crowd_.households()) household.endpoint.recorder().file_everything();
   header.stage = Ledger::Stage::kFinished;
 }
 
@@ -141,18 +148,28 @@ void Worker::offer_until(Duration end) {
   }
 }
 
+// Members are drawn a few arrivals ahead, so that their memory comes in while others are served.
+// Each step fetches what the step before has given the address of.
+const Worker::Member& Worker::next_member(Troupe& troupe) {
+  auto& [first, second, third] = troupe.upcoming;
+  const Member* drawn = &troupe.members[draw_below(troupe.members.size(), troupe.random)];
+  prefetch(*drawn);
+  prefetch(*third->household);
+  prefetch(*third->actor);
+  (*second->actor)->prefetch_next_pick();
+  return *std::exchange(first, std::exchange(second, std::exchange(third, drawn)));
+}
+
 void Worker::arrive(Troupe& troupe) {
   const Instant due = start_ + troupe.arrivals.next();
-  const std::size_t member = draw_below(troupe.members, troupe.random);
+  const auto [household, actor] = next_member(troupe);
   const Verb verb = troupe.draws->verb(troupe.random);
   troupe.arrivals.advance(troupe.random);
 
-  const std::size_t per_socket = troupe.households.front()->actors.size();
-  Household& household = *troupe.households[member / per_socket];
-  if (household.silent()) return;
-  crowd_.revive(household);
-  household.actors[member % per_socket]->perform(verb, due, net::now());
-  crowd_.attend(household);
+  if (household->silent()) return;
+  crowd_.revive(*household);
+  (*actor)->perform(verb, due, net::now());
+  crowd_.attend(*household);
 }
 
 void Worker::apply(const Change& change) {

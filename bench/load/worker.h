@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -20,13 +21,18 @@ class Worker {
   void run();
 
  private:
+  struct Member {
+    Household* household = nullptr;
+    std::optional<Actor>* actor = nullptr;
+  };
   // This worker's part of a population.
   struct Troupe {
     const Draws* draws = nullptr;
     std::vector<Household*> households;
-    std::uint32_t members = 0;
+    std::vector<Member> members;
     Random random;
     Arrivals arrivals;
+    std::array<const Member*, 3> upcoming{};  // Who get the next arrivals.
   };
   // Clients fall silent, or return.
   struct Change {
@@ -41,6 +47,7 @@ class Worker {
   void enrol_everyone();
 
   void offer_until(Duration end);
+  static const Member& next_member(Troupe& troupe);
   void arrive(Troupe& troupe);
   void apply(const Change& change);
   void drain();

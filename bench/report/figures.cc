@@ -1,97 +1,131 @@
 #include "bench/report/figures.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <future>
-#include <ranges>
 
 namespace tidelock::bench {
 namespace {
 
 constexpr Duration kNormalLatency = 20ms;
 
-auto all_offers(const Recording& recording) { return std::views::join(recording.offers); }
+std::uint64_t rank_of(std::uint64_t per_mille, std::uint64_t count) {
+  return (count * per_mille + 999) / 1000;
+}
+
+// Counts samples by their microsecond, which is as fine as they are reported.
+class Histogram {
+ public:
+  void add(Duration sample) {
+    ++counts_[std::chrono::ceil<std::chrono::microseconds>(sample).count()];
+    ++total_;
+  }
+
+  [[nodiscard]] Quantiles quantiles() const {
+    if (total_ == 0) return {};
+    std::vector<std::pair<std::int64_t, std::uint64_t>> sorted(counts_.begin(), counts_.end());
+    std::ranges::sort(sorted);
+    auto next = sorted.begin();
+    std::uint64_t below = 0;
+    const auto at = [&](std::uint64_t per_mille) -> Duration {
+      while (below + next->second < rank_of(per_mille, total_)) below += (next++)->second;
+      return 1us * next->first;
+    };
+    return {total_, at(500), at(990), at(999), at(1000)};
+  }
+
+ private:
+  absl::flat_hash_map<std::int64_t, std::uint64_t> counts_;
+  std::uint64_t total_ = 0;
+};
 
 // Keeps the first and last completion in each cell of time, which loses no gap longer than a cell.
-Duration longest_stall(const Recording& recording, Instant end, bool all_completed) {
-  constexpr Duration kCell = 100us;
+class Stalls {
+ public:
+  Stalls(Instant start, Duration length)
+      : start_(start), end_(start + length), cells_(length / kCell + 1) {}
+
+  void add(Instant completed) {
+    if (completed < start_) return;
+    if (completed >= end_) {
+      first_after_end_ = std::min(first_after_end_, completed);
+      return;
+    }
+    Cell& cell = cells_[(completed - start_) / kCell];
+    cell = {std::min(cell.first, completed), std::max(cell.last, completed)};
+  }
+
+  // One that nothing ends lasts until `given_up`.
+  [[nodiscard]] Duration longest(Instant given_up) const {
+    Duration longest{};
+    Instant previous = start_;
+    for (const Cell& cell : cells_) {
+      if (cell.first == kNever) continue;
+      longest = std::max(longest, cell.first - std::exchange(previous, cell.last));
+    }
+    return std::max(longest, (first_after_end_ != kNever ? first_after_end_ : given_up) - previous);
+  }
+
+ private:
+  static constexpr Duration kCell = 250us;
   struct Cell {
     Instant first = kNever;
     Instant last;
   };
-  const Instant start = recording.facts.start;
-  std::vector<Cell> cells((end - start) / kCell + 1);
-  Instant first_after_end = kNever;
-  for (const Offer& offer : all_offers(recording)) {
-    if (offer.completed < start) continue;
-    if (offer.completed >= end) {
-      first_after_end = std::min(first_after_end, offer.completed);
-      continue;
-    }
-    Cell& cell = cells[(offer.completed - start) / kCell];
-    cell = {std::min(cell.first, offer.completed), std::max(cell.last, offer.completed)};
-  }
 
-  Duration longest{};
-  Instant previous = start;
-  for (const Cell& cell : cells) {
-    if (cell.first == kNever) continue;
-    longest = std::max(longest, cell.first - std::exchange(previous, cell.last));
-  }
-  const Instant given_up = all_completed ? end : recording.facts.ended;
-  return std::max(longest, (first_after_end != kNever ? first_after_end : given_up) - previous);
-}
-
-Quantiles lateness(const Recording& recording, Instant end) {
-  std::vector<Duration> samples;
-  for (const Offer& offer : all_offers(recording)) {
-    if (recording.facts.start <= offer.due && offer.due < end) {
-      samples.push_back(offer.began - offer.due);
-    }
-  }
-  return quantiles_of(std::move(samples));
-}
+  Instant start_;
+  Instant end_;
+  std::vector<Cell> cells_;
+  Instant first_after_end_ = kNever;
+};
 
 }  // namespace
 
 Quantiles quantiles_of(std::vector<Duration> samples) {
   if (samples.empty()) return {};
   auto from = samples.begin();
-  const auto at = [&](std::ptrdiff_t per_mille) {
-    const auto rank = samples.begin() + (std::ssize(samples) * per_mille + 999) / 1000 - 1;
+  const auto at = [&](std::uint64_t per_mille) {
+    const auto rank = samples.begin() + std::ptrdiff_t(rank_of(per_mille, samples.size())) - 1;
     std::nth_element(std::exchange(from, rank), rank, samples.end());
     return *rank;
   };
   return {samples.size(), at(500), at(990), at(999), at(1000)};
 }
 
-LoadFigures measure_load(const Recording& recording, Duration length) {
+LoadFigures measure_load(const Recording& recording, Duration length,
+                         std::span<const Strike> strikes) {
+  static_assert(Archivist::kOffersShelf % Window::kLength == 0ns, "a window is on one shelf");
   const Instant start = recording.facts.start;
   const Instant end = start + length;
   const Instant ended = recording.facts.ended;
-  auto late = std::async(std::launch::async, lateness, std::cref(recording), end);
+  const auto window_of = [&](Instant time) { return (time - start) / Window::kLength; };
 
   LoadFigures figures;
-  figures.timeline.resize((length + Window::kLength - 1ns) / Window::kLength);
-  std::vector<std::vector<Duration>> windows(figures.timeline.size());
-  for (const Offer& offer : all_offers(recording)) {
-    if (start <= offer.completed && offer.completed < end) {
-      ++figures.timeline[(offer.completed - start) / Window::kLength].completions;
+  figures.timeline.resize(window_of(end - 1ns) + 1);
+  for (const Strike& strike : strikes) figures.in_flight[strike.at] = 0;
+  Histogram latencies;
+  Histogram lateness;
+  Stalls stalls(start, length);
+  for (const Shelf shelf : recording.archive.shelves(Shelf::Section::kOffers)) {
+    std::map<std::int64_t, std::vector<Duration>> windows;
+    for (const auto [due, began, completed] : recording.archive.read<Offer>(shelf)) {
+      stalls.add(completed);
+      if (start <= completed && completed < end)
+        ++figures.timeline[window_of(completed)].completions;
+      for (auto& [at, count] : figures.in_flight)
+        count += began <= start + at && start + at < completed;
+      if (due < start || due >= end) continue;
+      figures.completed += completed != kNever;
+      lateness.add(began - due);
+      latencies.add(
+          windows[window_of(due)].emplace_back((completed != kNever ? completed : ended) - due));
     }
-    if (offer.due < start || offer.due >= end) continue;
-    const bool completed = offer.completed != kNever;
-    figures.completed += completed;
-    windows[(offer.due - start) / Window::kLength].push_back((completed ? offer.completed : ended) -
-                                                             offer.due);
+    for (auto& [i, samples] : windows)
+      figures.timeline[i].latency = quantiles_of(std::move(samples));
   }
-
-  std::vector<Duration> latencies;
-  for (std::size_t i = 0; i < windows.size(); ++i) {
-    latencies.insert(latencies.end(), windows[i].begin(), windows[i].end());
-    figures.timeline[i].latency = quantiles_of(std::move(windows[i]));
-  }
-  figures.latency = quantiles_of(std::move(latencies));
-  figures.longest_stall = longest_stall(recording, end, figures.completed == figures.latency.count);
-  figures.lateness = late.get();
+  figures.latency = latencies.quantiles();
+  figures.lateness = lateness.quantiles();
+  figures.longest_stall = stalls.longest(figures.completed == figures.latency.count ? end : ended);
   return figures;
 }
 

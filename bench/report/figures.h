@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,7 +11,7 @@
 
 namespace tidelock::bench {
 
-// Exact, by nearest rank. All zero if there is no sample.
+// By nearest rank. All zero if there is no sample.
 struct Quantiles {
   std::uint64_t count = 0;
   Duration p50{}, p99{}, p999{}, max{};
@@ -37,6 +38,7 @@ struct Strike {
 
 // What only the owner of the cluster can see, over the measured time.
 struct ServerFigures {
+  std::vector<Strike> strikes;
   std::uint64_t gaps = 0;
   std::uint64_t noops = 0;
   std::uint64_t views = 0;
@@ -52,8 +54,11 @@ struct LoadFigures {
   Quantiles lateness;
   Duration longest_stall{};
   std::vector<Window> timeline;
+  std::map<Duration, std::uint64_t>
+      in_flight;  // Begun and not yet completed, as each fault struck.
 };
-[[nodiscard]] LoadFigures measure_load(const Recording& recording, Duration length);
+[[nodiscard]] LoadFigures measure_load(const Recording& recording, Duration length,
+                                       std::span<const Strike> strikes = {});
 
 // Until the end of the last slow window that follows `strike`, and comes before the next one.
 [[nodiscard]] Duration recovery_from(const Strike& strike, std::span<const Strike> all,

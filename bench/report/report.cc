@@ -8,7 +8,6 @@
 #include <cmath>
 #include <future>
 #include <numeric>
-#include <ranges>
 
 #include "bench/history/json_lines.h"
 
@@ -35,6 +34,15 @@ Quantiles delays_since(Instant start, const std::vector<Succession>& successions
   return quantiles_of(std::move(delays));
 }
 
+std::vector<Strike> planned_strikes(const Workload& workload) {
+  std::vector<Strike> strikes;
+  for (const Fault& fault : workload.faults) {
+    strikes.push_back({fault.label(), "as planned", fault.at});
+    if (fault.length) strikes.back().undone = fault.at + *fault.length;
+  }
+  return strikes;
+}
+
 void add_load(const Report& report, Json& out) {
   const LoadFigures& load = report.load;
   out["offered"] = load.latency.count;
@@ -58,8 +66,8 @@ void add_findings(const Report& report, Json& out) {
     if (findings.counts[i] > 0) out["violations_by_kind"][kBreachNames[i]] = findings.counts[i];
   }
   out["live_leases_lost"] = findings.live_leases_lost;
-  out["records_checked"] = std::ranges::distance(std::views::join(report.recording.history));
-  out["preloads_seen_held"] = report.preloads_seen_held;
+  out["records_checked"] = findings.records;
+  out["preloads_seen_held"] = report.recording.facts.preloads_seen_held;
   out["handovers"] = report.handover.count;
   out["handover_p99_us"] = in_us(report.handover.p99);
   out["expiries_awaited"] = report.expiry_lag.count;
@@ -73,10 +81,12 @@ void add_faults(const Report& report, Json& out) {
   for (const Strike& strike : report.strikes) {
     worst_recovery = std::max(worst_recovery, report.recovery(strike));
     worst_catch_up = std::max(worst_catch_up, strike.catch_up.value_or(0s));
-    Json& fault = out["faults"].emplace_back(Json{{"fault", strike.label},
-                                                  {"victims", strike.victims},
-                                                  {"at_s", rounded(in_seconds(strike.at))},
-                                                  {"recovery_ms", in_ms(report.recovery(strike))}});
+    Json& fault =
+        out["faults"].emplace_back(Json{{"fault", strike.label},
+                                        {"victims", strike.victims},
+                                        {"at_s", rounded(in_seconds(strike.at))},
+                                        {"in_flight", report.load.in_flight.at(strike.at)},
+                                        {"recovery_ms", in_ms(report.recovery(strike))}});
     if (!strike.catch_up) continue;
     fault["catch_up_s"] = rounded(in_seconds(*strike.catch_up));
     fault["caught_up"] = strike.caught_up;
@@ -135,13 +145,12 @@ std::string fill(std::string text, const Json& values) {
   return text;
 }
 
-std::string describe(const Violation& violation, const Report& report) {
+std::string describe(const Example& violation, const Report& report) {
   std::string text =
       fmt::format("VIOLATION   {}\n", kBreachNames[static_cast<int>(violation.breach)]);
-  for (const Operation* operation : {violation.operation, violation.contradicts}) {
-    if (!operation) continue;
+  for (const Operation& operation : violation.operations) {
     text += "            ";
-    append_json({operation, 1}, report.plan.names, report.recording.facts.start, text);
+    append_json({&operation, 1}, report.plan.names, report.recording.facts.start, text);
     text += '\n';
   }
   return text;
@@ -149,24 +158,18 @@ std::string describe(const Violation& violation, const Report& report) {
 
 }  // namespace
 
-Report::Report(const Plan& plan, const Recording& recording, Clocks clocks)
-    : plan(plan), recording(recording) {
-  auto measuring =
-      std::async(std::launch::async, measure_load, std::cref(recording), plan.workload.length);
-  findings = check_history(recording.history, plan.names.count(), clocks);
+Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
+               std::optional<ServerFigures> servers)
+    : plan(plan),
+      recording(recording),
+      strikes(servers ? servers->strikes : planned_strikes(plan.workload)),
+      servers(std::move(servers)) {
+  auto measuring = std::async(
+      std::launch::async, [&] { return measure_load(recording, plan.workload.length, strikes); });
+  findings = check_history(recording.archive, clocks);
   load = measuring.get();
   handover = delays_since(recording.facts.start, findings.handovers);
   expiry_lag = delays_since(recording.facts.start, findings.expiries);
-
-  const NameId first_preload = plan.names.first(kPreloadPrefix);
-  for (const Operation& each : std::views::join(recording.history)) {
-    preloads_seen_held +=
-        each.seen.holders > 0 && each.name - first_preload < plan.workload.preload;
-  }
-  for (const Fault& fault : plan.workload.faults) {
-    strikes.push_back({fault.label(), "as planned", fault.at});
-    if (fault.length) strikes.back().undone = fault.at + *fault.length;
-  }
 }
 
 std::string Report::json() const { return to_json(*this).dump(); }
@@ -182,8 +185,10 @@ std::string Report::summary() const {
       "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
       values);
   for (const Json& fault : values["faults"]) {
-    text +=
-        fill("fault       {fault} ({victims}) at {at_s} s: recovered in {recovery_ms} ms", fault);
+    text += fill(
+        "fault       {fault} ({victims}) at {at_s} s, with {in_flight} in flight: recovered in "
+        "{recovery_ms} ms",
+        fault);
     if (fault.contains("catch_up_s")) {
       text += fill(fault["caught_up"] ? ", voting {catch_up_s} s after its return"
                                       : ", STILL NOT VOTING {catch_up_s} s after its return",
@@ -213,7 +218,7 @@ std::string Report::summary() const {
     text +=
         "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
   }
-  for (const Violation& violation : findings.examples) text += describe(violation, *this);
+  for (const Example& violation : findings.examples) text += describe(violation, *this);
   return text;
 }
 

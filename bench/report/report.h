@@ -11,7 +11,8 @@ namespace tidelock::bench {
 
 // A run, judged and measured. It refers to its plan and its recording.
 struct Report {
-  Report(const Plan& plan, const Recording& recording, Clocks clocks);
+  Report(const Plan& plan, const Recording& recording, Clocks clocks,
+         std::optional<ServerFigures> servers = {});
 
   [[nodiscard]] std::string summary() const;  // For a person.
   [[nodiscard]] std::string json() const;     // One line.
@@ -28,7 +29,6 @@ struct Report {
   LoadFigures load;
   Quantiles handover;
   Quantiles expiry_lag;
-  std::uint64_t preloads_seen_held = 0;
   std::vector<Strike> strikes;           // As planned, unless the bench struck them itself.
   std::optional<ServerFigures> servers;  // Only if it ran the cluster itself.
 };

@@ -76,9 +76,9 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
     const Instant just_before_step = std::min(saboteur.next_step(), edge) - 2ms;
     sleeper.until(std::clamp(just_before_step, now + 1ms, next));
   }
-  return {.recording = fleet.recording(),
-          .strikes = saboteur.strikes(net::now()),
-          .servers = meter.figures()};
+  ServerFigures servers = meter.figures();
+  servers.strikes = saboteur.strikes(net::now());
+  return {.recording = fleet.recording(), .servers = servers};
 }
 
 }  // namespace

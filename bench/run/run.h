@@ -4,7 +4,6 @@
 #include <chrono>
 #include <filesystem>
 #include <optional>
-#include <vector>
 
 #include "bench/report/figures.h"
 #include "config/config.h"
@@ -14,7 +13,6 @@ namespace tidelock::bench {
 struct Run {
   Recording recording;
   Duration setup{};
-  std::vector<Strike> strikes;
   std::optional<ServerFigures> servers;
 };
 

@@ -1,7 +1,6 @@
 // `tidelock bench` and `tidelock bench-merge`.
 #include <fmt/core.h>
 
-#include <cstdlib>
 #include <fstream>
 #include <sstream>
 
@@ -58,13 +57,6 @@ std::string read_text(const fs::path& file) {
   std::ostringstream text;
   text << stream.rdbuf();
   return text.str();
-}
-
-// The temporary folder is often in memory, where a sync costs nothing. This one is on a disk.
-fs::path scratch_folder() {
-  const char* chosen = std::getenv("TMPDIR");
-  return fs::path(chosen ? chosen : "/var/tmp") /
-         fmt::format("tidelock-bench-{:x}", net::system_entropy());
 }
 
 struct Bench {
@@ -131,10 +123,7 @@ struct Bench {
       if (options.json) fmt::print("{{\"share\":{},\"of\":{}}}\n", share.first, share.second);
       return Exit::kDone;
     }
-    bench::Report report(plan, run.recording, {});
-    report.servers = run.servers;
-    if (run.servers) report.strikes = run.strikes;
-    return outputs.deliver(report, {}, options.json);
+    return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), {}, options.json);
   }
 
   [[nodiscard]] bench::Run drive(const bench::Plan& plan, const config::Config& cluster) const {
@@ -149,7 +138,8 @@ struct Bench {
   [[nodiscard]] bench::Run host(const bench::Plan& plan) const {
     if (!folder.empty()) return run_on_own_cluster(plan, fs::absolute(folder));
     const auto remove = [](const fs::path* path) { fs::remove_all(*path); };
-    const fs::path scratch = scratch_folder();
+    const fs::path scratch =
+        bench::scratch_folder() / fmt::format("tidelock-bench-{:x}", net::system_entropy());
     const std::unique_ptr<const fs::path, decltype(remove)> remover(&scratch, remove);
     return run_on_own_cluster(plan, scratch);
   }

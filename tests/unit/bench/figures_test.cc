@@ -18,8 +18,9 @@ class Figures : public testing::Test {
   void stall(int from, int to) {
     for (int ms = from; ms < std::min(to, 1000); ++ms) due_at(ms).completed = at(to);
   }
-  LoadFigures measure() {
-    return measure_load({.facts = {.start = at(0), .ended = at(3000)}, .offers = {offers_}}, 1s);
+  LoadFigures measure(const std::vector<Strike>& strikes = {}) {
+    return measure_load({{.start = at(0), .ended = at(3000)}, archive_of(offers_, at(0))}, 1s,
+                        strikes);
   }
 
  private:
@@ -54,6 +55,13 @@ TEST_F(Figures, AStallIsNotCutShortByTheEndOfTheMeasuredTime) {
   EXPECT_EQ(measure().longest_stall, 60ms);
   stall(990, 1500);
   EXPECT_EQ(measure().longest_stall, 510ms);
+}
+
+TEST_F(Figures, InFlightAtAFaultAreThoseBegunAndNotYetCompleted) {
+  stall(200, 260);
+  due_at(10).completed = kNever;
+  due_at(240).began = at(255);
+  EXPECT_EQ(measure({{.at = 250ms}}).in_flight.at(250ms), 51);
 }
 
 TEST_F(Figures, RecoveryLastsThroughARelapseButNotIntoTheNextFault) {

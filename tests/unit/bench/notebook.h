@@ -15,6 +15,15 @@ struct During {
 
 inline Instant at(int millis) { return Instant(1h + 1ms * millis); }
 
+// `start` is for offers.
+Archive archive_of(const auto& records, auto... start) {
+  Archivist archivist(records.size());
+  for (const auto& record : records) archivist.add(record, start...);
+  Archive archive;
+  archive.add(archivist.finish());
+  return archive;
+}
+
 // A history of one name, written by hand. Every lease has a TTL of a second. Each method returns
 // its record, to be doctored.
 class Notebook {
@@ -70,7 +79,7 @@ class Notebook {
   }
 
   [[nodiscard]] Findings check(Duration uncertainty = {}) const {
-    return check_history({records_}, 2, {uncertainty});
+    return check_history(archive_of(records_), {uncertainty});
   }
   [[nodiscard]] std::vector<std::string_view> breaches(Duration uncertainty = {}) const {
     const Findings findings = check(uncertainty);

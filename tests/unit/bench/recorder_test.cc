@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "bench/check/checker.h"
+#include "unit/bench/notebook.h"
 
 namespace tidelock::bench {
 namespace {
@@ -21,8 +21,10 @@ class Recorded : public testing::Test {
   }
   void cancel(nopaxos::CallId call) { recorder_.on_cancel(call); }
   std::uint64_t violations() {
-    ledger_.operations.publish();
-    return check_history({ledger_.operations.published()}, names_.count()).violations();
+    recorder_.file_everything();
+    std::vector<Operation> records;
+    operations_.drain([&](const Operation& each) { records.push_back(each); });
+    return check_history(archive_of(records)).violations();
   }
 
   static constexpr std::uint32_t kAda = 1;
@@ -31,8 +33,10 @@ class Recorded : public testing::Test {
 
  private:
   const Names names_{Workload{.preload = 10}};
-  Ledger ledger_{100};
-  Recorder recorder_{ledger_, names_};
+  Ring<Operation> operations_;
+  Ring<Offer> offers_;
+  OpenOffers open_offers_{offers_};
+  Recorder recorder_{operations_, open_offers_, names_};
   nopaxos::CallId last_call_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kMostStretch = 1024;  // In items.
 constexpr std::size_t kLeastCharge = 100;     // In bytes: no datagram is free.
+constexpr std::uint64_t kLateByDistance = 4;  // Answers in a row.
 
 void add(std::vector<Asks::Request>& requests, unsigned attempt, std::uint64_t item) {
   auto request = std::ranges::find(requests, attempt, &Asks::Request::attempt);
@@ -29,8 +30,8 @@ Asks::Asks(const Settings& settings, int haste)
 
 std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
                                      absl::FunctionRef<bool(std::uint64_t)> have, Agenda& agenda) {
-  open_.erase(open_.begin(), open_.lower_bound(first));
   const Instant now = agenda.now();
+  forget_before(first, now);
   // Pace and window stretch by twice what the sequence grows, so no load can outrun a laggard.
   const std::uint64_t grown = last - std::min(last, std::exchange(last_, last));
   paid_until_ -= 2 * pace_ * static_cast<int>(std::min<std::uint64_t>(grown, kMostPerRequest));
@@ -51,7 +52,7 @@ std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
       break;
     }
     Ask& ask = open_.try_emplace(item, Ask{now, now, last}).first->second;
-    if (!agenda.every(wait_after(ask.attempts), ask.again_at)) continue;
+    if (!agenda.every(wait_after(now - ask.first_at), ask.again_at)) continue;
     add(requests, ask.attempts++, item);
     paid_until_ += pace_;
     ++asked;
@@ -62,10 +63,12 @@ std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
 bool Asks::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const auto ask = open_.find(item);
   if (ask == open_.end()) return false;
-  // Timed from the first ask, or a distant peer would never give a sample. The cap keeps an outage
-  // from passing for distance.
-  const Duration sample = std::min(now - ask->second.first_at, 2 * wait_after(0));
-  round_trip_ += (sample - round_trip_) / 8;
+  // An answer that took several asks shows either loss or distance. Only distance shows every time.
+  // The cap keeps an outage from passing for it.
+  late_in_a_row_ = ask->second.attempts == 1 ? 0 : late_in_a_row_ + 1;
+  if (late_in_a_row_ == 0 || late_in_a_row_ >= kLateByDistance) {
+    round_trip_ += (std::min(now - ask->second.first_at, 2 * wait_after(0s)) - round_trip_) / 8;
+  }
   return close(item, bytes);
 }
 
@@ -83,10 +86,18 @@ bool Asks::in_vain(std::uint64_t item, unsigned attempts, Instant now) const {
   return ask.attempts > attempts || (ask.attempts == attempts && now >= ask.again_at);
 }
 
-Duration Asks::wait_after(unsigned attempt) const {
-  // The first retries are for loss, and so come quickly; later ones back off from an outage.
-  const unsigned doublings = std::clamp(attempt, 2U, 10U) - 2;
-  return std::min(std::max(min_retry_, round_trip_ * 3 / 2) * (1 << doublings), max_retry_);
+// An ask that was given up stays a while: a late answer to it shows that we gave up too soon.
+void Asks::forget_before(std::uint64_t first, Instant now) {
+  while (!open_.empty() && open_.begin()->first < first &&
+         now - open_.begin()->second.first_at >= max_retry_) {
+    open_.erase(open_.begin());
+  }
+}
+
+// Waits grow slowly. Were they doubled, then among thousands of losses a second the unluckiest
+// would hold up everything behind it for as long as an outage does.
+Duration Asks::wait_after(Duration waited) const {
+  return std::min(std::max({min_retry_, round_trip_ * 3 / 2, waited / 3}), max_retry_);
 }
 
 void for_each_item(const Runs& runs, absl::FunctionRef<void(std::uint64_t)> visit) {

@@ -46,7 +46,8 @@ class Asks {
     unsigned attempts = 0;
   };
 
-  [[nodiscard]] Duration wait_after(unsigned attempt) const;
+  void forget_before(std::uint64_t first, Instant now);
+  [[nodiscard]] Duration wait_after(Duration waited) const;
 
   std::size_t window_;
   Duration min_retry_;
@@ -55,6 +56,7 @@ class Asks {
   Instant paid_until_;
   std::uint64_t last_ = 0;
   Duration round_trip_{};
+  std::uint64_t late_in_a_row_ = 0;
   absl::btree_map<std::uint64_t, Ask> open_;
 };
 

@@ -36,6 +36,7 @@ namespace tidelock::nopaxos {
   EVENT(kSnapshotFetched, "snapshots_fetched")                       \
   EVENT(kDonorChanged, "donors_changed")                             \
   EVENT(kRequestStamped, "requests_stamped")                         \
+  EVENT(kStampedAgain, "batches_stamped_again")                      \
   EVENT(kRequestRefused, "requests_refused")                         \
   EVENT(kResultsAskedAgain, "results_asked_again")                   \
   EVENT(kSequencerSuperseded, "sequencers_superseded")

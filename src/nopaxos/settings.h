@@ -15,7 +15,7 @@ struct Settings {
   Duration heartbeat_interval = 10ms;
   Duration failure_timeout = 50ms;  // At least; it grows for a few seconds after false alarms.
   Duration min_retry = 300us;       // At least; retries follow the measured round trip.
-  unsigned asks_before_noop = 6;
+  unsigned asks_before_noop = 3;
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
   Duration linger = 120us;        // Under load, the least time between two rounds of stamps.

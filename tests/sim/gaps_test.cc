@@ -25,6 +25,29 @@ TEST(Gaps, NothingIsSavedAfterANoOpThatTheFollowersLack) {
   EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
 }
 
+TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
+  Cluster cluster;
+  Trap& lost_stamp = cluster.trap(stamp_of("Ada"));
+  const SingleAttempt ada(cluster, cluster.add_client(), "Ada");
+  run_until_counted(cluster, Event::kNoOpDecided);
+
+  lost_stamp.lift();
+  EXPECT_TRUE(cluster.await(ada.call)->granted());
+  EXPECT_EQ(cluster.count(Event::kStampedAgain), 1);
+}
+
+TEST(Gaps, ARequestThatNeverGetsThroughIsNotStampedForEver) {
+  Cluster cluster;
+  cluster.trap(stamp_of("Ada"));
+  const SingleAttempt ada(cluster, cluster.add_client(), "Ada");
+  cluster.run_for(1s);
+  const std::uint64_t noops = cluster.count(Event::kNoOpDecided);
+
+  cluster.run_for(1s);
+  EXPECT_GT(noops, 1);
+  EXPECT_EQ(cluster.count(Event::kNoOpDecided), noops);
+}
+
 // Counterexample 2.
 TEST(Gaps, ALeaderThatForgetsItsNoOpCannotResumeItsView) {
   Cluster cluster;

@@ -26,9 +26,7 @@ void GapRepair::note_stamped(SessionNumber session, Slot slot) {
 
 void GapRepair::add(Node from, const Stamp& stamp) {
   note_stamped(stamp.session, stamp.slot);
-  if (stamp.session != session_ || (in_session() && stamp.slot <= log_.end())) return;
-  if (!buffer_.try_emplace(stamp.slot, stamp.batch).second) return;
-  buffered_bytes_ += sizeof(Buffer::value_type) + stamp.batch.size();
+  if (stamp.session != session_) return;
   // Peers are asked in turn, or after the sequencer. Timing their answers from the first ask would
   // count our own wait as distance, and so lengthen the next wait without end.
   if (from.role == Role::kSequencer) {
@@ -36,6 +34,9 @@ void GapRepair::add(Node from, const Stamp& stamp) {
   } else if (asks_.close(stamp.slot.value, stamp.batch.size())) {
     context_.events.count(Event::kRepairedByPeer);
   }
+  if (in_session() && stamp.slot <= log_.end()) return;
+  if (!buffer_.try_emplace(stamp.slot, stamp.batch).second) return;
+  buffered_bytes_ += sizeof(Buffer::value_type) + stamp.batch.size();
   while (buffered_bytes_ > context_.settings.max_buffered_bytes && buffer_.size() > 1) {
     const bool oldest = snapshot_expected_ || buffer_.begin()->first <= log_.end();
     remove(oldest ? buffer_.begin() : std::prev(buffer_.end()));
@@ -67,11 +68,19 @@ void GapRepair::ask(ReplicaIndex leader) {
     const Message request = GapRequest{session_, std::move(slots)};
     if (recent || leading) {
       context_.network.send(sequencer_node(log_.session().sequencer_index), request);
-      if (attempt > 0) context_.broadcast(request);
+      if (attempt > 0) ask_half_of_the_peers(attempt - 1, leader, request);
     } else {
       context_.send(context_.donor(attempt, leader), request);
     }
   }
+}
+
+// Each half in turn. If all asked all, a storm of gaps would become a storm of answers.
+void GapRepair::ask_half_of_the_peers(unsigned turn, ReplicaIndex leader,
+                                      const Message& request) const {
+  const unsigned half = context_.settings.group.replicas / 2;
+  for (unsigned i = 0; i < half; ++i)
+    context_.send(context_.donor(turn * half + i, leader), request);
 }
 
 void GapRepair::answer(Node to, const GapRequest& request) const {

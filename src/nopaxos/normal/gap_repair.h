@@ -35,6 +35,7 @@ class GapRepair {
   using Buffer = absl::btree_map<Slot, Bytes>;
 
   [[nodiscard]] bool in_session() const { return session_ == log_.session().number; }
+  void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
   Bytes remove(Buffer::iterator stamp);
 
   Context& context_;

@@ -26,7 +26,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
         if (stamper_) stamper_->relay().receive(from.index, votes, now);
       },
       [&](const Results& results) {
-        if (stamper_ && results.view.leader == from.index) stamper_->relay().receive(results, now);
+        if (stamper_ && results.view.leader == from.index) stamper_->receive(results, now);
       },
       [&](const GapRequest& request) {
         if (stamper_) stamper_->answer(from, request);

@@ -8,6 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr int kStampsPerRound = 32;
+constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
 
 }  // namespace
 
@@ -30,24 +31,40 @@ bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
   return true;
 }
 
+// A slot gives no outputs if it became a no-op, or if a new leader has not kept them. Its clients
+// would send the same requests again, only later.
+void Stamper::receive(const Results& results, Instant now) {
+  if (!relay_.receive(results, now) || results.parts > 0) return;
+  Recent* recent = find_recent(results.slot);
+  if (recent == nullptr || recent->requests == 0) return;
+  if (recent->earlier_stamps + 1 == kMostStampsOfABatch) return;
+  fruitless_.push_back(
+      {recent->batch, std::exchange(recent->requests, 0), recent->earlier_stamps + 1});
+}
+
+Stamper::Recent* Stamper::find_recent(Slot slot) {
+  const std::uint64_t age = lead(relay_.stamped(), slot);
+  if (slot > relay_.stamped() || age >= recent_.size()) return nullptr;
+  return &recent_[recent_.size() - 1 - age];
+}
+
 void Stamper::answer(Node to, const GapRequest& request) {
   if (request.session != session_) return;
   for_each_item(request.slots, [&](std::uint64_t number) {
     const Slot slot{number};
-    const std::uint64_t age = lead(relay_.stamped(), slot);
-    if (slot > relay_.stamped() || age >= recent_.size()) return;
-    network_.send(to, Stamp{session_, slot, {}, recent_[recent_.size() - 1 - age]});
+    if (const Recent* recent = find_recent(slot))
+      network_.send(to, Stamp{session_, slot, {}, recent->batch});
   });
 }
 
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
-  const auto rest = [&] { return queue_.empty() ? settings_.tick_interval : settings_.linger; };
+  const auto rest = [&] { return has_requests() ? settings_.linger : settings_.tick_interval; };
   if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
     int stamps = 0;
     do {
       stamp(now, events);
-    } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now));
+    } while (has_requests() && ++stamps < kStampsPerRound && may_stamp(now));
     if (agenda.reached(now + rest())) agenda.continue_at_once();
   }
   held_up_ = !may_stamp(now);
@@ -76,14 +93,28 @@ Duration Stamper::heartbeat_interval() const {
                   settings_.heartbeat_interval);
 }
 
-void Stamper::stamp(Instant now, Events& events) {
-  const RequestQueue::Pack pack = queue_.pop();
-  Bytes batch = wire::encode(BatchHeader{now - began_at_}) + pack.requests;
-  relay_.open(pack.count, now);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch});
-  events.count(Event::kRequestStamped, pack.count);
+Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
+  const Bytes header = wire::encode(BatchHeader{now - began_at_});
+  if (fruitless_.empty()) {
+    const RequestQueue::Pack pack = queue_.pop();
+    events.count(Event::kRequestStamped, pack.count);
+    return {header + pack.requests, pack.count};
+  }
+  Recent again = std::move(fruitless_.front());
+  fruitless_.pop_front();
+  wire::Cursor requests(again.batch);
+  BatchHeader old_header;
+  wire::get(requests, old_header);
+  again.batch = header + Bytes(requests.rest());
+  events.count(Event::kStampedAgain);
+  return again;
+}
 
-  recent_.push_back(std::move(batch));
+void Stamper::stamp(Instant now, Events& events) {
+  const Recent& recent = recent_.emplace_back(take_batch(now, events));
+  relay_.open(recent.requests, now);
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch});
+
   if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();
   stamped_at_ = spoke_at_ = now;
   heartbeats_since_stamp_ = 0;

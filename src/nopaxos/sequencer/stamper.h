@@ -17,6 +17,7 @@ class Stamper {
           Instant now);
 
   [[nodiscard]] bool submit(const Request& request, UrgencyTest is_urgent);  // False if full.
+  void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
   void advance(Agenda& agenda, Events& events);
 
@@ -25,6 +26,15 @@ class Stamper {
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
  private:
+  struct Recent {
+    Bytes batch;
+    std::size_t requests = 0;  // Zero once they wait for another stamp.
+    unsigned earlier_stamps = 0;
+  };
+
+  [[nodiscard]] Recent* find_recent(Slot slot);
+  [[nodiscard]] bool has_requests() const { return !queue_.empty() || !fruitless_.empty(); }
+  [[nodiscard]] Recent take_batch(Instant now, Events& events);
   [[nodiscard]] bool may_stamp(Instant now) const;
   [[nodiscard]] Duration heartbeat_interval() const;
   void stamp(Instant now, Events& events);
@@ -35,7 +45,8 @@ class Stamper {
   Instant began_at_;
   RequestQueue queue_;
   Relay relay_;
-  std::deque<Bytes> recent_;  // The batches up to the last one stamped.
+  std::deque<Recent> recent_;     // The batches up to the last one stamped.
+  std::deque<Recent> fruitless_;  // They go first, so there are never more than may be unanswered.
   Instant stamped_at_;
   Instant spoke_at_;
   bool held_up_ = false;  // At the end of the last turn, it could not have stamped.

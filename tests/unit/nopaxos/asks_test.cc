@@ -13,6 +13,19 @@ class AsksTest : public testing::Test {
         1, last, [](std::uint64_t item) { return item == 3; }, agenda);
   }
 
+  // Asks for `item` until `delay` has passed, and then gets it. Returns how often it asked.
+  std::size_t asks_for(std::uint64_t item, Duration delay) {
+    std::size_t count = 0;
+    for (const Instant end = agenda.now() + delay; agenda.now() < end;
+         agenda.set_time(agenda.now() + 10us)) {
+      count += asks.due(
+                       item, item, [](std::uint64_t) { return false; }, agenda)
+                   .size();
+    }
+    asks.arrived(item, 0, agenda.now());
+    return count;
+  }
+
   Settings settings;
   Agenda agenda;
   Asks asks{settings};
@@ -27,6 +40,28 @@ TEST_F(AsksTest, AsksForAllOpenGapsAtOnceAndAgainOnlyAfterAWait) {
   EXPECT_FALSE(asks.in_vain(1, 1, agenda.now()));
   EXPECT_TRUE(asks.in_vain(1, 1, agenda.now() + settings.min_retry));
   EXPECT_EQ(due_after(settings.min_retry, 5).at(0).attempt, 1);
+}
+
+TEST_F(AsksTest, LossIsNotTakenForDistance) {
+  for (std::uint64_t item = 1; item < 100; ++item) asks_for(item, item % 2 == 0 ? 100us : 2ms);
+  EXPECT_EQ(asks_for(100, settings.min_retry + 20us), 2);
+}
+
+TEST_F(AsksTest, ADistantPeerIsSoonAskedOnlyOnce) {
+  EXPECT_GT(asks_for(1, 10ms), 1);
+  for (std::uint64_t item = 2; item < 30; ++item) asks_for(item, 10ms);
+  EXPECT_EQ(asks_for(30, 10ms), 1);
+}
+
+TEST_F(AsksTest, AnAnswerThatComesAfterWeGaveUpTeachesPatience) {
+  for (std::uint64_t item = 1; item < 30; ++item) {
+    const auto lacks = [](std::uint64_t) { return false; };
+    EXPECT_EQ(asks.due(item, item, lacks, agenda).size(), 1);
+    agenda.set_time(agenda.now() + 10ms);
+    EXPECT_TRUE(asks.due(item + 1, item, lacks, agenda).empty());
+    EXPECT_TRUE(asks.arrived(item, 0, agenda.now()));
+  }
+  EXPECT_EQ(asks_for(30, 10ms), 1);
 }
 
 TEST_F(AsksTest, ALaggardIsPaced) {

@@ -32,17 +32,13 @@ std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
                                      absl::FunctionRef<bool(std::uint64_t)> have, Agenda& agenda) {
   const Instant now = agenda.now();
   forget_before(first, now);
-  // Pace and window stretch by twice what the sequence grows, so no load can outrun a laggard.
-  const std::uint64_t grown = last - std::min(last, std::exchange(last_, last));
-  paid_until_ -= 2 * pace_ * static_cast<int>(std::min<std::uint64_t>(grown, kMostPerRequest));
+  keep_up_with(last);
   paid_until_ = std::max(paid_until_, now);
-  const std::uint64_t last_then = open_.empty() ? last : open_.begin()->second.last_then;
-  const std::uint64_t window =
-      window_ + std::min(2 * (last - std::min(last, last_then)), kMostStretch);
-
   const Duration burst = pace_ * static_cast<int>(kMostPerRequest);
   if (first > last || !agenda.reached(paid_until_ - burst)) return {};
 
+  // The window stretches over half of what is left, so a long way takes only a few round trips.
+  const std::uint64_t window = window_ + std::min((last - first) / 2, kMostStretch);
   std::vector<Request> requests;
   std::size_t asked = 0;
   for (std::uint64_t item = first; item <= last && item - first < window; ++item) {
@@ -51,13 +47,19 @@ std::vector<Asks::Request> Asks::due(std::uint64_t first, std::uint64_t last,
       agenda.continue_at_once();
       break;
     }
-    Ask& ask = open_.try_emplace(item, Ask{now, now, last}).first->second;
+    Ask& ask = open_.try_emplace(item, Ask{now, now}).first->second;
     if (!agenda.every(wait_after(now - ask.first_at), ask.again_at)) continue;
     add(requests, ask.attempts++, item);
     paid_until_ += pace_;
     ++asked;
   }
   return requests;
+}
+
+void Asks::keep_up_with(std::uint64_t newest) {
+  if (newest <= newest_) return;
+  const std::uint64_t grown = newest - std::exchange(newest_, newest);
+  paid_until_ -= 2 * pace_ * static_cast<int>(std::min<std::uint64_t>(grown, kMostPerRequest));
 }
 
 bool Asks::arrived(std::uint64_t item, std::size_t bytes, Instant now) {

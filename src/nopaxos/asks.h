@@ -31,6 +31,9 @@ class Asks {
   [[nodiscard]] std::vector<Request> due(std::uint64_t first, std::uint64_t last,
                                          absl::FunctionRef<bool(std::uint64_t)> have,
                                          Agenda& agenda);
+  // Twice what the sequence has grown comes on top of the pace, so that no load outruns a laggard.
+  // Only for one that does not want it to its end: `due` does this with `last`.
+  void keep_up_with(std::uint64_t newest);
   // These return whether it had been asked for. Only the first takes it as a measure of distance.
   bool arrived(std::uint64_t item, std::size_t bytes, Instant now);
   bool close(std::uint64_t item, std::size_t bytes);
@@ -42,7 +45,6 @@ class Asks {
   struct Ask {
     Instant first_at;
     Instant again_at;
-    std::uint64_t last_then = 0;  // The end of the sequence at `first_at`.
     unsigned attempts = 0;
   };
 
@@ -54,7 +56,7 @@ class Asks {
   Duration max_retry_;
   Duration pace_;  // For a full datagram. What an item leaves unused is given back.
   Instant paid_until_;
-  std::uint64_t last_ = 0;
+  std::uint64_t newest_ = 0;
   Duration round_trip_{};
   std::uint64_t late_in_a_row_ = 0;
   absl::btree_map<std::uint64_t, Ask> open_;

@@ -12,7 +12,7 @@ nopaxos::Settings draw_settings(Random& random) {
   return {
       .group = {random.one_of<std::uint8_t>({3, 3, 3, 3, 5, 5, 5, 5, 7})},
       .heartbeat_interval = heartbeat,
-      .failure_timeout = heartbeat * random.one_of({6, 8}),
+      .failure_timeout = heartbeat * random.one_of({5, 6, 8}),
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
       .asks_before_noop = random.one_of({1U, 1U, 2U, 6U}),
       .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),

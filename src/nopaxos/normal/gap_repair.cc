@@ -33,6 +33,7 @@ void GapRepair::add(Node from, const Stamp& stamp) {
     asks_.arrived(stamp.slot.value, stamp.batch.size(), context_.now());
   } else if (asks_.close(stamp.slot.value, stamp.batch.size())) {
     context_.events.count(Event::kRepairedByPeer);
+    helper_ = is_recent(stamp.slot) ? std::nullopt : std::optional(from.index);
   }
   if (in_session() && stamp.slot <= log_.end()) return;
   if (!buffer_.try_emplace(stamp.slot, stamp.batch).second) return;
@@ -64,13 +65,13 @@ void GapRepair::ask(ReplicaIndex leader) {
     if (attempt == 0) {
       context_.events.count(leading ? Event::kLeaderGap : Event::kFollowerGap, count_items(slots));
     }
-    const bool recent = lead(horizon_, Slot{slots.front().first}) < kRecentSlots;
+    const bool recent = is_recent({slots.front().first});
     const Message request = GapRequest{session_, std::move(slots)};
     if (recent || leading) {
       context_.network.send(sequencer_node(log_.session().sequencer_index), request);
       if (attempt > 0) ask_half_of_the_peers(attempt - 1, leader, request);
     } else {
-      context_.send(context_.donor(attempt, leader), request);
+      context_.send(attempt == 0 && helper_ ? *helper_ : context_.donor(attempt, leader), request);
     }
   }
 }
@@ -96,6 +97,8 @@ void GapRepair::answer(Node to, const GapRequest& request) const {
     if (batch != nullptr) context_.network.send(to, Stamp{request.session, slot, {}, *batch});
   });
 }
+
+bool GapRepair::is_recent(Slot slot) const { return lead(horizon_, slot) < kRecentSlots; }
 
 Bytes GapRepair::remove(Buffer::iterator stamp) {
   Bytes batch = std::move(stamp->second);

@@ -36,6 +36,7 @@ class GapRepair {
 
   [[nodiscard]] bool in_session() const { return session_ == log_.session().number; }
   void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
+  [[nodiscard]] bool is_recent(Slot slot) const;
   Bytes remove(Buffer::iterator stamp);
 
   Context& context_;
@@ -45,6 +46,7 @@ class GapRepair {
   Buffer buffer_;
   std::size_t buffered_bytes_ = 0;
   bool snapshot_expected_ = false;
+  std::optional<ReplicaIndex> helper_;  // The peer that last gave an old stamp. It is asked first.
   Asks asks_;
 };
 

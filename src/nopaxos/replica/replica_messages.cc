@@ -116,6 +116,7 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
   if (admitted && ledger_.standing().trust == Trust::kLost) verify();
 
   follower_->receive(sync);
+  if (adoption_) adoption_->keep_up_with(sync.end);
   // The leader's first sync may name a mark beyond our log, and the next one within it.
   const bool may_match_soon =
       sync.saved.slot > ledger_.log().end() && ledger_.log().end() >= sync.trimmed;

@@ -7,6 +7,7 @@
 namespace tidelock::nopaxos {
 namespace {
 
+constexpr int kAnswerWithin = 2;  // In heartbeats.
 constexpr int kSilentTimeouts = 4;
 constexpr int kMostHaste = 16;
 constexpr Duration kLongestPending = 20s;
@@ -23,7 +24,6 @@ SnapshotFetch::SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& sn
       leader_(ledger.view().leader),
       donor_(context.donor(lesson.useless_donors, leader_)),
       donor_chosen_at_(context.now()),
-      heard_at_(context.now()),
       asks_(context.settings, lesson.haste) {}
 
 void SnapshotFetch::receive(ReplicaIndex from, const SnapshotPending& /*pending*/) {
@@ -56,17 +56,20 @@ bool SnapshotFetch::advance() {
     context_.events.count(Event::kSnapshotFetched);
     return true;
   }
-  // Until a transfer has begun, little is lost by giving up on a donor too soon.
-  const Duration timeout = offer_ ? context_.timeout() : context_.settings.failure_timeout;
-  if (context_.agenda.reached(heard_at_ + kSilentTimeouts * timeout)) try_next_donor();
+  // A peer that can help says so at once, and nothing is lost by passing over one that has not.
+  const Settings& settings = context_.settings;
+  const Instant give_up_at = heard_at_
+                                 ? *heard_at_ + kSilentTimeouts * settings.failure_timeout
+                                 : donor_chosen_at_ + kAnswerWithin * settings.heartbeat_interval;
+  if (context_.agenda.reached(give_up_at)) try_next_donor();
   if (offer_) {
     pull();
     return false;
   }
-  if (context_.agenda.every(context_.settings.heartbeat_interval, ask_at_)) {
+  if (context_.agenda.every(settings.heartbeat_interval / 2, ask_at_)) {
     context_.send(donor_, wanted_);
   }
-  const bool everyone_asked = attempt_ + 1 >= context_.settings.group.replicas;
+  const bool everyone_asked = attempt_ + 1 >= settings.group.replicas;
   return everyone_asked || ledger_.sync_point() >= wanted_.at_least;
 }
 
@@ -79,7 +82,8 @@ std::uint64_t SnapshotFetch::last_chunk() const { return offer_->size / kChunkBy
 void SnapshotFetch::try_next_donor() {
   context_.events.count(Event::kDonorChanged);
   donor_ = context_.donor(lesson_.useless_donors + ++attempt_, leader_);
-  donor_chosen_at_ = heard_at_ = context_.now();
+  donor_chosen_at_ = context_.now();
+  heard_at_.reset();
   offer_.reset();
   next_chunk_ = 0;
   early_.clear();

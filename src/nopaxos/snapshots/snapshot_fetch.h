@@ -49,7 +49,7 @@ class SnapshotFetch {
   unsigned attempt_ = 0;
   ReplicaIndex donor_;
   Instant donor_chosen_at_;
-  Instant heard_at_;
+  std::optional<Instant> heard_at_;
   Instant ask_at_;
 
   std::optional<SnapshotOffer> offer_;

@@ -17,6 +17,8 @@ class Adoption {
   Adoption(Context& context, Ledger& ledger, ReplicaIndex source, Mark target);
 
   void receive(const LogEntry& entry);
+  // The view's log has meanwhile grown to `end`.
+  void keep_up_with(Slot end) { asks_.keep_up_with(end.value); }
   // Returns true once the log ends at the target, or at a sync point beyond it.
   [[nodiscard]] bool advance();
   [[nodiscard]] Instant progressed_at() const { return progressed_at_; }

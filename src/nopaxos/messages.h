@@ -177,6 +177,19 @@ struct SessionEnding {
   SessionNumber session;
 };
 
+// ---- Survey
+
+struct Ping {};  // A sequencer, standby or not, sends it straight back.
+
+using Sequencers = std::array<bool, kMaxSequencers>;
+
+// "Nothing is being saved, and these are my links."
+struct Links {
+  std::array<bool, kMaxReplicas> hears{};
+  Sequencers reaches{};    // They return its Pings.
+  bool can_serve = false;  // It has links both ways with a sequencer and a majority that reach it.
+};
+
 // ---- Catch-up
 
 struct SnapshotRequest {
@@ -210,6 +223,6 @@ using Message =
     std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding>;
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links>;
 
 }  // namespace tidelock::nopaxos

@@ -106,26 +106,65 @@ void Annals::revoke(const Revoke& revoke, const Revoked& revoked) {
 }
 
 void Annals::on_watch(const Watch& watch, const Result& result) {
-  if (std::holds_alternative<HistoryGone>(result)) return probes_.hit("history gone");
+  if (const auto* gone = std::get_if<HistoryGone>(&result)) {
+    require(watch.after && (watch.after < gone->earliest || watch.after > gone->newest),
+            "history is gone only outside what is kept", watch, *gone);
+    return probes_.hit("history gone");
+  }
   const Changes& page = std::get<Changes>(result);
-  require(!watch.after || places_.contains({watch.prefix, *watch.after}),
-          "a watcher resumes from where some answer left it", watch);
-  Place place =
-      watch.after ? places_.at({watch.prefix, *watch.after}) : Place{changes_.size(), now_};
-  for (Change change : page.changes) {
+  check_revisions(watch, page);
+  std::optional<Place> place = place_of(watch);
+  for (const Change& change : page.changes) {
     require(change.name.starts_with(watch.prefix), "a watch keeps to its prefix", change);
     if (change.kind == Kind::kExpired) {
       check_expiry(change);
       continue;
     }
-    change.revision = {};
-    const std::size_t next = next_under(watch.prefix, place.next_change);
-    require(next < changes_.size() && wire::encode(changes_[next]) == wire::encode(change),
+    const std::size_t index = index_of(change);
+    require(index < changes_.size() &&
+                (!place || index == next_under(watch.prefix, place->next_change)),
             "a watch gives the saved changes, in order", change);
-    place.next_change = next + 1;
+    place = {index + 1, place ? place->since : now_};
   }
-  if (!page.more) check_caught_up(watch.prefix, place);
-  places_[{watch.prefix, page.through}] = place;
+  if (!place && page.more) return;
+  if (!place) place = {changes_.size(), now_};
+  if (!page.more) check_caught_up(watch.prefix, *place);
+  places_[{watch.prefix, page.through}] = *place;
+}
+
+// We cannot number the changes ourselves, since an expiry may be noticed a little late. So where a
+// watch begins is known only if some answer ended there.
+std::optional<Annals::Place> Annals::place_of(const Watch& watch) const {
+  if (!watch.after) return Place{changes_.size(), now_};
+  if (watch.after == Revision{}) return Place{};
+  const auto known = places_.find({watch.prefix, *watch.after});
+  if (known != places_.end()) return known->second;
+  probes_.hit("watch from a made-up revision");
+  return std::nullopt;
+}
+
+// Wherever a watch begins, all answers agree on what each revision is.
+void Annals::check_revisions(const Watch& watch, const Changes& page) {
+  for (const Change& change : page.changes) told_.try_emplace(change.revision, change);
+  const Revision after = watch.after.value_or(page.through);
+  std::vector<Change> due;
+  for (auto told = told_.upper_bound(after); told != told_.end() && told->first <= page.through;
+       ++told) {
+    if (told->second.name.starts_with(watch.prefix)) due.push_back(told->second);
+  }
+  require(wire::encode(due) == wire::encode(page.changes) &&
+              (!watch.prefix.empty() || after + due.size() == page.through),
+          "a watch gives every revision in its range, and no other", watch, page);
+}
+
+std::size_t Annals::index_of(Change change) const {
+  change.revision = {};
+  return std::ranges::find_if(changes_,
+                              [&](const Change& saved) {
+                                return saved.token == change.token &&
+                                       wire::encode(saved) == wire::encode(change);
+                              }) -
+         changes_.begin();
 }
 
 void Annals::check_expiry(const Change& change) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -39,6 +40,9 @@ class Annals {
   Stake end(leases::Token token);
   Stake hand_on(leases::Token token, bool is_ticket);
   void revoke(const leases::Revoke& revoke, const leases::Revoked& revoked);
+  [[nodiscard]] std::optional<Place> place_of(const leases::Watch& watch) const;
+  void check_revisions(const leases::Watch& watch, const leases::Changes& page);
+  [[nodiscard]] std::size_t index_of(leases::Change change) const;
   void check_expiry(const leases::Change& change);
   void check_caught_up(const Bytes& prefix, Place place);
   std::size_t next_under(const Bytes& prefix, std::size_t from) const;
@@ -51,6 +55,7 @@ class Annals {
   std::map<Bytes, std::set<leases::Token>> by_name_;  // Likewise, until the name is next granted.
   std::vector<leases::Change> changes_;               // All but expiries, and without revisions.
   std::map<std::pair<Bytes, leases::Revision>, Place> places_;
+  std::map<leases::Revision, leases::Change> told_;  // To any watcher.
 };
 
 }  // namespace tidelock::sim

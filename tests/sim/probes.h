@@ -12,7 +12,7 @@
 namespace tidelock::sim {
 
 // The simulator's own. Every nopaxos::Event, fault and trial is a probe too.
-inline constexpr std::array<std::string_view, 20> kProbeNames{"restarted verified",
+inline constexpr std::array<std::string_view, 21> kProbeNames{"restarted verified",
                                                               "restarted unproven",
                                                               "restarted lost",
                                                               "stopped by its disk",
@@ -30,6 +30,7 @@ inline constexpr std::array<std::string_view, 20> kProbeNames{"restarted verifie
                                                               "expiry watched",
                                                               "watch resumed",
                                                               "history gone",
+                                                              "watch from a made-up revision",
                                                               "campaign won",
                                                               "new leader observed"};
 

@@ -103,9 +103,17 @@ void Workload::read(ClientHost& client) {
   if (!client.holdings().empty() && random_.chance(0.3)) {
     const client::Belief& belief = client.holdings().front()->belief();
     client.read(leases::Validate{belief.name, belief.token});
+  } else if (random_.chance(0.3)) {
+    watch_from_anywhere(client);
   } else {
     client.read(random_.one_of<leases::Request>({leases::Get{name}, leases::List{"n"}}));
   }
+}
+
+// Some revisions have been forgotten, and some are yet to come.
+void Workload::watch_from_anywhere(ClientHost& client) {
+  const leases::Revision after{random_.below(random_.one_of({10, 100, 1000}))};
+  client.read(leases::Watch{random_.one_of<Bytes>({"", "n", any_name()}), after});
 }
 
 Bytes Workload::any_name() { return fmt::format("n{}", random_.below(world_.plan.names)); }

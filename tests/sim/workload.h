@@ -30,6 +30,7 @@ class Workload {
   void redeem_ticket(ClientHost& client);
   void campaign(ClientHost& client);
   void read(ClientHost& client);
+  void watch_from_anywhere(ClientHost& client);
   Bytes any_name();
   Wish any_wish();
 

@@ -98,7 +98,9 @@ void GapRepair::answer(Node to, const GapRequest& request) const {
   });
 }
 
-bool GapRepair::is_recent(Slot slot) const { return lead(horizon_, slot) < kRecentSlots; }
+bool GapRepair::is_recent(Slot slot) const {
+  return lead(horizon_, slot) < std::min(kRecentSlots, context_.settings.repair_window_slots);
+}
 
 Bytes GapRepair::remove(Buffer::iterator stamp) {
   Bytes batch = std::move(stamp->second);

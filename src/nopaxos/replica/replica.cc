@@ -38,6 +38,7 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
       snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
       donor_(context_, snapshots_, snapshotter_),
       sequencer_(context_, ledger_),
+      survey_(context_),
       election_(context_) {
   heard_[self] = context_.incarnation;
   follower_.emplace(context_, ledger_, gaps_, sequencer_);
@@ -56,6 +57,7 @@ Instant Replica::advance(Instant now) {
   ledger_.note_syncs();
   sequencer_.advance();
   if (follower_ || adoption_) sequencer_.excuse_stall();
+  survey_.advance(sequencer_.held_up(), ledger_.standing().trust);
 
   if (follower_) advance_as_follower();
   if (leader_) advance_as_leader();

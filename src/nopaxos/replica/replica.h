@@ -12,6 +12,7 @@
 #include "nopaxos/views/adoption.h"
 #include "nopaxos/views/candidacy.h"
 #include "nopaxos/views/election.h"
+#include "nopaxos/views/survey.h"
 
 namespace tidelock::nopaxos {
 
@@ -92,6 +93,7 @@ class Replica {
   Snapshotter snapshotter_;
   SnapshotDonor donor_;
   SequencerWatch sequencer_;
+  Survey survey_;
   Election election_;
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;

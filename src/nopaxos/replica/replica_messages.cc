@@ -31,6 +31,7 @@ void Replica::receive(Node from, const Message& message, Instant now) {
 }
 
 void Replica::from_sequencer(Node from, const Message& message) {
+  survey_.note_sequencer(from.index);
   const auto handlers = Overloaded{
       [&](const Stamp& stamp) {
         if (stamp.session < ledger_.log().session().number) {
@@ -51,6 +52,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
         sequencer_.ending(ending.session);
         announce_session(from.index, ending.session);
       },
+      [&](const Ping&) { survey_.note_echo(from.index); },
       [&](const auto&) { context_.events.count(Event::kMessageDropped); },
   };
   std::visit(handlers, message);
@@ -72,6 +74,7 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
         if (leader_) leader_->receive(from, reply);
       },
       [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
+      [&](const Links& links) { survey_.record(from, links); },
       [&](const StartViewChange& question) {
         if (question.view.leader == from) on_start_view_change(question);
       },

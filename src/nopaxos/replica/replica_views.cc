@@ -68,7 +68,7 @@ void Replica::advance_as_follower() {
   const Slot readiness = std::min(executor_.executed(), ledger_.durable_end());
   const std::optional<ViewNumber> number = election_.advance(
       {ledger_.view(), context_.incarnation, ledger_.standing().trust, readiness});
-  if (number && !fetch_) stand(*number, {});
+  if (number && !fetch_ && !survey_.outdone()) stand(*number, {});
 }
 
 void Replica::advance_as_candidate() {
@@ -94,7 +94,7 @@ void Replica::advance_as_candidate() {
     const StartView start = candidacy_->start();
     candidacy_.reset();
     sequencer_.advance();
-    if (const std::optional<Session> session = sequencer_.successor()) {
+    if (const std::optional<Session> session = sequencer_.successor(survey_.usable())) {
       ledger_.append(*session);
       context_.events.count(Event::kSessionOpened);
     }
@@ -121,14 +121,15 @@ void Replica::advance_as_leader() {
   // With no sequencer to be had, no other leader could do better. Otherwise one may: this one may
   // be cut off from the sequencers, or from the followers that can reach them.
   if (!sequencer_.hears_any() && !leader_->peer_hears_sequencer()) sequencer_.excuse_stall();
-  if (leader_->lost_majority() || sequencer_.stalled()) {
+  if (leader_->lost_majority() || sequencer_.stalled() || survey_.long_outdone()) {
     context_.events.count(Event::kSteppedDown);
     if (sequencer_.stalled()) election_.stand_back();
     return resign();
   }
   const bool bad_clock = leader_->majority_doubts_clock(sequencer_.doubts_clock());
   if (bad_clock) sequencer_.condemn();
-  if ((sequencer_.successor() || leader_->keeps_someone_out()) && leader_->may_renew()) {
+  if ((sequencer_.successor(survey_.usable()) || leader_->keeps_someone_out()) &&
+      leader_->may_renew()) {
     if (bad_clock) context_.events.count(Event::kSequencerClockDoubted);
     // The renewal gives the sequencer's progress a fresh start, which must not acquit it.
     if (sequencer_.failing()) sequencer_.condemn();

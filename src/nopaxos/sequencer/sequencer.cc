@@ -3,6 +3,13 @@
 #include "base/overloaded.h"
 
 namespace tidelock::nopaxos {
+namespace {
+
+// An order may name a session that we have yet to hear of, but must not lie in wait for a later
+// one.
+constexpr Duration kNewsArrivesWithin = 1s;
+
+}  // namespace
 
 Sequencer::Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy)
     : settings_(settings),
@@ -31,6 +38,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
       [&](const GapRequest& request) {
         if (stamper_) stamper_->answer(from, request);
       },
+      [&](const Ping& ping) { network_.send(from, ping); },
       [&](const SessionSaved& saved) { learn(saved.session, now); },
       [&](const auto&) { events_.count(Event::kMessageDropped); },
   };
@@ -39,6 +47,9 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
 
 Instant Sequencer::advance(Instant now) {
   agenda_.set_time(now);
+  if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + kNewsArrivesWithin)) {
+    urgently_replacing_.reset();
+  }
   if (stamper_) stamper_->advance(agenda_, events_);
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
@@ -47,6 +58,7 @@ Instant Sequencer::advance(Instant now) {
 
 void Sequencer::take_over(SessionNumber replaces) {
   urgently_replacing_ = replaces;
+  urged_at_ = agenda_.now();
   apply_at_ = {};
 }
 

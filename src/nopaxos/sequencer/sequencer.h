@@ -46,6 +46,7 @@ class Sequencer {
   SequencerId id_;
   Session latest_;  // The latest session known to be saved.
   std::optional<SessionNumber> urgently_replacing_;
+  Instant urged_at_;
   Instant apply_at_;
   bool retiring_ = false;
   std::optional<Stamper> stamper_;  // Set while `latest_` is ours.

@@ -55,7 +55,7 @@ void SequencerWatch::advance() {
   if (ledger_.sync_point() <= present_.saved) present_.level_at = now;
 }
 
-std::optional<Session> SequencerWatch::successor() const {
+std::optional<Session> SequencerWatch::successor(const Sequencers& usable) const {
   const Log& log = ledger_.log();
   if (log.session() != present_.session) return std::nullopt;
   const Session& ending = present_.session;
@@ -65,12 +65,17 @@ std::optional<Session> SequencerWatch::successor() const {
     const auto index = static_cast<std::uint8_t>((ending.sequencer_index + step) % kMaxSequencers);
     const auto& [request, heard_at] = standbys_[index];
     if (!fresh(heard_at) || request.replaces != ending.number) continue;
+    if (!usable[index] && usable != Sequencers{}) continue;
     // If another process has its address, the present sequencer is certainly gone.
     if (failed || request.urgent || index == ending.sequencer_index) {
       return Session{ending.number.next(), log.end().next(), request.sequencer, index};
     }
   }
   return std::nullopt;
+}
+
+bool SequencerWatch::held_up() const {
+  return context_.now() - progressed_at_ > context_.settings.failure_timeout / 2;
 }
 
 bool SequencerWatch::stalled() const {

@@ -31,9 +31,12 @@ class SequencerWatch {
   void condemn() { present_.condemned = true; }
 
   // The session to open after the log, if the present one should end and a standby is at hand.
-  [[nodiscard]] std::optional<Session> successor() const;
+  // If any sequencers are known to be `usable`, only one of those will do.
+  [[nodiscard]] std::optional<Session> successor(const Sequencers& usable) const;
   // Whether some sequencer, of any session or of none, can be heard.
   [[nodiscard]] bool hears_any() const { return fresh(any_heard_at_); }
+  // Just now, no sequencer is heard to get stamps saved.
+  [[nodiscard]] bool held_up() const;
   // For long, and through any changes of session, no sequencer has been heard to get stamps saved.
   [[nodiscard]] bool stalled() const;
   // Stamps take so long to be saved that, with a shorter timeout, it could pass for a stall.

@@ -14,7 +14,7 @@ nopaxos::Settings draw_settings(Random& random) {
       .heartbeat_interval = heartbeat,
       .failure_timeout = heartbeat * random.one_of({5, 6, 8}),
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
-      .asks_before_noop = random.one_of({1U, 1U, 2U, 6U}),
+      .asks_before_noop = random.one_of({1U, 1U, 2U, 3U, 6U}),
       .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),
       .linger = random.one_of<Duration>({10us, 80us, 1ms}),
       .max_stamp_wait = random.one_of<Duration>({100ms, 250ms, 500ms}),

@@ -72,6 +72,7 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
       [&](const SyncReply& reply) {
         heard_[from] = reply.incarnation;
         if (leader_) leader_->receive(from, reply);
+        if (candidacy_ && reply.promised == ledger_.view()) candidacy_->note_syncing(from);
       },
       [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
       [&](const Links& links) { survey_.record(from, links); },

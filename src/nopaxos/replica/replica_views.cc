@@ -36,6 +36,8 @@ void Replica::on_start_view_change(const StartViewChange& question) {
   if (question.view > ledger_.view()) {
     if (has_working_leader() && question.view.leader != ledger_.view().leader) return;
     promise(question.view);
+  } else if (!ledger_.promise_is_durable()) {
+    follower_->report(question.view.leader);
   }
   if (ledger_.installed()) return;
   follower_->watch().heard();
@@ -94,6 +96,8 @@ void Replica::advance_as_candidate() {
     const StartView start = candidacy_->start();
     candidacy_.reset();
     sequencer_.advance();
+    // Our own doubt is enough while a new session costs nothing. Later it would cost another view.
+    if (sequencer_.doubts_clock()) sequencer_.condemn();
     if (const std::optional<Session> session = sequencer_.successor(survey_.usable())) {
       ledger_.append(*session);
       context_.events.count(Event::kSessionOpened);
@@ -105,11 +109,15 @@ void Replica::advance_as_candidate() {
     return context_.agenda.continue_at_once();
   }
   const Instant progressed_at = adoption_ ? adoption_->progressed_at() : candidacy_->began_at();
-  if (context_.agenda.reached(progressed_at + kCandidacyTimeouts * context_.timeout())) {
-    context_.patience.note_failed_candidacy(context_.now());
-    election_.stand_back();
-    resign();
-  }
+  const auto overdue = [&] {
+    return context_.agenda.reached(progressed_at + kCandidacyTimeouts * context_.timeout());
+  };
+  if (!overdue()) return;
+  context_.patience.note_failed_candidacy(context_.now());
+  // Another candidate would have to wait for the same disks, and for one more write.
+  if (candidacy_->waits_for_disks() && !overdue()) return;
+  election_.stand_back();
+  resign();
 }
 
 void Replica::advance_as_leader() {

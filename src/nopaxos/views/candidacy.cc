@@ -38,6 +38,21 @@ void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
   known = {promise, round_};
 }
 
+bool Candidacy::waits_for_disks() const {
+  std::size_t promised = 0;
+  std::size_t syncing = 0;
+  for (ReplicaIndex from = 0; from < kMaxReplicas; ++from) {
+    const Duration silence = context_.now() - syncing_at_[from];
+    if (promisers_[from]) {
+      ++promised;
+    } else if (from == context_.self || silence < context_.settings.failure_timeout) {
+      ++syncing;
+    }
+  }
+  const std::size_t majority = context_.settings.group.majority();
+  return promised < majority && promised + syncing >= majority;
+}
+
 bool Candidacy::confirmed(const Promiser& promiser) const {
   return promiser.first_heard_in < round_ && promiser.promise.round == round_;
 }

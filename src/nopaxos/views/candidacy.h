@@ -29,12 +29,16 @@ class Candidacy {
   Candidacy(Context& context, const View& view, const Roster& heard, const Roster& newcomers);
 
   void record(ReplicaIndex from, const DoViewChange& promise);
+  // It has promised, but may say so only once that is on its disk.
+  void note_syncing(ReplicaIndex from) { syncing_at_[from] = context_.now(); }
   // Asks, and goes on asking as a sign of life. Returns the best log, once.
   [[nodiscard]] std::optional<Choice> advance(const DoViewChange& own_log);
 
   [[nodiscard]] StartViewChange question() const { return {view_, round_}; }
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
+  // Whether a majority has promised, but not without those whose disks hold them up.
+  [[nodiscard]] bool waits_for_disks() const;
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
  private:
@@ -58,6 +62,7 @@ class Candidacy {
   Roster newcomers_;
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
+  std::array<Instant, kMaxReplicas> syncing_at_{};
   std::optional<StartView> start_;
 };
 

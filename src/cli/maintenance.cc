@@ -1,6 +1,7 @@
 // The commands for restarting and replacing servers while the cluster serves.
 #include "cli/operating.h"
 #include "server/admin/operator.h"
+#include "server/home.h"
 #include "server/words.h"
 
 namespace tidelock::cli {
@@ -32,7 +33,7 @@ std::string activity(const ClusterStatus& status, std::uint8_t index) {
   }
   const nopaxos::Slot end = status.replicas[*status.leader()]->status.end;
   return say(fmt::format("is {} slots behind, and its disk is {}", lead(end, replica.executed),
-                         server::name(replica.standing.trust)));
+                         status.trust_word(index)));
 }
 
 struct Handover {
@@ -141,10 +142,6 @@ struct Replace {
 
   [[nodiscard]] std::optional<std::string> objection_to(const ClusterStatus& status) const {
     const nopaxos::ReplicaStatus& newcomer = status.replicas[index]->status;
-    if (newcomer.standing.trust == nopaxos::Trust::kUnproven) {
-      return "the new machine's data directory was copied or made by `init`, so it would share its "
-             "place with the old one; stop the replica, empty the directory, and start it again";
-    }
     const bool old_one_leads = std::ranges::any_of(status.replicas, [&](const auto& report) {
       if (!report || report->status.phase != nopaxos::ReplicaStatus::Phase::kFollowing)
         return false;
@@ -171,12 +168,35 @@ struct Replace {
   }
 };
 
+struct MoveIn {
+  unsigned index = 0;
+
+  void declare(CLI::App& app) {
+    app.add_option("replica", index, "Its place in the configuration, from 0")
+        ->required()
+        ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+    app.footer(
+        "For a disk that was carried to this machine, or a machine whose address has changed. It\n"
+        "is your word that no copy of this directory will ever run elsewhere. If one does, saved\n"
+        "writes may be lost. While the others serve, prefer an empty directory, which is safe.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    const std::string address = address_of(server::replica_member(index), config).text();
+    server::move_in(config, index);
+    return answer(options, {{"replica", index}, {"address", address}},
+                  fmt::format("replica {} may now run on this machine, at {}", index, address));
+  }
+};
+
 }  // namespace
 
 void add_maintenance(Commands& commands) {
   commands.add<Handover>("handover", "Have another replica lead from now on");
   commands.add<WaitHealthy>("wait-healthy", "Wait until every server is up and has caught up");
   commands.add<Replace>("replace", "Take in a replica's new machine, at its new address");
+  commands.add<MoveIn>("move-in", "Let a replica's own disk run at another address or machine");
 }
 
 }  // namespace tidelock::cli

@@ -80,7 +80,7 @@ struct Vouch {
         ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
     app.add_option("--incarnation", incarnation,
                    "The run of its process that you mean. Without it, nothing is changed");
-    app.add_flag(kLossFlag, accept_loss, "Needed as well for a disk that is known to be lost");
+    app.add_flag(kLossFlag, accept_loss, "Needed as well for a disk that is lost or replaced");
     app.footer(kWarning);
   }
 
@@ -88,18 +88,19 @@ struct Vouch {
     const config::Config config = options.load_config();
     require_member(server::replica_member(index), config);
     server::Operator admin(config);
-    const auto report = admin.survey(kSurveyPatience).replicas[index];
+    const ClusterStatus before = admin.survey(kSurveyPatience);
+    const auto& report = before.replicas[index];
     if (!report)
       return fail(options, Exit::kUnavailable, fmt::format("replica {} is silent", index));
-    if (const auto objection = objection_to(report->status)) {
+    if (const auto objection = objection_to(before)) {
       return fail(options, Exit::kRefused, *objection);
     }
 
     const auto verified = [&](const ClusterStatus& status) {
-      const auto& latest = status.replicas[index];
-      return latest && latest->status.standing.trust == nopaxos::Trust::kVerified;
+      return status.replicas[index] && status.trust(index) == nopaxos::Trust::kVerified;
     };
-    const server::Vouch order{report->status.incarnation};
+    const server::Vouch order{report->status.incarnation,
+                              before.trust(index) == nopaxos::Trust::kLost};
     if (!verified(admin.insist(nopaxos::replica_node(index), order, verified, kOrderPatience))) {
       return fail(options, Exit::kUnknown, "the replica has not confirmed; see `tidelock status`");
     }
@@ -107,21 +108,25 @@ struct Vouch {
                   fmt::format("replica {} now counts as verified", index));
   }
 
-  [[nodiscard]] std::optional<std::string> objection_to(
-      const nopaxos::ReplicaStatus& status) const {
-    if (status.standing.trust == nopaxos::Trust::kVerified) {
+  [[nodiscard]] std::optional<std::string> objection_to(const ClusterStatus& cluster) const {
+    const nopaxos::ReplicaStatus& status = cluster.replicas[index]->status;
+    if (cluster.trust(index) == nopaxos::Trust::kVerified) {
       return fmt::format("replica {} is verified already", index);
     }
-    const bool lost = status.standing.trust == nopaxos::Trust::kLost;
+    const bool lost = cluster.trust(index) == nopaxos::Trust::kLost;
     const bool named = incarnation == text_of(status.incarnation);
     if (named && (!lost || accept_loss)) return std::nullopt;
     if (!named && !incarnation.empty()) {
       return fmt::format("replica {} is not incarnation {}; if it has restarted, look at it again",
                          index, incarnation);
     }
+    const char* const known =
+        cluster.replaced(index)
+            ? "Another disk holds this place. Nothing is lost ONLY IF that one has never voted.\n"
+            : "This disk is KNOWN to have lost data.\n";
     return fmt::format("nothing was changed.\n{}\n{}To go ahead, add: --incarnation {} {}",
-                       kWarning, lost ? "This disk is KNOWN to have lost data.\n" : "",
-                       text_of(status.incarnation), lost ? kLossFlag : "");
+                       kWarning, lost ? known : "", text_of(status.incarnation),
+                       lost ? kLossFlag : "");
   }
 };
 

@@ -24,8 +24,7 @@ struct Init {
     app.footer(
         "Makes whatever is missing: the configuration (a cluster on this machine), the keys, and\n"
         "the data directories of the replicas whose addresses are this machine's. It never\n"
-        "overwrites. To replace a replica of a live cluster, do not run it: just start the "
-        "replica.");
+        "overwrites, and makes data directories only on a cluster's first day, before it serves.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
@@ -48,6 +47,8 @@ struct Init {
       note(server::create_cluster_key(config), config.cluster_key);
       note(server::create_client_key(config), config.client_key);
     }
+    const auto is_made = [&](unsigned index) { return server::holds_data(config.replicas[index]); };
+    if (!std::ranges::all_of(chosen, is_made)) server::require_unborn(config);
     for (const unsigned index : chosen) {
       note(server::create_disk(config, index), config.replicas[index].data);
     }

@@ -92,7 +92,7 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
   const nopaxos::ReplicaStatus& status = cluster.replicas[index]->status;
   series.gauge("replica_leading", cluster.leader() == index, "Whether the replica is the leader.");
   series.gauge("replica_voting", cluster.votes(index), "Whether it votes in the leader's view.");
-  series.gauge("replica_verified", status.standing.trust == nopaxos::Trust::kVerified,
+  series.gauge("replica_verified", cluster.trust(index) == nopaxos::Trust::kVerified,
                "Whether its disk is known to have forgotten nothing.");
   series.gauge("replica_unsynced_slots", lead(status.end, status.durable),
                "Slots that it has received and not yet synced to disk.");

@@ -36,7 +36,7 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
   const nopaxos::ReplicaStatus& status = report.status;
   const auto leader = cluster.leader();
   return {{"state", server::name(status.phase)},
-          {"trust", server::name(status.standing.trust)},
+          {"trust", cluster.trust_word(index)},
           {"voting", cluster.votes(index)},
           {"lag", leader ? Json(lead(cluster.replicas[*leader]->status.end, status.end)) : Json()},
           {"incarnation", text_of(status.incarnation)},

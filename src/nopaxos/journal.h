@@ -20,20 +20,29 @@ enum class Trust : std::uint8_t {
   kLast = kVerified,
 };
 
-// Counts the disks that have held one replica's place. A replica that has lost its disk may be a
-// new machine, and the old one may still run, so a view ends the old generation before admitting
-// it.
-using Generation = Ordinal<struct GenerationTag>;
-using Generations = std::array<Generation, kMaxReplicas>;
+// Names the one disk that holds a replica's place. `init` draws the first, and each view that
+// admits a newcomer draws the next: the newcomer may be a new machine, and the old one may still
+// run.
+using Generation = Opaque<struct GenerationTag>;
+using Generations = std::array<Generation, kMaxReplicas>;  // All zero before the first view.
+
+// Whether a view with these generations has given the place to some other disk than `own`.
+constexpr bool replaces(const Generations& present, ReplicaIndex place, Generation own) {
+  return present != Generations{} && present[place] != own;
+}
 
 struct Standing {
   View promised;     // The replica takes no part in any lower view.
   View last_normal;  // The last view whose starting log it installed.
   Slot sync_point;   // The log is saved, and so final, up to here.
   Trust trust = Trust::kLost;
+  Generation generation;      // This disk's.
   Generations generations{};  // Those of `last_normal`.
-  bool pardoned = false;      // Lost, but vouched for: it passes for any generation, for one view.
+  bool replaced = false;      // They give its place to another. Its log is still whole.
+  bool pardoned = false;      // Vouched for: it passes for any generation, for one view.
 
+  // A replaced disk cannot remember what its successor may have voted for.
+  [[nodiscard]] Trust counts_as() const { return replaced ? Trust::kLost : trust; }
   friend bool operator==(const Standing&, const Standing&) = default;
 };
 

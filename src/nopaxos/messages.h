@@ -128,7 +128,8 @@ struct DoViewChange {
   View view;
   Round round;
   Incarnation incarnation;
-  Trust trust = Trust::kLost;
+  Trust trust = Trust::kLost;  // Of its disk, which counts only if it has not been replaced.
+  Generation generation;
   View last_normal;
   Prefix log;
   Slot trimmed;

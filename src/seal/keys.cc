@@ -13,7 +13,10 @@ Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
 KeyPair ClusterKey::sequencer_identity() const { return KeyPair(derive(secret, "sequencer")); }
 
 Keyring Keyring::generate() {
-  return {.keys = {{.epoch = 1, .secret = random_key()}}, .current = 1, .naming = random_key()};
+  return {.keys = {{.epoch = 1, .secret = random_key()}},
+          .current = 1,
+          .naming = random_key(),
+          .made_at = floor<std::chrono::seconds>(std::chrono::system_clock::now())};
 }
 
 const ClusterKey* Keyring::find(Epoch epoch) const {

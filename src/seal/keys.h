@@ -1,6 +1,7 @@
 // The two kinds of key that people handle. Every other key is derived from these.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -46,6 +47,7 @@ struct Keyring {
   std::vector<ClusterKey> keys;  // Oldest first.
   Epoch current = 0;
   Key naming{};  // Turns a client's public key into its ConnectionId. It outlives rotations.
+  std::chrono::sys_seconds made_at;  // So does this.
 
   // For a new cluster.
   static Keyring generate();

@@ -84,6 +84,7 @@ struct TakeOver {
 };
 struct Vouch {
   nopaxos::Incarnation incarnation;
+  bool despite_loss = false;
 };
 struct HandOver {
   nopaxos::View view;

@@ -69,7 +69,8 @@ void format(Disk& disk, const Owner& owner, const Entropy& entropy, ByteView sna
   }
   disk.set_marker(std::nullopt);
   if (!snapshot.empty()) write_first_snapshot(disk, owner, {entropy()}, snapshot);
-  JournalWriter(disk, owner, {}, entropy, {}, {}).open({.trust = Trust::kUnproven}, {});
+  const nopaxos::Standing fresh{.trust = Trust::kUnproven, .generation = {entropy()}};
+  JournalWriter(disk, owner, {}, entropy, {}, {}).open(fresh, {});
 }
 
 Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout) {

@@ -51,6 +51,9 @@ class Invariants {
   // Of the views that some replica has installed.
   [[nodiscard]] nopaxos::View newest_view() const { return views_.rbegin()->first; }
   [[nodiscard]] bool only_leader_since(nopaxos::View view) const;
+  [[nodiscard]] bool has_saved(nopaxos::View view) const {
+    return views_.contains(view) && views_.at(view).saved != nullptr;
+  }
 
  private:
   struct DiskState {

@@ -28,6 +28,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"wipe", &Nemesis::wipe},
       {"rollback", &Nemesis::roll_back},
       {"corruption", &Nemesis::corrupt},
+      {"second init", &Nemesis::init_again},
       {"change of machine", &Nemesis::change_machine},
       {"slow disk", &Nemesis::slow_disk},
       {"failing disk", &Nemesis::fail_disk},
@@ -229,6 +230,8 @@ void Nemesis::roll_back() {
 }
 
 void Nemesis::corrupt() { make_forget(any_replica(), &ReplicaHost::corrupt); }
+
+void Nemesis::init_again() { make_forget(any_replica(), &ReplicaHost::init_again); }
 
 void Nemesis::change_machine() {
   make_forget(any_replica(), [&](ReplicaHost& replica) {

@@ -47,6 +47,7 @@ class Nemesis {
   void wipe();
   void roll_back();
   void corrupt();
+  void init_again();
   void change_machine();
   void slow_disk();
   void fail_disk();

@@ -82,6 +82,7 @@ void ReplicaHost::start() {
     running_ = std::make_unique<Running>(*this, world_);
     require(status().standing.trust >= deserved_, "a restart costs no more trust than it must",
             address(), deserved_);
+    generation_at_start_ = status().standing.generation;
     wake();
   } catch (const Error& error) {
     stop_for(error);
@@ -124,6 +125,11 @@ void ReplicaHost::corrupt() {
   disk_.corrupt();
 }
 
+void ReplicaHost::init_again() {
+  wipe();
+  storage::format(disk_, owner_of(index()), world_.random.entropy());
+}
+
 void ReplicaHost::change_machine() {
   forget("changed machine");
   std::swap(disk_, other_machine_);
@@ -163,6 +169,12 @@ void ReplicaHost::vouch() {
   wake();
 }
 
+void ReplicaHost::pardon() {
+  world_.trace("pardoned", address());
+  running_->replica.pardon();
+  wake();
+}
+
 void ReplicaHost::hand_over() {
   if (!up() || paused()) return;
   world_.trace("told to hand over", address());
@@ -182,11 +194,29 @@ void ReplicaHost::unreachable(Address peer, Instant now) {
   running_->replica.unreachable(peer.node(), now);
 }
 
-// A former machine may go on voting in an old view until it learns that it has been replaced.
+// Whether a newcomer has applied for the place of the disk that runs now.
+bool ReplicaHost::is_contested() const {
+  return applied_in_ != View{} && status().standing.generation == generation_at_start_;
+}
+
+// A former disk may go on voting in an old view until it learns that it has been replaced. And a
+// view that a newcomer applied in may yet prevail, until that one or a later one has saved.
 bool ReplicaHost::votes_by_right() const {
   const nopaxos::ReplicaStatus is = status();
-  return is.voting &&
-         (!changed_machine_ || is.standing.last_normal >= world_.invariants.newest_view());
+  const View view = is.standing.last_normal;
+  if (!is.voting || (changed_machine_ && view < world_.invariants.newest_view())) return false;
+  return !is_contested() || (view >= applied_in_ && world_.invariants.has_saved(view));
+}
+
+void ReplicaHost::keep_account() {
+  const Standing standing = status().standing;
+  require(!standing.replaced || has_forgotten(),
+          "a disk is replaced only by one that has run since it last voted by right", address());
+  if (standing.counts_as() == Trust::kLost) applied_in_ = std::max(applied_in_, standing.promised);
+  if (deserved_ == Trust::kVerified || !votes_by_right()) return;
+  deserved_ = Trust::kVerified;
+  changed_machine_ = false;
+  applied_in_ = {};
 }
 
 Instant ReplicaHost::advance(Instant now) {
@@ -195,8 +225,7 @@ Instant ReplicaHost::advance(Instant now) {
     world_.invariants.on_synced(index(), running_->journal.synced());
     const Instant next = running_->replica.advance(now);
     world_.invariants.after_turn(index(), running_->replica, running_->machine);
-    if (deserved_ != Trust::kVerified && votes_by_right()) deserved_ = Trust::kVerified;
-    changed_machine_ = changed_machine_ && has_forgotten();
+    keep_account();
     keep_disk_busy();
     return next;
   } catch (const Error& error) {

@@ -25,19 +25,21 @@ class ReplicaHost final : public Server {
   void wipe();
   void roll_back(const DiskImage& image);
   void corrupt();
+  void init_again();
   // Moves to its other machine, which is empty at first and later has the disk and the marker that
   // it was left with. To the others, this is as if the two took turns at being cut off.
   void change_machine();
   // From one of those faults until it votes again.
   [[nodiscard]] bool has_forgotten() const { return deserved_ == nopaxos::Trust::kLost; }
-  // Its place may have passed to its other machine, whatever its own trust says.
-  [[nodiscard]] bool may_be_replaced() const { return changed_machine_; }
+  // Its place may have passed to another disk, whatever its own trust says.
+  [[nodiscard]] bool may_be_replaced() const { return changed_machine_ || is_contested(); }
 
   [[nodiscard]] DiskImage copy_disk() const { return disk_.copy(); }
   void slow_disk(Duration extra);  // For each write, those under way included.
   void fail_disk_after(std::size_t writes);
   void mend_disk();
   void vouch();
+  void pardon();
   void hand_over();
 
   [[nodiscard]] bool up() const override { return running_ != nullptr; }
@@ -53,7 +55,9 @@ class ReplicaHost final : public Server {
   Instant advance(Instant now) override;
   void on_sending(const nopaxos::Message& message) override;
 
+  [[nodiscard]] bool is_contested() const;
   [[nodiscard]] bool votes_by_right() const;
+  void keep_account();
   void keep_disk_busy();
   void forget(std::string_view how);
   void stop_for(const Error& error);
@@ -67,6 +71,9 @@ class ReplicaHost final : public Server {
   bool disk_failing_ = false;
   bool changed_machine_ = false;                         // And has not voted since.
   nopaxos::Trust deserved_ = nopaxos::Trust::kUnproven;  // The least that a restart may find.
+  // The highest view that it has promised while lost, since it last voted by right.
+  nopaxos::View applied_in_;
+  nopaxos::Generation generation_at_start_;
   std::unique_ptr<Running> running_;
 };
 

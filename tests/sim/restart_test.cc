@@ -12,15 +12,16 @@ void run_until_voting(Cluster& cluster, const ReplicaHost& replica) {
   cluster.run_until("it votes again", [&] { return replica.status().voting; });
 }
 
-// Counterexample 3.
-TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
+void view_does_not_start_from_a_forgotten_promise(bool by_old_copy) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& candidate = cluster.follower(0);
   ReplicaHost& amnesiac = cluster.follower(1);
   ReplicaHost& waverer = cluster.follower(2);
+  const ReplicaHost::DiskImage backup = amnesiac.copy_disk();
 
   // Three suspect the leader. The amnesiac promises, and the candidate dozes off with that promise.
+  cluster.trap(carrying<Suspicion>() && !to(candidate));
   Trap& silence = cluster.trap(from(leader) && to(candidate, amnesiac, waverer));
   Trap& question = cluster.trap(carrying<StartViewChange>() && from(candidate) && !to(amnesiac));
   Trap& promise = cluster.trap(carrying<DoViewChange>() && to(candidate));
@@ -31,7 +32,8 @@ TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
   cluster.trap(touching(candidate) && !touching(waverer));
 
   // The amnesiac is verified in a view below the one that it promised, and helps to save a write.
-  amnesiac.wipe();
+  amnesiac.cut_power();
+  by_old_copy ? amnesiac.roll_back(backup) : amnesiac.wipe();
   amnesiac.start();
   silence.lift();
   run_until_voting(cluster, amnesiac);
@@ -51,6 +53,16 @@ TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
   cluster.heal();
   cluster.settle();
   EXPECT_TRUE(still_held(cluster, ada));
+}
+
+// Counterexample 3.
+TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
+  view_does_not_start_from_a_forgotten_promise(/*by_old_copy=*/false);
+}
+
+// An old copy keeps its generation, so only the confirming round can tell.
+TEST(Restart, AViewDoesNotStartFromAPromiseThatWasRolledBack) {
+  view_does_not_start_from_a_forgotten_promise(/*by_old_copy=*/true);
 }
 
 // Counterexample 4.

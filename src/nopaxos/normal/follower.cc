@@ -85,7 +85,7 @@ void Follower::report(ReplicaIndex leader) const {
   const Log& log = ledger_.log();
   SyncReply reply{.promised = ledger_.view(),
                   .incarnation = context_.incarnation,
-                  .trust = ledger_.standing().trust,
+                  .trust = ledger_.standing().counts_as(),
                   .normal = ledger_.installed(),
                   .end = log.end(),
                   .last_noop = last_known_noop(),

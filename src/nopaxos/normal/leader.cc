@@ -125,7 +125,7 @@ bool Leader::supports(ReplicaIndex peer) const {
 
 bool Leader::awaits_verification(ReplicaIndex peer) const {
   const SyncReply& reply = peers_[peer].reply;
-  // A delayed report from a former self must not cost a supporter its generation.
+  // A delayed report from a former self is no reason to renew.
   if (reply.sync_sent_at < peers_[peer].answered_sync) return false;
   return reply.promised == start_.view && reply.normal && !supports(peer) &&
          lead(ledger_.sync_point(), reply.end) < kCaughtUpWithin;
@@ -179,8 +179,10 @@ Roster Leader::newcomers() const {
   Roster newcomers{};
   context_.for_each_peer([&](ReplicaIndex peer) {
     const SyncReply& reply = peers_[peer].reply;
-    if (reply.trust == Trust::kLost && awaits_verification(peer))
+    if (reply.trust == Trust::kLost && recently(peers_[peer].heard_at) &&
+        awaits_verification(peer)) {
       newcomers[peer] = reply.incarnation;
+    }
   });
   return newcomers;
 }

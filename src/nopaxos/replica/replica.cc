@@ -57,7 +57,7 @@ Instant Replica::advance(Instant now) {
   ledger_.note_syncs();
   sequencer_.advance();
   if (follower_ || adoption_) sequencer_.excuse_stall();
-  survey_.advance(sequencer_.held_up(), ledger_.standing().trust);
+  survey_.advance(sequencer_.held_up(), ledger_.standing().counts_as());
 
   if (follower_) advance_as_follower();
   if (leader_) advance_as_leader();
@@ -75,9 +75,7 @@ Instant Replica::advance(Instant now) {
 }
 
 void Replica::vouch() {
-  // A disk that is known to be lost has nothing left to vouch for, but the operator may prefer
-  // losing saved writes to waiting for ever.
-  ledger_.standing().trust == Trust::kLost ? ledger_.pardon() : ledger_.verify();
+  if (ledger_.standing().counts_as() == Trust::kUnproven) ledger_.verify();
 }
 
 void Replica::hand_over(const View& view, Instant now) {

@@ -43,6 +43,8 @@ class Replica {
 
   // An operator's word that this replica's disk has forgotten nothing.
   void vouch();
+  // The same for a disk that is known to be lost or replaced.
+  void pardon() { ledger_.pardon(); }
   // If it leads `view`, it lets the others elect a successor now.
   void hand_over(const View& view, Instant now);
   // Lends a snapshot for a backup. Ask again until there is an offer.
@@ -81,7 +83,6 @@ class Replica {
   void stand(ViewNumber number, const Roster& newcomers);
   void resign();
   void install(const StartView& start);
-  void verify();
   [[nodiscard]] DoViewChange describe_log(Round round) const;
 
   Context context_;

@@ -72,7 +72,7 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
       [&](const SyncReply& reply) {
         heard_[from] = reply.incarnation;
         if (leader_) leader_->receive(from, reply);
-        if (candidacy_ && reply.promised == ledger_.view()) candidacy_->note_syncing(from);
+        if (candidacy_) candidacy_->record(from, reply);
       },
       [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
       [&](const Links& links) { survey_.record(from, links); },
@@ -117,7 +117,10 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
   // Only now is it certain that no later view will count this place's former holder.
   const bool admitted = sync.upheld && ledger_.installed() && adopted_.view == sync.view &&
                         adopted_.newcomers[context_.self] == context_.incarnation;
-  if (admitted && ledger_.standing().trust == Trust::kLost) verify();
+  if (admitted && ledger_.standing().counts_as() == Trust::kLost) {
+    ledger_.admit(context_.self);
+    context_.events.count(Event::kVerified);
+  }
 
   follower_->receive(sync);
   if (adoption_) adoption_->keep_up_with(sync.end);

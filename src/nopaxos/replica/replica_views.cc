@@ -36,12 +36,14 @@ void Replica::on_start_view_change(const StartViewChange& question) {
   if (question.view > ledger_.view()) {
     if (has_working_leader() && question.view.leader != ledger_.view().leader) return;
     promise(question.view);
-  } else if (!ledger_.promise_is_durable()) {
-    follower_->report(question.view.leader);
   }
   if (ledger_.installed()) return;
   follower_->watch().heard();
   promise_owed_ = std::max(promise_owed_.value_or(Round{}), question.round);
+  // The candidate waits for a slow disk if it must, but for a newcomer only until it shows up.
+  if (!ledger_.promise_is_durable() || ledger_.standing().counts_as() == Trust::kLost) {
+    follower_->report(question.view.leader);
+  }
 }
 
 void Replica::on_start_view(const StartView& start) {
@@ -69,7 +71,7 @@ void Replica::advance_as_follower() {
   // A replica with a slow disk would make a slow leader, however far it has executed.
   const Slot readiness = std::min(executor_.executed(), ledger_.durable_end());
   const std::optional<ViewNumber> number = election_.advance(
-      {ledger_.view(), context_.incarnation, ledger_.standing().trust, readiness});
+      {ledger_.view(), context_.incarnation, ledger_.standing().counts_as(), readiness});
   if (number && !fetch_ && !survey_.outdone()) stand(*number, {});
 }
 
@@ -80,7 +82,7 @@ void Replica::advance_as_candidate() {
     const DoViewChange& promise = best->promise;
     if (trust_in(own, context_.self, promise.generations) == Trust::kLost) {
       context_.events.count(Event::kFoundReplaced);
-      ledger_.distrust();
+      election_.stand_back();
       return resign();
     }
     if (!ledger_.log().holds(promise.log.mark) && ledger_.sync_point() < promise.trimmed) {
@@ -103,7 +105,7 @@ void Replica::advance_as_candidate() {
       context_.events.count(Event::kSessionOpened);
     }
     install(start);
-    check(ledger_.standing().trust == Trust::kVerified, "a leader is on its own roster");
+    check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
     leader_.emplace(context_, ledger_, gaps_, start);
     context_.events.count(Event::kViewStarted);
     return context_.agenda.continue_at_once();
@@ -185,18 +187,17 @@ void Replica::resign() {
 // The adopted log, the view and the trust reach the disk in one write.
 void Replica::install(const StartView& start) {
   adoption_.reset();
-  const Trust before = ledger_.standing().trust;
+  const Trust before = ledger_.standing().counts_as();
   ledger_.install(start.generations, context_.self);
-  if (ledger_.standing().trust < before) context_.events.count(Event::kFoundReplaced);
+  const Trust trust = ledger_.standing().counts_as();
+  if (trust < before) context_.events.count(Event::kFoundReplaced);
   const bool on_roster = start.roster[context_.self] == context_.incarnation;
-  if (on_roster && ledger_.standing().trust == Trust::kUnproven) verify();
+  if (on_roster && trust == Trust::kUnproven) {
+    ledger_.verify();
+    context_.events.count(Event::kVerified);
+  }
   sequencer_.advance();
   sequencer_.view_started();
-}
-
-void Replica::verify() {
-  ledger_.verify();
-  context_.events.count(Event::kVerified);
 }
 
 DoViewChange Replica::describe_log(Round round) const {
@@ -204,6 +205,7 @@ DoViewChange Replica::describe_log(Round round) const {
           .round = round,
           .incarnation = context_.incarnation,
           .trust = ledger_.standing().trust,
+          .generation = ledger_.standing().generation,
           .last_normal = ledger_.standing().last_normal,
           .log = ledger_.log().tip(),
           .trimmed = ledger_.log().trimmed(),

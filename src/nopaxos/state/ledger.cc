@@ -50,7 +50,7 @@ bool Ledger::promise_is_durable() const { return durable_.standing.promised == v
 
 bool Ledger::may_vote() const {
   return installed() && durable_.standing.last_normal == view() &&
-         durable_.standing.trust == Trust::kVerified;
+         durable_.standing.counts_as() == Trust::kVerified;
 }
 
 void Ledger::promise(const View& view) {
@@ -60,9 +60,10 @@ void Ledger::promise(const View& view) {
 }
 
 void Ledger::install(const Generations& generations, ReplicaIndex self) {
-  if (standing_.generations[self] < generations[self] && !standing_.pardoned) distrust();
+  if (standing_.pardoned) standing_.generation = generations[self];
   standing_.last_normal = standing_.promised;
   standing_.generations = generations;
+  standing_.replaced = replaces(generations, self, standing_.generation);
   standing_.pardoned = false;
   must_write_ = true;
 }
@@ -72,14 +73,16 @@ void Ledger::verify() {
   must_write_ = true;
 }
 
-void Ledger::pardon() {
-  standing_.pardoned = true;
+void Ledger::admit(ReplicaIndex self) {
+  standing_.generation = standing_.generations[self];
+  standing_.replaced = false;
   verify();
 }
 
-void Ledger::distrust() {
-  standing_.trust = Trust::kLost;
-  must_write_ = true;
+void Ledger::pardon() {
+  standing_.pardoned = true;
+  standing_.replaced = false;
+  verify();
 }
 
 void Ledger::advance_sync_point(Slot slot) {

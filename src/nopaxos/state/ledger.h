@@ -32,11 +32,11 @@ class Ledger {
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
   void promise(const View& view);
-  // If this replica's place has passed to a later generation, it is lost from now on.
   void install(const Generations& generations, ReplicaIndex self);
   void verify();
+  // Verifies it as the holder of its place in the installed view.
+  void admit(ReplicaIndex self);
   void pardon();
-  void distrust();
   void advance_sync_point(Slot slot);
 
   void append(Entry entry);

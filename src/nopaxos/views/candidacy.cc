@@ -15,17 +15,12 @@ auto rank(const DoViewChange& promise) {
 }  // namespace
 
 Trust trust_in(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
-  const bool replaced = promise.generations[from] < present[from] && !promise.pardoned;
+  const bool replaced = replaces(present, from, promise.generation) && !promise.pardoned;
   return replaced ? Trust::kLost : promise.trust;
 }
 
-Candidacy::Candidacy(Context& context, const View& view, const Roster& heard,
-                     const Roster& newcomers)
-    : context_(context),
-      view_(view),
-      heard_(heard),
-      began_at_(context.now()),
-      newcomers_(newcomers) {}
+Candidacy::Candidacy(Context& context, const View& view, const Roster& heard, const Roster& invited)
+    : context_(context), view_(view), heard_(heard), began_at_(context.now()), invited_(invited) {}
 
 void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
   if (promise.view != view_ || start_) return;
@@ -36,6 +31,12 @@ void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
   }
   if (known) context_.events.count(Event::kPromiserRestarted);
   known = {promise, round_};
+}
+
+void Candidacy::record(ReplicaIndex from, const SyncReply& report) {
+  if (report.promised != view_) return;
+  syncing_at_[from] = context_.now();
+  if (report.incarnation == invited_[from]) newcomers_[from] = report.incarnation;
 }
 
 bool Candidacy::waits_for_disks() const {
@@ -66,19 +67,29 @@ TrustCount Candidacy::tally(const Generations& present, auto counts) const {
   return tally;
 }
 
+Candidacy::Choice Candidacy::best_log(const DoViewChange& own_log, auto counts) const {
+  Choice best{context_.self, own_log};
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const std::optional<Promiser>& promiser = promisers_[peer];
+    if (promiser && counts(*promiser) && rank(promiser->promise) > rank(best.promise)) {
+      best = {peer, promiser->promise};
+    }
+  });
+  return best;
+}
+
 std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log) {
   const Group group = context_.settings.group;
-  const Choice best = best_log(own_log);
-  const Generations& present = best.promise.generations;
-  const TrustCount sure =
-      tally(present, [&](const Promiser& promiser) { return confirmed(promiser); });
-  if (!start_ && sure.is_quorum(group)) {
+  const auto is_confirmed = [&](const Promiser& promiser) { return confirmed(promiser); };
+  const Choice best = best_log(own_log, is_confirmed);
+  const TrustCount sure = tally(best.promise.generations, is_confirmed);
+  if (!start_ && sure.is_quorum(group) && !awaits_newcomers()) {
     decide(best.promise, own_log);
     if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
     return best;
   }
   bool ask = context_.agenda.every(context_.settings.heartbeat_interval / 4, ask_at_);
-  if (!start_ && needs_new_round(present, ask)) {
+  if (!start_ && !sure.is_quorum(group) && needs_new_round(own_log, ask)) {
     ++round_;
     roster_ = heard_;
     ask = true;
@@ -90,38 +101,36 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
 
 // A round counts only those who promised before it began. Latecomers are worth a new one if they
 // complete a quorum, or if those who came in time have stopped answering.
-bool Candidacy::needs_new_round(const Generations& present, bool overdue) const {
+bool Candidacy::needs_new_round(const DoViewChange& own_log, bool overdue) const {
   const Group group = context_.settings.group;
+  const auto anyone = [](const Promiser&) { return true; };
   const auto in_time = [&](const Promiser& promiser) { return promiser.first_heard_in < round_; };
   const bool latecomers = std::ranges::any_of(
       promisers_, [&](const auto& promiser) { return promiser && !in_time(*promiser); });
-  return latecomers && tally(present, [](const Promiser&) { return true; }).is_quorum(group) &&
+  const Generations present = best_log(own_log, anyone).promise.generations;
+  return latecomers && tally(present, anyone).is_quorum(group) &&
          (overdue || !tally(present, in_time).is_quorum(group));
 }
 
-Candidacy::Choice Candidacy::best_log(const DoViewChange& own_log) const {
-  Choice best{context_.self, own_log};
-  context_.for_each_peer([&](ReplicaIndex peer) {
-    const std::optional<Promiser>& promiser = promisers_[peer];
-    if (promiser && confirmed(*promiser) && rank(promiser->promise) > rank(best.promise)) {
-      best = {peer, promiser->promise};
-    }
-  });
-  return best;
+// Not for long, since the service waits too. One that comes too late is invited again.
+bool Candidacy::awaits_newcomers() const {
+  return newcomers_ != invited_ && !context_.agenda.reached(began_at_ + context_.timeout() / 2);
 }
 
 void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
   start_ = {.view = view_, .roster = roster_, .generations = best.generations};
   // If another view has come between, it may have admitted these, or their successors.
-  if (best.last_normal != own_log.last_normal) return;
-  context_.for_each_peer([&](ReplicaIndex peer) {
-    if (newcomers_[peer] == Incarnation{}) return;
-    // The newcomer is gone if another answers in its place, which may be a verified former machine.
-    const std::optional<Promiser>& promiser = promisers_[peer];
-    if (promiser && promiser->promise.incarnation != newcomers_[peer]) return;
-    start_->newcomers[peer] = newcomers_[peer];
-    ++start_->generations[peer];
-  });
+  if (best.last_normal == own_log.last_normal) start_->newcomers = newcomers_;
+  const bool first_view = best.generations == Generations{};
+  for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {
+    const std::optional<Promiser>& promiser = promisers_[place];
+    const bool counted = promiser && confirmed(*promiser);
+    if (start_->newcomers[place] != Incarnation{} || (counted && promiser->promise.pardoned)) {
+      start_->generations[place] = {context_.entropy()};
+    } else if (counted && first_view) {
+      start_->generations[place] = promiser->promise.generation;
+    }
+  }
 }
 
 }  // namespace tidelock::nopaxos

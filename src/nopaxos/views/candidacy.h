@@ -8,7 +8,7 @@
 
 namespace tidelock::nopaxos {
 
-// What a replica's word is worth: nothing, if its place has passed to a later generation.
+// What a replica's word is worth: nothing, if its place has passed to another disk.
 [[nodiscard]] Trust trust_in(const DoViewChange& promise, ReplicaIndex from,
                              const Generations& present);
 
@@ -17,6 +17,9 @@ namespace tidelock::nopaxos {
 // A promise may be forgotten while it is on its way, if its sender loses its disk. So it counts
 // only when the same process repeats it in a later round: then all that count stood at one moment,
 // and whoever loses a disk after that moment learns of the view from one of the others.
+//
+// To admit a newcomer is to put out whoever held its place, so only one that shows up for this very
+// view is admitted. What was heard of it before may be older than that holder's return.
 class Candidacy {
  public:
   struct Choice {
@@ -24,13 +27,13 @@ class Candidacy {
     DoViewChange promise;
   };
 
-  // `heard` is kept up to date with the last incarnation heard from each replica. `newcomers` are
-  // the lost ones that were following in the view which this one renews.
-  Candidacy(Context& context, const View& view, const Roster& heard, const Roster& newcomers);
+  // `heard` is kept up to date with the last incarnation heard from each replica. `invited` are the
+  // lost ones that were following in the view which this one renews.
+  Candidacy(Context& context, const View& view, const Roster& heard, const Roster& invited);
 
   void record(ReplicaIndex from, const DoViewChange& promise);
-  // It has promised, but may say so only once that is on its disk.
-  void note_syncing(ReplicaIndex from) { syncing_at_[from] = context_.now(); }
+  // It has promised, but its promise may follow only once that is on its disk.
+  void record(ReplicaIndex from, const SyncReply& report);
   // Asks, and goes on asking as a sign of life. Returns the best log, once.
   [[nodiscard]] std::optional<Choice> advance(const DoViewChange& own_log);
 
@@ -49,8 +52,9 @@ class Candidacy {
 
   [[nodiscard]] bool confirmed(const Promiser& promiser) const;
   [[nodiscard]] TrustCount tally(const Generations& present, auto counts) const;
-  [[nodiscard]] bool needs_new_round(const Generations& present, bool overdue) const;
-  [[nodiscard]] Choice best_log(const DoViewChange& own_log) const;
+  [[nodiscard]] Choice best_log(const DoViewChange& own_log, auto counts) const;
+  [[nodiscard]] bool needs_new_round(const DoViewChange& own_log, bool overdue) const;
+  [[nodiscard]] bool awaits_newcomers() const;
   void decide(const DoViewChange& best, const DoViewChange& own_log);
 
   Context& context_;
@@ -59,7 +63,8 @@ class Candidacy {
   Instant began_at_;
   Round round_{1};
   Roster roster_{};
-  Roster newcomers_;
+  Roster invited_;
+  Roster newcomers_{};  // Those of the invited that have shown up.
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
   std::array<Instant, kMaxReplicas> syncing_at_{};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/words.h"
+
 namespace tidelock::server {
 namespace {
 
@@ -47,6 +49,23 @@ bool ClusterStatus::votes(std::uint8_t replica) const {
   const auto& report = replicas.at(replica);
   return leading && report && report->status.voting &&
          report->status.standing.last_normal == replicas[*leading]->status.standing.last_normal;
+}
+
+bool ClusterStatus::replaced(std::uint8_t replica) const {
+  const nopaxos::Standing& own = replicas.at(replica)->status.standing;
+  if (own.trust == nopaxos::Trust::kLost || own.pardoned) return false;
+  const auto newest = highest(
+      replicas, [](auto&) { return true; },
+      [](auto& status) { return status.standing.last_normal; });
+  return replaces(replicas[*newest]->status.standing.generations, replica, own.generation);
+}
+
+nopaxos::Trust ClusterStatus::trust(std::uint8_t replica) const {
+  return replaced(replica) ? nopaxos::Trust::kLost : replicas[replica]->status.standing.trust;
+}
+
+std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
+  return replaced(replica) ? "replaced" : name(trust(replica));
 }
 
 bool ClusterStatus::could_lead(std::uint8_t replica) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "seal/drop.h"
@@ -28,6 +29,11 @@ struct ClusterStatus {
   // Whether it votes, and has executed enough of the log to lead without a pause.
   [[nodiscard]] bool could_lead(std::uint8_t replica) const;
   [[nodiscard]] std::size_t voters() const;
+
+  // Of a replica that answered. It need not know yet that another disk holds its place.
+  [[nodiscard]] bool replaced(std::uint8_t replica) const;
+  [[nodiscard]] nopaxos::Trust trust(std::uint8_t replica) const;  // What it counts as.
+  [[nodiscard]] std::string_view trust_word(std::uint8_t replica) const;
 
   [[nodiscard]] bool silent() const;  // No server answered.
   // There is a leader, a majority votes in its view, and its session's sequencer is active.

@@ -69,12 +69,14 @@ class Diagnosis {
   void explain_lack_of_view(const Indexes& down) {
     nopaxos::TrustCount tally;
     Indexes unverified;
+    Indexes replaced;
     Indexes unheard;
     for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
       if (!status_.replicas[index]) continue;
       const nopaxos::ReplicaStatus& replica = status_.replicas[index]->status;
-      tally.add(replica.standing.trust);
-      if (replica.standing.trust != nopaxos::Trust::kVerified) unverified.push_back(index);
+      tally.add(status_.trust(index));
+      if (status_.trust(index) != nopaxos::Trust::kVerified) unverified.push_back(index);
+      if (status_.replaced(index)) replaced.push_back(index);
       if (unheard.empty() ||
           (!replica.waiting_for.empty() && replica.waiting_for.size() < unheard.size())) {
         unheard = replica.waiting_for;
@@ -85,6 +87,13 @@ class Diagnosis {
                      ? "the replicas are changing view or catching up"
                      : "there is no leader, and an election waits for " + list(kReplica, unheard),
                  "if this lasts, check that the replicas can reach each other, and their disks");
+    }
+    if (!replaced.empty()) {
+      add(fmt::format("the group waits for another disk than the one that answers as {}, which "
+                      "has been replaced or was made by a second `init`",
+                      list(kReplica, replaced)),
+          "run the disk that had the place last; if that one has never voted, stop it and vouch "
+          "for the one before it, which loses nothing");
     }
     const std::string vouching = "see `tidelock vouch --help`, since saved writes may be lost";
     add(fmt::format("{} may have forgotten saved writes, so the group waits for {}",

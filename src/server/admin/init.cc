@@ -9,6 +9,7 @@
 #include "net/entropy.h"
 #include "net/udp_socket.h"
 #include "seal/key_file.h"
+#include "server/admin/operator.h"
 #include "server/charter.h"
 #include "server/member.h"
 #include "storage/storage.h"
@@ -21,6 +22,9 @@ namespace fs = std::filesystem;
 constexpr std::uint16_t kFirstPort = 7400;
 constexpr std::uint16_t kPortsEach = 10;
 constexpr std::uint16_t kLastPort = 7900;
+
+constexpr Duration kTimeToMakeDisks = 24h;
+constexpr Duration kSurveyPatience = 200ms;
 
 bool has_free_ports(const config::Config& config) {
   return std::ranges::all_of(members_of(config), [&](Member member) {
@@ -85,14 +89,27 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   if (holds_data(config.replicas.at(replica))) return false;
   const storage::PosixDisk::Options options = disk_options(config, replica);
   storage::PosixDisk disk(options);
-  storage::format(disk, options.owner, net::system_entropy, snapshot);
+  storage::format(at_home(disk, config, replica), options.owner, net::system_entropy, snapshot);
   return true;
 }
 
-bool holds_data(const config::Replica& replica) {
-  return fs::exists(replica.data) &&
-         std::ranges::any_of(fs::directory_iterator(replica.data),
-                             [](const auto& entry) { return entry.is_regular_file(); });
+void require_unborn(const config::Config& config) {
+  constexpr std::string_view kAdvice =
+      "to replace a disk, start its replica with an empty directory";
+  const auto age =
+      std::chrono::system_clock::now() - seal::read_keyring(config.cluster_key).made_at;
+  if (age > kTimeToMakeDisks) {
+    throw Error(
+        "this cluster's keys are over a day old, so it may have granted leases; {}. A new cluster "
+        "needs new keys",
+        kAdvice);
+  }
+  const ClusterStatus status = Operator(config).survey(kSurveyPatience);
+  for (std::size_t index = 0; index < status.replicas.size(); ++index) {
+    const std::optional<ReplicaReport>& report = status.replicas[index];
+    if (!report || report->status.standing.last_normal == nopaxos::View{}) continue;
+    throw Error("replica {} says that this cluster has begun; {}", index, kAdvice);
+  }
 }
 
 std::vector<unsigned> local_replicas(const config::Config& config) {

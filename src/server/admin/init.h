@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "server/disk_options.h"
+#include "server/home.h"
 
 namespace tidelock::server {
 
@@ -18,7 +19,10 @@ bool create_cluster_key(const config::Config& config);
 bool create_client_key(const config::Config& config);
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {});
 
-[[nodiscard]] bool holds_data(const config::Replica& replica);
+// Throws Error if the cluster may have begun. A whole set of fresh disks would begin it again,
+// under the same keys but with no memory of its tokens.
+void require_unborn(const config::Config& config);
+
 // Those whose addresses are this machine's.
 [[nodiscard]] std::vector<unsigned> local_replicas(const config::Config& config);
 // Throws Error unless they exist, and so does the key that was made for them.

@@ -5,6 +5,7 @@
 #include "net/entropy.h"
 #include "nopaxos/replica/replica.h"
 #include "server/disk_options.h"
+#include "server/home.h"
 #include "server/peer_port.h"
 #include "server/process/change_log.h"
 #include "server/process/departure.h"
@@ -22,7 +23,7 @@ log::Fields describe(const nopaxos::ReplicaStatus& status) {
           {"view", view.number.value},
           {"leader", view.leader},
           {"session", status.session.number.value},
-          {"trust", name(status.standing.trust)}};
+          {"trust", status.standing.replaced ? "replaced" : name(status.standing.trust)}};
 }
 
 class ReplicaServer final : PeerPort::Listener {
@@ -32,7 +33,8 @@ class ReplicaServer final : PeerPort::Listener {
         owner_{setup.charter, setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
         disk_(disk_options(setup.config, owner_.replica)),
-        storage_(disk_, owner_, net::system_entropy, setup.config.layout),
+        storage_(at_home(disk_, setup.config, owner_.replica), owner_, net::system_entropy,
+                 setup.config.layout),
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
                  {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
@@ -92,7 +94,7 @@ class ReplicaServer final : PeerPort::Listener {
     const auto* vouch = std::get_if<Vouch>(&order);
     if (vouch && vouch->incarnation == replica_.status().incarnation) {
       log::warn("disk vouched for by an operator");
-      replica_.vouch();
+      vouch->despite_loss ? replica_.pardon() : replica_.vouch();
     }
     const leases::Census census = machine_.census();
     return ReplicaReport{port_.report(), replica_.status(), census.leases, census.waiters,

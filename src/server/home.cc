@@ -1,0 +1,68 @@
+#include "server/home.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/error.h"
+#include "server/disk_options.h"
+#include "storage/checksum.h"
+#include "storage/inventory.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The home is the name of an empty file, which can be neither torn nor corrupt.
+constexpr std::string_view kHomeFile = "home-";
+
+bool names_a_home(const std::string& file) { return file.starts_with(kHomeFile); }
+
+std::string home_file(const config::Replica& replica) {
+  std::string machine;  // Containers may have none, and then the address must do.
+  std::ifstream("/etc/machine-id") >> machine;
+  return fmt::format("{}{}-machine-{:016x}", kHomeFile, replica.address.text(),
+                     storage::checksum(machine, 0));
+}
+
+void settle(storage::Disk& disk, const config::Replica& replica) {
+  for (const std::string& file : disk.files()) {
+    if (names_a_home(file)) fs::remove(replica.data / file);
+  }
+  disk.write_now({.file = home_file(replica), .sync = storage::Sync::kWholeFile});
+}
+
+}  // namespace
+
+storage::Disk& at_home(storage::Disk& disk, const config::Config& config, std::uint8_t replica) {
+  const config::Replica& place = config.replicas.at(replica);
+  if (fs::exists(place.data / home_file(place))) return disk;
+  if (!take_inventory(disk, disk_options(config, replica).owner).empty()) {
+    throw Error(
+        "{} was made for another address or machine. If it is a copy, start with an empty "
+        "directory; if the disk itself has moved, see `tidelock move-in --help`",
+        disk.name());
+  }
+  settle(disk, place);
+  return disk;
+}
+
+void move_in(const config::Config& config, std::uint8_t replica) {
+  const config::Replica& place = config.replicas.at(replica);
+  if (!holds_data(place)) {
+    throw Error("{} holds no data; just start the replica", place.data.string());
+  }
+  const storage::PosixDisk::Options options = disk_options(config, replica);
+  storage::PosixDisk disk(options);
+  std::ignore = take_inventory(disk, options.owner);  // Which refuses another replica's files.
+  settle(disk, place);
+}
+
+bool holds_data(const config::Replica& replica) {
+  return fs::exists(replica.data) &&
+         std::ranges::any_of(fs::directory_iterator(replica.data), [](const auto& entry) {
+           return entry.is_regular_file() && !names_a_home(entry.path().filename());
+         });
+}
+
+}  // namespace tidelock::server

@@ -1,0 +1,148 @@
+// Data directories that are copied, made again or replaced, beside real servers.
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "processes/running.h"
+#include "seal/key_file.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Disks : public Running {
+ protected:
+  void write_config() { std::ofstream(file) << format(config, file); }
+
+  void hold_printer() { printer = client->acquire("printer", {.ttl = 10min}).wait()->detach(); }
+  bool printer_is_held() { return static_cast<bool>(client->renew(printer).wait()); }
+
+  void stop_replicas() {
+    for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->kill(replica_member(replica));
+  }
+  void start_replicas() {
+    for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->start(replica_member(replica));
+    cluster->await([](const ClusterStatus& status) {
+      return std::ranges::all_of(status.replicas, &std::optional<ReplicaReport>::has_value);
+    });
+  }
+
+  static std::map<std::string, fs::file_time_type> files_in(const config::Path& directory) {
+    std::map<std::string, fs::file_time_type> files;
+    for (const auto& entry : fs::directory_iterator(directory)) {
+      files[entry.path().filename()] = entry.last_write_time();
+    }
+    return files;
+  }
+
+  Handle printer;
+};
+
+TEST_F(Disks, ACopyDoesNotRunBesideItsOriginal) {
+  start();
+  hold_printer();
+  const config::Replica original = config.replicas[4];
+  config.replicas[4] = {original.address.with_port(7420), folder.path() / "copy",
+                        original.marker_directory / "copy"};
+  fs::copy(original.data, config.replicas[4].data);
+  write_config();
+
+  const auto before = files_in(config.replicas[4].data);
+  EXPECT_THAT(tidelock("replica 4"), Exits(2, "made for another address or machine"));
+  EXPECT_EQ(files_in(config.replicas[4].data), before);
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
+  start();
+  hold_printer();
+  EXPECT_THAT(tidelock("move-in 0"), Exits(2, "another process is using"));
+  client.reset();
+  cluster.reset();
+  for (config::Replica& replica : config.replicas) {
+    replica.address = replica.address.with_port(replica.address.port() + 20);
+  }
+  write_config();
+
+  for (int replica = 0; replica < 5; ++replica) {
+    EXPECT_THAT(tidelock(fmt::format("replica {}", replica)), Exits(2, "move-in"));
+    EXPECT_THAT(tidelock(fmt::format("move-in {}", replica)), Exits(0, "may now run"));
+  }
+  start();
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, InitRefusesBesideAGroupThatHasBegun) {
+  start();
+  cluster->wipe(4);
+  EXPECT_THAT(tidelock("init"), Exits(2, "this cluster has begun"));
+  EXPECT_THAT(tidelock("init --replica 4"), Exits(2, "with an empty directory"));
+  EXPECT_FALSE(fs::exists(config.replicas[4].data));
+}
+
+TEST_F(Disks, InitDoesNotBeginAnOldClusterAgain) {
+  start();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->wipe(replica);
+  seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+  keyring.made_at -= 25h;
+  seal::write_key_file(config.cluster_key, seal::to_text(keyring));
+
+  EXPECT_THAT(tidelock("init"), Exits(2, "needs new keys"));
+  EXPECT_FALSE(fs::exists(config.replicas[0].data));
+}
+
+TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
+  start();
+  hold_printer();
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1, 2}) cluster->wipe(replica);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  start_replicas();
+  std::this_thread::sleep_for(1s);
+  EXPECT_THAT(tidelock("status"), Exits(3, "answers as replicas 0, 1, 2"));
+}
+
+// A former disk that is verified, and cannot learn of its successor since no view forms.
+TEST_F(Disks, StatusNamesAReplacedDiskAndVouchTakesItBack) {
+  start();
+  hold_printer();
+  const config::Replica& moved = config.replicas[4];
+  const auto swap_machines = [&] {
+    cluster->kill(replica_member(4));
+    for (const config::Path& here : {moved.data, moved.marker_directory}) {
+      const config::Path there = here.string() + ".other";
+      fs::create_directories(there);
+      fs::rename(here, here.string() + ".swap");
+      fs::rename(there, here);
+      fs::rename(here.string() + ".swap", there);
+    }
+  };
+  swap_machines();
+  cluster->start(replica_member(4));
+  await_health();
+
+  for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
+  swap_machines();
+  fs::remove_all(moved.marker_directory.string() + ".other");
+  start_replicas();
+  EXPECT_THAT(tidelock("status"), Exits(3, "another disk than the one that answers as replica 4"));
+  const auto old_machine = nlohmann::json::parse(tidelock("status --json").output)["replicas"][4];
+  EXPECT_EQ(old_machine["trust"], "replaced");
+
+  const std::string vouch =
+      "vouch 4 --incarnation " + old_machine["incarnation"].get<std::string>();
+  EXPECT_THAT(tidelock(vouch), Exits(1, "ONLY IF that one has never voted"));
+  EXPECT_THAT(tidelock(vouch + " --saved-writes-may-be-lost"), Exits(0, "verified"));
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+}
+
+}  // namespace
+}  // namespace tidelock::server

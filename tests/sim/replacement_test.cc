@@ -1,0 +1,216 @@
+// Two disks for one place in the group. See journal/generations.md.
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+void move_to_other_machine(ReplicaHost& replica) {
+  replica.change_machine();
+  replica.start();
+}
+
+void wipe_and_start(ReplicaHost& one, ReplicaHost& other) {
+  for (ReplicaHost* replica : {&one, &other}) {
+    replica->wipe();
+    replica->start();
+  }
+}
+
+bool forms_a_view(Cluster& cluster) {
+  const View view = cluster.world().invariants.newest_view();
+  cluster.run_for(2s);
+  return cluster.world().invariants.newest_view() != view;
+}
+
+// The leader, and then the returned old machine, install a view that admits the new one. Nobody
+// else hears of that view.
+void return_just_too_late(Cluster& cluster, ReplicaHost& moved) {
+  const View view = cluster.world().invariants.newest_view();
+  Trap& deafness =
+      cluster.trap(carrying<StartView>([=](const StartView& it) { return it.view > view; }));
+  cluster.trap(from(moved) && carrying<SyncReply>([=](const SyncReply& it) {
+                 return it.promised > view && it.normal;
+               }));
+  move_to_other_machine(moved);
+  run_until_sprung(cluster, deafness);
+  move_to_other_machine(moved);
+  deafness.lift();
+  cluster.trap(from(cluster.leader()) && !to(moved));
+  cluster.run_until("it learns of its successor", [&] { return moved.status().standing.replaced; });
+  cluster.run_for(10ms);
+}
+
+void old_machine_does_not_outvote_the_new(bool made_by_init) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& witness = cluster.follower(0);
+  ReplicaHost& moved = cluster.follower(1);
+  moved.change_machine();
+  if (made_by_init) moved.init_again();
+  moved.start();
+  cluster.settle();
+
+  // Only the leader, the witness and the new machine know of Ada. Then the first two fall silent.
+  Trap& ignorance = cluster.trap(touching(cluster.follower(2), cluster.follower(3)));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  leader.pause();
+  witness.pause();
+  cluster.trap(stamp_of("printer"));
+  ignorance.lift();
+
+  // The old machine's marker says that it has forgotten nothing, and with it they would be three.
+  move_to_other_machine(moved);
+  ASSERT_EQ(moved.status().standing.trust, Trust::kVerified);
+  EXPECT_FALSE(forms_a_view(cluster));
+
+  cluster.heal();
+  cluster.settle();
+  EXPECT_GT(cluster.count(Event::kFoundReplaced), 0U);
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Replacement, TheOldMachineDoesNotOutvoteWhatTheNewOneHelpedToSave) {
+  old_machine_does_not_outvote_the_new(/*made_by_init=*/false);
+}
+
+TEST(Replacement, NorDoesItIfTheNewOnesDiskWasMadeByInit) {
+  old_machine_does_not_outvote_the_new(/*made_by_init=*/true);
+}
+
+TEST(Replacement, TheNewMachineWaitsUntilAMajorityKnowsThatTheOldOneIsOut) {
+  Cluster cluster;
+  ReplicaHost& moved = cluster.follower(0);
+  Trap& news = cluster.trap(carrying<StartView>() && !to(moved));
+  const View before = moved.status().standing.last_normal;
+  move_to_other_machine(moved);
+  cluster.run_until("it has the view that admits it",
+                    [&] { return moved.status().standing.last_normal > before; });
+  cluster.run_for(50ms);
+  EXPECT_EQ(moved.status().standing.trust, Trust::kLost);
+
+  news.lift();
+  cluster.settle();
+}
+
+TEST(Replacement, AMachineThatWasNeverSucceededKeepsItsVote) {
+  Cluster cluster;
+  ReplicaHost& moved = cluster.follower(0);
+  Trap& deafness = cluster.trap(to(moved));
+  move_to_other_machine(moved);
+  cluster.run_for(1s);
+  move_to_other_machine(moved);
+  deafness.release();
+
+  cluster.settle();
+  EXPECT_EQ(cluster.count(Event::kFoundReplaced), 0U);
+}
+
+TEST(Replacement, ANewcomerThatHasGoneIsNotAdmittedThoughTheOldMachineIsNotHeardInTime) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& moved = cluster.follower(0);
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  move_to_other_machine(moved);
+  run_until_counted(cluster, Event::kViewRenewed);
+  move_to_other_machine(moved);
+  Trap& muteness = cluster.trap(from(moved));
+  run_until_counted(cluster, Event::kViewStarted);
+  cluster.run_for(20ms);
+
+  // Had the old machine lost its vote, the group would now stop for good.
+  ASSERT_EQ(&cluster.leader(), &leader);
+  wipe_and_start(cluster.follower(1), cluster.follower(2));
+  muteness.lift();
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Replacement, TheServiceDoesNotWaitForANewcomersDisk) {
+  Cluster cluster;
+  ReplicaHost& moved = cluster.follower(0);
+  move_to_other_machine(moved);
+  run_until_counted(cluster, Event::kViewRenewed);
+  moved.slow_disk(1s);
+  const TrueTime began = cluster.world().now();
+  run_until_counted(cluster, Event::kViewStarted);
+  EXPECT_LT(cluster.world().now() - began, Settings().heartbeat_interval);
+
+  cluster.settle();
+  EXPECT_EQ(cluster.count(Event::kViewRenewed), 1U);
+}
+
+TEST(Replacement, AnAdmissionThatNoMajorityLearnedOfCostsTheOldMachineNothing) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& moved = cluster.follower(0);
+  const Generation generation = moved.status().standing.generation;
+  return_just_too_late(cluster, moved);
+  cluster.trap(touching(leader, moved));
+  run_until_deposed(cluster, leader);
+
+  cluster.heal();
+  cluster.settle();
+  EXPECT_EQ(moved.status().standing.generation, generation);
+}
+
+// The group cannot know that the successor never voted. The operator can.
+TEST(Replacement, AnOldMachineWhoseSuccessorNeverVotedCanBeVouchedForAndLosesNothing) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& moved = cluster.follower(0);
+  ReplicaHost& witness = cluster.follower(1);
+  cluster.trap(stamp_of("printer") && !to(leader, moved, witness));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  return_just_too_late(cluster, moved);
+
+  // The replaced disk is now the only one that knows of Ada, and must keep her through a reboot.
+  wipe_and_start(leader, witness);
+  moved.cut_power();
+  cluster.heal();
+  cluster.trap(stamp_of("printer"));
+  EXPECT_FALSE(forms_a_view(cluster));
+
+  moved.pardon();
+  cluster.run_until("it votes again", [&] { return moved.status().voting; });
+  cluster.heal();
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Replacement, IfTheSuccessorHasVotedTheGroupWaitsForItAndThenGoesOn) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& moved = cluster.follower(0);
+  ReplicaHost& witness = cluster.follower(1);
+  move_to_other_machine(moved);
+  cluster.settle();
+  cluster.trap(stamp_of("printer") && !to(leader, moved, witness));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+
+  wipe_and_start(leader, witness);
+  move_to_other_machine(moved);
+  EXPECT_FALSE(forms_a_view(cluster));
+
+  move_to_other_machine(moved);
+  cluster.heal();
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+TEST(Replacement, DisksFromASecondInitDoNotPassForThoseThatTheyReplace) {
+  Cluster cluster;
+  const std::array knowing{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};
+  cluster.trap(stamp_of("printer") && !to(*knowing[0], *knowing[1], *knowing[2]));
+  cluster.await(cluster.add_client().acquire("printer"));
+
+  for (ReplicaHost* replica : knowing) {
+    replica->init_again();
+    replica->start();
+  }
+  EXPECT_FALSE(forms_a_view(cluster));
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/entropy.h"
 #include "base/strong.h"
 #include "nopaxos/entry.h"
 #include "nopaxos/view.h"
@@ -23,7 +24,12 @@ enum class Trust : std::uint8_t {
 // Names the one disk that holds a replica's place. `init` draws the first, and each view that
 // admits a newcomer draws the next: the newcomer may be a new machine, and the old one may still
 // run.
-using Generation = Opaque<struct GenerationTag>;
+struct Generation {
+  std::uint32_t value = 0;  // Short, since every write repeats them all.
+
+  static Generation draw(const Entropy& entropy) { return {static_cast<std::uint32_t>(entropy())}; }
+  friend bool operator==(Generation, Generation) = default;
+};
 using Generations = std::array<Generation, kMaxReplicas>;  // All zero before the first view.
 
 // Whether a view with these generations has given the place to some other disk than `own`.

@@ -69,7 +69,8 @@ void format(Disk& disk, const Owner& owner, const Entropy& entropy, ByteView sna
   }
   disk.set_marker(std::nullopt);
   if (!snapshot.empty()) write_first_snapshot(disk, owner, {entropy()}, snapshot);
-  const nopaxos::Standing fresh{.trust = Trust::kUnproven, .generation = {entropy()}};
+  const nopaxos::Standing fresh{.trust = Trust::kUnproven,
+                                .generation = nopaxos::Generation::draw(entropy)};
   JournalWriter(disk, owner, {}, entropy, {}, {}).open(fresh, {});
 }
 

@@ -126,7 +126,7 @@ void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
     const std::optional<Promiser>& promiser = promisers_[place];
     const bool counted = promiser && confirmed(*promiser);
     if (start_->newcomers[place] != Incarnation{} || (counted && promiser->promise.pardoned)) {
-      start_->generations[place] = {context_.entropy()};
+      start_->generations[place] = Generation::draw(context_.entropy);
     } else if (counted && first_view) {
       start_->generations[place] = promiser->promise.generation;
     }

@@ -52,29 +52,77 @@ TEST(Progress, TwoReplicasThatReachNoSequencerDoNotTakeTurnsToLead) {
   EXPECT_TRUE(serves(cluster));
 }
 
-TEST(Progress, ALaggardWhoseFirstChoiceOfPeerIsDeadDoesNotSlowDown) {
-  Cluster cluster({.settings = {.tick_interval = 1ms, .fetch_window = 8}});
-  ReplicaHost& laggard = cluster.follower(3);
-  laggard.crash();
-  cluster.follower(0).crash();
-  cluster.run_for(2s);
+TEST(Progress, TheLeadGoesStraightToAReplicaThatCanReachASequencer) {
+  Cluster cluster({.settings = {.group = {7}}});
+  const ReplicaHost& able = cluster.follower(2);
+  const std::uint64_t views = cluster.count(Event::kViewStarted);
+  const TrueTime began = cluster.world().now();
+  cluster.trap(touching(cluster.leader(), cluster.follower(0), cluster.follower(1)) &&
+               touching(cluster.sequencer(), cluster.standby()));
 
-  laggard.start();
-  cluster.run_for(1s);
-  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+  EXPECT_TRUE(serves(cluster));
+  EXPECT_EQ(&cluster.leader(), &able);
+  EXPECT_EQ(cluster.count(Event::kViewStarted), views + 1);
+  EXPECT_LT(cluster.world().now() - began, 5 * Settings().failure_timeout);
 }
 
-TEST(Progress, ALaggardGainsOnALoadThatIsFasterThanItsPace) {
-  Cluster cluster(
-      {.settings = {
-           .tick_interval = 200us, .fetch_window = 2, .catch_up_bytes_per_second = 200 << 10}});
-  ReplicaHost& laggard = cluster.follower(3);
-  laggard.crash();
-  cluster.run_for(200ms);
+TEST(Progress, ALeaderPassesOverAStandbyThatCannotHearItsFollowers) {
+  Cluster cluster({.sequencers = 3});
+  const std::uint64_t sessions = cluster.count(Event::kSessionOpened);
+  cluster.trap(to(cluster.standby()) && !from(cluster.leader()));
+  cluster.sequencer().pause();
 
-  laggard.start();
+  EXPECT_TRUE(serves(cluster));
+  EXPECT_EQ(cluster.count(Event::kSessionOpened), sessions + 1);
+}
+
+TEST(Progress, ALeaderKeepsItsOfficeWhenItIsTheLastToHearOfASequencerAfterAnOutage) {
+  Cluster cluster;
+  const View view = cluster.world().invariants.newest_view();
+  const Filter sequencers = touching(cluster.sequencer(), cluster.standby());
+  Trap& for_the_leader = cluster.trap(sequencers && touching(cluster.leader()));
+  Trap& for_all = cluster.trap(sequencers);
   cluster.run_for(1s);
-  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+  for_all.lift();
+  cluster.run_for(Settings().failure_timeout / 2);
+  for_the_leader.lift();
+
+  EXPECT_TRUE(serves(cluster));
+  EXPECT_TRUE(cluster.world().invariants.only_leader_since(view));
+}
+
+TEST(Progress, ACandidateOutwaitsASlowDiskThatNoMajorityCanDoWithout) {
+  Cluster cluster({.settings = {.group = {3}}});
+  const ReplicaHost& candidate = cluster.follower(0);
+  cluster.follower(1).slow_disk(4 * Settings().failure_timeout);
+  const ViewNumber before = cluster.world().invariants.newest_view().number;
+  cluster.leader().crash();
+
+  cluster.run_until("it leads", [&] { return candidate.status().phase == Phase::kLeading; });
+  EXPECT_EQ(candidate.status().standing.promised.number, before.next());
+}
+
+TEST(Progress, ACandidateThatDoubtsTheSequencersClockReplacesItInTheSameView) {
+  Cluster cluster({.settings = {.clock_check_interval = 1s}});
+  SequencerHost& doubted = cluster.sequencer();
+  doubted.clock().set_rate(0.9, cluster.world().now());
+  run_until_sprung(cluster, cluster.trap(from(cluster.leader()) && carrying<StartViewChange>()));
+  cluster.leader().crash();
+  const std::uint64_t views = cluster.count(Event::kViewStarted);
+
+  cluster.run_until("it is replaced", [&] { return &cluster.sequencer() != &doubted; });
+  EXPECT_EQ(cluster.count(Event::kViewStarted), views + 1);
+}
+
+TEST(Progress, AnOrderToReplaceASessionThatDoesNotExistDoesNotLieInWaitForIt) {
+  Cluster cluster;
+  const SessionNumber present = cluster.saved().prefix.session.number;
+  cluster.sequencer().take_over(present.next());
+  cluster.run_for(2s);
+
+  cluster.standby().take_over(present);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.saved().prefix.session.number, present.next());
 }
 
 TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {

@@ -1,0 +1,125 @@
+// Ways in which a replica once caught up too slowly, or never. See journal/bugs-found.md.
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+constexpr std::uint64_t kSlowPace = 200 << 10;
+
+// In simulated time, which is the same on every machine.
+Duration time_to_catch_up(Cluster& cluster, ReplicaHost& laggard) {
+  const TrueTime began = cluster.world().now();
+  laggard.start();
+  cluster.eventually("the laggard catches up", [&] {
+    return laggard.status().voting && lead(cluster.saved().end(), laggard.status().end) < 10;
+  });
+  return cluster.world().now() - began;
+}
+
+void fill_the_snapshot(Cluster& cluster) {
+  ClientHost& ada = cluster.add_client();
+  for (int i = 0; i < 400; ++i) {
+    cluster.await(ada.acquire(fmt::format("job/{}", i), {.ttl = 1h, .value = Bytes(200, 'v')}));
+  }
+}
+
+void change_view(Cluster& cluster) {
+  cluster.leader().hand_over();
+  run_until_counted(cluster, Event::kViewStarted);
+}
+
+TEST(Laggard, DoesNotSlowDownWhenItsFirstChoiceOfPeerIsDead) {
+  Cluster cluster({.settings = {.tick_interval = 1ms, .fetch_window = 8}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.follower(0).crash();
+  cluster.run_for(2s);
+
+  laggard.start();
+  cluster.run_for(1s);
+  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+}
+
+TEST(Laggard, GainsOnALoadThatIsFasterThanItsPace) {
+  Cluster cluster(
+      {.settings = {
+           .tick_interval = 200us, .fetch_window = 2, .catch_up_bytes_per_second = 200 << 10}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(200ms);
+
+  laggard.start();
+  cluster.run_for(1s);
+  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+}
+
+TEST(Laggard, AdoptsALongLogInAFewRoundTripsHoweverSmallItsWindow) {
+  Cluster cluster(
+      {.settings = {.tick_interval = 500us, .fetch_window = 2}, .weather = {.delay = 1ms}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(1s);
+  change_view(cluster);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 200ms);
+}
+
+TEST(Laggard, AdoptsALogFasterThanItGrew) {
+  Cluster cluster({.settings = {.tick_interval = 200us, .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(1s);
+  change_view(cluster);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
+}
+
+TEST(Laggard, KeepsToThePeerThatAnswers) {
+  Cluster cluster({.settings = {.tick_interval = 1ms, .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.follower(0).crash();
+  cluster.run_for(3s);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
+}
+
+TEST(Laggard, DoesNotAskTheSequencerForWhatItCannotHaveKept) {
+  Cluster cluster({.settings = {.repair_window_slots = 8, .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(400 * Settings().tick_interval);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
+}
+
+TEST(Laggard, SoonPassesOverDonorsThatDoNotAnswer) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 4096, .log_tail_bytes = 0}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+  cluster.trap(to(laggard) && from(cluster.follower(0), cluster.follower(1), cluster.follower(2)));
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 4 * Settings().failure_timeout);
+}
+
+TEST(Laggard, GetsASnapshotFromAfarBeforeItIsOutOfDate) {
+  Cluster cluster({.settings = {.tick_interval = 500us,
+                                .repair_window_slots = 8,
+                                .fetch_window = 2,
+                                .max_buffered_bytes = 8 << 10,
+                                .snapshot_after_bytes = 4096,
+                                .log_tail_bytes = 0},
+                   .weather = {.delay = 2ms}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+
+  time_to_catch_up(cluster, laggard);
+  EXPECT_LE(laggard.status().events[Event::kSnapshotFetched], 3);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

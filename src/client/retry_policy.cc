@@ -54,23 +54,26 @@ void RetryPolicy::record(Duration latency, Duration first_delay) {
   // delay could only shrink.
   samples_[recorded_++ % kWindow] = std::min(latency, first_delay * kMaxGrowth);
 
-  std::array copy = samples_;
-  const std::span window = std::span(copy).first(std::min(recorded_, kWindow));
-  const auto middle = window.begin() + std::ssize(window) / 2;
-  std::ranges::nth_element(window, middle, std::greater{});
-  const Duration median = *middle;
-
-  Duration highest = median;
-  Duration second = median;
-  for (const Duration sample : std::span(window.begin(), middle)) {
+  const std::span window = std::span(samples_).first(std::min(recorded_, kWindow));
+  Sample highest{};
+  Sample second{};
+  for (const Sample sample : window) {
     second = std::max(second, std::min(highest, sample));
     highest = std::max(highest, sample);
   }
   // Even the highest of a few samples is often exceeded, so it gets a margin.
-  const Duration aim =
-      window.size() < kWindow / 2 ? highest + highest / std::ssize(window) : second;
-  first_delay_ =
-      std::clamp(std::min(aim, median * kMaxTimesMedian), kMinFirstDelay, kMaxFirstDelay);
+  Duration aim =
+      window.size() < kWindow / 2 ? highest + highest / std::ssize(window) : Duration(second);
+
+  // Counting is far cheaper than finding the median, which seldom matters.
+  const auto allows_aim = [aim](Duration sample) { return sample * kMaxTimesMedian >= aim; };
+  if (std::ranges::count_if(window, allows_aim) <= std::ssize(window) / 2) {
+    std::array copy = samples_;
+    const auto middle = copy.begin() + std::ssize(window) / 2;
+    std::nth_element(copy.begin(), middle, copy.begin() + std::ssize(window), std::greater{});
+    aim = Duration(*middle) * kMaxTimesMedian;
+  }
+  first_delay_ = std::clamp(aim, kMinFirstDelay, kMaxFirstDelay);
 }
 
 }  // namespace tidelock::client

@@ -24,7 +24,6 @@ Crowd::Crowd() : alarms_(net::now(), kExpectedAlarms) {}
 
 Household& Crowd::add(const Script& script, std::uint32_t members) {
   Household& household = households_.emplace_back(script, households_.size(), members);
-  if (auto* ring = RivalRing::get()) return ring->watch(household.endpoint.socket().fd(), household.index), household;
   poller_.watch(household.endpoint.socket().fd(), household.index);
   return household;
 }
@@ -81,7 +80,7 @@ void Crowd::on_alarm(const Alarm& alarm, Instant now) {
   prefetch(household);
   revive(household);
   // A late worker must not retry what has been answered meanwhile, and so make itself later still.
-  if (!RivalRing::get() && net::now() > all_read_at_ + kFreshFor) household.endpoint.receive(inbox_);
+  if (net::now() > all_read_at_ + kFreshFor) household.endpoint.receive(inbox_);
   advance(household);
 }
 
@@ -91,8 +90,7 @@ void Crowd::on_readable(Household& household) {
     return poller_.forget(household.endpoint.socket().fd());
   }
   revive(household);
-  static net::Inbox* const one = std::getenv("ALT_ONE") ? new net::Inbox(1) : nullptr;
-  household.endpoint.receive(one ? *one : inbox_);
+  household.endpoint.receive(inbox_);
   attend(household);
 }
 
@@ -108,15 +106,6 @@ void Crowd::turn(Instant limit) {
   advance_stirred();
   limit = std::min(limit, net::now() + kLongestWait);
   const Instant until = std::min(limit, alarms_.quiet_until(limit));
-  if (auto* ring = RivalRing::get()) {
-    ring->turn(until, [&](std::uint32_t next) __attribute__((always_inline)) { prefetch(households_[next]); },
-               [&](std::uint32_t index, const net::Address& from, ByteView bytes) {
-                 households_[index].endpoint.receive({from, bytes});
-                 attend(households_[index]);
-               });
-    const Instant polled = net::now();
-    return alarms_.fire(polled, [&](const Alarm& alarm) { on_alarm(alarm, polled); });
-  }
   const std::span<const net::Ready> ready = poller_.wait_until(until);
   const Instant polled = net::now();
   if (ready.size() < net::Poller::kMaxReady) all_read_at_ = polled;

@@ -15,18 +15,17 @@ Endpoint::Endpoint(Surroundings& around)
               around.key, *this, std::ref(around.entropy), &recorder_) {}
 
 void Endpoint::receive(net::Inbox& inbox) {
-  for (const net::Datagram& datagram : inbox.receive(socket_)) receive(datagram);
-}
-
-void Endpoint::receive(const net::Datagram& datagram) {
   const auto& sequencers = around_.config.sequencers;
-  const auto from = std::ranges::find(sequencers, datagram.peer, &config::Sequencer::client_address);
-  if (from != sequencers.end()) sealed_.receive(from - sequencers.begin(), datagram.bytes, net::now());
+  for (const net::Datagram& datagram : inbox.receive(socket_)) {
+    const auto from =
+        std::ranges::find(sequencers, datagram.peer, &config::Sequencer::client_address);
+    if (from == sequencers.end()) continue;
+    sealed_.receive(from - sequencers.begin(), datagram.bytes, net::now());
+  }
 }
 
 void Endpoint::send(client::SequencerIndex to, ByteView datagram) {
   ++around_.datagrams_sent;
-  if (auto* ring = RivalRing::get()) return ring->send(socket_.fd(), around_.config.sequencers[to].client_address, datagram);
   socket_.send(around_.config.sequencers[to].client_address, datagram);
 }
 

@@ -2,7 +2,6 @@
 
 #include "bench/load/ledger.h"
 #include "bench/load/recorder.h"
-#include "bench/load/rival_ring.h"
 #include "bench/plan/draws.h"
 #include "client/sealed_connection.h"
 #include "config/config.h"
@@ -29,7 +28,6 @@ class Endpoint final : private client::Link {
   explicit Endpoint(Surroundings& around);
 
   void receive(net::Inbox& inbox);
-  void receive(const net::Datagram& datagram);
   Instant advance(Instant now) { return sealed_.advance(now); }
 
   [[nodiscard]] client::Connection& connection() { return sealed_.connection(); }

@@ -90,7 +90,8 @@ void Crowd::on_readable(Household& household) {
     return poller_.forget(household.endpoint.socket().fd());
   }
   revive(household);
-  household.endpoint.receive(inbox_);
+  // The poller will report a socket again if more is waiting.
+  household.endpoint.receive(household.actors.size() == 1 ? inbox_of_one_ : inbox_);
   attend(household);
 }
 

@@ -66,7 +66,8 @@ class Crowd {
   TimingWheel<Alarm> alarms_;
   net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   net::Inbox inbox_;
-  Instant all_read_at_;  // What had arrived by then has been read.
+  net::Inbox inbox_of_one_{1};  // Spares a lone client the look for a second datagram.
+  Instant all_read_at_;         // What had arrived by then has been read.
 };
 
 }  // namespace tidelock::bench

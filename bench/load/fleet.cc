@@ -21,7 +21,7 @@ namespace {
 // Leaves a worker room for retries; see journal/load-generator.md.
 constexpr double kRatePerWorker = 25'000;
 constexpr double kSocketsPerWorker = 4000;  // For a quick setup. It can hold more.
-constexpr double kShareOfCores = 0.625;     // The servers need the rest.
+constexpr double kShareOfCores = 0.5;       // The servers need the rest.
 constexpr std::size_t kBaseHeap = 24 << 20;
 constexpr std::size_t kHeapPerClient = 6 << 10;
 constexpr double kHeapPerWaitingOperation = 1000;

@@ -7,4 +7,4 @@ add_library(tidelock_bench STATIC ${sources})
 target_include_directories(tidelock_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(tidelock_bench
   PUBLIC tidelock_client tidelock_server absl::flat_hash_map
-  PRIVATE nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+  PRIVATE absl::strings nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)

@@ -54,28 +54,45 @@ bool was_asked_for(const Story& story, const Operation& sighting) {
   return tenure ? explains(tenure->grant) : std::ranges::any_of(story.doubtful, explains);
 }
 
-// Acquiring is not re-entrant, so a client's own lease or place can be what stands in its way.
-bool may_have_a_claim(const Story& story, const Operation& refused) {
-  const auto is_own = [&](const Operation* acquire) {
-    return acquire->client == refused.client && acquire->sent <= refused.answered;
-  };
-  return std::ranges::any_of(story.doubtful, is_own) ||
-         std::ranges::any_of(story.waiters,
-                             [&](const Waiter& waiter) {
-                               return is_own(waiter.request) &&
-                                      !story.clocks.before(waiter.gone, refused.sent);
-                             }) ||
-         std::ranges::any_of(story.tenures, [&](const Tenure& tenure) {
-           return is_own(tenure.grant) && !story.clocks.before(tenure.gone.time, refused.sent);
-         });
-}
+// When each client may have held or awaited the name.
+class Claims {
+ public:
+  explicit Claims(const Story& story) : clocks_(story.clocks) {
+    if (std::ranges::count(story.operations, Outcome::kBusy, &Operation::outcome) == 0) return;
+    const auto add = [&](const Operation& acquire, Instant gone) {
+      claims_.push_back({acquire.client, acquire.sent, gone});
+    };
+    for (const Operation* acquire : story.doubtful) add(*acquire, kNever);
+    for (const Waiter& waiter : story.waiters) add(*waiter.request, waiter.gone);
+    for (const Tenure& tenure : story.tenures) add(*tenure.grant, tenure.gone.time);
+    std::ranges::sort(claims_, {}, &Claim::client);
+  }
 
-bool has_grounds(const Story& story, const Operation& refused) {
+  // Acquiring is not re-entrant, so a client's own lease or place can be what stands in its way.
+  [[nodiscard]] bool may_explain(const Operation& refused) const {
+    const auto own = std::ranges::equal_range(claims_, refused.client, {}, &Claim::client);
+    return std::ranges::any_of(own, [&](const Claim& claim) {
+      return claim.sent <= refused.answered && !clocks_.before(claim.gone, refused.sent);
+    });
+  }
+
+ private:
+  struct Claim {
+    std::uint32_t client;
+    Instant sent;
+    Instant gone;
+  };
+
+  Clocks clocks_;
+  std::vector<Claim> claims_;
+};
+
+bool has_grounds(const Claims& claims, const Operation& refused) {
   const Sighting& seen = refused.seen;
   if (refused.kind == Kind::kAcquireAll && !refused.saw_the_name()) return true;  // Not this name.
   if (!refused.saw_the_name()) return false;
   const bool taken = seen.waiters > 0 || seen.holders >= std::min(seen.limit, refused.limit);
-  return (taken && refused.wait == 0ms) || may_have_a_claim(story, refused);
+  return (taken && refused.wait == 0ms) || claims.may_explain(refused);
 }
 
 // The oldest holder has been held against each lease already; see Story. Of the others an answer
@@ -102,8 +119,9 @@ void check_holder_counts(const Story& story, Findings& findings) {
 void check_sightings(const Story& story, Findings& findings) {
   const Intervals holders = possible_holders(story);
   const Intervals waiters = possible_waiters(story);
+  const Claims claims(story);
   for (const Operation* each : story.operations) {
-    if (each->outcome == Outcome::kBusy && !has_grounds(story, *each)) {
+    if (each->outcome == Outcome::kBusy && !has_grounds(claims, *each)) {
       findings.add({Breach::kGroundlessRefusal, each});
     }
     if (!each->saw_the_name()) continue;

@@ -1,9 +1,11 @@
 #include "bench/load/memory.h"
 
+#include <fmt/core.h>
 #include <malloc.h>
 #include <sys/mman.h>
 
 #include <cstdlib>
+#include <fstream>
 
 #include "net/descriptor.h"
 
@@ -27,6 +29,15 @@ void warm_heap(std::size_t bytes) {
   ::madvise(block, bytes, MADV_HUGEPAGE);
   touch_pages(static_cast<std::byte*>(block), bytes);
   std::free(block);
+}
+
+std::uint64_t memory_of(pid_t pid, std::string_view label) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  std::uint64_t kib = 0;
+  for (std::string word; status >> word;) {
+    if (word == label) status >> kib;
+  }
+  return kib * 1024;
 }
 
 SharedMemory::SharedMemory(std::size_t bytes) : bytes_(bytes) {

@@ -2,13 +2,21 @@
 // each would miss the address cache as well, which is why its heap is in huge ones.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <string_view>
 
 namespace tidelock::bench {
 
 // Gives the allocator this much memory that has been touched already, and has it keep that.
 void warm_heap(std::size_t bytes);
+
+// In bytes, from the line of /proc/PID/status that begins with `label`. Zero if the process is
+// gone.
+[[nodiscard]] std::uint64_t memory_of(pid_t pid, std::string_view label);
 
 // Starts to fetch all of `object`, so that its cache misses overlap instead of coming one by one.
 // GCC drops a call to a function that only prefetches.

@@ -125,8 +125,16 @@ LoadFigures measure_load(const Recording& recording, Duration length,
   }
   figures.latency = latencies.quantiles();
   figures.lateness = lateness.quantiles();
+  if (figures.latency.count == 0) return figures;
   figures.longest_stall = stalls.longest(figures.completed == figures.latency.count ? end : ended);
   return figures;
+}
+
+std::int64_t growth_of(const Tenths& tenths) {
+  const auto peak_from = [&](std::size_t first) {
+    return static_cast<std::int64_t>(std::ranges::max(std::span(tenths).subspan(first, 3)));
+  };
+  return peak_from(7) - peak_from(4);
 }
 
 Duration recovery_from(const Strike& strike, std::span<const Strike> all,

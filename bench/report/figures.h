@@ -1,6 +1,7 @@
 // The numbers of a run, as bench/workloads/README.md defines them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -36,6 +37,12 @@ struct Strike {
   bool caught_up = true;             // If not, `catch_up` runs until the run ended.
 };
 
+// The most bytes that one replica took up in each tenth of the measured time.
+using Tenths = std::array<std::uint64_t, 10>;
+// How far the peak of the last three tenths is above that of the three before them.
+// The first four are left for leases, logs and snapshots to build up.
+[[nodiscard]] std::int64_t growth_of(const Tenths& tenths);
+
 // What only the owner of the cluster can see, over the measured time.
 struct ServerFigures {
   std::vector<Strike> strikes;
@@ -43,9 +50,12 @@ struct ServerFigures {
   std::uint64_t noops = 0;
   std::uint64_t views = 0;
   std::uint64_t dropped = 0;  // Datagrams that were forged, malformed or replayed.
-  Duration cpu{};
+  Duration cpu{};             // Of the sequencers and replicas.
+  Duration controller_cpu{};
   std::uint64_t peak_rss = 0;  // These two are in bytes, and of the whole run.
   std::uint64_t peak_disk = 0;
+  std::vector<Tenths> rss;  // For each replica.
+  std::vector<Tenths> disk;
 };
 
 struct LoadFigures {

@@ -10,11 +10,14 @@
 #include <numeric>
 
 #include "bench/history/json_lines.h"
+#include "bench/report/timeline_svg.h"
 
 namespace tidelock::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr Duration kLongRun = 1min;  // Then it is worth asking whether the footprint stays flat.
 
 double rounded(double value) { return std::round(value * 1000) / 1000; }
 double in_ms(Duration time) { return rounded(in_seconds(time) * 1e3); }
@@ -95,6 +98,17 @@ void add_faults(const Report& report, Json& out) {
   out["catch_up_s"] = report.servers ? Json(rounded(in_seconds(worst_catch_up))) : Json();
 }
 
+void add_footprint(const std::string& what, const std::vector<Tenths>& replicas, Json& out) {
+  constexpr std::int64_t kMebibyte = 1 << 20;
+  std::vector<std::int64_t> growths;
+  for (Tenths tenths : replicas) {
+    growths.push_back(growth_of(tenths) / kMebibyte);
+    for (std::uint64_t& bytes : tenths) bytes /= kMebibyte;
+    out[what + "_mb_by_tenth"].push_back(tenths);
+  }
+  out[what + "_growth_mb"] = std::ranges::max(growths);
+}
+
 void add_servers(const Report& report, Json& out) {
   const ServerFigures servers = report.servers.value_or(ServerFigures{});
   const double seconds = in_seconds(report.plan.workload.length);
@@ -104,10 +118,15 @@ void add_servers(const Report& report, Json& out) {
       {"noops", servers.noops},
       {"view_changes", servers.views},
       {"server_cpu_us_per_op", per(in_seconds(servers.cpu) * 1e6, report.load.completed)},
+      {"cluster_cpu_percent",
+       rounded(100 * in_seconds(servers.cpu + servers.controller_cpu) / seconds)},
       {"peak_rss_mb", in_mb(servers.peak_rss)},
       {"peak_disk_mb", in_mb(servers.peak_disk)}};
   out["own_cluster"] = report.servers.has_value();
   for (const auto& each : figures.items()) out[each.key()] = report.servers ? each.value() : Json();
+  if (report.plan.workload.length < kLongRun || !report.servers) return;
+  add_footprint("rss", servers.rss, out);
+  add_footprint("disk", servers.disk, out);
 }
 
 void add_generator(const Report& report, Json& out) {
@@ -141,6 +160,20 @@ std::string fill(std::string text, const Json& values) {
                                                         : value.dump();
     text.replace(open, length, shown);
     open += shown.size();
+  }
+  return text;
+}
+
+std::string describe_footprint(const Json& values) {
+  std::string text;
+  for (const auto& [title, key] : {std::pair{"memory", "rss"}, {"disk", "disk"}}) {
+    text += fmt::format(
+        "{:12}most MiB in each tenth of the run; the last three are at most {:+} on the three "
+        "before\n",
+        title, values.at(fmt::format("{}_growth_mb", key)).get<int>());
+    for (int replica = 0; const Json& row : values.at(fmt::format("{}_mb_by_tenth", key))) {
+      text += fmt::format("  replica {} {:5}\n", replica++, fmt::join(row.get<Tenths>(), ""));
+    }
   }
   return text;
 }
@@ -199,10 +232,12 @@ std::string Report::summary() const {
   if (servers) {
     text += fill(
         "protocol    {gaps_per_second} gaps a second, {noops} no-ops, {view_changes} view changes\n"
-        "servers     {server_cpu_us_per_op} us of CPU an operation; at most {peak_rss_mb} MiB of "
-        "memory and {peak_disk_mb} MiB of disk\n",
+        "servers     {server_cpu_us_per_op} us of CPU an operation, {cluster_cpu_percent}% of a "
+        "core in all; "
+        "at most {peak_rss_mb} MiB of memory and {peak_disk_mb} MiB of disk\n",
         values);
   }
+  if (values.contains("rss_growth_mb")) text += describe_footprint(values);
   if (servers && plan.workload.junk_per_second > 0) {
     text +=
         fill("junk        {dropped_per_second} datagrams a second dropped and counted\n", values);
@@ -223,7 +258,7 @@ std::string Report::summary() const {
 }
 
 std::string Report::timeline_csv() const {
-  std::string text = "at_s,offered,completed,p50_us,p99_us,max_us,faults\n";
+  std::string text = fmt::format("{}\n", kTimelineHeader);
   for (std::int64_t i = 0; const Window& window : load.timeline) {
     std::vector<std::string> faults;
     for (const Strike& strike : strikes) {

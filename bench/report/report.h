@@ -16,7 +16,6 @@ struct Report {
 
   [[nodiscard]] std::string summary() const;  // For a person.
   [[nodiscard]] std::string json() const;     // One line.
-  [[nodiscard]] std::string timeline_svg() const;
   [[nodiscard]] std::string timeline_csv() const;
 
   [[nodiscard]] Duration recovery(const Strike& strike) const {

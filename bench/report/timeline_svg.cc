@@ -1,12 +1,18 @@
-// Draws throughput above latency, over the measured time, with the faults shaded in both.
+#include "bench/report/timeline_svg.h"
+
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <map>
 
-#include "bench/report/report.h"
+#include "base/error.h"
+#include "bench/report/figures.h"
 
 namespace tidelock::bench {
 namespace {
@@ -21,6 +27,50 @@ constexpr std::string_view kBlue = "#1f6fb5";
 constexpr std::string_view kOrange = "#d9730d";
 constexpr std::string_view kRed = "#c62828";
 
+struct Row {
+  double at_s = 0;
+  double offered = 0;  // These two are in a Window.
+  double completed = 0;
+  double p50_us = 0;
+  double p99_us = 0;
+  double max_us = 0;
+};
+
+struct Mark {
+  std::string label;
+  double from_s = 0;
+  std::optional<double> to_s;
+};
+
+struct Timeline {
+  std::vector<Row> rows;
+  std::vector<Mark> marks;
+
+  void add(const std::string& line) {
+    const std::vector<std::string> cells = absl::StrSplit(line, absl::MaxSplits(',', 6));
+    Row row;
+    const std::array numbers{&row.at_s,   &row.offered, &row.completed,
+                             &row.p50_us, &row.p99_us,  &row.max_us};
+    bool good = cells.size() == numbers.size() + 1;
+    for (std::size_t i = 0; good && i < numbers.size(); ++i) {
+      good = absl::SimpleAtod(cells[i], numbers[i]) && *numbers[i] >= 0 && *numbers[i] < 1e15;
+    }
+    if (!good || (!rows.empty() && row.at_s <= rows.back().at_s)) {
+      throw Error("\"{}\" is not a row of {}, later than the one before", line, kTimelineHeader);
+    }
+    rows.push_back(row);
+    for (absl::string_view event : absl::StrSplit(cells.back(), "; ", absl::SkipEmpty())) {
+      if (!absl::ConsumePrefix(&event, "undo ")) {
+        marks.push_back({std::string(event), row.at_s});
+        continue;
+      }
+      const auto undone = std::ranges::find_if(
+          marks, [&](const Mark& mark) { return mark.label == event && !mark.to_s; });
+      if (undone != marks.end()) undone->to_s = row.at_s;
+    }
+  }
+};
+
 // The 1, 2 or 5 times a power of ten that divides `span` into at most `parts`.
 double round_step(double span, double parts) {
   const double power = std::pow(10, std::floor(std::log10(span / parts)));
@@ -30,21 +80,18 @@ double round_step(double span, double parts) {
   return 10 * power;
 }
 
-double per_second(std::uint64_t count) {
-  return static_cast<double>(count) / in_seconds(Window::kLength);
-}
-
-// Decades above 100 us.
-double decades(Duration latency) { return std::log10(std::max(in_seconds(latency) / 1e-4, 1.0)); }
+double per_second(double count) { return count / in_seconds(Window::kLength); }
+double decades_above_100us(double micros) { return std::log10(std::max(micros / 100, 1.0)); }
 
 class Picture {
  public:
-  explicit Picture(const Report& report) : report_(report) {}
+  explicit Picture(Timeline timeline)
+      : rows_(std::move(timeline.rows)),
+        marks_(std::move(timeline.marks)),
+        seconds_(rows_.back().at_s + in_seconds(Window::kLength)) {}
 
-  std::string draw() {
-    text(kLeft, 22,
-         fmt::format("{}, seed {}", report_.plan.workload.name, report_.plan.recipe.seed), "black",
-         "start");
+  std::string draw(std::string_view title) {
+    text(kLeft, 22, title, "black", "start");
     faults();
     throughput();
     latency();
@@ -56,15 +103,12 @@ class Picture {
   }
 
  private:
-  [[nodiscard]] double x_of(Duration time) const {
-    return std::lerp(kLeft, kRight,
-                     std::min(in_seconds(time) / in_seconds(report_.plan.workload.length), 1.0));
-  }
+  [[nodiscard]] double x_of(double at_s) const { return std::lerp(kLeft, kRight, at_s / seconds_); }
 
   void text(double x, double y, std::string_view words, std::string_view colour,
             std::string_view anchor) {
     body_ += fmt::format(
-        "<text x='{:.1f}' y='{:.1f}' fill='{}' text-anchor='{}'>{}</text>\n", x, y, colour, anchor,
+        "<text x='{:.0f}' y='{:.0f}' fill='{}' text-anchor='{}'>{}</text>\n", x, y, colour, anchor,
         absl::StrReplaceAll({words.data(), words.size()}, {{"&", "&amp;"}, {"<", "&lt;"}}));
   }
 
@@ -73,14 +117,22 @@ class Picture {
     text(kLeft - 6, y + 4, label, "#555", "end");
   }
 
-  // A window for which `y_of` gives nothing is left out.
+  // Of the rows that share a column of dots, it keeps the highest and the lowest. A row for which
+  // `y_of` gives nothing is left out.
   void curve(std::string_view colour,
-             const std::function<std::optional<double>(const Window&)>& y_of) {
-    body_ += fmt::format("<polyline fill='none' stroke='{}' stroke-width='1.5' points='", colour);
-    Duration middle = Window::kLength / 2;
-    for (const Window& window : report_.load.timeline) {
-      if (const auto y = y_of(window)) body_ += fmt::format("{:.1f},{:.1f} ", x_of(middle), *y);
-      middle += Window::kLength;
+             const std::function<std::optional<double>(const Row&)>& y_of) {
+    std::map<long, std::vector<long>> columns;
+    for (const Row& row : rows_) {
+      const double x = x_of(row.at_s + in_seconds(Window::kLength) / 2);
+      if (const auto y = y_of(row)) columns[std::lround(x)].push_back(std::lround(*y));
+    }
+    body_ += fmt::format(
+        "<polyline fill='none' stroke='{}' stroke-width='1.5' stroke-linejoin='round' points='",
+        colour);
+    for (const auto& [x, ys] : columns) {
+      const auto [least, most] = std::ranges::minmax_element(ys);
+      body_ += fmt::format("{},{} ", x, *std::min(least, most));
+      if (*least != *most) body_ += fmt::format("{},{} ", x, *std::max(least, most));
     }
     body_ += "'/>\n";
   }
@@ -94,8 +146,8 @@ class Picture {
 
   void throughput() {
     double most = 10;
-    for (const Window& window : report_.load.timeline) {
-      most = std::max({most, per_second(window.latency.count), per_second(window.completions)});
+    for (const Row& row : rows_) {
+      most = std::max({most, per_second(row.offered), per_second(row.completed)});
     }
     const double step = round_step(most, 5);
     const int steps = static_cast<int>(std::ceil(most / step));
@@ -104,56 +156,64 @@ class Picture {
     };
     for (int i = 0; i <= steps; ++i) grid_line(y_of(i * step), fmt::format("{:.0f}", i * step));
     heading(kThroughputBase, "operations a second", "offered", kGrey, "completed");
-    curve(kGrey, [&](const Window& window) { return y_of(per_second(window.latency.count)); });
-    curve(kBlue, [&](const Window& window) { return y_of(per_second(window.completions)); });
+    curve(kGrey, [&](const Row& row) { return y_of(per_second(row.offered)); });
+    curve(kBlue, [&](const Row& row) { return y_of(per_second(row.completed)); });
   }
 
   void latency() {
     int top = 2;
-    for (const Window& window : report_.load.timeline) {
-      top = std::max(top, static_cast<int>(std::ceil(decades(window.latency.p99))));
+    for (const Row& row : rows_) {
+      top = std::max(top, static_cast<int>(std::ceil(decades_above_100us(row.p99_us))));
     }
     const auto y_of = [&](double height) { return kLatencyBase - kPanelHeight * height / top; };
     for (int i = 0; i <= top; ++i) grid_line(y_of(i), fmt::format("{:g} ms", std::pow(10, i - 1)));
     heading(kLatencyBase, "latency, by when the operation was due", "p99", kOrange, "p50");
     for (const auto& [colour, quantile] :
-         {std::pair{kOrange, &Quantiles::p99}, {kBlue, &Quantiles::p50}}) {
-      curve(colour, [&, quantile = quantile](const Window& window) {
-        const double y = y_of(decades(window.latency.*quantile));
-        return window.latency.count > 0 ? std::optional(y) : std::nullopt;
+         {std::pair{kOrange, &Row::p99_us}, {kBlue, &Row::p50_us}}) {
+      curve(colour, [&, quantile = quantile](const Row& row) {
+        const double y = y_of(decades_above_100us(row.*quantile));
+        return row.offered > 0 ? std::optional(y) : std::nullopt;
       });
     }
   }
 
   void faults() {
-    for (int row = 0; const Strike& strike : report_.strikes) {
-      const double from = x_of(strike.at);
-      const double to = x_of(strike.undone.value_or(report_.plan.workload.length));
+    for (int row = 0; const Mark& mark : marks_) {
+      const double from = x_of(mark.from_s);
+      const double to = x_of(mark.to_s.value_or(seconds_));
       for (const double base : {kThroughputBase, kLatencyBase}) {
         body_ += fmt::format(
             "<path d='M{0:.1f} {1}v-{2}H{3:.1f}v{2}z' fill='{4}' opacity='0.08'/>"
             "<path d='M{0:.1f} {1}v-{2}' stroke='{4}' stroke-dasharray='3 3'/>\n",
             from, base, kPanelHeight, to, kRed);
       }
-      text(from, row++ % 2 == 0 ? 54 : 40, strike.label, kRed, "middle");
+      text(from, row++ % 2 == 0 ? 54 : 40, mark.label, kRed, "middle");
     }
   }
 
   void time_axis() {
-    const Duration length = report_.plan.workload.length;
-    const Duration step = from_seconds(round_step(in_seconds(length), 12));
-    for (Duration time{}; time <= length; time += step) {
-      text(x_of(time), kLatencyBase + 18, fmt::format("{:g} s", in_seconds(time)), "#555",
-           "middle");
+    const double step = round_step(seconds_, 12);
+    for (int i = 0; i * step < seconds_ + step / 100; ++i) {
+      text(x_of(i * step), kLatencyBase + 18, fmt::format("{:g} s", i * step), "#555", "middle");
     }
   }
 
-  const Report& report_;
+  std::vector<Row> rows_;
+  std::vector<Mark> marks_;
+  double seconds_;
   std::string body_;
 };
 
 }  // namespace
 
-std::string Report::timeline_svg() const { return Picture(*this).draw(); }
+std::string timeline_svg(const std::string& csv, std::string_view title) {
+  const std::vector<std::string> lines = absl::StrSplit(csv, '\n', absl::SkipEmpty());
+  if (lines.size() < 2 || lines.front() != kTimelineHeader) {
+    throw Error("a timeline is the line {}, and then its rows", kTimelineHeader);
+  }
+  Timeline timeline;
+  for (const std::string& line : std::span(lines).subspan(1)) timeline.add(line);
+  return Picture(std::move(timeline)).draw(title);
+}
 
 }  // namespace tidelock::bench

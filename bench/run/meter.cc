@@ -1,12 +1,12 @@
 #include "bench/run/meter.h"
 
-#include <fmt/core.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <ctime>
 #include <filesystem>
-#include <fstream>
+
+#include "bench/load/memory.h"
 
 namespace tidelock::bench {
 namespace {
@@ -19,15 +19,6 @@ std::optional<Duration> cpu_of(pid_t pid) {
   timespec time{};
   if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
   return 1s * time.tv_sec + 1ns * time.tv_nsec;
-}
-
-std::uint64_t peak_rss_of(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  std::uint64_t kib = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") status >> kib;
-  }
-  return kib * 1024;
 }
 
 // Files come and go while this looks.
@@ -60,20 +51,33 @@ void Meter::read(const server::ClusterStatus& status, bool measured) {
       if (measured) figures_.dropped += process->drops.total() - before;
     }
     const pid_t pid = cluster_.pid(member);
-    if (pid == 0 || member.role == Member::Role::kController) continue;
+    if (pid == 0) continue;
     if (const auto cpu = cpu_of(pid)) {
       const Duration before = std::exchange(cpu_[pid], *cpu);
-      if (measured) figures_.cpu += std::max(*cpu - before, 0ns);
+      Duration& sum =
+          member.role == Member::Role::kController ? figures_.controller_cpu : figures_.cpu;
+      if (measured) sum += std::max(*cpu - before, 0ns);
     }
     if (member.role == Member::Role::kReplica) {
-      figures_.peak_rss = std::max(figures_.peak_rss, peak_rss_of(pid));
+      figures_.peak_rss = std::max(figures_.peak_rss, memory_of(pid, "VmHWM:"));
     }
   }
 }
 
-void Meter::weigh_disks() {
-  for (const config::Replica& replica : cluster_.config().replicas) {
-    figures_.peak_disk = std::max(figures_.peak_disk, space_under(replica.data));
+void Meter::weigh_replicas(double progress) {
+  const auto& replicas = cluster_.config().replicas;
+  figures_.rss.resize(replicas.size());
+  figures_.disk.resize(replicas.size());
+  for (std::size_t i = 0; i < replicas.size(); ++i) {
+    const std::uint64_t disk = space_under(replicas[i].data);
+    figures_.peak_disk = std::max(figures_.peak_disk, disk);
+    if (progress < 0 || progress >= 1) continue;
+    const auto raise = [&](Tenths& tenths, std::uint64_t bytes) {
+      std::uint64_t& most = tenths[static_cast<std::size_t>(progress * Tenths{}.size())];
+      most = std::max(most, bytes);
+    };
+    raise(figures_.disk[i], disk);
+    raise(figures_.rss[i], memory_of(cluster_.pid(server::replica_member(i)), "VmRSS:"));
   }
 }
 

@@ -15,7 +15,8 @@ class Meter {
 
   // Counters and CPU time count only for `measured` readings, each since the reading before.
   void read(const server::ClusterStatus& status, bool measured);
-  void weigh_disks();
+  // `progress` is the share of the measured time that has passed.
+  void weigh_replicas(double progress);
 
   [[nodiscard]] const ServerFigures& figures() const { return figures_; }
 

@@ -69,7 +69,7 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
     saboteur.act();
 
     if (now >= weigh_at && !hurried) {
-      meter.weigh_disks();
+      meter.weigh_replicas(in_seconds(now - start) / in_seconds(workload.length));
       weigh_at = now + kDiskInterval;
     }
     const Instant next = now + (saboteur.awaits_return() ? kReturnInterval : kStatusInterval);

@@ -1,4 +1,4 @@
-// `tidelock bench` and `tidelock bench-merge`.
+// `tidelock bench`, `bench-merge` and `bench-draw`.
 #include <fmt/core.h>
 
 #include <fstream>
@@ -7,6 +7,7 @@
 #include "bench/history/json_lines.h"
 #include "bench/history/output_file.h"
 #include "bench/report/report.h"
+#include "bench/report/timeline_svg.h"
 #include "bench/run/run.h"
 #include "cli/commands.h"
 #include "net/entropy.h"
@@ -41,8 +42,10 @@ struct Outputs {
   [[nodiscard]] Exit deliver(const bench::Report& report, bench::Clocks clocks, bool json) const {
     fmt::print("{}", report.summary());
     if (!timeline.empty()) {
+      const std::string csv = report.timeline_csv();
       const bool picture = timeline.extension() == ".svg";
-      bench::OutputFile(timeline).write(picture ? report.timeline_svg() : report.timeline_csv());
+      bench::OutputFile(timeline).write(
+          picture ? bench::timeline_svg(csv, report.plan.workload.name) : csv);
     }
     if (!history.empty())
       write_json_lines(report.recording, report.plan, clocks.uncertainty, history);
@@ -170,11 +173,28 @@ struct BenchMerge {
   }
 };
 
+struct BenchDraw {
+  fs::path file;
+  std::string title;
+
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "What --timeline wrote as CSV, or some of its rows")->required();
+    app.add_option("--title", title, "Instead of the file's name");
+  }
+
+  [[nodiscard]] Exit run(const Options& /*options*/) const {
+    fmt::print("{}",
+               bench::timeline_svg(read_text(file), title.empty() ? file.stem().string() : title));
+    return Exit::kDone;
+  }
+};
+
 }  // namespace
 
 void add_bench(Commands& commands) {
   commands.add<Bench>("bench", "Run a workload, check every answer, and report the figures");
   commands.add<BenchMerge>("bench-merge", "Check and report a run from several load machines");
+  commands.add<BenchDraw>("bench-draw", "Print a saved timeline as SVG");
 }
 
 }  // namespace tidelock::cli

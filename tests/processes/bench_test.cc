@@ -68,6 +68,7 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
 TEST_F(Bench, SaysWhatIsWrongBeforeItStartsAnything) {
   EXPECT_THAT(tidelock("bench " + small_workload("hold_s = 1")), Exits(2, "hold_s is not a known"));
   EXPECT_THAT(tidelock("bench " + small_workload() + " --timeline a.png"), Exits(2, ".svg"));
+  EXPECT_THAT(tidelock("bench-draw " + small_workload()), Exits(2, "a timeline is"));
   EXPECT_THAT(tidelock("bench " + path("absent.toml")), Exits(2, "cannot read"));
   EXPECT_THAT(tidelock("bench-merge --clock-uncertainty-ms 1 " + small_workload()),
               Exits(2, "not from `tidelock bench --save`"));

@@ -36,6 +36,12 @@ TEST_F(Checker, AcceptsEitherOrderOfOperationsThatOverlap) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(Checker, ComparesTokensHoweverFarApartTheyAreShelved) {
+  granted({0, 1}, 1'000'000'000);
+  granted({2, 3}, 5).name = 1;
+  EXPECT_THAT(breaches(), ElementsAre("token_out_of_order"));
+}
+
 TEST_F(Checker, RejectsAClientThatBelievesAfterItsRelease) {
   Operation& ada = granted({0, 1}, 1);
   released({10, 11}, 1);

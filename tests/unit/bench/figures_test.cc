@@ -75,5 +75,10 @@ TEST_F(Figures, RecoveryLastsThroughARelapseButNotIntoTheNextFault) {
   EXPECT_EQ(recovery_from(strikes[2], strikes, timeline), 0ms);
 }
 
+TEST(Footprint, GrowsOnlyIfItsLatePeakIsAboveItsMiddleOne) {
+  EXPECT_EQ(growth_of({10, 20, 30, 40, 50, 30, 50, 30, 50, 30}), 0);
+  EXPECT_EQ(growth_of({10, 20, 30, 40, 50, 51, 52, 53, 54, 55}), 3);
+}
+
 }  // namespace
 }  // namespace tidelock::bench

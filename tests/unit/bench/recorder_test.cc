@@ -20,11 +20,19 @@ class Recorded : public testing::Test {
     recorder_.on_answer(call, result, {}, Instant(at));
   }
   void cancel(nopaxos::CallId call) { recorder_.on_cancel(call); }
-  std::uint64_t violations() {
-    recorder_.file_everything();
+  void believe(Token token, Duration until) {
+    recorder_.on_belief({.token = token, .until = Instant(until)}, {});
+  }
+  void forget(Token token) { recorder_.forget(token); }
+  std::vector<Operation> filed() {
     std::vector<Operation> records;
     operations_.drain([&](const Operation& each) { records.push_back(each); });
-    return check_history(archive_of(records)).violations();
+    return records;
+  }
+  void file_everything() { recorder_.file_everything(); }
+  std::uint64_t violations() {
+    file_everything();
+    return check_history(archive_of(filed())).violations();
   }
 
   static constexpr std::uint32_t kAda = 1;
@@ -61,6 +69,23 @@ TEST_F(Recorded, TheAnswerToAResolveIsThatOfTheWriteInDoubt) {
   answer(call(kBob, 2ms), leases::Granted{{7}, 1s}, 3ms);
   answer(call(kAda, 4ms, true), leases::Granted{{7}, 1s}, 5ms);
   EXPECT_EQ(violations(), 1);  // So the reused token was recorded.
+}
+
+TEST_F(Recorded, AGrantIsFiledOnlyOnceItsBeliefCanChangeNoMore) {
+  answer(call(kAda, 1ms), leases::Granted{{7}, 1s}, 2ms);
+  believe({7}, 990ms);
+  believe({7}, 1500ms);
+  EXPECT_TRUE(filed().empty());
+  forget({7});
+  EXPECT_EQ(filed().at(0).believed_until, Instant(1500ms));
+}
+
+TEST_F(Recorded, AWriteThatIsNeverAnsweredIsFiledAtTheEnd) {
+  call(kAda, 1ms);
+  cancel(call(kBob, 2ms));
+  EXPECT_TRUE(filed().empty());
+  file_everything();
+  EXPECT_EQ(filed().size(), 2);
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ cluster answers, so Prometheus gets a pass from the cluster key that opens nothi
 
 **What the tests found.** With an answer made before routing, cpp-httplib 0.11 honoured a `Range` under
 status 200, so ranges are now ignored. It also has no bound on headers: a million of them took the process
-to 135 MB. That is not mended, only capped by the unit. Refusals by a standby count as `requests_refused`,
+to 135 MB. It has no setting for that, so the monitor gives it a connection of our own, which ends after
+32 KiB. Refusals by a standby count as `requests_refused`,
 so the overload alert looks only at the sequencer that stamps.
 
 **Not checked.** Grafana is not in Debian 12. Each of the dashboard's queries returns data from a real

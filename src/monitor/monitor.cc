@@ -1,8 +1,7 @@
 #include "monitor/monitor.h"
 
-#include <httplib.h>
-
 #include "base/error.h"
+#include "monitor/http_server.h"
 
 namespace tidelock::monitor {
 namespace {
@@ -16,19 +15,15 @@ constexpr const char* kContentPolicy =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
     "frame-ancestors 'none'";
 
-std::unique_ptr<httplib::Server> make_server(const Monitor::Options& options) {
-  if (options.certificate.empty()) {
-    if (options.address.is_loopback()) return std::make_unique<httplib::Server>();
+std::unique_ptr<HttpServer> make_server(const Monitor::Options& options) {
+  auto server = std::make_unique<HttpServer>();
+  if (!options.certificate.empty()) {
+    server->use_tls(options.certificate, options.certificate_key);
+  } else if (!options.address.is_loopback()) {
     throw Error(
         "passes would reach {} in the clear; add --certificate and --certificate-key, or listen on "
         "127.0.0.1",
         options.address.text());
-  }
-  auto server = std::make_unique<httplib::SSLServer>(options.certificate.c_str(),
-                                                     options.certificate_key.c_str());
-  if (!server->is_valid()) {
-    throw Error("cannot use {} with {}; they must be a readable certificate and its key, in PEM",
-                options.certificate.string(), options.certificate_key.string());
   }
   return server;
 }
@@ -79,8 +74,6 @@ Monitor::Monitor(const Options& options)
                        bind(*http_, options.address).text())),
       lookout_(options.config_file) {
   http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  http_->set_keep_alive_max_count(1);  // An idle connection would keep a thread.
-  http_->set_keep_alive_timeout(kVisitorsPatience / 1s);
   http_->set_read_timeout(kVisitorsPatience);
   http_->set_default_headers({{"Content-Security-Policy", kContentPolicy},
                               {"X-Content-Type-Options", "nosniff"},

@@ -8,11 +8,9 @@
 
 #include "monitor/site.h"
 
-namespace httplib {
-class Server;
-}
-
 namespace tidelock::monitor {
+
+class HttpServer;
 
 inline constexpr const char* kUsualAddress = "127.0.0.1:7480";
 
@@ -31,7 +29,7 @@ class Monitor {
   [[nodiscard]] const std::string& url() const { return url_; }
 
  private:
-  std::unique_ptr<httplib::Server> http_;
+  std::unique_ptr<HttpServer> http_;
   std::string url_;
   Lookout lookout_;
   Site site_{lookout_};

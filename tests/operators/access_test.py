@@ -2,9 +2,11 @@
 
 import base64
 import json
+import socket
 import ssl
 import subprocess
 import time
+import urllib.parse
 import urllib.request
 
 from running import Running, eventually, get
@@ -16,6 +18,27 @@ class Access(Running):
     def names(self, prefix, bearer):
         found = json.loads(self.await_answer(f"api/leases?prefix={prefix}", 200, bearer))
         return [lease["name"] for lease in found["names"]], found["more"]
+
+    def assert_requests_are_bounded(self, url, tls=None):
+        parts = urllib.parse.urlsplit(url)
+
+        def visit():
+            plain = socket.create_connection((parts.hostname, parts.port), timeout=60)
+            return tls.wrap_socket(plain, server_hostname=parts.hostname) if tls else plain
+
+        start, header = b"GET /healthz HTTP/1.1\r\n", b"Padding: " + b"x" * 989 + b"\r\n"
+        endless = ((b"GET /", b"x" * 1000), (start + b"Padding: ", b"x" * 1000), (start, header))
+        for opening, more in endless:
+            with visit() as visitor, self.assertRaises((ConnectionError, ssl.SSLError)):
+                visitor.sendall(opening)
+                for _ in range(64):  # Megabytes: more than the sockets can hold.
+                    visitor.sendall(more * 1000)
+        with visit() as visitor:
+            visitor.sendall(start + header * 30 + b"\r\n")
+            self.assertIn(b" 200 ", visitor.recv(100))
+
+    def test_it_hangs_up_on_an_endless_request(self):
+        self.assert_requests_are_bounded(self.url)
 
     def test_only_a_good_pass_opens_it(self):
         expired = self.must("pass", "--for", "1s")
@@ -117,3 +140,4 @@ class Access(Running):
         tls = ssl.create_default_context(cafile=self.folder / "chain.pem")
         url = f"https://{self.host}:7480/metrics"
         eventually(lambda: "tidelock_serving" in get(url, self.operator, tls=tls)[1])
+        self.assert_requests_are_bounded(url, tls)

@@ -22,3 +22,26 @@ of our processes killed, the tree dies in a namespace and survives without one.
 
 A frozen wrapper is killed rather than left to wake, so Ctrl-Z ends a job within a TTL. Sparing it
 would have taken a third process, only to hold the timer.
+
+## On a starved machine
+
+The tests failed three times at a load average of about 100 on 32 cores; their output was not kept. With
+18 busy loops and four clusters confined to two cores, the tests that freeze the wrapper failed again: the
+lease had passed on, and the tree was alive. With 8 loops, 40 of 40 passed.
+
+The timer blew with a sixteenth of the TTL left, 250 ms in the tests. Then the wrapper, the reaper and each
+victim must get a turn on a processor. Without a namespace the reaper must also list all processes, once
+for each generation: 4 ms of CPU, which took up to 350 ms to come by, and meanwhile the daemon had forked again.
+
+| failures of those tests | with a namespace | without |
+|---|---|---|
+| the timer at a sixteenth | 0 of 8, with as little as no time to spare | 4 of 8 |
+| at a quarter, if the wrapper has long been frozen | 0 of 8, with 600 ms or more | 3 of 16 |
+| and the newest processes are killed first | 0 of 8 | 1 of 20 |
+
+Blowing early costs nothing, since a wrapper that woke then would end the job anyway. We had guessed that it
+would be enough. No margin is, at every load, so `--no-namespace` remains the weaker promise.
+
+A run with 20 clusters on those two cores, which were otherwise useless, showed a second fault. The wrapper put
+the timer out as soon as it had *told* the reaper to kill. If both were stopped just then, the command ran on for
+good. Now the timer burns until the reaper has exited.

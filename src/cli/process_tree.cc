@@ -11,10 +11,11 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/time.h"
 
 namespace tidelock::cli {
 namespace {
+
+constexpr Millis kRouseEvery = 5ms;
 
 Error cannot_contain(const Job& job, std::string_view why) {
   if (!job.in_namespace) return Error("cannot prepare to run the command: {}", why);
@@ -26,7 +27,8 @@ Error cannot_contain(const Job& job, std::string_view why) {
 
 }  // namespace
 
-ProcessTree::ProcessTree(const Job& job) : in_namespace_(job.in_namespace) {
+ProcessTree::ProcessTree(const Job& job, Duration leeway)
+    : in_namespace_(job.in_namespace), leeway_(leeway) {
   if (::getpid() == 1) {
     throw Error("no timer can kill process 1; run this under an init, as with `docker run --init`");
   }
@@ -66,15 +68,23 @@ void ProcessTree::order(Order order) const {
   ::send(socket_.get(), &order, sizeof order, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
-bool ProcessTree::gone() const {
+bool ProcessTree::gone(Millis wait) const {
   pollfd exited{.fd = fd(), .events = POLLIN};
-  return ::poll(&exited, 1, 0) > 0;
+  return ::poll(&exited, 1, static_cast<int>(wait.count())) > 0;
 }
 
 int ProcessTree::finish() {
   if (exit_code_) return *exit_code_;
   ::shutdown(socket_.get(), SHUT_WR);
-  ::kill(reaper_, in_namespace_ ? SIGKILL : SIGCONT);
+  if (in_namespace_) {
+    ::kill(reaper_, SIGKILL);
+  } else {
+    // The reaper has work to do, and if we are both stopped, only our death will wake it.
+    do {
+      set_fuse(Clock::now() + leeway_);
+      ::kill(reaper_, SIGCONT);
+    } while (!gone(kRouseEvery));
+  }
   const itimerspec never{};
   ::timer_settime(fuse_, 0, &never, nullptr);
 

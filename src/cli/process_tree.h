@@ -3,6 +3,7 @@
 #include <ctime>
 #include <optional>
 
+#include "base/time.h"
 #include "cli/reaper.h"
 #include "tidelock/types.h"
 
@@ -17,7 +18,8 @@ namespace tidelock::cli {
 class ProcessTree {
  public:
   // Gets all ready but the command. Make it in the main thread, before any other. Throws Error.
-  explicit ProcessTree(const Job& job);
+  // While it finishes, this process may stand still for `leeway` before the fuse blows.
+  ProcessTree(const Job& job, Duration leeway);
   ProcessTree(const ProcessTree&) = delete;
   ProcessTree& operator=(const ProcessTree&) = delete;
   ~ProcessTree();
@@ -27,7 +29,7 @@ class ProcessTree {
   void signal(int number) { order(number); }  // To the command alone.
 
   [[nodiscard]] int fd() const { return handle_.get(); }  // Readable once gone() is true.
-  [[nodiscard]] bool gone() const;
+  [[nodiscard]] bool gone(Millis wait = {}) const;
   // Kills whatever is left, and waits until it is gone. Returns the command's exit code.
   int finish();
 
@@ -35,6 +37,7 @@ class ProcessTree {
   void order(Order order) const;
 
   bool in_namespace_;
+  Duration leeway_;
   timer_t fuse_{};
   net::Descriptor socket_;
   pid_t reaper_ = 0;

@@ -11,6 +11,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 #include <optional>
@@ -119,15 +120,19 @@ pid_t fork_with(long flags) {
       ::syscall(SYS_clone, flags | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
 }
 
-// Not from /proc/self/task/*/children, which some kernels lack.
+// Not from /proc/self/task/*/children, which some kernels lack. The highest ids come first: they
+// are usually the newest, and a process that keeps forking escapes a list that has had time to age.
 void kill_children() {
+  std::vector<pid_t> all;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    all.push_back(static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10)));
+  }
+  std::for_each(all.rbegin(), all.rend(), [](pid_t pid) {
     siginfo_t info{};
     const bool ours = pid > 0 && ::waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
     if (ours) ::kill(pid, SIGKILL);
-  }
+  });
 }
 
 }  // namespace

@@ -16,8 +16,15 @@ namespace {
 
 constexpr Millis kMinTtl = 1s;  // A sixteenth of it is the time that processes have to die in.
 
+// If we have long been frozen, the fuse blows as soon as the lease is in doubt: a starved machine
+// needs the time to pass the kill along. Only by running do we earn the right to wait longer.
+Clock::time_point fuse_time(Clock::time_point safe_until, Duration ttl) {
+  return std::clamp<Clock::time_point>(Clock::now() + ttl / 4, safe_until - ttl / 4,
+                                       safe_until - ttl / 16);
+}
+
 // With a quarter of the TTL left, the lease is in doubt and the command is told to stop. With an
-// eighth left it is killed. With a sixteenth left the fuse blows, in case we are not running.
+// eighth left it is killed. The fuse is in case we are not running.
 int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doorbell) {
   bool started = false;
   bool in_doubt = false;
@@ -29,7 +36,7 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
       fmt::print(stderr, "tidelock: the lease is ending, so the command was killed\n");
       return EX_TEMPFAIL;
     }
-    tree.set_fuse(safe_until - ttl / 16);
+    tree.set_fuse(fuse_time(safe_until, ttl));
     if (!std::exchange(started, true)) tree.start(lease.token());
 
     if (lease.standing() != Standing::kHeld && !std::exchange(in_doubt, true)) {
@@ -70,7 +77,7 @@ struct Run {
     if (terms.ttl < kMinTtl) throw Error("--ttl must be at least 1s, to leave time to stop in");
     ::sigprocmask(SIG_BLOCK, nullptr, &job.signal_mask);
     Doorbell doorbell{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
-    ProcessTree tree(job);
+    ProcessTree tree(job, Duration(terms.ttl) / 16);
     terms.on_change = [&](Token, Standing) { doorbell.ring(); };
 
     Client client = access.connect(options);

@@ -1,6 +1,7 @@
 // `tidelock run`, with real processes: as root and not, with a namespace and without.
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/ptrace.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -153,6 +154,26 @@ TEST_P(Job, DiesWhenTheWrapperAndTheReaperAreFrozen) {
     ::kill(reaper_of(wrapper), SIGSTOP);
     wrapper.signal(SIGSTOP);
   });
+}
+
+TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
+  if (GetParam().in_namespace) GTEST_SKIP() << "there the kernel does the reaper's work";
+  Shell wrapper = run("--ttl 2s", kStubborn);
+  wrapper.line();
+  const pid_t reaper = reaper_of(wrapper);
+  if (::ptrace(PTRACE_ATTACH, reaper, nullptr, nullptr) != 0) GTEST_SKIP() << "this needs ptrace";
+  ::waitpid(reaper, nullptr, 0);  // Now not even SIGCONT wakes it.
+
+  client->revoke("job").wait().value();
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  wrapper.signal(SIGSTOP);
+  siginfo_t death{};
+  EXPECT_TRUE(eventually([&] {
+    ::waitid(P_PID, wrapper.pid(), &death, WEXITED | WNOHANG | WNOWAIT);
+    return death.si_status == SIGKILL;
+  }));
+  ::ptrace(PTRACE_DETACH, reaper, nullptr, nullptr);
+  EXPECT_TRUE(eventually([&] { return tree_is_dead(); }));
 }
 
 TEST_P(Job, SurvivesTheKillingOfBothOnlyWithoutANamespace) {

@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include <cstdlib>
-#include <nlohmann/json.hpp>
+
+#include "cli/output.h"
 
 namespace tidelock::cli {
 namespace {
@@ -48,19 +49,10 @@ Exit Commands::run(int argc, char** argv) {
     app_.exit(help_or_version);
     return Exit::kDone;
   } catch (const CLI::ParseError& error) {
-    report_error(options_, fmt::format("{}; see --help", error.what()));
+    return fail(options_, Exit::kError, fmt::format("{}; see --help", error.what()));
   } catch (const std::runtime_error& error) {
-    report_error(options_, error.what());
+    return fail(options_, Exit::kError, error.what());
   }
-  return Exit::kError;
-}
-
-void report_error(const Options& options, std::string_view error) {
-  if (options.json) {
-    const nlohmann::json object{{"error", error}};
-    fmt::print("{}\n", object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-  }
-  fmt::print(stderr, "tidelock: {}\n", error);
 }
 
 }  // namespace tidelock::cli

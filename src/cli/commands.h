@@ -28,8 +28,6 @@ struct Options {
   [[nodiscard]] config::Config load_config() const { return config::load(config_file); }
 };
 
-void report_error(const Options& options, std::string_view error);
-
 // A command is a struct whose fields are its arguments:
 //
 //   struct Greet {
@@ -62,21 +60,22 @@ class Commands {
   Exit exit_ = Exit::kDone;
 };
 
-// One function for each family, in the file of that name; main() calls them.
-void add_up(Commands& commands);
-void add_servers(Commands& commands);
-void add_monitoring(Commands& commands);
-void add_operations(Commands& commands);
-void add_maintenance(Commands& commands);
-void add_backups(Commands& commands);
+// Each adds a few related commands; main() calls them.
 void add_lease_grants(Commands& commands);
 void add_campaign(Commands& commands);
-void add_run(Commands& commands);
 void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);
 void add_lease_watches(Commands& commands);
-void add_bench(Commands& commands);
+void add_election_watches(Commands& commands);
+void add_run(Commands& commands);
+void add_up(Commands& commands);
+void add_operations(Commands& commands);
+void add_servers(Commands& commands);
+void add_monitoring(Commands& commands);
+void add_maintenance(Commands& commands);
+void add_backups(Commands& commands);
 void add_principals(Commands& commands);
 void add_cluster_key(Commands& commands);
+void add_bench(Commands& commands);
 
 }  // namespace tidelock::cli

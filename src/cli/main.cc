@@ -3,11 +3,17 @@
 int main(int argc, char** argv) {
   using namespace tidelock::cli;
   Commands commands(TIDELOCK_VERSION);
+  commands.begin_family("Getting a lease");
   add_lease_grants(commands);
   add_run(commands);
+  commands.begin_family("Keeping or ending a lease");
   add_lease_changes(commands);
+  commands.begin_family("Looking at leases");
   add_lease_reads(commands);
   add_lease_watches(commands);
+  commands.begin_family("Elections");
+  add_campaign(commands);
+  add_election_watches(commands);
   commands.begin_family("Running a cluster");
   add_up(commands);
   add_operations(commands);

@@ -7,7 +7,6 @@
 #include "config/table.h"
 #include "config/tuning.h"
 #include "net/descriptor.h"
-#include "storage/disk.h"
 
 namespace tidelock::config {
 namespace {

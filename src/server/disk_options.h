@@ -4,7 +4,7 @@
 
 #include "config/config.h"
 #include "server/charter.h"
-#include "storage/posix_disk.h"
+#include "storage/posix/posix_disk.h"
 
 namespace tidelock::server {
 

@@ -9,12 +9,12 @@
 
 #include "base/bytes.h"
 #include "base/strong.h"
+#include "storage/layout.h"
 #include "storage/marker.h"
 
 namespace tidelock::storage {
 
 inline constexpr std::size_t kSector = 512;  // A power cut leaves each one old or new.
-inline constexpr std::size_t kPage = 4096;   // Writes begin at a multiple of this.
 
 constexpr std::uint64_t whole_pages(std::uint64_t bytes) {
   return (bytes + kPage - 1) / kPage * kPage;

@@ -4,6 +4,8 @@
 
 namespace tidelock::storage {
 
+inline constexpr std::size_t kPage = 4096;  // Writes begin at a multiple of this.
+
 // Sizes, which tests make tiny. They may differ from one run to the next.
 struct Layout {
   std::size_t segment_bytes = 8 << 20;  // Whole pages.

@@ -11,7 +11,7 @@
 #include "server/process/departure.h"
 #include "server/process/warm_heap.h"
 #include "server/words.h"
-#include "storage/posix_disk.h"
+#include "storage/posix/posix_disk.h"
 #include "storage/storage.h"
 
 namespace tidelock::server {

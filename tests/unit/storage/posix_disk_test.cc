@@ -1,4 +1,4 @@
-#include "storage/posix_disk.h"
+#include "storage/posix/posix_disk.h"
 
 #include <linux/magic.h>
 #include <sys/resource.h>

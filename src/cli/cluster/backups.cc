@@ -1,0 +1,129 @@
+// The commands that take, check and restore backups.
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/cluster/operating.h"
+#include "cli/flags.h"
+#include "cli/output.h"
+#include "config/table.h"
+#include "server/admin/init.h"
+#include "server/admin/operator.h"
+#include "server/admin/restore.h"
+
+namespace tidelock::cli {
+namespace {
+
+constexpr double kMebibyte = 1 << 20;
+
+server::OnProgress show_progress() {
+  return [progress = Progress()](std::string_view work, std::uint64_t done,
+                                 std::uint64_t all) mutable {
+    progress.show(all == 0 ? std::string(work)
+                           : fmt::format("{}: {}% of {:.1f} MiB", work, 100 * done / all,
+                                         static_cast<double>(all) / kMebibyte));
+  };
+}
+
+Exit describe(const Options& options, const std::string& file, const server::Backup& backup) {
+  const leases::Census census = backup.state->census();
+  const std::string taken_at = fmt::format(
+      "{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(backup.label.taken_at)));
+  return answer(options,
+                {{"file", file},
+                 {"checksum", backup.checksum},
+                 {"bytes", backup.bytes},
+                 {"cluster_id", backup.label.cluster_id},
+                 {"taken_at", taken_at},
+                 {"slot", backup.label.slot.value},
+                 {"last_token", census.revision},
+                 {"leases", census.leases},
+                 {"principals", census.principals}},
+                fmt::format("{} is whole: cluster {} at {}, with {} leases, {} principals and "
+                            "tokens up to {}; {} bytes, checksum {}",
+                            file, backup.label.cluster_id, taken_at, census.leases,
+                            census.principals, census.revision, backup.bytes, backup.checksum));
+}
+
+struct TakeBackup {
+  std::string file;
+  double rate = 20;
+
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "Where to write it; never overwritten")->required();
+    app.add_option("--rate", rate, "The most MiB a second to take from the replica")
+        ->check(CLI::Range(0.1, 1000.0))
+        ->capture_default_str();
+    app.footer("Needs the cluster key. It has every write that was acknowledged before it began.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
+    if (std::ranges::none_of(status.replicas, [](auto& report) { return report.has_value(); })) {
+      return fail_unserved(options, status, config);
+    }
+    if (!status.serving()) {
+      fmt::print(stderr, "the cluster is not serving, so this backup may lack its last writes\n");
+    }
+    const auto pace = static_cast<std::uint64_t>(rate * kMebibyte);
+    return describe(options, file, take_backup(config, status, file, pace, show_progress()));
+  }
+};
+
+struct CheckBackup {
+  std::string file;
+
+  void declare(CLI::App& app) { app.add_option("file", file, "The backup")->required(); }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    return describe(options, file, server::read_backup(file, show_progress()));
+  }
+};
+
+struct Restore {
+  std::string file;
+  std::vector<unsigned> replicas;
+  Millis longest_ttl{};
+
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "The backup")->required();
+    auto* replica = add_replica_choice(app, replicas);
+    add_duration(
+        app, "--longest-ttl", longest_ttl,
+        "Your word that no lease was longer, to wait less. IF ONE WAS, IT MAY HAVE TWO HOLDERS")
+        ->excludes(replica);
+    app.footer(
+        "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
+        "tokens. It has new keys and no leases, and grants none until the old cluster's max_ttl "
+        "has\n"
+        "passed. Stop the old cluster for good first. See docs/lifecycle.md.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const server::Backup backup = server::read_backup(file, show_progress());
+    const config::Config config = replicas.empty()
+                                      ? found_successor(options.config_file, backup, longest_ttl)
+                                      : options.load_config();
+    const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
+    restore_disks(config, backup, made);
+    const leases::Limits& limits = config.limits;
+    return answer(options,
+                  {{"replicas", made},
+                   {"tokens_above", limits.counts_from},
+                   {"grants_after_ms", limits.grants_from.count()}},
+                  fmt::format("restored replicas [{}]; tokens will be above {}, and nothing is "
+                              "granted until the cluster has served for {}",
+                              fmt::join(made, ", "), limits.counts_from,
+                              config::duration_text(limits.grants_from)));
+  }
+};
+
+}  // namespace
+
+void add_backups(Commands& commands) {
+  commands.add<TakeBackup>("backup", "Copy the cluster's state to a file, while it serves");
+  commands.add<CheckBackup>("check-backup", "Read a backup through, and say what it holds");
+  commands.add<Restore>("restore", "Make a new cluster from a backup");
+}
+
+}  // namespace tidelock::cli

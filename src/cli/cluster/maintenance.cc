@@ -1,0 +1,198 @@
+// The commands for restarting and replacing servers while the cluster serves.
+#include "cli/cluster/operating.h"
+#include "server/admin/operator.h"
+#include "server/home.h"
+#include "server/words.h"
+
+namespace tidelock::cli {
+namespace {
+
+using server::ClusterStatus;
+
+constexpr Duration kCatchUpPatience = 10min;
+
+const nopaxos::View& view_of(const ClusterStatus& serving) {
+  return serving.replicas[*serving.leader()]->status.standing.last_normal;
+}
+
+// What a replica that could not lead is doing about it.
+std::string activity(const ClusterStatus& status, std::uint8_t index) {
+  using enum nopaxos::ReplicaStatus::Phase;
+  const auto say = [&](const std::string& what) {
+    return fmt::format("replica {} {}", index, what);
+  };
+  if (!status.replicas[index]) return say("is silent");
+  const nopaxos::ReplicaStatus& replica = status.replicas[index]->status;
+  if (replica.phase == kCatchingUp) {
+    return say(fmt::format("is copying a snapshot: {}%", replica.fetched_percent));
+  }
+  if (replica.rebuilding) return say("is loading its snapshot");
+  if (replica.phase == kChangingView && status.serving()) return say("is copying the leader's log");
+  if (replica.phase != kFollowing || !status.leader()) {
+    return say(fmt::format("is {}", server::name(replica.phase)));
+  }
+  const nopaxos::Slot end = status.replicas[*status.leader()]->status.end;
+  return say(fmt::format("is {} slots behind, and its disk is {}", lead(end, replica.executed),
+                         status.trust_word(index)));
+}
+
+struct Handover {
+  static void declare(CLI::App& app) {
+    app.footer("Needs the cluster key. The old leader stays on as a follower.");
+  }
+
+  static Exit run(const Options& options) {
+    const config::Config config = options.load_config();
+    server::Operator admin(config);
+    const ClusterStatus before = admin.survey(kSurveyPatience);
+    if (!before.serving()) return fail_unserved(options, before, config);
+
+    const nopaxos::View old = view_of(before);
+    const auto succeeded = [&](const ClusterStatus& status) {
+      return status.serving() && status.leader() != old.leader;
+    };
+    const ClusterStatus after = admin.insist(nopaxos::replica_node(old.leader),
+                                             server::HandOver{old}, succeeded, kOrderPatience);
+    if (!succeeded(after)) {
+      return fail(options, Exit::kUnknown, "no other replica leads yet; see `tidelock status`");
+    }
+    const nopaxos::View& view = view_of(after);
+    return answer(options, {{"leader", view.leader}, {"view", view.number.value}},
+                  fmt::format("replica {} has taken over from replica {}, with view {}",
+                              view.leader, old.leader, view.number.value));
+  }
+};
+
+struct WaitHealthy {
+  static void declare(CLI::App& app) {
+    app.footer(
+        "Needs the cluster key. Run it between the steps of a rolling restart. Exits 3 after ten\n"
+        "minutes.");
+  }
+
+  static Exit run(const Options& options) {
+    const config::Config config = options.load_config();
+    Progress progress;
+    std::optional<std::string> obstacle;
+    const auto healthy = [&](const ClusterStatus& status) {
+      obstacle = obstacle_in(status, config);
+      if (obstacle) progress.show(*obstacle);
+      return !obstacle;
+    };
+    server::Operator(config).await(healthy, kCatchUpPatience);
+    if (obstacle) return fail(options, Exit::kUnavailable, *obstacle);
+    return answer(options, {{"healthy", true}}, "any one server can be stopped now");
+  }
+
+  static std::optional<std::string> obstacle_in(const ClusterStatus& status,
+                                                const config::Config& config) {
+    for (std::size_t index = 0; status.serving() && index < status.replicas.size(); ++index) {
+      if (!status.could_lead(index)) return activity(status, index);
+    }
+    if (status.healthy()) return std::nullopt;
+    return diagnose(status, config).front().problem;
+  }
+};
+
+struct Replace {
+  static constexpr Duration kReadingPatience = 3s;
+
+  unsigned index = 0;
+
+  void declare(CLI::App& app) {
+    add_index(app, "replica", index);
+    app.footer(
+        "Needs the cluster key. First put the new address in every server's configuration, and\n"
+        "start the replica there with an empty data directory. It is safe to run this again.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    const std::string address = address_of(server::replica_member(index), config).text();
+    server::Operator admin(config);
+    const ClusterStatus before = admin.survey(kSurveyPatience);
+    if (!before.replicas[index]) {
+      return fail(options, Exit::kUnavailable,
+                  fmt::format("nothing answers at {}; run `tidelock replica {}` there, with an "
+                              "empty data directory",
+                              address, index));
+    }
+    if (const auto objection = objection_to(before))
+      return fail(options, Exit::kRefused, *objection);
+    if (const auto unaware = spread_addresses(admin, config)) {
+      return fail(options, Exit::kRefused,
+                  fmt::format("the configuration of {} has other addresses, or an error that its "
+                              "log shows; copy this one there, and run this again",
+                              unaware->name()));
+    }
+
+    Progress progress;
+    const auto ready = [&](const ClusterStatus& status) {
+      if (!status.could_lead(index)) progress.show(activity(status, index));
+      return status.could_lead(index);
+    };
+    const ClusterStatus after = admin.await(ready, kCatchUpPatience);
+    if (!after.could_lead(index)) return fail(options, Exit::kUnknown, activity(after, index));
+    return answer(
+        options, {{"replica", index}, {"address", address}},
+        fmt::format("replica {} votes from {}; its old machine no longer counts", index, address));
+  }
+
+  [[nodiscard]] std::optional<std::string> objection_to(const ClusterStatus& status) const {
+    const nopaxos::ReplicaStatus& newcomer = status.replicas[index]->status;
+    const bool old_one_leads = std::ranges::any_of(status.replicas, [&](const auto& report) {
+      if (!report || report->status.phase != nopaxos::ReplicaStatus::Phase::kFollowing)
+        return false;
+      const nopaxos::View& view = report->status.standing.promised;
+      return view.leader == index && view.incarnation != newcomer.incarnation;
+    });
+    if (!old_one_leads) return std::nullopt;
+    return "the old machine leads; stop it with SIGTERM, or run `tidelock handover` with the old "
+           "configuration";
+  }
+
+  // Returns a server that answers, and yet does not come to have our addresses.
+  static std::optional<server::Member> spread_addresses(server::Operator& admin,
+                                                        const config::Config& config) {
+    for (const nopaxos::Node node : server::nodes_of(config)) {
+      const auto knows = [&](const ClusterStatus& status) {
+        const server::ProcessReport* process = status.process(server::member_at(node));
+        return !process || process->replica_addresses == server::digest_addresses(config);
+      };
+      if (knows(admin.insist(node, server::ReadAddresses{}, knows, kReadingPatience))) continue;
+      return server::member_at(node);
+    }
+    return std::nullopt;
+  }
+};
+
+struct MoveIn {
+  unsigned index = 0;
+
+  void declare(CLI::App& app) {
+    add_index(app, "replica", index);
+    app.footer(
+        "For a disk that was carried to this machine, or a machine whose address has changed. It\n"
+        "is your word that no copy of this directory will ever run elsewhere. If one does, saved\n"
+        "writes may be lost. While the others serve, prefer an empty directory, which is safe.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    const std::string address = address_of(server::replica_member(index), config).text();
+    server::move_in(config, index);
+    return answer(options, {{"replica", index}, {"address", address}},
+                  fmt::format("replica {} may now run on this machine, at {}", index, address));
+  }
+};
+
+}  // namespace
+
+void add_maintenance(Commands& commands) {
+  commands.add<Handover>("handover", "Have another replica lead from now on");
+  commands.add<WaitHealthy>("wait-healthy", "Wait until every server is up and has caught up");
+  commands.add<Replace>("replace", "Take in a replica's new machine, at its new address");
+  commands.add<MoveIn>("move-in", "Let a replica's own disk run at another address or machine");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,40 @@
+// What the operators' commands share.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "cli/flags.h"
+#include "cli/output.h"
+#include "net/clock.h"
+#include "server/admin/diagnosis.h"
+
+namespace tidelock::cli {
+
+inline constexpr Duration kSurveyPatience = 500ms;
+inline constexpr Duration kOrderPatience = 10s;
+
+inline Exit fail_unserved(const Options& options, const server::ClusterStatus& status,
+                          const config::Config& config) {
+  const server::Finding why = diagnose(status, config).front();
+  return fail(options, Exit::kUnavailable,
+              fmt::format("the cluster is not serving: {}; {}", why.problem, why.advice));
+}
+
+// Says on standard error how long work is going: a line now and then, and none if it is quick.
+class Progress {
+ public:
+  void show(std::string_view state) {
+    if (net::now() - shown_at_ < kEvery) return;
+    shown_at_ = net::now();
+    fmt::print(stderr, "{:5.1f} s  {}\n",
+               std::chrono::duration<double>(shown_at_ - began_at_).count(), state);
+  }
+
+ private:
+  static constexpr Duration kEvery = 500ms;
+
+  Instant began_at_ = net::now();
+  Instant shown_at_ = began_at_;
+};
+
+}  // namespace tidelock::cli

@@ -1,0 +1,90 @@
+// The commands that make a cluster and run its servers.
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "cli/flags.h"
+#include "cli/output.h"
+#include "server/admin/init.h"
+#include "server/process/huge_pages.h"
+#include "server/setup.h"
+
+namespace tidelock::cli {
+namespace {
+
+using server::Member;
+
+struct Init {
+  std::vector<unsigned> replicas;
+
+  void declare(CLI::App& app) {
+    add_replica_choice(app, replicas);
+    app.footer(
+        "Makes whatever is missing: the configuration (a cluster on this machine), the keys, and\n"
+        "the data directories of the replicas whose addresses are this machine's. It never\n"
+        "overwrites, and makes data directories only on a cluster's first day, before it serves.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    std::vector<std::string> made;
+    const auto note = [&](bool created, const config::Path& path) {
+      if (created) made.push_back(path);
+    };
+    const config::Path file = options.config_file;
+    if (replicas.empty() && !exists(file)) {
+      note(server::create_config(file, server::default_config(file)), file);
+    }
+    const config::Config config = options.load_config();
+    if (!config.restored_from.empty()) {
+      throw Error("this cluster comes from a backup, so its disks are made by `tidelock restore`");
+    }
+    if (!replicas.empty()) server::require_ready_for(replicas, config);
+    const std::vector<unsigned> chosen =
+        replicas.empty() ? server::local_replicas(config) : replicas;
+    if (replicas.empty()) {
+      note(server::create_cluster_key(config), config.cluster_key);
+      note(server::create_client_key(config), config.client_key);
+    }
+    const auto is_made = [&](unsigned index) { return server::holds_data(config.replicas[index]); };
+    if (!std::ranges::all_of(chosen, is_made)) server::require_unborn(config);
+    for (const unsigned index : chosen) {
+      note(server::create_disk(config, index), config.replicas[index].data);
+    }
+
+    if (made.empty()) throw Error("all of it exists already, so nothing was changed");
+    return answer(options, {{"created", made}},
+                  fmt::format("created {}", fmt::join(made, "\ncreated ")));
+  }
+};
+
+template <Member::Role kRole, void (*kRun)(const server::Setup&)>
+struct Serve {
+  unsigned index = 0;
+  std::string fault_board;
+
+  void declare(CLI::App& app) {
+    add_index(app, "index", index);
+    app.add_option("--faults", fault_board, "For the bench and the tests: obey this fault board")
+        ->type_name("FILE");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    if (kRole != Member::Role::kController) server::use_huge_pages();
+    const Member member{kRole, static_cast<std::uint8_t>(index)};
+    kRun(server::Setup({member, options.config_file, fault_board}));
+    return Exit::kDone;
+  }
+};
+
+}  // namespace
+
+void add_servers(Commands& commands) {
+  using enum Member::Role;
+  commands.add<Init>("init", "Make a new cluster's keys and data directories");
+  commands.add<Serve<kReplica, server::run_replica>>("replica", "Run one replica");
+  commands.add<Serve<kController, server::run_controller>>(
+      "controller", "Run one controller, which starts and watches its machine's sequencers");
+  commands.add<Serve<kSequencer, server::run_sequencer>>("sequencer",
+                                                         "Run one sequencer by itself");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,142 @@
+// `tidelock up`: a whole cluster on this machine, in the foreground.
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <set>
+
+#include "base/error.h"
+#include "cli/cluster/stop_signals.h"
+#include "cli/output.h"
+#include "monitor/monitor.h"
+#include "net/clock.h"
+#include "server/admin/diagnosis.h"
+#include "server/admin/init.h"
+#include "server/admin/local_cluster.h"
+
+namespace tidelock::cli {
+namespace {
+
+using server::Member;
+
+constexpr Duration kLookEvery = 200ms;
+constexpr Duration kLookEveryAtFirst = 10ms;
+constexpr Duration kExplainAfter = 10s;
+
+class Session {
+ public:
+  explicit Session(const Options& options)
+      : options_(options), cluster_(options.config_file, config_for(options), {}) {}
+
+  void run() {
+    if (!await_service()) return;
+    start_monitor();
+    welcome();
+    while (!stop_.arrive_within(kLookEvery)) report_exits();
+  }
+
+ private:
+  static config::Config config_for(const Options& options) {
+    const config::Path file = options.config_file;
+    return exists(file) ? options.load_config() : server::default_config(file);
+  }
+
+  // False if we were told to stop first.
+  bool await_service() {
+    const Instant began = net::now();
+    for (bool explained = false; !stop_.arrive_within(kLookEveryAtFirst);) {
+      for (const Member member : exited()) {
+        throw Error("{} did not start: {}", member.name(), cluster_.last_words(member));
+      }
+      const server::ClusterStatus status = cluster_.status();
+      const bool late = net::now() - began > kExplainAfter;
+      if (status.healthy() || (late && status.serving())) return true;
+      if (!late || std::exchange(explained, true)) continue;
+      const server::Finding why = diagnose(status, cluster_.config()).front();
+      fmt::print(stderr, "Not serving yet: {}; {}.\n", why.problem, why.advice);
+    }
+    return false;
+  }
+
+  void start_monitor() {
+    const net::Address usual = net::Address::resolve(monitor::kUsualAddress);
+    try {
+      monitor_.emplace(monitor::Monitor::Options{options_.config_file, usual});
+    } catch (const Error&) {  // Another cluster's page may be there.
+      monitor_.emplace(monitor::Monitor::Options{options_.config_file, usual.with_port(0)});
+    }
+  }
+
+  // A browser sends nobody what follows the #.
+  [[nodiscard]] std::string link_to_page() const {
+    const seal::Keyring keyring = seal::read_keyring(cluster_.config().cluster_key);
+    const monitor::Pass pass{.expires = monitor::wall_time() + monitor::kUsualLifetime};
+    return fmt::format("{}#{}", monitor_->url(), sign(pass, keyring.issue(leases::kOperator)));
+  }
+
+  void welcome() const {
+    if (options_.json) {
+      print(options_,
+            {{"serving", true}, {"config", options_.config_file}, {"page", link_to_page()}});
+    } else {
+      fmt::print("Tidelock is up: {} replicas, {} sequencers and their controller.\n",
+                 cluster_.config().replicas.size(), cluster_.config().sequencers.size());
+      fmt::print("Its status page is at {}\n", link_to_page());
+      fmt::print("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
+                 absolute(cluster_.config_file()).parent_path().string());
+      for (const char* words :
+           {"status", "acquire printer --ttl 30s", "get printer", "failover", "--help"}) {
+        fmt::print("  {}\n", command(words));
+      }
+      fmt::print("\nCtrl-C stops everything and keeps the data.\n");
+    }
+    std::fflush(stdout);
+  }
+
+  void report_exits() {
+    for (const Member member : exited()) {
+      if (!reported_.insert(member).second) continue;
+      fmt::print(stderr, "{} has exited; see {}. To bring it back, in another shell:\n  {}\n",
+                 member.name(), cluster_.log_file(member).string(), command(member.name()));
+    }
+  }
+
+  [[nodiscard]] std::vector<Member> exited() const {
+    std::vector<Member> members = server::members_of(cluster_.config());
+    std::erase_if(members, [&](Member member) {
+      return is_run_by_controller(member, cluster_.config()) || cluster_.pid(member) != 0;
+    });
+    return members;
+  }
+
+  // As it must be typed in our folder.
+  [[nodiscard]] std::string command(const std::string& words) const {
+    const bool plain = options_.config_file == Options().config_file || words.starts_with('-');
+    return fmt::format("{} {}{}", program_invocation_name, words,
+                       plain ? "" : " --config " + options_.config_file);
+  }
+
+  const Options& options_;
+  StopSignals stop_;
+  server::LocalCluster cluster_;
+  std::optional<monitor::Monitor> monitor_;
+  std::set<Member> reported_;
+};
+
+struct Up {
+  static void declare(CLI::App& app) {
+    app.footer("Makes the cluster on first use. A replica that you kill stays down.");
+  }
+
+  static Exit run(const Options& options) {
+    Session(options).run();
+    return Exit::kDone;
+  }
+};
+
+}  // namespace
+
+void add_up(Commands& commands) {
+  commands.add<Up>("up", "Run a whole cluster on this machine, until Ctrl-C");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,32 @@
+#include "cli/flags.h"
+
+#include <absl/time/time.h>
+
+namespace tidelock::cli {
+
+CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const std::string& help) {
+  const auto parse = [&value, flag](const std::string& text) {
+    absl::Duration duration;
+    if (!absl::ParseDuration(text, &duration) || duration < absl::ZeroDuration()) {
+      throw CLI::ValidationError(flag, text + " is not a duration such as 500ms, 10s or 1h30m");
+    }
+    value = absl::ToChronoMilliseconds(absl::Ceil(duration, absl::Milliseconds(1)));
+  };
+  return app.add_option_function<std::string>(flag, parse, help)
+      ->type_name("DURATION")
+      ->default_str(value == 0ms ? "" : absl::FormatDuration(absl::FromChrono(value)));
+}
+
+CLI::Option* add_index(CLI::App& app, const char* name, unsigned& index) {
+  return app.add_option(name, index, "Its place in the configuration, from 0")
+      ->required()
+      ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+}
+
+CLI::Option* add_replica_choice(CLI::App& app, std::vector<unsigned>& replicas) {
+  return app.add_option("--replica", replicas, "Make only this replica's data directory")
+      ->type_name("INDEX")
+      ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+}
+
+}  // namespace tidelock::cli

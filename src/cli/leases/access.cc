@@ -1,0 +1,42 @@
+#include "cli/leases/access.h"
+
+namespace tidelock::cli {
+
+CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help) {
+  const auto parse = [&value, name](const std::string& text) {
+    const std::optional handle = Handle::parse(text);
+    if (!handle) throw CLI::ValidationError(name, "it must look like 42-0123456789abcdef");
+    value = *handle;
+  };
+  // Other users of the machine can read a process's arguments, but not its environment.
+  return app.add_option_function<std::string>(name, parse, help)
+      ->envname("TIDELOCK_HANDLE")
+      ->required();
+}
+
+void add_terms(CLI::App& app, LeaseOptions& terms) {
+  add_duration(app, "--ttl", terms.ttl, "How long the lease lasts unless it is renewed");
+  app.add_option("--value", terms.value, "Up to 256 bytes for others to read");
+}
+
+void add_sharing(CLI::App& app, LeaseOptions& terms) {
+  CLI::Option* shared = app.add_flag_callback(
+      "--shared", [&terms] { terms.limit = LeaseOptions::kShared; }, "Share it with other sharers");
+  app.add_option("--limit", terms.limit, "Share it among at most this many: a semaphore")
+      ->check(CLI::Range(LeaseOptions::kExclusive, LeaseOptions::kShared))
+      ->excludes(shared);
+}
+
+void Access::declare(CLI::App& app) {
+  app.add_option("--key", key_file, "A client key, instead of the one in the configuration")
+      ->envname("TIDELOCK_KEY")
+      ->type_name("FILE");
+  add_duration(app, "--timeout", timeout,
+               "How long to retry, and then how long to ask whether the request took effect");
+}
+
+Client Access::connect(const Options& options) const {
+  return Client({options.config_file, key_file, timeout, timeout});
+}
+
+}  // namespace tidelock::cli

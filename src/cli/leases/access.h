@@ -1,0 +1,24 @@
+// What the commands that act as a client share: their flags, and how they connect.
+#pragma once
+
+#include <string>
+
+#include "cli/flags.h"
+#include "tidelock/client.h"
+
+namespace tidelock::cli {
+
+CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help);
+void add_terms(CLI::App& app, LeaseOptions& terms);    // --ttl and --value.
+void add_sharing(CLI::App& app, LeaseOptions& terms);  // --shared and --limit.
+
+// The flags that every such command has.
+struct Access {
+  std::string key_file;
+  Millis timeout = 5s;
+
+  void declare(CLI::App& app);
+  [[nodiscard]] Client connect(const Options& options) const;
+};
+
+}  // namespace tidelock::cli

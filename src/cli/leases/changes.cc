@@ -1,0 +1,75 @@
+// The commands that extend or end a lease.
+#include "cli/leases/access.h"
+#include "cli/output.h"
+
+namespace tidelock::cli {
+namespace {
+
+struct WithHandle {
+  Handle handle;
+  Access access;
+
+  void declare(CLI::App& app) {
+    add_handle(app, "handle", handle, "What acquire printed");
+    access.declare(app);
+  }
+};
+
+struct Renew : WithHandle {
+  Millis ttl{};
+
+  void declare(CLI::App& app) {
+    add_duration(app, "--ttl", ttl, "From now; by default, the TTL that it was granted");
+    WithHandle::declare(app);
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    return conclude(options, access.connect(options).renew(handle, ttl), [&](auto safe_until) {
+      return Json{{"token", handle.token}, {"safe_for_ms", millis_until(safe_until)}};
+    });
+  }
+};
+
+struct Release : WithHandle {
+  [[nodiscard]] Exit run(const Options& options) const {
+    return conclude(options, access.connect(options).release(handle), [&](Released) {
+      return Json{{"token", handle.token}, {"released", true}};
+    });
+  }
+};
+
+struct Transfer : WithHandle {
+  [[nodiscard]] Exit run(const Options& options) const {
+    return conclude(options, access.connect(options).transfer(handle), [](Handle ticket) {
+      return Json{{"ticket", ticket.text()}};
+    });
+  }
+};
+
+struct Revoke {
+  std::string name;
+  std::optional<Token> token;
+  Access access;
+
+  void declare(CLI::App& app) {
+    app.add_option("name", name, "Its holders keep it until their deadlines")->required();
+    app.add_option("--token", token, "Revoke only this holder");
+    access.declare(app);
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    return conclude(options, access.connect(options).revoke(name, token), [&](Revocation revoked) {
+      return Json{
+          {"name", name}, {"revoked", revoked.holders}, {"free_in_ms", revoked.remaining.count()}};
+    });
+  }
+};
+
+}  // namespace
+
+void add_lease_changes(Commands& commands) {
+  commands.add<Renew>("renew", "Extend a lease");
+  commands.add<Release>("release", "Give up a lease or a ticket");
+  commands.add<Transfer>("transfer", "Give up a lease for a ticket that another can redeem");
+  commands.add<Revoke>("revoke", "Stop the holders of a name from renewing");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,27 @@
+#include "cli/leases/doorbell.h"
+
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+namespace tidelock::cli {
+
+Doorbell::Doorbell(std::initializer_list<int> signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  signals_ = net::Descriptor(::signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK), "watch for signals");
+  poller_.watch(signals_.get());
+  poller_.watch(news_.fd());
+}
+
+std::optional<Doorbell::Signal> Doorbell::wait(Instant until) {
+  poller_.wait_until(until);
+  news_.clear();
+  signalfd_siginfo info{};
+  if (::read(signals_.get(), &info, sizeof info) <= 0) return std::nullopt;
+  const int number = static_cast<int>(info.ssi_signo);
+  return Signal{number, info.ssi_code == SI_KERNEL && (number == SIGINT || number == SIGQUIT)};
+}
+
+}  // namespace tidelock::cli

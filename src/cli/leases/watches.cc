@@ -1,0 +1,130 @@
+// The commands that wait for leases to change.
+#include <fmt/core.h>
+
+#include <array>
+
+#include "cli/leases/access.h"
+#include "cli/output.h"
+
+namespace tidelock::cli {
+namespace {
+
+// Shows each piece of news, and sits out outages, until there is some other failure.
+Exit follow(const Options& options, auto& follower, auto show) {
+  for (bool in_outage = false;;) {
+    auto news = follower.next().wait();
+    if (news) {
+      show(news.value());
+    } else if (news.failure().code != Failure::Code::kNotExecuted) {
+      return report(options, news.failure());
+    } else if (!in_outage) {
+      fmt::print(stderr, "tidelock: the cluster is not answering; still trying\n");
+    }
+    in_outage = !news;
+  }
+}
+
+Json to_json(const Change& change) {
+  constexpr std::array kKinds{"granted", "transferred", "revoked", "released", "expired"};
+  Json json{{"revision", change.revision},
+            {"change", kKinds.at(static_cast<std::size_t>(change.kind))},
+            {"name", change.name},
+            {"token", change.token}};
+  if (change.replaces != 0) json["replaces"] = change.replaces;
+  if (!change.value.empty()) json["value"] = change.value;
+  return json;
+}
+
+struct Following {
+  std::string subject;
+  WatchOptions how;
+  Access access;
+
+  void declare_pace(CLI::App& app) {
+    add_duration(app, "--interval", how.interval, "How often to ask for news");
+    access.declare(app);
+  }
+};
+
+struct WatchPrefix : Following {
+  void declare(CLI::App& app) {
+    app.add_option("prefix", subject, "Only the names that start with this");
+    app.add_option("--after", how.after, "Resume after this revision, instead of the newest")
+        ->type_name("REVISION");
+    declare_pace(app);
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    Client client = access.connect(options);
+    Result<Watch> watch = client.watch(subject, how).wait();
+    if (!watch) return report(options, watch.failure());
+    print(options, {{"revision", watch->revision()}, {"watching", subject}});
+    return follow(options, watch.value(), [&](const Changes& news) {
+      for (const Change& change : news.changes) print(options, to_json(change));
+    });
+  }
+};
+
+struct Observe : Following {
+  void declare(CLI::App& app) {
+    app.add_option("name", subject, "The election's name")->required();
+    declare_pace(app);
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    Client client = access.connect(options);
+    Result<Observation> observation = client.observe(subject, how.interval).wait();
+    if (!observation) return report(options, observation.failure());
+    std::optional<Token> shown;
+    return follow(options, observation.value(), [&](const std::optional<Holder>& leader) {
+      const Token token = leader ? leader->token : 0;
+      if (std::exchange(shown, token) == token) return;
+      Json line{{"name", subject}, {"has_leader", leader.has_value()}};
+      if (leader) line.update({{"token", token}, {"value", leader->value}});
+      print(options, line);
+    });
+  }
+};
+
+// Only the leader can stop believing before its deadline, so from outside this is a revocation.
+struct Resign {
+  std::string name;
+  Access access;
+
+  void declare(CLI::App& app) {
+    app.add_option("name", name, "The election's name. Exits 1 if nobody leads")->required();
+    access.declare(app);
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    Client client = access.connect(options);
+    Result<Observation> observation = client.observe(name).wait();
+    if (!observation) return report(options, observation.failure());
+
+    for (std::optional<Token> deposed;;) {
+      Result<std::optional<Holder>> news = observation->next().wait();
+      if (!news && deposed)
+        return report(options, {Failure::Code::kUnknown, "it is revoked, but was not seen to end"});
+      if (!news) return report(options, news.failure());
+      const std::optional<Holder>& leader = news.value();
+      if (deposed && (!leader || leader->token != deposed)) {
+        print(options, {{"token", *deposed}, {"resigned", true}});
+        return Exit::kDone;
+      }
+      if (!leader) return report(options, {Failure::Code::kGone, "nobody leads " + name});
+      deposed = leader->token;
+      const Result<Revocation> revocation = client.revoke(name, deposed).wait();
+      if (!revocation) return report(options, revocation.failure());
+    }
+  }
+};
+
+}  // namespace
+
+void add_lease_watches(Commands& commands) {
+  commands.add<WatchPrefix>("watch", "Show each change to the names under a prefix, in order");
+}
+
+void add_election_watches(Commands& commands) {
+  commands.add<Observe>("observe", "Show who leads an election, and each new leader");
+  commands.add<Resign>("resign", "Make an election's leader step down, and wait until it has");
+}
+
+}  // namespace tidelock::cli

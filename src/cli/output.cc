@@ -1,0 +1,120 @@
+#include "cli/output.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdio>
+
+namespace tidelock::cli {
+namespace {
+
+std::string dump(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+// A value is anyone's bytes, so all but the plainest text is quoted and escaped.
+std::string as_word(const Json& json) {
+  const auto is_plain = [](char c) { return c > ' ' && c <= '~' && c != '"'; };
+  const auto* text = json.get_ptr<const std::string*>();
+  const bool plain = text != nullptr && !text->empty() && std::ranges::all_of(*text, is_plain);
+  return plain ? *text : json.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+std::string as_text(const Json& fields) {
+  std::string line;
+  for (const auto& [key, value] : fields.items()) {
+    if (value.is_structured()) continue;
+    line += fmt::format("{}{}={}", line.empty() ? "" : " ", key, as_word(value));
+  }
+  return line;
+}
+
+Json to_json(const NameInfo& info) {
+  Json holders = Json::array();
+  for (const Holder& holder : info.holders) {
+    holders.push_back({{"token", holder.token},
+                       {"remaining_ms", holder.remaining.count()},
+                       {"limit", holder.limit},
+                       {"in_transfer", holder.in_transfer},
+                       {"revoked", holder.revoked},
+                       {"value", holder.value}});
+  }
+  return {{"name", info.name},
+          {"holder_count", info.holder_count},
+          {"waiter_count", info.waiter_count},
+          {"holders", std::move(holders)}};
+}
+
+void print_holders(std::FILE* out, const Json& info) {
+  for (const Json& holder : info["holders"]) fmt::print(out, "  {}\n", as_text(holder));
+}
+
+std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
+  using enum Failure::Code;
+  switch (code) {
+    case kBusy:
+      return {"busy", Exit::kRefused};
+    case kGone:
+      return {"gone", Exit::kRefused};
+    case kRevoked:
+      return {"revoked", Exit::kRefused};
+    case kFull:
+      return {"full", Exit::kRefused};
+    case kHistoryGone:
+      return {"history_gone", Exit::kRefused};
+    case kInvalid:
+      return {"invalid", Exit::kError};
+    case kDenied:
+      return {"denied", Exit::kError};
+    case kRejected:
+      return {"rejected", Exit::kError};
+    case kNotExecuted:
+      return {"not_executed", Exit::kUnavailable};
+    case kTooLate:
+      return {"too_late", Exit::kUnavailable};
+    case kUnknown:
+      break;
+  }
+  return {"unknown", Exit::kUnknown};
+}
+
+}  // namespace
+
+Exit answer(const Options& options, const Json& json, std::string_view text) {
+  fmt::print("{}\n", options.json ? dump(json) : text);
+  return Exit::kDone;
+}
+
+Exit fail(const Options& options, Exit exit, std::string_view error) {
+  if (options.json) print(options, {{"error", error}});
+  fmt::print(stderr, "tidelock: {}\n", error);
+  return exit;
+}
+
+void print(const Options& options, const Json& fields) {
+  fmt::print("{}\n", options.json ? dump(fields) : as_text(fields));
+  std::fflush(stdout);
+}
+
+void print(const Options& options, const NameInfo& info) {
+  const Json json = to_json(info);
+  print(options, json);
+  if (!options.json) print_holders(stdout, json);
+}
+
+Exit report(const Options& options, const Failure& failure) {
+  const auto [code, exit] = name_and_exit(failure.code);
+  Json json{{"error", failure.message}, {"code", code}};
+  if (failure.busy) json["busy"] = to_json(*failure.busy);
+
+  if (options.json) print(options, json);
+  fmt::print(stderr, "tidelock: {}\n", failure.message);
+  if (failure.busy) print_holders(stderr, json["busy"]);
+  return exit;
+}
+
+Millis::rep millis_until(Clock::time_point time) {
+  return std::max(std::chrono::floor<Millis>(time - Clock::now()), 0ms).count();
+}
+
+}  // namespace tidelock::cli

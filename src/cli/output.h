@@ -1,0 +1,36 @@
+// How commands print their results and their failures.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "cli/commands.h"
+#include "tidelock/client.h"
+
+namespace tidelock::cli {
+
+using Json = nlohmann::ordered_json;
+
+// Prints one or the other, as --json asks.
+Exit answer(const Options& options, const Json& json, std::string_view text);
+// Says what went wrong on standard error, and with --json on standard output too.
+[[nodiscard]] Exit fail(const Options& options, Exit exit, std::string_view error);
+
+// Prints a flat object on one line: as JSON, or as key=value pairs.
+void print(const Options& options, const Json& fields);
+// In text, one line for the name and one for each holder.
+void print(const Options& options, const NameInfo& info);
+[[nodiscard]] Exit report(const Options& options, const Failure& failure);
+
+// Prints the fields that `describe` finds in the result, or else the failure.
+template <class T>
+[[nodiscard]] Exit conclude(const Options& options, Pending<T> call, auto describe) {
+  Result<T> result = call.wait();
+  if (!result) return report(options, result.failure());
+  print(options, describe(result.value()));
+  return Exit::kDone;
+}
+
+[[nodiscard]] Millis::rep millis_until(Clock::time_point time);  // Zero if it is past.
+
+}  // namespace tidelock::cli

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <ctime>
+#include <optional>
+
+#include "base/time.h"
+#include "cli/run/reaper.h"
+#include "tidelock/types.h"
+
+namespace tidelock::cli {
+
+// A command and all that it starts, none of which outlives this process or its fuse.
+//
+//   fuse: a kernel timer --SIGKILL--> this process --SIGKILL at its death--> the reaper, which is
+//   the first process of a PID namespace --SIGKILL at its death--> everything else in there
+//
+// The kernel takes each of those steps, so none needs any of our processes to be running.
+class ProcessTree {
+ public:
+  // Gets all ready but the command. Make it in the main thread, before any other. Throws Error.
+  // While it finishes, this process may stand still for `leeway` before the fuse blows.
+  ProcessTree(const Job& job, Duration leeway);
+  ProcessTree(const ProcessTree&) = delete;
+  ProcessTree& operator=(const ProcessTree&) = delete;
+  ~ProcessTree();
+
+  void set_fuse(Clock::time_point when);  // Kills this process then, unless it is set again.
+  void start(Token token) { order(token); }
+  void signal(int number) { order(number); }  // To the command alone.
+
+  [[nodiscard]] int fd() const { return handle_.get(); }  // Readable once gone() is true.
+  [[nodiscard]] bool gone(Millis wait = {}) const;
+  // Kills whatever is left, and waits until it is gone. Returns the command's exit code.
+  int finish();
+
+ private:
+  void order(Order order) const;
+
+  bool in_namespace_;
+  Duration leeway_;
+  timer_t fuse_{};
+  net::Descriptor socket_;
+  pid_t reaper_ = 0;
+  net::Descriptor handle_;
+  std::optional<int> exit_code_;
+};
+
+}  // namespace tidelock::cli

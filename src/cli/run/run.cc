@@ -1,0 +1,100 @@
+// `tidelock run NAME -- COMMAND`. See docs/run.md.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+#include <sysexits.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cli/leases/access.h"
+#include "cli/leases/doorbell.h"
+#include "cli/output.h"
+#include "cli/run/process_tree.h"
+#include "net/clock.h"
+
+namespace tidelock::cli {
+namespace {
+
+constexpr Millis kMinTtl = 1s;  // A sixteenth of it is the time that processes have to die in.
+
+// If we have long been frozen, the fuse blows as soon as the lease is in doubt: a starved machine
+// needs the time to pass the kill along. Only by running do we earn the right to wait longer.
+Clock::time_point fuse_time(Clock::time_point safe_until, Duration ttl) {
+  return std::clamp<Clock::time_point>(Clock::now() + ttl / 4, safe_until - ttl / 4,
+                                       safe_until - ttl / 16);
+}
+
+// With a quarter of the TTL left, the lease is in doubt and the command is told to stop. With an
+// eighth left it is killed. The fuse is in case we are not running.
+int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doorbell) {
+  bool started = false;
+  bool in_doubt = false;
+  while (!tree.gone()) {
+    const Clock::time_point safe_until = lease.safe_until();
+    const Duration left = safe_until - ttl / 8 - Clock::now();
+    if (left <= 0s) {
+      tree.finish();
+      fmt::print(stderr, "tidelock: the lease is ending, so the command was killed\n");
+      return EX_TEMPFAIL;
+    }
+    tree.set_fuse(fuse_time(safe_until, ttl));
+    if (!std::exchange(started, true)) tree.start(lease.token());
+
+    if (lease.standing() != Standing::kHeld && !std::exchange(in_doubt, true)) {
+      tree.signal(SIGTERM);
+      fmt::print(stderr, "tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
+    }
+    const std::optional signal = doorbell.wait(net::now() + std::min(left, ttl / 16));
+    if (signal && !signal->from_keyboard) tree.signal(signal->number);
+  }
+  const int code = tree.finish();
+  return in_doubt ? EX_TEMPFAIL : code;
+}
+
+struct Run {
+  Job job;
+  LeaseOptions terms;
+  Access access;
+
+  void declare(CLI::App& app) {
+    app.add_option("name", job.lease_name, "The lease's name")->required();
+    app.add_option("command", job.command, "After --. It gets TIDELOCK_TOKEN and TIDELOCK_NAME")
+        ->required();
+    add_duration(app, "--wait", terms.wait, "How long to wait in line; 0s not to")
+        ->default_str("for ever");
+    terms.wait = LeaseOptions::kForever;
+    add_sharing(app, terms);
+    add_terms(app, terms);
+    app.add_flag(
+        "!--no-namespace", job.in_namespace,
+        "Do without a PID namespace. Killing both tidelock processes then frees the command");
+    access.declare(app);
+    app.footer(
+        "Exits with the command's code, or 75 if it was stopped because the lease was ending.\n"
+        "If it never started: 1 busy, 2 a mistake, 3 or 4 no answer, 126 or 127 cannot be run.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) {
+    if (terms.ttl < kMinTtl) throw Error("--ttl must be at least 1s, to leave time to stop in");
+    ::sigprocmask(SIG_BLOCK, nullptr, &job.signal_mask);
+    Doorbell doorbell{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+    ProcessTree tree(job, Duration(terms.ttl) / 16);
+    terms.on_change = [&](Token, Standing) { doorbell.ring(); };
+
+    Client client = access.connect(options);
+    Result<Lease> lease = doorbell.await(client.acquire(job.lease_name, terms));
+    if (!lease) return report(options, lease.failure());
+    // If anything fails from here on, the lease must not be released before the tree is gone.
+    const absl::Cleanup end_tree = [&] { tree.finish(); };
+    doorbell.ring_when_readable(tree.fd());
+    return static_cast<Exit>(supervise(tree, lease.value(), terms.ttl, doorbell));
+  }
+};
+
+}  // namespace
+
+void add_run(Commands& commands) {
+  commands.add<Run>("run", "Run a command under a lease, and kill it before that can pass on");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,116 @@
+#include "storage/posix/marker_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <fstream>
+
+#include "base/error.h"
+#include "storage/checksum.h"
+
+namespace tidelock::storage {
+namespace {
+
+constexpr mode_t kWritableByOthers = S_IWGRP | S_IWOTH;
+
+std::uint64_t this_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  if (id.empty()) throw Error("the kernel does not say which boot this is");
+  return checksum(id, 0);
+}
+
+net::Descriptor open_trusted(const std::filesystem::path& path) {
+  std::error_code ignored;  // Opening it will say what is wrong.
+  if (std::filesystem::create_directories(path.parent_path(), ignored)) {
+    std::filesystem::permissions(path.parent_path(), std::filesystem::perms::owner_all, ignored);
+  }
+  const net::Descriptor folder(::open(path.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC),
+                               "open its directory");
+  struct statfs system {};
+  net::require(::fstatfs(folder.get(), &system), "examine its file system");
+  if (system.f_type != TMPFS_MAGIC) throw Error("it is not on tmpfs, so it might outlive a reboot");
+  struct stat status {};
+  net::require(::fstat(folder.get(), &status), "examine its directory");
+  if ((status.st_uid != 0 && status.st_uid != ::geteuid()) ||
+      ((status.st_mode & kWritableByOthers) != 0 && (status.st_mode & S_ISVTX) == 0)) {
+    throw Error("another user could replace it");
+  }
+  net::Descriptor file(::openat(folder.get(), path.filename().c_str(),
+                                O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
+                       "open it");
+  net::require(::fstat(file.get(), &status), "examine it");
+  if (status.st_uid != ::geteuid() || (status.st_mode & kWritableByOthers) != 0) {
+    throw Error("another user could write to it");
+  }
+  return file;
+}
+
+}  // namespace
+
+// A new marker goes into the place that is not current, so a crash leaves the old one or the new.
+struct MarkerFile::Contents {
+  std::uint64_t boot;
+  std::atomic<std::uint64_t> version;  // Zero if there is no marker.
+  std::array<Marker, 2> places;
+};
+
+MarkerFile::MarkerFile(const std::filesystem::path& directory, const Owner& owner) {
+  // The name leaves out the data directory, so that a copy of it elsewhere is judged as well.
+  const std::filesystem::path path =
+      directory / fmt::format("tidelock-{:016x}-replica-{}-user-{}", owner.cluster.value,
+                              owner.replica, ::geteuid());
+  bool held_by_another = false;
+  try {
+    lock_ = open_trusted(path);
+    held_by_another = ::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0;
+    // Opened again, since a mapping keeps the lock of its descriptor, and a dead process's mappings
+    // last for as long as anyone, such as `ps`, is looking at its memory.
+    if (!held_by_another) map(open_trusted(path));
+  } catch (const Error& error) {
+    problem_ = fmt::format("the marker {} is not used, so every restart will be like a reboot: {}",
+                           path.string(), error.what());
+  }
+  if (held_by_another) {
+    throw Error("replica {} of this cluster is already running on this machine", owner.replica);
+  }
+}
+
+MarkerFile::~MarkerFile() {
+  if (contents_ != nullptr) ::munmap(contents_, sizeof(Contents));
+}
+
+void MarkerFile::map(const net::Descriptor& file) {
+  const std::uint64_t boot = this_boot();
+  // Allocating it now turns a full tmpfs into an error, and not into a signal later.
+  net::require(::fallocate(file.get(), 0, 0, sizeof(Contents)), "allocate it");
+  void* mapped =
+      ::mmap(nullptr, sizeof(Contents), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapped == MAP_FAILED) throw Error("cannot map it: {}", net::last_error());
+  contents_ = static_cast<Contents*>(mapped);
+  if (contents_->boot != boot) {
+    set(std::nullopt);
+    contents_->boot = boot;
+  }
+}
+
+std::optional<Marker> MarkerFile::get() const {
+  if (contents_ == nullptr || contents_->version == 0) return std::nullopt;
+  return contents_->places[contents_->version % 2];
+}
+
+void MarkerFile::set(const std::optional<Marker>& marker) {
+  if (contents_ == nullptr) return;
+  const std::uint64_t version = marker ? contents_->version + 1 : 0;
+  if (marker) contents_->places[version % 2] = *marker;
+  contents_->version = version;
+}
+
+}  // namespace tidelock::storage

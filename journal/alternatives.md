@@ -8,9 +8,9 @@ The verdicts are in [direct-replies.md](direct-replies.md), [gap-repair.md](gap-
 [no-op-storm.md](no-op-storm.md), [vote-before-sync.md](vote-before-sync.md),
 [io-uring-and-offload.md](io-uring-and-offload.md) and [doors-linger-multicast.md](doors-linger-multicast.md).
 
-All ran in one sitting, interleaved with the default, on a virtual machine with 32 cores and nothing
-else on it, over loopback. Runs were cut to 2 s of warm-up and 3 s measured. We planned three of each
-and had time for one or two. Every run is reported but the first, which was to be discarded. The
+All ran interleaved with the default, on a virtual machine with 32 cores and nothing
+else on it, over loopback. Runs were cut to 2 s of warm-up and 3 s measured. There are only
+one or two of each. Every run is reported but the first, which was to be discarded. The
 checker found no violation in any, and every operation completed unless it says otherwise.
 
 **The noise is larger than most differences.** These are the default's four runs of `peak-loss.toml`:

@@ -5,7 +5,7 @@ operation; the total includes the doors' spinning, without which it would be nea
 at the full peak completed every operation and lost no lease in two runs, with p99 of 43 and 48 ms on a
 contended host.
 
-The rest was measured earlier, while other work kept the 32 cores at a load average of 50 to 105, so
+The rest was measured while other work kept the 32 cores at a load average of 50 to 105, so
 its latencies mean nothing.
 
 ## Sealing

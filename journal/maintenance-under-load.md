@@ -23,6 +23,6 @@ Three runs did a backup, a handover and a replacement under the bench:
 | 50,000 a second | Overloaded from the first moment, with 60 to 165 threads ready to run. It shows nothing. |
 | 10,000 a second | All 352,145 completed. Around the newcomer's admission there was a stall of 91 ms, and half a second of latencies up to 228 ms. |
 
-No run broke a promise. I take the first run's collapse for a lack of processors, and the stall in the
-third for the newcomer writing its log to the disk that all share. I have shown neither: both need a
+No run broke a promise. We take the first run's collapse for a lack of processors, and the stall in the
+third for the newcomer writing its log to the disk that all share. Neither is shown: both need a
 run on quiet, separate machines.

@@ -3,7 +3,7 @@
 **Problem.** The old cluster went on after the backup, and nobody knows what it did. All options here
 were reasoned about, not measured.
 
-**Leases: none.** I meant to restore them and only hold back new grants. But a lease in the backup may
+**Leases: none.** We meant to restore them and only hold back new grants. But a lease in the backup may
 have lapsed and passed to another; its first holder still has the handle, and would renew it. Restoring
 them as revoked avoids that, but `validate` would then call a stale token current. And all of them end
 during the wait anyway.

@@ -1,13 +1,12 @@
 // The lease commands, as a shell sees them, on a cluster of real processes.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <sys/wait.h>
 
 #include <csignal>
-#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "server/admin/local_cluster.h"
+#include "support/shell.h"
 #include "support/temp_folder.h"
 
 namespace tidelock {
@@ -22,34 +21,25 @@ using ::testing::HasSubstr;
 class Command {
  public:
   Command(const config::Path& config, const std::string& words)
-      : out_(::popen(fmt::format("echo $$; exec '{}' {} --json -c '{}' 2>/dev/null",
-                                 TIDELOCK_PROGRAM, words, config.string())
-                         .c_str(),
-                     "r")),
-        pid_(next_line()) {}
-  ~Command() {
-    if (out_ != nullptr) interrupt();
-  }
+      : shell_(fmt::format("exec '{}' {} --json -c '{}' 2>/dev/null", TIDELOCK_PROGRAM, words,
+                           config.string())) {}
 
   // Null at the end of its output.
   json next_line() {
-    std::array<char, 4096> line{};
-    return std::fgets(line.data(), line.size(), out_) != nullptr ? json::parse(line.data())
-                                                                 : json();
+    const std::string line = shell_.line();
+    return line.empty() ? json() : json::parse(line);
   }
   int exit_code() {
     while (!next_line().is_null()) continue;
-    const int status = ::pclose(std::exchange(out_, nullptr));
-    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+    return shell_.exit_code();
   }
   int interrupt() {
-    ::kill(pid_, SIGTERM);
+    shell_.signal(SIGTERM);
     return exit_code();
   }
 
  private:
-  std::FILE* out_;
-  pid_t pid_;
+  support::Shell shell_;
 };
 
 struct LeaseCommands : ::testing::Test {

@@ -1,5 +1,4 @@
 // The examples, built here and against an installed library.
-#include "jobs/shell.h"
 #include "processes/running.h"
 
 namespace tidelock::server {

@@ -6,7 +6,6 @@
 
 #include <fstream>
 
-#include "jobs/shell.h"
 #include "jobs/wire_to_cut.h"
 #include "processes/running.h"
 

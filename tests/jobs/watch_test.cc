@@ -1,5 +1,4 @@
 // Watches and elections, in the library and the shell, on a cluster of real processes.
-#include "jobs/shell.h"
 #include "processes/running.h"
 
 namespace tidelock::server {

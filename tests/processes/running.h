@@ -3,18 +3,18 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <sys/wait.h>
 
-#include <cstdio>
 #include <thread>
 
 #include "net/clock.h"
 #include "server/admin/local_cluster.h"
+#include "support/shell.h"
 #include "support/temp_folder.h"
 #include "tidelock/client.h"
 
 namespace tidelock::server {
 
+using support::Shell;
 using testing::HasSubstr;
 
 inline bool eventually(const std::function<bool()>& holds) {
@@ -55,14 +55,10 @@ class Running : public testing::Test {
   }
 
   [[nodiscard]] Ran tidelock(const std::string& arguments) const {
-    const std::string command = fmt::format("TIDELOCK_CONFIG='{}' '{}' {} 2>&1", file.string(),
-                                            TIDELOCK_PROGRAM, arguments);
-    std::FILE* pipe = ::popen(command.c_str(), "r");
-    Ran ran;
-    for (int c = 0; (c = std::fgetc(pipe)) != EOF;) ran.output += static_cast<char>(c);
-    const int status = ::pclose(pipe);
-    ran.exit = WEXITSTATUS(status);
-    return ran;
+    Shell shell(fmt::format("TIDELOCK_CONFIG='{}' '{}' {} 2>&1", file.string(), TIDELOCK_PROGRAM,
+                            arguments));
+    std::string output = shell.rest();
+    return {shell.exit_code(), std::move(output)};
   }
 
   support::TempFolder folder;

@@ -36,6 +36,8 @@ class Episode {
   void heal();
 
  private:
+  static constexpr std::uint8_t kReplicas = 5;
+
   // Each chooses one, and counts it as harmed.
   Member a_replica();
   Member a_sequencer();
@@ -45,6 +47,7 @@ class Episode {
   void pause(Member member);
   void block(Member from, Member to);
 
+  // In faults.cc.
   void kill_replica();
   void reboot_replica();
   void pause_replica();

@@ -7,7 +7,7 @@
 #include <string>
 #include <utility>
 
-namespace tidelock::server {
+namespace tidelock::support {
 
 // A shell command that runs beside the test. With `exec`, pid() is that of the program.
 class Shell {
@@ -42,4 +42,4 @@ class Shell {
   pid_t pid_;
 };
 
-}  // namespace tidelock::server
+}  // namespace tidelock::support

@@ -1,0 +1,103 @@
+// Attacks on what servers and operators say to each other.
+#include "nopaxos/messages.h"
+#include "processes/attacks.h"
+#include "seal/key_file.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+namespace {
+
+template <class Variant>
+std::vector<Variant> one_of_each() {
+  return []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
+    return std::vector<Variant>{Variant(std::in_place_index<kIndex>)...};
+  }(std::make_index_sequence<std::variant_size_v<Variant>>{});
+}
+
+TEST_F(Attacks, NoMessageOrOrderPassesUnderAnotherKeyOrTamperedWith) {
+  const seal::Keyring ours = seal::read_keyring(config.cluster_key);
+  const seal::Keyring another_clusters = seal::Keyring::generate();
+  const seal::Keyring a_clients{{{1, seal::read_principal_key(config.client_key).secret}}, 1};
+
+  for (const nopaxos::Node victim : {nopaxos::replica_node(0), nopaxos::sequencer_node(0)}) {
+    const auto every_kind = [&](const seal::Keyring& keyring) {
+      seal::PeerChannel server(keyring, nopaxos::replica_node(1)), tool(keyring, std::nullopt);
+      std::vector<Bytes> all;
+      for (const auto& message : one_of_each<nopaxos::Message>()) {
+        server.seal(victim, wire::encode(charter_of(config)) + wire::encode(message),
+                    all.emplace_back());
+      }
+      for (const Order& order : one_of_each<Order>()) {
+        tool.seal(victim, wire::encode(Numbered<Order>{{}, order}), all.emplace_back());
+      }
+      return all;
+    };
+    std::vector<Bytes> tampered = every_kind(ours);
+    for (Bytes& datagram : tampered)
+      datagram = with_bit_flipped(datagram, sizeof(seal::PeerHeader) + 1);
+
+    for (const auto& forgeries : {tampered, every_kind(another_clusters), every_kind(a_clients)}) {
+      EXPECT_EQ(dropped_as(Drop::kForged, member_at(victim), address_of(member_at(victim), config),
+                           forgeries),
+                forgeries.size());
+    }
+  }
+}
+
+TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
+  // Whoever has a dead replica's address hears what the others send it.
+  const Member dead = replica_member(4), other = replica_member(0);
+  cluster->kill(dead);
+  std::vector<Bytes> stamps, unicasts;
+  {
+    const net::UdpSocket ear(address_of(dead, config));
+    ASSERT_TRUE(eventually([&] {
+      EXPECT_TRUE(works());
+      for (Bytes& datagram : receive_all(ear)) {
+        const auto header = *seal::peek<seal::PeerHeader>(datagram);
+        (header.to == seal::PeerChannel::party(node_of(dead)) ? unicasts : stamps)
+            .push_back(datagram);
+      }
+      return stamps.size() > 20 && unicasts.size() > 5;
+    }));
+  }
+  const Member sequencer = sequencer_member(0);
+  EXPECT_EQ(dropped_as(Drop::kMisdirected, other, address_of(other, config), unicasts),
+            unicasts.size());
+  EXPECT_EQ(dropped_as(Drop::kMisdirected, sequencer, address_of(sequencer, config), stamps),
+            stamps.size());
+  EXPECT_EQ(dropped_as(Drop::kReplayed, other, address_of(other, config), stamps), stamps.size());
+  EXPECT_THAT(receive_all(stranger), testing::IsEmpty());
+
+  // A restarted replica has forgotten what it heard, so there the protocol is the defence.
+  cluster->start(dead);
+  replace_both_sequencers();
+  cluster->kill(dead);
+  cluster->start(dead);
+  cluster->await(
+      [&](const ClusterStatus& status) {
+        for (const auto& old : {stamps, unicasts}) {
+          for (const Bytes& datagram : old) stranger.send(address_of(dead, config), datagram);
+        }
+        return status.healthy();
+      },
+      60s);
+}
+
+TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
+  const ClusterStatus before = await_health();
+  const std::uint8_t active = *before.active_sequencer();
+  const Member standby = sequencer_member(1 - active);
+  const nopaxos::SessionNumber session = before.sequencers[active]->status.session.number;
+  Bytes order;
+  seal::PeerChannel(seal::read_keyring(config.cluster_key), std::nullopt)
+      .seal(node_of(standby), wire::encode(Numbered<Order>{{}, TakeOver{session}}), order);
+  stranger.send(address_of(standby, config), order);
+  cluster->await(
+      [&](const ClusterStatus& status) { return status.active_sequencer() == standby.index; }, 60s);
+  EXPECT_EQ(dropped_as(Drop::kReplayed, standby, address_of(standby, config), {order}), 1);
+  for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
+}
+
+}  // namespace
+}  // namespace tidelock::server

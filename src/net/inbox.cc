@@ -1,18 +1,42 @@
 #include "net/inbox.h"
 
+#include <netinet/udp.h>
+
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 
 namespace tidelock::net {
+namespace {
 
-Inbox::Inbox(std::size_t capacity) : buffers_(capacity), headers_(capacity), datagrams_(capacity) {
-  for (std::size_t i = 0; i < capacity; ++i) {
-    buffers_[i].extent = {buffers_[i].bytes.data(), buffers_[i].bytes.size()};
-    headers_[i].msg_hdr = {.msg_name = datagrams_[i].peer.raw(),
-                           .msg_namelen = sizeof(Address),
-                           .msg_iov = &buffers_[i].extent,
-                           .msg_iovlen = 1};
+// The size of each datagram of a train, but perhaps the last. A lone datagram is a train of one.
+std::size_t segment_size(const mmsghdr& train) {
+  const cmsghdr* option = CMSG_FIRSTHDR(&train.msg_hdr);
+  int size = 0;
+  if (option != nullptr && option->cmsg_level == SOL_UDP && option->cmsg_type == UDP_GRO) {
+    std::memcpy(&size, CMSG_DATA(option), sizeof size);
   }
+  return size > 0 ? size : train.msg_len;
+}
+
+}  // namespace
+
+Inbox::Inbox(std::size_t capacity, std::size_t longest)
+    : bytes_(capacity * longest), buffers_(capacity), headers_(capacity) {
+  for (std::size_t i = 0; i < capacity; ++i) {
+    buffers_[i].extent = {&bytes_[i * longest], longest};
+    prepare(i);
+  }
+}
+
+void Inbox::prepare(std::size_t i) {
+  Buffer& buffer = buffers_[i];
+  headers_[i].msg_hdr = {.msg_name = buffer.peer.raw(),
+                         .msg_namelen = sizeof(Address),
+                         .msg_iov = &buffer.extent,
+                         .msg_iovlen = 1,
+                         .msg_control = buffer.control.data(),
+                         .msg_controllen = buffer.control.size()};
 }
 
 std::span<const Datagram> Inbox::receive(const UdpSocket& socket) {
@@ -22,12 +46,18 @@ std::span<const Datagram> Inbox::receive(const UdpSocket& socket) {
   int result = read();
   if (result < 0 && errno != EAGAIN) result = read();  // That was news of something that we sent.
 
-  count_ = std::max(0, result);
-  for (std::size_t i = 0; i < count_; ++i) {
-    datagrams_[i].bytes = {buffers_[i].bytes.data(), headers_[i].msg_len};
-    headers_[i].msg_hdr.msg_namelen = sizeof(Address);
+  filled_ = std::max(0, result);
+  datagrams_.clear();
+  for (std::size_t i = 0; i < filled_; ++i) {
+    ByteView rest(static_cast<const char*>(buffers_[i].extent.iov_base), headers_[i].msg_len);
+    const std::size_t size = segment_size(headers_[i]);
+    do {
+      datagrams_.push_back({buffers_[i].peer, rest.substr(0, std::min(size, kJustTooLong))});
+      rest.remove_prefix(std::min(size, rest.size()));
+    } while (!rest.empty());
+    prepare(i);
   }
-  return {datagrams_.data(), count_};
+  return datagrams_;
 }
 
 }  // namespace tidelock::net

@@ -20,23 +20,34 @@ struct Datagram {
 // Room to receive many datagrams in one system call. One inbox can serve any number of sockets.
 class Inbox {
  public:
-  explicit Inbox(std::size_t capacity = 64);
+  explicit Inbox(std::size_t capacity = 64) : Inbox(capacity, kJustTooLong) {}
+  // A socket that accepts trains needs this kind, which takes them apart.
+  static Inbox for_trains() { return {kTrainsAtOnce, kLongestTrain}; }
 
   // What waits at `socket`, as much as fits. It is valid until the next call.
   std::span<const Datagram> receive(const UdpSocket& socket);
   // Whether the last receive() may have left some behind.
-  [[nodiscard]] bool was_filled() const { return count_ == datagrams_.size(); }
+  [[nodiscard]] bool was_filled() const { return filled_ == buffers_.size(); }
 
  private:
+  static constexpr std::size_t kJustTooLong = wire::kMaxDatagram + 1;
+  static constexpr std::size_t kLongestTrain = 64 << 10;
+  static constexpr std::size_t kTrainsAtOnce = 16;
+
   struct Buffer {
-    iovec extent;
-    std::array<char, wire::kMaxDatagram + 1> bytes;
+    iovec extent{};
+    Address peer;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   };
 
+  Inbox(std::size_t capacity, std::size_t longest);
+  void prepare(std::size_t i);
+
+  std::vector<char> bytes_;
   std::vector<Buffer> buffers_;
   std::vector<mmsghdr> headers_;
   std::vector<Datagram> datagrams_;
-  std::size_t count_ = 0;
+  std::size_t filled_ = 0;
 };
 
 }  // namespace tidelock::net

@@ -4,6 +4,7 @@
 
 #include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <netinet/udp.h>
 
 #include <array>
 #include <cerrno>
@@ -93,6 +94,8 @@ void UdpSocket::multicast_from_own_interface() {
   require(set_option(fd(), IPPROTO_IP, IP_MULTICAST_IF, address().ipv4_host()),
           "choose an interface for multicast");
 }
+
+void UdpSocket::accept_trains() { set_option(fd(), SOL_UDP, UDP_GRO, 1); }
 
 void UdpSocket::report_unreachable() {
   require(address().is_ipv6() ? set_option(fd(), IPPROTO_IPV6, IPV6_RECVERR, 1)

@@ -29,6 +29,7 @@ class UdpSocket {
   bool enlarge_buffers();
   void limit_backlog(int bytes);  // The kernel drops what arrives beyond it.
   void multicast_from_own_interface();
+  void accept_trains();       // Whole, where the kernel can; see Outbox, and Inbox::for_trains().
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
   void send(const Address& to, ByteView datagram) const;

@@ -5,8 +5,9 @@
 namespace tidelock::server {
 
 Intake::Intake(const net::FaultBoard* faults, net::Station self, std::uint64_t stream,
-               Locator locate)
-    : impairment_(faults, stream * net::kMaxStations + self),
+               Locator locate, net::Inbox inbox)
+    : inbox_(std::move(inbox)),
+      impairment_(faults, stream * net::kMaxStations + self),
       self_(self),
       locate_(faults ? std::move(locate) : nullptr) {}
 

@@ -19,7 +19,8 @@ class Intake {
   using Locator = std::function<std::optional<net::Station>(const net::Address&)>;
 
   Intake() = default;  // With no faults.
-  Intake(const net::FaultBoard* faults, net::Station self, std::uint64_t stream, Locator locate);
+  Intake(const net::FaultBoard* faults, net::Station self, std::uint64_t stream, Locator locate,
+         net::Inbox inbox = net::Inbox());
 
   // Handles what waits at `socket`, but at most `limit` or so, lest a flood starve other work.
   void drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);

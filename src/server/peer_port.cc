@@ -21,6 +21,7 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
     log::warn("socket buffers are small",
               {{"advice", "raise net.core.rmem_max and wmem_max to 16777216"}});
   }
+  socket_.accept_trains();
   poller.watch(socket_.fd(), token);
   const bool is_replica = self.role == nopaxos::Role::kReplica;
   if (is_replica) socket_.report_unreachable();
@@ -28,6 +29,7 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
   if (is_replica) {
     group_socket_ = net::UdpSocket::member_of(*setup.config.multicast, setup.address);
     group_socket_->enlarge_buffers();
+    group_socket_->accept_trains();
     poller.watch(group_socket_->fd(), token);
   } else {
     socket_.multicast_from_own_interface();

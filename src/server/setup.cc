@@ -27,10 +27,12 @@ Setup::Setup(const Invocation& given)
 }
 
 Intake Setup::peer_intake() const {
-  return {faults(), station_of(self()), 0, [this](const net::Address& sender) {
+  return {faults(), station_of(self()), 0,
+          [this](const net::Address& sender) {
             const auto member = member_with(sender, config);
             return member ? std::optional(station_of(*member)) : std::nullopt;
-          }};
+          },
+          net::Inbox::for_trains()};
 }
 
 ProcessReport Setup::report(const Drops& drops, const seal::Keyring& keyring) const {

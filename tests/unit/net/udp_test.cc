@@ -17,10 +17,9 @@ using testing::ThrowsMessage;
 
 const Address kAnyPort = Address::resolve("127.0.0.1:0");
 
-std::vector<Bytes> receive(const UdpSocket& socket, std::size_t count) {
+std::vector<Bytes> receive(const UdpSocket& socket, std::size_t count, Inbox inbox = Inbox()) {
   Poller poller;
   poller.watch(socket.fd());
-  Inbox inbox;
   std::vector<Bytes> all;
   while (all.size() < count && !poller.wait_for(10s).empty()) {
     for (const Datagram& datagram : inbox.receive(socket)) all.emplace_back(datagram.bytes);
@@ -50,10 +49,16 @@ TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {
   for (int i = 0; i < 40; ++i) sent.emplace_back(wire::kMaxDatagram, static_cast<char>(i));
 
   Outbox outbox(sender);
-  for (const Bytes& datagram : sent) outbox.add(receiver.address(), datagram);
-  outbox.flush();
+  const auto send_all = [&] {
+    for (const Bytes& datagram : sent) outbox.add(receiver.address(), datagram);
+    outbox.flush();
+  };
 
+  send_all();
   EXPECT_EQ(receive(receiver, sent.size()), sent);
+  receiver.accept_trains();
+  send_all();
+  EXPECT_EQ(receive(receiver, sent.size(), Inbox::for_trains()), sent);
 }
 
 TEST(Outbox, ADeadPeerIsReportedAndCostsTheOthersNothing) {

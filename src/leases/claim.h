@@ -62,7 +62,7 @@ struct Name {
   absl::InlinedVector<const Claim*, 1> occupants;  // Those past waiting: at most kShared.
   std::unique_ptr<Line> line;                      // Null if nobody waits.
   NameBucket* bucket = nullptr;
-  std::size_t place_in_bucket = 0;
+  std::size_t place = 0;  // In its bucket.
 
   [[nodiscard]] const Claim* first_waiter() const { return line ? line->begin()->second : nullptr; }
 };

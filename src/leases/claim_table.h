@@ -46,6 +46,7 @@ class ClaimTable {
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
+  [[nodiscard]] bool in_snapshot() const { return rows_.in_snapshot(); }
   [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
 
   // Adds a claim from a snapshot, unless no machine could have saved it.

@@ -46,7 +46,10 @@ void ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
   auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
   if (stored == client.results.end() || stored->number != write.number) {
     if (!has_room(client, write.number)) return wire::put<Result>(reply, too_many_in_flight());
-    stored = client.results.insert(stored, {write.number, wire::encode(execute())});
+    stored = stored == client.results.end() ? &client.results.emplace_back()
+                                            : client.results.emplace(stored);
+    stored->number = write.number;
+    wire::put(stored->reply, execute());
     ++results_;
   }
   reply.append(stored->reply);
@@ -90,10 +93,10 @@ void ClientTable::acknowledge(Client& client, RequestNumber number) {
   if (number <= client.acknowledged) return;
   client.acknowledged = number;
   results_ -= client.results.size();
-  client.results.erase(client.results.begin(),
-                       std::ranges::upper_bound(client.results, number, {}, &StoredResult::number));
+  auto* kept = std::ranges::upper_bound(client.results, number, {}, &StoredResult::number);
+  if (kept == client.results.end()) return client.results.clear();  // That frees its memory too.
+  client.results.erase(client.results.begin(), kept);
   results_ += client.results.size();
-  if (client.results.empty()) client.results.clear();  // This frees what a burst made it allocate.
 }
 
 const Client& ClientTable::index(const Client& client) {

@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <deque>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "leases/lease_clock.h"
 #include "leases/snapshot_format.h"
@@ -19,17 +21,14 @@ class ExpiryIndex {
  public:
   // For a new row. Later its deadline may move on, but not back.
   void note(Position position, LeaseTime deadline) {
-    std::size_t run = position;
-    for (std::deque<LeaseTime>& level : bounds_) {
-      run /= kRun;
-      if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
-      if (level[run] <= deadline) return;  // And so are the bounds above it.
-      level[run] = deadline;
-    }
+    fresh_.push_back({position, deadline});
+    fresh_bound_ = std::min(fresh_bound_, deadline);
+    if (fresh_.size() == kMostFresh) take_in_fresh();
   }
 
   // The lowest position for which `deadline_at` gives `now` or earlier.
   [[nodiscard]] std::optional<Position> first_due(LeaseTime now, auto deadline_at) {
+    if (fresh_bound_ <= now) take_in_fresh();
     for (std::size_t run = 0; run < bounds_.back().size(); ++run) {
       if (const auto found = search<kLevels - 1>(run, now, deadline_at)) return found;
     }
@@ -39,6 +38,22 @@ class ExpiryIndex {
  private:
   static constexpr std::size_t kRun = 16;
   static constexpr std::size_t kLevels = 5;  // So a run at the top has a million rows.
+  static constexpr std::size_t kMostFresh = 32;
+
+  // Many rows at once, so that their misses of the cache overlap.
+  void take_in_fresh() {
+    std::size_t rows_per_run = 1;
+    for (std::deque<LeaseTime>& level : bounds_) {
+      rows_per_run *= kRun;
+      for (const auto& [position, deadline] : fresh_) {
+        const std::size_t run = position / rows_per_run;
+        if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
+        level[run] = std::min(level[run], deadline);
+      }
+    }
+    fresh_.clear();
+    fresh_bound_ = LeaseTime::max();
+  }
 
   // If nothing in the run is due, this brings its bound up to date.
   template <std::size_t kLevel>
@@ -59,6 +74,8 @@ class ExpiryIndex {
   }
 
   std::array<std::deque<LeaseTime>, kLevels> bounds_;  // A deque grows without a pause.
+  std::vector<std::pair<Position, LeaseTime>> fresh_;  // Noted, but not yet in the bounds.
+  LeaseTime fresh_bound_ = LeaseTime::max();
 };
 
 }  // namespace tidelock::leases

@@ -17,8 +17,8 @@ namespace {
 
 // Upkeep is paced by lease time. So it comes in small pieces while batches are frequent and someone
 // is waiting for each, and in larger ones when there are only ticks.
-constexpr Duration kAlarmBeat = 6us;   // Enough to call 12,000 waiters in four ticks.
-constexpr Duration kPatrolBeat = 8us;  // Round a million rows in eight seconds.
+constexpr Duration kAlarmBeat = 6us;    // Enough to call 12,000 waiters in four ticks.
+constexpr Duration kPatrolBeat = 32us;  // Round a million clients in half a minute.
 constexpr Duration kExpiryBeat = 50us;
 constexpr Duration kLongestCatchUp = 20ms;
 constexpr std::size_t kAlarmsPerBatch = 16;
@@ -69,16 +69,20 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
 
 void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
                               nopaxos::OutputSink& out) {
+  const bool heard = out.listens();
   batch_.clear();
   batch_.reserve(requests.size());  // So that nothing moves once it is noted.
   for (const auto& request : requests) {
-    auto& decoded = batch_.emplace_back(wire::decode<Request>(request.body));
-    if (!out.listens() && decoded && only_reads(*decoded)) decoded.reset();
-    if (decoded) state_->lookahead.note(*decoded);
+    std::optional<Request>& decoded = batch_.emplace_back(std::in_place);
+    if (wire::decode_into(request.body, *decoded) && (heard || !only_reads(*decoded))) {
+      state_->lookahead.note(*decoded);
+    } else {
+      decoded.reset();
+    }
   }
   state_->lookahead.fetch(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
-    if (!batch_[i] && !out.listens()) continue;
+    if (!batch_[i] && !heard) continue;
     reply_.clear();
     answer(requests[i].caller, batch_[i]);
     check(reply_.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");

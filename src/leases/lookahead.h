@@ -24,7 +24,7 @@ class Lookahead {
 
  private:
   void note(const Operation& operation);
-  void note_name(ByteView name);
+  void note_name(ByteView name, std::vector<ByteView>& list);
   void note_token(Token token, std::vector<Token>& list);
   void fetch_rows();
   void fetch_neighbours();
@@ -33,13 +33,16 @@ class Lookahead {
   const ClaimTable& claims_;
 
   std::vector<ClientId> writers_;
-  std::vector<Token> renewed_;
-  std::vector<Token> ended_;
-  std::vector<ByteView> named_;
-  std::size_t new_tokens_ = 0;
+  std::vector<Token> extended_;  // Of claims whose first cache line is enough.
+  std::vector<Token> examined_;  // Of claims that are needed whole, with their names.
+  std::vector<ByteView> read_;
+  std::vector<ByteView> acquired_;
 
-  std::vector<const Claim*> ended_claims_;
-  std::vector<const Name*> names_;
+  std::vector<const Client*> clients_found_;
+  std::vector<const Claim*> claims_found_;
+  std::vector<const Name*> names_found_;
+  std::vector<ByteView> names_missing_;
+  std::vector<const NameBucket*> buckets_;
 };
 
 }  // namespace tidelock::leases

@@ -13,10 +13,8 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
-// Null is allowed.
 template <class Row>
 void prefetch_row(const Row* row) {
-  if (row == nullptr) return;
   for (std::size_t at = 0; at < sizeof(Row); at += kCacheLine) {
     prefetch_line(reinterpret_cast<const char*>(row) + at);
   }

@@ -85,6 +85,7 @@ class Table {
   }
 
   void end_snapshot() { snapshot_ = nullptr; }
+  [[nodiscard]] bool in_snapshot() const { return snapshot_ != nullptr; }
 
   // Restoring goes in three stages, on a table with no rows. Each fails on what cannot be.
   [[nodiscard]] bool begin_restore(TableShape shape, std::size_t most_rows) {

@@ -128,13 +128,18 @@ template <class T>
   return out;
 }
 
-// Returns nothing unless `bytes` is exactly one well-formed T.
+// False unless `bytes` is exactly one well-formed T. `value` must be default-constructed.
+template <class T>
+[[nodiscard]] bool decode_into(ByteView bytes, T& value) {
+  Cursor in(bytes);
+  get(in, value);
+  return in.ok() && in.rest().empty();
+}
+
 template <class T>
 [[nodiscard]] std::optional<T> decode(ByteView bytes) {
-  Cursor in(bytes);
   std::optional<T> value(std::in_place);
-  get(in, *value);
-  if (!in.ok() || !in.rest().empty()) value.reset();
+  if (!decode_into(bytes, *value)) value.reset();
   return value;
 }
 

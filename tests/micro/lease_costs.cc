@@ -54,7 +54,8 @@ class Timings {
 
 class Fleet : nopaxos::OutputSink {
  public:
-  Fleet(std::size_t batch, std::size_t clients, Bytes prefix) : batch_(batch), prefix_(std::move(prefix)), numbers_(clients) {
+  Fleet(std::size_t batch, std::size_t clients, Bytes prefix)
+      : batch_(batch), prefix_(std::move(prefix)), numbers_(clients) {
     handles_.reserve(2 * kLeases);
     for (std::size_t i = 0; i < clients; ++i) send(Register{{i}});
     timings.report("register");
@@ -176,6 +177,7 @@ void measure(std::size_t batch, std::size_t clients, const Bytes& prefix) {
 }  // namespace tidelock::leases
 
 int main(int argc, char** argv) {
-  tidelock::leases::measure(argc > 1 ? std::stoul(argv[1]) : 10, argc > 2 ? std::stoul(argv[2]) : 30'400,
+  tidelock::leases::measure(argc > 1 ? std::stoul(argv[1]) : 10,
+                            argc > 2 ? std::stoul(argv[2]) : 30'400,
                             argc > 3 ? argv[3] : "machine/");
 }

@@ -8,7 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 // Little enough that stamps and syncs do not wait long for the next turn.
-constexpr int kSlotsPerTurn = 4;
+constexpr int kSlotsPerTurn = 8;
 constexpr std::size_t kRestoredPerTurn = 16 << 10;
 
 class Discard : public OutputSink {

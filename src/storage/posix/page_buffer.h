@@ -16,7 +16,7 @@ class PageBuffer {
     const std::size_t size = whole_pages(bytes.size());
     if (size > pages_.size() * kPage) pages_.resize(size / kPage);
     char* start = reinterpret_cast<char*>(pages_.data());
-    std::fill(std::ranges::copy(bytes, start).out, start + size, '\0');
+    std::fill(start + bytes.copy(start, size), start + size, '\0');
     return {start, size};
   }
 

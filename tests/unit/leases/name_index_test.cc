@@ -27,7 +27,8 @@ TEST(NameIndex, ScansInOrderWhileItsBucketsSplitAndEmpty) {
     }
     for (const Bytes& first : {Bytes(), some_name(), some_name(), Bytes("z")}) {
       std::vector<Bytes> seen;
-      index.scan(first, [&](const Name& name) { return !seen.emplace_back(name.text).empty(); });
+      index.order().scan(first,
+                         [&](const Name& name) { return !seen.emplace_back(name.text).empty(); });
       EXPECT_EQ(seen, std::vector(model.lower_bound(first), model.end()));
     }
     EXPECT_EQ(index.size(), model.size());

@@ -29,7 +29,7 @@ Five times a failing seed changed the test and not the system. A second reader w
 | Windows of 2 slots and a pace of 200 KB/s went, and the load was cut to fit the window. | With them (and the flat bound) back, 38 of 3,000 seeds failed. | **The system's fault.** Every slot cost a full datagram, and pace and window were fixed. Now a slot costs its size, and both stretch with the live rate. The old plan is back. |
 | The trial of a slow disk in a bare majority lost its load. | 1000597 fails at 0851ccc. | **Both.** The system starved a newcomer at a full queue, and each candidate had to learn patience alone. With those fixed, 7 of 4,000 loaded trials still failed, all with writes of 540 or 720 ms: 10 s is then 14 to 18 writes, and elections and the backlog used them up. Now three trials: a write of one timeout, with load, in 10 s; of three, once the workload's calls have ended, in 10 s; and of three, always with load, in 60 s. **That last bound is wider than the original.** |
 | The checker let a replica write on its own log below a fetched snapshot. | No: 1088903 passed or hit another fault of the checker at the commits tried. Judged by reading. | **The test's fault**, since recovery drops such entries, but the correction allowed it at any time. Now only until the replica has noticed the snapshot. |
-| Watches from random revisions left the workload. | They crash the checker (`map::at`) at cfd8c94's parent. | **The test's fault**: it knows only places that some answer gave. The sweep does not cover made-up revisions. |
+| Watches from random revisions left the workload. | They crash the checker (`map::at`) at cfd8c94's parent. | **The test's fault**: it knows only places that some answer gave. The checker has since learned to judge those, and they are back. |
 
 The changes to the audit, the command tests and the bench's tests were read too, and loosen no bound.
 
@@ -46,11 +46,8 @@ The strict tests then found more. These seeds ran on drafts between commits, and
 | With that stricter `settle`, 5 of 14,000 seeds never caught up. | A follower logs only one buffer beyond what it knows to be saved, and learned that once a heartbeat. | It reports when it is full, and the leader tells it at once. |
 | A former machine "lost more trust than it must". | The simulator's fault: it took a vote in a stale view for proof that the machine had not been replaced. | Only a vote in the newest view is. |
 
-At 8a44d56, 1 of 30,000 fresh seeds failed: in **56994084719433680** a replica does not catch up in
-10 s, and the cause is not yet known. **Seed 62035843329564100, found earlier, fails there too**:
-under a partial partition the lead passes through one useless replica after another, each for
-six timeouts of 240 to 540 ms, and 10 s are not enough. The bound stays. A leader should find out
-sooner that too few of its followers can reach a sequencer.
+Two seeds still failed at 8a44d56, 56994084719433680 and 62035843329564100. They are
+[below](#the-slow-ones-that-were-left).
 
 Also open: a retry of a request that is stamped but not yet saved is stamped again, which wastes a
 slow disk's time; and under overload the queue is first come, first served, with no bound on its delay.
@@ -66,12 +63,35 @@ now. A fix changes the course of a run, so passing alone proves little.
 |---|---|---|---|
 | 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390). The story for the first half fails without it. |
 | 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec). It has no story. |
-| 441322, 231716, 572006 | **Open.** A laggard needs more than 10 s. | In 441322 it adopts a log two slots at a time, since that window does not stretch. 572006 repairs gaps two at a time. 231716 ends like 441322. | |
-| 635167 | **Open.** A laggard fetches 52 snapshots or more. | Not known. | |
-| 321780, 586740 | **Open.** A partial partition takes more than 10 s. | They end like 62035843329564100 above. That and 586740 pass now, by luck. | |
 
 The first fix narrows a window and does not close it: a former machine that returns just as its
 successor is admitted, and is not heard in time, still loses its vote.
+
+### The slow ones that were left
+
+Six of that million, and three other seeds. Each fix has a story in `laggards_test.cc` or
+`progress_test.cc`, which was run with that fix alone taken out, and failed. 441322 and 586740 were not
+read, only seen to end like their neighbours.
+
+| seeds | symptom | cause | fix |
+|---|---|---|---|
+| 231716, 441322, 8000013814 | A laggard adopted a log of 10,000 slots or more, two at a time. | Window and pace stretched only with a sequence that grows, and a view's starting log does not. | The window covers half of what is left, and an adoption's pace follows the live log. |
+| 572006, 56994084719433680 | Two laggards repaired gaps a few at a time. | Each window was first asked of the other laggard, or of the sequencer, and waited for in vain. | The same window, and the peer that answered last is asked first. |
+| 635167 | A laggard fetched 52 snapshots or more. | Two chunks at a time took so long that the peers had trimmed what came next. | The same window. |
+| 321780, 586740, 62035843329564100 | A partial partition took more than 10 s. | Each donor out of reach cost four timeouts, and each useless leader six. | A silent peer costs two heartbeats, and there is a [survey](survey.md). |
+
+Seeds that fail once in a million are a slow way to learn. A scratch build printed every wait that used a
+quarter of its bound, and could force one trial with the worst settings. These had not failed yet:
+
+| share of its bound | symptom | cause | fix |
+|---|---|---|---|
+| 41% | A laggard repaired 32 slots in 200 ms. | It asked the sequencer for more than that keeps, and paid a full datagram of its pace for each vain ask. | It asks the sequencer only for what that can have. |
+| 98% | A sequencer with a bad clock was replaced, and at once came back. | An order to take over a session that did not exist yet had waited for it. | Such an order lapses in a second. |
+| 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
+| 94% | There, an election was followed at once by a renewal. | The candidate doubted the sequencer's clock, but only a leader acted on that. | The candidate opens the session. |
+
+The very slow disk is still the nearest: its 10 s are 14 writes, and the worst of 20,000 forced trials
+took 11, with a change of session in the middle.
 
 ## By the audit
 

@@ -7,21 +7,30 @@
 #define F        (REPLICAS / 2)
 #define MAJORITY (F + 1)
 
-Replica replica[REPLICAS];
+#ifndef MACHINES
+#define MACHINES REPLICAS
+#endif
 
-/* A model starts with one process for each replica in each view, from view 1. */
-#define V     (_pid / REPLICAS + 1)
-#define R     (_pid % REPLICAS)
+Replica replica[MACHINES];
+
+/* A model starts with one process for each machine in each view, from view 1. */
+#define V     (_pid / MACHINES + 1)
+#define R     (_pid % MACHINES)
 #define me    replica[R]
 
 #define min(a, b) ((a) < (b) -> (a) : (b))
 #define max(a, b) ((a) > (b) -> (a) : (b))
-#define each_replica(r) for (r : 0 .. REPLICAS - 1)
+#define each_replica(r) for (r : 0 .. MACHINES - 1)
 #define count_replicas(condition) count = 0; each_replica(r) { count = count + (condition) }
 
 /* The same for guards, which cannot loop. There are three replicas or five. */
 #define how_many(field) (replica[0].field + replica[1].field + replica[2].field + \
   (REPLICAS == 5) * (replica[REPLICAS - 2].field + replica[REPLICAS - 1].field))
+
+/* Sets of views. */
+#define has(views, v)                  ((views) >> (v) & 1)
+#define add(views, v)                  views = views | 1 << (v)
+#define remove_if(views, v, condition) views = views & ~((condition) << (v))
 
 /* -DFLAW=Name takes one safeguard away, and -DGOAL=Name asks for a run that reaches a probe. */
 mtype = { None };
@@ -41,7 +50,7 @@ inline probe(goal, condition) {
 
 /* Replicas are interchangeable, so sorting them after each step makes up to REPLICAS! states one.
  * Their names move with them, outside the state, for the sake of the stories. */
-hidden byte renamed[REPLICAS];
+hidden byte renamed[MACHINES];
 #define NAME(r) ('A' + ((r) ^ renamed[r]))
 
 inline sort_replicas() {

@@ -1,5 +1,5 @@
-/* Pipelined no-ops, the choice of one best log, catching up, and session change. Disks forget
- * nothing here; restart.pml is about those that do.
+/* Pipelined no-ops, the choice of one best log, catching up, handover and session change. Disks
+ * forget nothing here; restart.pml is about those that do.
  *
  * Bounds: REPLICAS, VIEWS, SLOTS (up to 4) and STANDBYS (up to 2).
  *
@@ -11,7 +11,8 @@
 
 mtype = { /* Flaws */
   VotesWithoutDigest, NoOpsOutOfOrder, RankWithoutNoOp, RankWithoutView, LeaderResumesView,
-  StartViewReplayed, ViewBeforeLog, CatchUpDropsTail, StampBeforeSaved, StampsOfAnySession
+  StartViewReplayed, ViewBeforeLog, CatchUpDropsTail, StampBeforeSaved, StampsOfAnySession,
+  HandoverWithoutPromises
 };
 mtype = { /* Goals */
   NoOpOverwritesStamp, ShorterLogWins, CatchUpFromLaterView, LastViewSavesNoOp,
@@ -211,6 +212,16 @@ inline start_view() {
   decide_the_rest()
 }
 
+/* A handover only spares the followers a timeout, and this model has none: promise() needs no
+ * reason. The flaw is the shortcut, in which the heir starts from all that the leader had. */
+inline hand_over_without_promises(old) {
+  printf("The leader of view %d hands over to view %d, which starts from %d\n", old, V,
+         view[old].decided);
+  view[V].started = true;
+  view[V].start = view[old].decided;
+  view[V].decided = view[old].decided
+}
+
 #define may_install (view[V].started && me.promised <= V && (!normal || FLAW == StartViewReplayed))
 
 inline install(new_log) {
@@ -248,6 +259,8 @@ active [VIEWS * REPLICAS] proctype ReplicaInView() {
 
   :: step(FLAW == ViewBeforeLog && may_install, install(EMPTY))
   :: step(FLAW == CatchUpDropsTail && me.promised == V, drop_unsaved_tail())
+  :: step(FLAW == HandoverWithoutPromises && R == 0 && view[1].started && !view[V].started,
+          hand_over_without_promises(1))
   :: choice(FLAW == LeaderResumesView && R == 0 && view[V].started && has_room(saved) &&
             has_room(view[V].start), forget_last_entry(); decide_the_rest())
   od

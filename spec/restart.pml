@@ -34,10 +34,6 @@ typedef Replica {
   byte asked      /* Its deciding round would count an answer. */
 };
 
-#define has(views, v)                  ((views) >> (v) & 1)
-#define add(views, v)                  views = views | 1 << (v)
-#define remove_if(views, v, condition) views = views & ~((condition) << (v))
-
 mtype = { Gathering, Confirming, Started, Abandoned };
 
 typedef View {

@@ -1,3 +1,8 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <fstream>
+#include <set>
+
 #include <fstream>
 
 #include "net/udp_socket.h"
@@ -95,6 +100,44 @@ TEST_F(Servers, AReplicaWhoseDiskFailsExitsAndSaysWhy) {
   EXPECT_THAT(cluster->last_words(replica_member(2)), HasSubstr(config.replicas[2].data));
   EXPECT_TRUE(works());
 }
+
+TEST_F(Servers, AReplicaWhoseDiskIsFullExitsAndReturnsOnceThereIsRoom) {
+  start();
+  const Member replica = replica_member(2);
+  cluster->pause(replica);
+  std::vector<config::Path> next_files;
+  for (int number = 0; number < 1000; ++number) {
+    const config::Path name = config.replicas[2].data / fmt::format("journal-{:03}", number);
+    if (!exists(name)) std::filesystem::create_symlink("/dev/full", next_files.emplace_back(name));
+  }
+  cluster->resume(replica);
+  while (cluster->pid(replica) != 0) ASSERT_TRUE(works());
+  EXPECT_THAT(cluster->last_words(replica), HasSubstr("No space left on device"));
+  EXPECT_THAT(cluster->last_words(replica), HasSubstr("make room"));
+
+  for (const config::Path& name : next_files) std::filesystem::remove(name);
+  cluster->start(replica);
+  EXPECT_EQ(await_health().replicas[2]->status.events[nopaxos::Event::kVerified], 0U)
+      << "its disk had forgotten nothing";
+}
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
+TEST_F(Servers, ADateThatLeapsAboutNeitherEndsNorProlongsALease) {
+  ::setenv("LD_PRELOAD", LEAPING_DATE, 1);
+  ::setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 1);
+  const absl::Cleanup restore = [] { ::unsetenv("LD_PRELOAD"); };
+  start();
+  ASSERT_THAT(tidelock("acquire long --ttl 10m --timeout 60s"), Exits(0, "token="));
+  ASSERT_THAT(tidelock("acquire short --ttl 2s --timeout 60s"), Exits(0, "token="));
+
+  EXPECT_TRUE(eventually([&] { return client->get("short").wait()->holder_count == 0; }));
+  EXPECT_EQ(client->get("long").wait()->holder_count, 1);
+  std::ifstream log(cluster->log_file(replica_member(0)));
+  std::set<std::string> days;
+  for (std::string line; std::getline(log, line);) days.insert(line.substr(0, line.find('T')));
+  EXPECT_GT(days.size(), 1U) << "the servers did see it leap";
+}
+// NOLINTEND(concurrency-mt-unsafe)
 
 TEST_F(Servers, APortInUseIsAnError) {
   start();

@@ -105,6 +105,24 @@ TEST(Laggard, SoonPassesOverDonorsThatDoNotAnswer) {
   EXPECT_LT(time_to_catch_up(cluster, laggard), 4 * Settings().failure_timeout);
 }
 
+TEST(Laggard, GoesBackToTheDonorThatAnsweredWhenItsSnapshotIsOutOfDate) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 4096, .log_tail_bytes = 0}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+  cluster.trap(to(laggard) && from(cluster.follower(0), cluster.follower(1)));
+  Trap& stamps = cluster.trap(to(laggard) && carrying<Stamp>());
+  laggard.start();
+  run_until_counted(cluster, Event::kSnapshotFetched);
+  ASSERT_EQ(laggard.status().events[Event::kDonorChanged], 2);
+
+  fill_the_snapshot(cluster);
+  stamps.lift();
+  time_to_catch_up(cluster, laggard);
+  EXPECT_GT(laggard.status().events[Event::kSnapshotFetched], 1);
+  EXPECT_EQ(laggard.status().events[Event::kDonorChanged], 2);
+}
+
 TEST(Laggard, GetsASnapshotFromAfarBeforeItIsOutOfDate) {
   Cluster cluster({.settings = {.tick_interval = 500us,
                                 .repair_window_slots = 8,

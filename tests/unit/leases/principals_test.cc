@@ -37,6 +37,13 @@ TEST_F(Access, EachRightIncludesTheLowerOnesAndEndsAtItsPrefix) {
   EXPECT_THAT(allowed("a/"), ElementsAre(true, true, true, true, true, true));
 }
 
+TEST_F(Access, AFullTableOfPrincipalsRefusesClearly) {
+  for (std::size_t i = 1; i < kMaxPrincipals; ++i) add(fmt::format("team-{}", i), holder());
+  const auto refusal = as<Failed>(root.write(Administer{"one-more", Add{holder()}}));
+  EXPECT_EQ(refusal.reason, Reason::kFull);
+  EXPECT_THAT(refusal.message, HasSubstr("limit of 1000 principals"));
+}
+
 TEST_F(Access, ADenialSaysWhoLacksWhatAndChangesNothing) {
   User ada(service, add("runners", holder()));
   const auto denial = as<Failed>(ada.write(AcquireAll{{{"jobs/1"}, {"billing"}}, {1s}}));

@@ -149,6 +149,20 @@ TEST_F(RealDisk, ASlowDiskHoldsBackItsSyncs) {
   EXPECT_GE(std::chrono::steady_clock::now() - start, 50ms);
 }
 
+TEST_F(RealDisk, AFailedSyncIsAnErrorAndPublishesNothing) {
+  restart();
+  append(5);
+  fs::create_symlink("/dev/null", options.directory / "snapshot-000");  // Writes work; syncs fail.
+  nopaxos::SnapshotStore& snapshots = storage->snapshots();
+  snapshots.begin({.mark = {.slot = last}});
+  snapshots.append("state");
+  snapshots.publish();
+
+  EXPECT_THAT([&] { wait_until([&] { return !snapshots.publishing(); }); },
+              fails_saying("cannot vote without its disk"));
+  EXPECT_EQ(snapshots.latest(), nullptr);
+}
+
 TEST_F(RealDisk, AFullDiskIsAnErrorThatSaysWhatToDo) {
   restart();
   append(5);

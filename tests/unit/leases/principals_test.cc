@@ -38,7 +38,7 @@ TEST_F(Access, EachRightIncludesTheLowerOnesAndEndsAtItsPrefix) {
 }
 
 TEST_F(Access, AFullTableOfPrincipalsRefusesClearly) {
-  for (std::size_t i = 1; i < kMaxPrincipals; ++i) add(fmt::format("team-{}", i), holder());
+  for (std::size_t i = 1; i < kMaxPrincipals; ++i) add("team-" + std::to_string(i), holder());
   const auto refusal = as<Failed>(root.write(Administer{"one-more", Add{holder()}}));
   EXPECT_EQ(refusal.reason, Reason::kFull);
   EXPECT_THAT(refusal.message, HasSubstr("limit of 1000 principals"));

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "client/handles.h"
+#include "leases/urgency.h"
 
 namespace tidelock::client {
 namespace {
@@ -12,9 +13,21 @@ namespace {
 using leases::Failed;
 using leases::Write;
 
+// While the service is congested, a client has this many requests out, and a share of its backlog.
+// So the service's queue is short whatever is offered, and a client with many leases is not
+// starved.
+constexpr std::size_t kCongestedWindow = 8;
+constexpr std::size_t kRoundsForBacklog = 8;
+constexpr std::size_t kMaxRiders = 256;
+
 bool failed_as(const leases::Result& result, Failed::Reason reason) {
   const auto* failed = std::get_if<Failed>(&result);
   return failed != nullptr && failed->reason == reason;
+}
+
+const leases::Renew* renewal_in(const leases::Request& request) {
+  const auto* write = std::get_if<Write>(&request);
+  return write == nullptr ? nullptr : std::get_if<leases::Renew>(&write->operation);
 }
 
 Outcome outcome_of(const leases::Result& result) {
@@ -33,6 +46,7 @@ Client::~Client() {
 }
 
 void Client::write(leases::Operation operation, Instant now, ReplyHandler on_reply) {
+  if (Task* twin = waiting_twin(operation)) return twin->riders.push_back(std::move(on_reply));
   // A write under an identity that was evicted for idleness would end as unknown.
   if (idle() && now > last_seen_ + idle_limit_ / 2) identity_ = {};
   submit(Write{.operation = std::move(operation)}, now, std::move(on_reply));
@@ -43,29 +57,74 @@ void Client::read(leases::Request request, Instant now, ReplyHandler on_reply) {
 }
 
 void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply) {
-  const auto task = queued_.emplace(queued_.end());
+  Tasks& queue = queue_for(request);
+  const auto task = queue.emplace(queue.end());
   task->request = std::move(request);
   task->on_reply = std::move(on_reply);
-  task->deadline = queued_.size() > kMaxQueued ? now : now + settings_.retry_for;
+  task->deadline = queue.size() > kMaxQueued ? now : now + settings_.retry_for;
   task->timer.emplace(connection_.schedule(), [this, task](Instant at) { on_timer(task, at); });
   task->timer->set(task->deadline);
   start_queued(now);
+  const leases::Renew* renewal = renewal_in(task->request);
+  if (renewal != nullptr && task->stage == Stage::kQueued) {
+    waiting_renewals_[renewal->lease.token] = &*task;
+  }
+}
+
+// Since it is sent after both were asked for, one renewal does all that two would. So however often
+// a lease is renewed, the next renewal waits for at most one of each other lease.
+Client::Task* Client::waiting_twin(const leases::Operation& operation) {
+  const auto* renewal = std::get_if<leases::Renew>(&operation);
+  if (renewal == nullptr) return nullptr;
+  const auto found = waiting_renewals_.find(renewal->lease.token);
+  if (found == waiting_renewals_.end()) return nullptr;
+  Task* twin = found->second;
+  return *renewal_in(twin->request) == *renewal && twin->riders.size() < kMaxRiders ? twin
+                                                                                    : nullptr;
+}
+
+void Client::dequeue(Tasks::iterator task, Tasks& to) {
+  if (const leases::Renew* renewal = renewal_in(task->request)) {
+    const auto found = waiting_renewals_.find(renewal->lease.token);
+    if (found != waiting_renewals_.end() && found->second == &*task) waiting_renewals_.erase(found);
+  }
+  to.splice(to.end(), queue_for(task->request), task);
 }
 
 void Client::start_queued(Instant now) {
-  while (!queued_.empty() && in_flight_.size() < leases::kMaxInFlight) {
-    const auto task = queued_.begin();
+  while (backlog() > 0 && has_room(!urgent_.empty(), now)) {
+    const auto task = (urgent_.empty() ? ordinary_ : urgent_).begin();
     if (auto* write = std::get_if<Write>(&task->request)) {
       if (identity_ == leases::ClientId{}) return enrol(now);
       if (lead(last_number_, acknowledged()) >= leases::kMaxInFlight) return;
       write->client = identity_;
       write->number = ++last_number_;
     }
-    in_flight_.splice(in_flight_.end(), queued_, task);
+    dequeue(task, in_flight_);
     task->stage = Stage::kRetrying;
     task->first_sent = now;
+    // Or else, behind a long backlog, every write would be resolved as soon as it was sent.
+    task->deadline = std::max(task->deadline, now + settings_.retry_for / 2);
     send(task, now);
   }
+}
+
+// Ordinary requests wait longest at the sequencer, so they must not fill the window.
+bool Client::has_room(bool urgent, Instant now) const {
+  if (in_flight_.size() >= leases::kMaxInFlight) return false;
+  const std::size_t window = kCongestedWindow + backlog() / kRoundsForBacklog;
+  return in_flight_.size() < (urgent ? window : window / 2) || !connection_.congested(now);
+}
+
+Client::Tasks& Client::queue_for(const leases::Request& request) {
+  return leases::is_urgent(request) ? urgent_ : ordinary_;
+}
+
+Client::Tasks Client::take_queued() {
+  waiting_renewals_.clear();
+  Tasks queued = std::exchange(urgent_, {});
+  queued.splice(queued.end(), ordinary_);
+  return queued;
 }
 
 leases::RequestNumber Client::acknowledged() const {
@@ -141,7 +200,11 @@ void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases:
                     Instant now) {
   connection_.cancel(task->call);
   Tasks ended;
-  ended.splice(ended.end(), task->stage == Stage::kQueued ? queued_ : in_flight_, task);
+  if (task->stage == Stage::kQueued) {
+    dequeue(task, ended);
+  } else {
+    ended.splice(ended.end(), in_flight_, task);
+  }
   resume_oldest_write(now);
   start_queued(now);
   report(*task, outcome, std::move(result), now);
@@ -156,6 +219,9 @@ void Client::report(Task& task, Outcome outcome, std::optional<leases::Result> r
     reply.number = write->number;
   }
   if (const ReplyHandler on_reply = std::exchange(task.on_reply, {})) on_reply(reply);
+  for (const ReplyHandler& rider : std::exchange(task.riders, {})) {
+    if (rider) rider(reply);
+  }
 }
 
 void Client::enrol(Instant now) {
@@ -175,7 +241,7 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
     last_seen_ = asked_at;
     return start_queued(now);
   }
-  Tasks refused = std::exchange(queued_, {});
+  Tasks refused = take_queued();
   for (Task& task : refused) report(task, Outcome::kNotExecuted, result, now);
 }
 
@@ -202,7 +268,7 @@ void Client::leave(Instant now) {
 void Client::abandon(Instant now) {
   connection_.cancel(std::exchange(registering_, {}));
   Tasks sent = std::exchange(in_flight_, {});
-  Tasks unsent = std::exchange(queued_, {});
+  Tasks unsent = take_queued();
   for (const Task& task : sent) connection_.cancel(task.call);
   for (Task& task : sent) report(task, Outcome::kUnknown, {}, now);
   for (Task& task : unsent) report(task, Outcome::kNotExecuted, {}, now);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <list>
+#include <vector>
 
 #include "client/connection.h"
 #include "client/reply.h"
@@ -9,7 +10,9 @@
 namespace tidelock::client {
 
 struct Settings {
-  Duration retry_for = 5s;    // Then a read is given up, and a write is resolved.
+  // Then a read is given up, and a write is resolved. One that had to wait for its turn is not
+  // executed if the wait took this long, and otherwise has at least half of it from then on.
+  Duration retry_for = 5s;
   Duration resolve_for = 5s;  // Then the write is reported as unknown.
   // A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
   // connection that it has not heard from.
@@ -22,7 +25,8 @@ struct Settings {
 // destroyed first, which is like a crash.
 class Client {
  public:
-  // Up to kMaxInFlight requests are out, and this many wait their turn. More are not executed.
+  // Up to kMaxInFlight requests are out, and this many of each kind, urgent or not, wait their
+  // turn. More are not executed.
   static constexpr std::size_t kMaxQueued = 16'384;
 
   explicit Client(Connection& connection, const Settings& settings = {});
@@ -30,7 +34,8 @@ class Client {
   Client& operator=(const Client&) = delete;
   ~Client();
 
-  // What a write wins here is not believed: for that, see Acquirer and Holding.
+  // What a write wins here is not believed: for that, see Acquirer and Holding. A renewal that
+  // finds its like still waiting to be sent shares that one's request and reply.
   void write(leases::Operation operation, Instant now, ReplyHandler on_reply);
   void read(leases::Request request, Instant now, ReplyHandler on_reply);  // Get, List or Validate.
 
@@ -41,7 +46,7 @@ class Client {
   // Ends every request at once, as unknown or not executed.
   void abandon(Instant now);
 
-  [[nodiscard]] bool idle() const { return queued_.empty() && in_flight_.empty(); }
+  [[nodiscard]] bool idle() const { return backlog() == 0 && in_flight_.empty(); }
   [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
   [[nodiscard]] Connection& connection() const { return connection_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
@@ -56,6 +61,7 @@ class Client {
   struct Task {
     leases::Request request;
     ReplyHandler on_reply;
+    std::vector<ReplyHandler> riders;  // Of the renewals that share this one.
     Stage stage = Stage::kQueued;
     nopaxos::CallId call;  // Zero while none is out.
     Instant first_sent = kNever;
@@ -65,6 +71,8 @@ class Client {
   using Tasks = std::list<Task>;
 
   void submit(leases::Request request, Instant now, ReplyHandler on_reply);
+  [[nodiscard]] Task* waiting_twin(const leases::Operation& operation);
+  void dequeue(Tasks::iterator task, Tasks& to);
   void start_queued(Instant now);
   void resume_oldest_write(Instant now);
   void send(Tasks::iterator task, Instant now);
@@ -76,12 +84,18 @@ class Client {
               Instant now);
   void report(Task& task, Outcome outcome, std::optional<leases::Result> result, Instant now);
   void give_back(const leases::Operation& operation, const leases::Result& result, Instant now);
+  [[nodiscard]] Tasks& queue_for(const leases::Request& request);
+  [[nodiscard]] Tasks take_queued();
+  [[nodiscard]] std::size_t backlog() const { return urgent_.size() + ordinary_.size(); }
+  [[nodiscard]] bool has_room(bool urgent, Instant now) const;
   [[nodiscard]] leases::RequestNumber acknowledged() const;
 
   Connection& connection_;
   Settings settings_;
-  Tasks queued_;
-  Tasks in_flight_;  // In the order of their numbers.
+  Tasks urgent_;  // These two wait to be sent, in this order.
+  Tasks ordinary_;
+  absl::btree_map<leases::Token, Task*> waiting_renewals_;  // Of each lease, the last in urgent_.
+  Tasks in_flight_;                                         // In the order of their numbers.
 
   leases::ClientId identity_;
   leases::RequestNumber last_number_;

@@ -55,6 +55,7 @@ void Connection::cancel(CallId id) {
 }
 
 void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
+  last_sign_of_life_ = now;
   std::optional<nopaxos::Certificate> proof;
   const Overloaded handle{[&](nopaxos::Certified& certified) {
                             proof.reset();
@@ -151,8 +152,16 @@ Instant Connection::advance(Instant now) {
 
 Instant Connection::quiet_until() const {
   const Call& oldest = calls_.begin()->second;
-  if (oldest.began >= spoke_at_) return {};
-  return spoke_at_ + RetryPolicy::pause(spoke_at_ - oldest.began);
+  if (oldest.began > spoke_at_) return {};
+  return spoke_at_ + policy_.pause(wait_of(oldest, spoke_at_));
+}
+
+bool Connection::congested(Instant now) const {
+  return policy_.pause(calls_.empty() ? Wait{} : wait_of(calls_.begin()->second, now)) > 0ns;
+}
+
+Wait Connection::wait_of(const Call& call, Instant until) const {
+  return {until - std::min(call.began, until), last_sign_of_life_ <= call.began};
 }
 
 void Connection::send_new(Packer& packer, Instant now) {
@@ -180,7 +189,7 @@ void Connection::retry(Packer& packer, Instant now) {
     if (call.retry_at <= now) {
       packer.add(call.message);
       call.retried_at = now;
-      call.retry_at = now + policy_.later_delay(now - call.began, entropy_());
+      call.retry_at = now + policy_.later_delay(wait_of(call, now), entropy_());
     }
     retry_at_ = std::min(retry_at_, call.retry_at);
   }
@@ -190,7 +199,7 @@ void Connection::probe(Instant now) {
   const Call& oldest = calls_.begin()->second;
   probing_ = true;
   if (oldest.sent()) send(oldest.message, now);
-  retry_at_ = now + policy_.later_delay(now - std::min(oldest.began, now), entropy_());
+  retry_at_ = now + policy_.later_delay(wait_of(oldest, now), entropy_());
 }
 
 void Connection::send(ByteView datagram, Instant now) {

@@ -65,6 +65,8 @@ class Connection {
   void await_turn(leases::Token place, Timer& timer) { waiters_[place] = &timer; }
   void forget_turn(leases::Token place) { waiters_.erase(place); }
 
+  // Whether answers are so late that more calls would only wait somewhere else.
+  [[nodiscard]] bool congested(Instant now) const;
   // When a call was last refused for exceeding the principal's rate.
   [[nodiscard]] Instant over_rate_at() const { return over_rate_at_; }
   [[nodiscard]] Schedule& schedule() { return schedule_; }
@@ -89,6 +91,7 @@ class Connection {
   void on_notice(ByteView body, Instant now);
   void on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now);
 
+  [[nodiscard]] Wait wait_of(const Call& call, Instant until) const;
   [[nodiscard]] Instant quiet_until() const;
   void send_new(Packer& packer, Instant now);
   void retry(Packer& packer, Instant now);
@@ -112,7 +115,8 @@ class Connection {
 
   SequencerIndex active_ = 0;  // The one that brought the newest slot.
   nopaxos::Slot newest_slot_;
-  Instant last_heard_ = Instant::min();
+  Instant last_heard_ = Instant::min();         // From the active sequencer, with proof.
+  Instant last_sign_of_life_ = Instant::min();  // From any.
   Instant over_rate_at_ = Instant::min();
   // While nobody answers, datagrams go to every sequencer, and only the oldest call is retried. So
   // an outage costs the same however many calls pile up.

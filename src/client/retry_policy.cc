@@ -17,42 +17,58 @@ constexpr int kMaxGrowth = 2;
 
 // An answer this many delays late was not merely lost once: there is a queue somewhere.
 constexpr int kQueuedAfter = 4;
-constexpr Duration kMaxCaution = 12ms;
+// One late answer may be from a hiccup that is over, so caution grows only as the queue lasts. But
+// a long queue leaves no time for that: each step would take as long as the queue.
+constexpr Duration kFirstCaution = 12ms;
+constexpr int kCautionGrowth = 8;
+constexpr Duration kLongQueue = 100ms;
+constexpr Duration kMaxCaution = 1s;
 
-constexpr int kBackoff = 3;                // Each wait is this many times all the earlier ones.
-constexpr Duration kFailoverDelay = 48ms;  // While a new sequencer may appear at any moment.
-constexpr Duration kOutageDelay = 90ms;    // Then the fleet sends about as much as at its peak.
+constexpr int kBackoff = 3;  // Each wait is this many times all the earlier ones, up to:
+constexpr Duration kShortOutage = 48ms;
+constexpr int kWaitsInSilence = 6;
+// Lease time stands still in an outage, so this is what a holder may lose of it afterwards.
+constexpr Duration kLongestDelay = 384ms;
 
 constexpr Duration kPauseAfter = 16ms;  // Mere loss seldom makes a call wait this long.
-constexpr int kPausesPerWait = 6;       // So a pause is shorter than any retry's delay.
 
 Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
   constexpr int kSteps = 1024;
   return delay * 3 / 4 + delay / 2 * static_cast<int>(random % kSteps) / kSteps;
 }
 
+// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
+// a queue. If none can, we are probably cut off, and only asking will show when that ends.
+Duration patience(Wait wait) {
+  return std::min(wait.in_silence ? wait.length / kWaitsInSilence : wait.length, kLongestDelay);
+}
+
 }  // namespace
 
-Duration RetryPolicy::later_delay(Duration waited, std::uint64_t random) const {
-  const Duration growing = std::min(waited * kBackoff, kFailoverDelay);
-  const Duration creeping = std::min(waited / 4, kOutageDelay);
-  return give_or_take_a_quarter(std::max({first_delay_, growing, creeping}), random);
+Duration RetryPolicy::later_delay(Wait wait, std::uint64_t random) const {
+  const Duration at_first = std::min(wait.length * kBackoff, kShortOutage);
+  return give_or_take_a_quarter(std::max({first_delay(), at_first, patience(wait)}), random);
 }
 
 Duration RetryPolicy::delay_when_overloaded(Duration waited, std::uint64_t random) const {
-  return later_delay(std::max(waited * 4, kFailoverDelay), random);
+  return later_delay({.length = std::max(waited, kShortOutage)}, random);
 }
 
-Duration RetryPolicy::pause(Duration waited) {
-  return std::clamp((waited - kPauseAfter) / kPausesPerWait, 0ns, kOutageDelay * 3 / 4);
+// It is shorter than any retry's delay, so that it holds back new calls only.
+Duration RetryPolicy::pause(Wait wait) const {
+  wait.length -= kPauseAfter;
+  return std::max({patience(wait) * 2 / 3, (caution_ - kPauseAfter) * 3 / 4, 0ns});
 }
 
 void RetryPolicy::record(Duration latency, Duration first_delay) {
-  caution_ = latency > first_delay_ * kQueuedAfter ? std::min(latency, kMaxCaution) : 0ns;
+  const Duration next_step = std::clamp(first_delay * kCautionGrowth, kFirstCaution, kMaxCaution);
+  const Duration most = latency > kLongQueue ? kMaxCaution : next_step;
+  caution_ = latency > first_delay_ * kQueuedAfter ? std::min(latency * 3 / 2, most) : 0ns;
 
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.
-  samples_[recorded_++ % kWindow] = std::min(latency, first_delay * kMaxGrowth);
+  samples_[recorded_++ % kWindow] =
+      std::min(latency, std::min(first_delay, first_delay_) * kMaxGrowth);
 
   const std::span window = std::span(samples_).first(std::min(recorded_, kWindow));
   Sample highest{};

@@ -10,18 +10,25 @@
 
 namespace tidelock::client {
 
+// A call's wait for its answer, so far.
+struct Wait {
+  Duration length{};
+  bool in_silence = false;  // No sequencer has said anything at all since it began.
+};
+
 // With 1% loss, one call in fifty loses its request or its answer, so the first delay sets p99.
 // It is the second highest of the last 32 latencies. However latency is distributed, the next call
 // exceeds that with probability 2/33, so about 6% of calls are sent twice.
 class RetryPolicy {
  public:
   [[nodiscard]] Duration first_delay() const { return std::max(first_delay_, caution_); }
-  // The next delay, for a call that was first sent `waited` ago. `random` spreads a fleet out.
-  [[nodiscard]] Duration later_delay(Duration waited, std::uint64_t random) const;
+  // The next delay. `random` spreads a fleet out.
+  [[nodiscard]] Duration later_delay(Wait wait, std::uint64_t random) const;
   [[nodiscard]] Duration delay_when_overloaded(Duration waited, std::uint64_t random) const;
-  // How long a connection is silent after sending, if its oldest call had by then `waited`. Its new
+  // How long a connection is silent after sending, given its oldest call's `wait`. Its new
   // calls and its retries then share datagrams, and datagrams are what an overloaded service lacks.
-  [[nodiscard]] static Duration pause(Duration waited);
+  // It is zero unless the service is in trouble.
+  [[nodiscard]] Duration pause(Wait wait) const;
 
   // `latency` runs from the first send to the answer; `first_delay` is the one that the call had.
   void record(Duration latency, Duration first_delay);
@@ -33,7 +40,7 @@ class RetryPolicy {
   std::array<Sample, kWindow> samples_{};
   std::size_t recorded_ = 0;
   Duration first_delay_ = 5ms;
-  // For the one call after a very late answer, so that a fleet stops adding to a queue at once.
+  // The time to allow for a queue, while answers are very late. One prompt answer ends it.
   Duration caution_{};
 };
 

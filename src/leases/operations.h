@@ -69,6 +69,8 @@ struct Confirm {
 struct Renew {
   Handle lease;
   Millis ttl{};
+
+  friend bool operator==(Renew, Renew) = default;
 };
 
 // Released. Gives up a lease, a place in line or a ticket.

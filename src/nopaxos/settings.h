@@ -22,8 +22,8 @@ struct Settings {
   // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 1024;
-  // Requests that wait. The second half is for urgent ones, and as much again is reserved.
-  std::size_t max_queued_bytes = 4 << 20;
+  // Of the urgent requests that wait, and of the others. As much again is reserved for newcomers.
+  std::size_t max_queued_bytes = 16 << 20;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.

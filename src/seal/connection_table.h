@@ -48,6 +48,7 @@ class ConnectionTable {
   // For an id that is absent. If its set is full, it replaces the one that was silent longest.
   Connection& add(nopaxos::ConnectionId id);
 
+  [[nodiscard]] std::vector<nopaxos::ConnectionId> heard_since(Instant since) const;
   [[nodiscard]] std::size_t size() const { return connections_.size(); }
 
  private:

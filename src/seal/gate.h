@@ -61,6 +61,9 @@ class Gate {
 
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
+  [[nodiscard]] std::vector<nopaxos::ConnectionId> heard_since(Instant since) const {
+    return table_.heard_since(since);
+  }
   // When a client last used a cluster key other than the current one.
   [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 

@@ -24,6 +24,7 @@ class Intake {
 
   // Handles what waits at `socket`, but at most `limit` or so, lest a flood starve other work.
   void drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);
+  [[nodiscard]] bool caught_up() const { return !inbox_.was_filled(); }  // At the last drain.
   // When to drain again, even if nothing arrives.
   [[nodiscard]] Instant deadline() const { return impairment_.next_release(); }
 

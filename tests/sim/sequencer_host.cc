@@ -50,7 +50,7 @@ void SequencerHost::receive(const Packet& packet, Instant now) {
   wire::decode_each<ToSequencer>(*packet.bytes, [&](const ToSequencer& message) {
     const auto& call = std::get<nopaxos::Call>(message);
     const auto refused =
-        sequencer_->submit({{packet.connection}, call.id, call.body}, leases::is_urgent);
+        sequencer_->submit({{packet.connection}, call.id, call.body}, leases::is_urgent_encoded);
     if (!refused) return;
     send_bytes(packet.from, wire::encode(ToClient(Refusal{call.id, *refused})), packet.connection);
   });

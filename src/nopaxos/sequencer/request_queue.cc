@@ -1,5 +1,8 @@
 #include "nopaxos/sequencer/request_queue.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/check.h"
 #include "wire/codec.h"
 
@@ -8,10 +11,15 @@ namespace {
 
 constexpr std::size_t kMaxBatchHeader = 10;
 constexpr std::size_t kMaxPack = kMaxBatch - kMaxBatchHeader;
-constexpr std::size_t kBacklog = 4;  // In packs.
-constexpr int kSeenBits = 16;
+constexpr std::size_t kBacklog = 4;        // In packs.
+constexpr std::size_t kUsualRequest = 64;  // In bytes.
+constexpr std::size_t kFewestSeen = 1024;
 
 }  // namespace
+
+RequestQueue::RequestQueue(std::size_t usual_bound)
+    : seen_bits_(
+          std::countr_zero(std::bit_ceil(std::max(usual_bound / kUsualRequest, kFewestSeen)))) {}
 
 void RequestQueue::push(const Request& request, bool held_up) {
   check(request.body.size() <= kMaxRequestBody, "a request fits a datagram");
@@ -43,9 +51,9 @@ bool RequestQueue::claim_reserved_place(ConnectionId connection) {
 
 RequestQueue::Seen& RequestQueue::seen(ConnectionId connection, CallId call) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  seen_.resize(std::size_t{1} << kSeenBits);
+  seen_.resize(std::size_t{1} << seen_bits_);
   const std::uint64_t hash = (connection.value + call.value) * kGoldenRatio;
-  return seen_[hash >> (64 - kSeenBits)];
+  return seen_[hash >> (64 - seen_bits_)];
 }
 
 RequestQueue::Pack RequestQueue::pop() {

@@ -16,6 +16,8 @@ class RequestQueue {
     std::size_t count = 0;
   };
 
+  explicit RequestQueue(std::size_t usual_bound);  // In bytes. It only sizes the cache of copies.
+
   // Behind a backlog, or while stamping is `held_up`, it usually drops a copy of a request that is
   // still waiting. Otherwise the retries of those who wait would lengthen the wait, and the queue
   // might never drain.
@@ -39,6 +41,7 @@ class RequestQueue {
 
   [[nodiscard]] Seen& seen(ConnectionId connection, CallId call);
 
+  int seen_bits_;
   std::deque<Pack> packs_;
   std::uint64_t packs_popped_ = 0;
   std::vector<Seen> seen_;  // A cache, in which a request may displace another. Made on first use.

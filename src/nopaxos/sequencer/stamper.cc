@@ -18,17 +18,13 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       session_(session.number),
       network_(network),
       began_at_(now),
+      queue_(settings.max_queued_bytes),
       relay_(settings, session, courier),
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
 bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
-  const bool full = queue_.bytes() >= settings_.max_queued_bytes ||
-                    (queue_.bytes() >= settings_.max_queued_bytes / 2 && !is_urgent(request.body));
-  if (queue_.bytes() >= 2 * settings_.max_queued_bytes) return false;
-  if (full && !queue_.claim_reserved_place(request.caller.connection)) return false;
-  queue_.push(request, held_up_);
-  return true;
+  return queue_.admit(request, is_urgent, held_up_);
 }
 
 // A slot gives no outputs if it became a no-op, or if a new leader has not kept them. Its clients

@@ -2,13 +2,10 @@
 
 #include <deque>
 
+#include "nopaxos/sequencer/admission.h"
 #include "nopaxos/sequencer/relay.h"
-#include "nopaxos/sequencer/request_queue.h"
 
 namespace tidelock::nopaxos {
-
-// Whether a request with this body may join a queue that is over half full.
-using UrgencyTest = bool (*)(ByteView body);
 
 // A sequencer at work in its one session.
 class Stamper {
@@ -43,7 +40,7 @@ class Stamper {
   SessionNumber session_;
   Network& network_;
   Instant began_at_;
-  RequestQueue queue_;
+  Admission queue_;
   Relay relay_;
   std::deque<Recent> recent_;     // The batches up to the last one stamped.
   std::deque<Recent> fruitless_;  // They go first, so there are never more than may be unanswered.

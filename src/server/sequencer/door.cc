@@ -77,6 +77,10 @@ void Door::from_core(const ToDoor& letter, Instant now) {
                  [&](const nopaxos::Output& output) { on_output(output, now); },
                  [&](const Refused& refused) { refuse(refused); },
                  [&](SessionChanged) { recent_.session_changed(); },
+                 [&](const Announcement& announcement) {
+                   announcement_ = announcement.certified;
+                   uninformed_ = gate_.heard_since(now - kWaitersSpeakWithin);
+                 },
              },
              letter);
 }
@@ -124,7 +128,17 @@ void Door::send(Parcel& parcel) {
   parcel.proof = 0;
 }
 
+void Door::announce_to_some() {
+  for (std::size_t i = 0; i < kAnnouncementsPerFlush && !uninformed_.empty(); ++i) {
+    Parcel& parcel = parcel_with_room(uninformed_.back(), announcement_.size());
+    parcel.messages.append(announcement_);
+    parcel.proof = 0;
+    uninformed_.pop_back();
+  }
+}
+
 void Door::flush() {
+  announce_to_some();
   for (Parcel* parcel : begun_) send(*parcel);
   begun_.clear();
 }

@@ -23,7 +23,12 @@ struct Refused {
   nopaxos::Refusal refusal;
 };
 struct SessionChanged {};
-using ToDoor = std::variant<Proof, nopaxos::Output, Refused, SessionChanged>;
+// The session works. Clients that have been waiting for one are told so, and send their calls
+// again.
+struct Announcement {
+  ByteView certified;
+};
+using ToDoor = std::variant<Proof, nopaxos::Output, Refused, SessionChanged, Announcement>;
 
 // The sequencer's dealings with one share of the clients: it opens their datagrams, passes their
 // calls on, and packs and seals the answers. It has no I/O and no thread of its own.
@@ -41,6 +46,9 @@ class Door {
   void from_client(const net::Datagram& datagram, Instant now);
   void from_core(const ToDoor& letter, Instant now);
   void flush();  // Until then, messages for one connection may wait to share a datagram.
+  // All that had reached the socket by `when` has been read.
+  void caught_up(Instant when) { recent_.caught_up(when); }
+  [[nodiscard]] bool has_more_to_flush() const { return !uninformed_.empty(); }
   void rekey(const seal::Keyring& keyring) { gate_.rekey(keyring); }
 
   [[nodiscard]] const Drops& drops() const { return drops_; }
@@ -49,6 +57,8 @@ class Door {
 
  private:
   static constexpr std::size_t kParcels = 256;
+  static constexpr Duration kWaitersSpeakWithin = 1s;
+  static constexpr std::size_t kAnnouncementsPerFlush = 32;
 
   // The messages that wait for one connection.
   struct Parcel {
@@ -60,6 +70,7 @@ class Door {
   void on_calls(const seal::FromClient& client, Instant now);
   void on_call(const nopaxos::Request& request, Instant now);
   void on_output(const nopaxos::Output& output, Instant now);
+  void announce_to_some();
   void refuse(const Refused& refused);
   ByteView encode(const nopaxos::ToClient& message);
   Parcel& parcel_with_room(nopaxos::ConnectionId connection, std::size_t room);
@@ -73,6 +84,8 @@ class Door {
   std::uint64_t proof_number_ = 0;
   std::array<Parcel, kParcels> parcels_;  // A connection whose place is taken sends that one off.
   std::vector<Parcel*> begun_;
+  Bytes announcement_;
+  std::vector<nopaxos::ConnectionId> uninformed_;
   Drops drops_;
   DoorCounts counts_;
 

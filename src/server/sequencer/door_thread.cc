@@ -37,6 +37,7 @@ void DoorThread::run(const std::stop_token& stop) {
     intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
       door_.from_client(datagram, now);
     });
+    if (intake_.caught_up()) door_.caught_up(now_);
     requests_.post();
 
     door_.flush();
@@ -52,7 +53,7 @@ void DoorThread::run(const std::stop_token& stop) {
 
 void DoorThread::wait() {
   bell_.listen();
-  if (!letters_.has_letters()) {
+  if (!letters_.has_letters() && !door_.has_more_to_flush()) {
     for (const auto ready :
          poller_.wait_until(std::min(intake_.deadline(), way_out_.next_release()))) {
       if (ready.token == kBell) bell_.waker().clear();

@@ -40,7 +40,7 @@ bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
   bool any = false;
   for (const auto& door : doors_) {
     any |= door->requests().read([&](const nopaxos::Request& request) {
-      const auto why = sequencer.submit(request, leases::is_urgent);
+      const auto why = sequencer.submit(request, leases::is_urgent_encoded);
       if (!why) return;
       std::ignore = door->letters().put(Refused{request.caller.connection, {request.call, *why}});
     });
@@ -51,6 +51,9 @@ bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
 void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
   certified_.clear();
   wire::put(certified_, nopaxos::ToClient(nopaxos::Certified{certificate}));
+  if (std::exchange(session_is_new_, false)) {
+    for (const auto& door : doors_) std::ignore = door->letters().put(Announcement{certified_});
+  }
   std::bitset<config::kMaxDoors> has_proof;
   wire::decode_each<nopaxos::Output>(outputs, [&](const nopaxos::Output& output) {
     if (output.connection == QuotaReader::kConnection) return quota_reader_.on_answer(output);
@@ -62,7 +65,8 @@ void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
 }
 
 void Doors::announce_session_change() {
-  quota_reader_.start_over();
+  quota_reader_.start_over();  // Its answer brings the first certificate, even with no clients.
+  session_is_new_ = true;
   for (const auto& door : doors_) std::ignore = door->letters().put(SessionChanged{});
 }
 

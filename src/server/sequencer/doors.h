@@ -31,6 +31,7 @@ class Doors final : public nopaxos::Courier {
   QuotaReader quota_reader_{throttle_};
   std::vector<std::unique_ptr<DoorThread>> doors_;
   Bytes certified_;
+  bool session_is_new_ = false;
 };
 
 }  // namespace tidelock::server

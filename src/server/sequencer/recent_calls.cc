@@ -6,7 +6,13 @@ namespace tidelock::server {
 
 RecentCalls::Verdict RecentCalls::arrived(Key key, Instant now) {
   Call& call = calls_[place_of(key)];
-  if (call.key == key && !call.reply.empty()) return Verdict::kAnswered;
+  if (call.key == key && !call.reply.empty()) {
+    // A door that is behind reads copies that were sent before the answer. If it answered them all,
+    // it would fall further behind.
+    const bool crossed =
+        call.answered_at > caught_up_at_ && now < call.answered_at + kLongestCrossing;
+    return crossed ? Verdict::kHoldBack : Verdict::kAnswered;
+  }
   if (call.key != key || call.era != era_) {
     call.key = key;
     call.era = era_;
@@ -23,6 +29,7 @@ void RecentCalls::answered(Key key, ByteView certified, ByteView answer, Instant
   Call& call = calls_[place_of(key)];
   if (call.key != key || !call.reply.empty()) return;
   call.reply.append(certified).append(answer);
+  call.answered_at = now;
   latencies_.add(std::max(now - call.first_passed_at, 0ns));
   usual_wait_ += (std::min(now - call.first_passed_at, kLongestHold) - usual_wait_) / 16;
 }

@@ -24,7 +24,7 @@ class RecentCalls {
 
   enum class Verdict : std::uint8_t {
     kPassOn,    // It is in flight from now on.
-    kHoldBack,  // Another copy is in flight.
+    kHoldBack,  // Another copy is in flight, or its answer is.
     kAnswered,  // See reply().
   };
 
@@ -38,6 +38,7 @@ class RecentCalls {
 
   void answered(Key key, ByteView certified, ByteView answer, Instant now);
   void refused(Key key);
+  void caught_up(Instant when) { caught_up_at_ = when; }
   void session_changed() { ++era_; }  // What was in flight may never be answered.
 
   // Of the calls that it still remembered when they were answered.
@@ -46,11 +47,14 @@ class RecentCalls {
  private:
   static constexpr std::size_t kPlaces = 1 << 14;  // A newer call takes an older one's place.
 
+  static constexpr Duration kLongestCrossing = 20ms;  // As long as the door's queue can be.
+
   struct Call {
     Key key;
     std::uint64_t era = 0;
     Instant first_passed_at;
     Instant held_until;
+    Instant answered_at;
     Bytes reply;  // Empty while it is in flight.
   };
 
@@ -59,6 +63,7 @@ class RecentCalls {
   std::vector<Call> calls_{kPlaces};
   std::uint64_t era_ = 0;
   Duration usual_wait_{};
+  Instant caught_up_at_;  // What the door reads now arrived after this.
   Latencies latencies_;
 };
 

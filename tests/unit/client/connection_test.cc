@@ -67,11 +67,25 @@ TEST(Connection, AStandbySendsItOnToTheActiveSequencerAtOnce) {
   EXPECT_EQ(latency(world.await(ada.get("x"))), 1ms);
 }
 
-TEST(Connection, EveryCallFollowsWhenOneFindsTheNewSequencer) {
+TEST(Connection, EveryCallFollowsWhenTheNewSequencerAnnouncesItself) {
   World world;
   auto& ada = world.user();
   warm_up(world, ada);
   world.sequencers = {Mode::kDead, Mode::kStandby};
+  const auto first = ada.get("x");
+  const auto second = ada.get("y");
+  world.run_for(50ms);
+  world.sequencers[1] = Mode::kActive;
+
+  EXPECT_LE(latency(world.await(first)), 50ms + 7ms);  // It announces itself at its first tick.
+  EXPECT_EQ(world.await(second).ended, (*first)->ended);
+}
+
+TEST(Connection, EveryCallFollowsWhenOneFindsASequencerThatHadNotHeardOfUs) {
+  World world;
+  auto& ada = world.user();
+  warm_up(world, ada);
+  world.sequencers = {Mode::kDead, Mode::kDead};
   const auto first = ada.get("x");
   const auto second = ada.get("y");
   world.run_for(50ms);
@@ -175,13 +189,24 @@ TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
 TEST(Retries, AnOutlierSlowsOneCallAndAStallAtMostDoublesTheDelay) {
   RetryPolicy policy;
   for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
-  policy.record(10s, 1ms);
+  policy.record(90ms, 1ms);
   EXPECT_EQ(policy.first_delay(), 12ms);
   policy.record(1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 1ms);
   for (int i = 0; i < 100; ++i) policy.record(10s, 1ms);
   policy.record(1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 2ms);
+}
+
+TEST(Retries, ItAllowsForAQueueThatLastsOrIsLongUntilOneAnswerIsPrompt) {
+  RetryPolicy policy;
+  for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
+  for (int i = 0; i < 2; ++i) policy.record(60ms, policy.first_delay());
+  EXPECT_EQ(policy.first_delay(), 90ms);
+  policy.record(10s, policy.first_delay());
+  EXPECT_EQ(policy.first_delay(), 1s);
+  policy.record(1ms, policy.first_delay());
+  EXPECT_LE(policy.first_delay(), 2ms);
 }
 
 TEST(Retries, HeavyLossDoesNotTeachItToWaitEverLonger) {

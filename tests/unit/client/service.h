@@ -38,6 +38,10 @@ class Service : private nopaxos::OutputSink {
     machine_.execute(clock, requests, *this);
   }
 
+  void announce(nopaxos::ConnectionId to) {
+    deliver_(to, wire::encode<nopaxos::ToClient>(nopaxos::Certified{certificate_for(slot_)}));
+  }
+
   [[nodiscard]] leases::Census census() const { return machine_.census(); }
 
   std::function<void(nopaxos::Certificate&)> tamper = [](nopaxos::Certificate&) {};

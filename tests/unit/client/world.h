@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <random>
+#include <set>
 
 #include "client/acquirer.h"
 #include "unit/client/service.h"
@@ -17,6 +18,13 @@ template <class T>
 using Later = std::shared_ptr<std::optional<T>>;
 
 enum class Mode { kActive, kStandby, kOverloaded, kDead };
+
+// What keeps the service from answering at once: one queue, in front of the active sequencer.
+struct Bottleneck {
+  Duration per_datagram{};
+  Duration per_call{};
+  Duration depth = 1h;  // A datagram that would wait longer is dropped.
+};
 
 class World {
  public:
@@ -93,7 +101,7 @@ class World {
       for (User& user : users_) next = std::min(next, user.connection.advance(now));
       if (done() || now >= limit) return;
       now = std::min(next, events_.begin()->first);
-      if (events_.begin()->first == now) events_.extract(events_.begin()).mapped()();
+      while (events_.begin()->first == now) events_.extract(events_.begin()).mapped()();
     }
     throw std::runtime_error("it never happened");
   }
@@ -112,6 +120,7 @@ class World {
   std::array<Mode, 2> sequencers{Mode::kActive, Mode::kStandby};
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
+  Bottleneck bottleneck;
   Observer* observer = nullptr;  // Of the users that come from now on.
 
  private:
@@ -119,7 +128,11 @@ class World {
   [[nodiscard]] Duration clock() const { return now.time_since_epoch() - 1000h; }
 
   void tick() {
-    if (sequencers[active()] == Mode::kActive) service.execute(clock());
+    if (sequencers[active()] == Mode::kActive) {
+      service.execute(clock());
+      for (const auto to : std::exchange(refused_by_standby_.at(active()), {}))
+        service.announce(to);
+    }
     events_.emplace(now + 5ms, [this] { tick(); });
   }
   void carry(std::function<void()> arrival) {
@@ -128,13 +141,25 @@ class World {
   void arrive(User& from, SequencerIndex at, ByteView datagram) {
     const Mode mode = sequencers.at(at);
     if (mode == Mode::kDead) return;
-    if (mode == Mode::kActive) return service.execute(clock(), {from.id, {1}}, datagram);
+    if (mode == Mode::kActive) return serve(from.id, datagram);
+    if (mode == Mode::kStandby) refused_by_standby_.at(at).insert(from.id);
     using enum nopaxos::Refusal::Reason;
     wire::decode_each<nopaxos::ToSequencer>(datagram, [&](const nopaxos::ToSequencer& message) {
       const nopaxos::Refusal refusal{std::get<nopaxos::Call>(message).id,
                                      mode == Mode::kStandby ? kStandby : kOverloaded};
       answer(from.id, at, wire::encode<nopaxos::ToClient>(refusal));
     });
+  }
+  void serve(nopaxos::ConnectionId from, ByteView datagram) {
+    if (busy_until_ > now + bottleneck.depth) return;
+    busy_until_ = std::max(busy_until_, now) + bottleneck.per_datagram;
+    wire::decode_each<nopaxos::ToSequencer>(datagram,
+                                            [&](auto&) { busy_until_ += bottleneck.per_call; });
+    const auto execute = [this, from, copy = Bytes(datagram)] {
+      service.execute(clock(), {from, {1}}, copy);
+    };
+    if (busy_until_ == now) return execute();
+    events_.emplace(busy_until_, execute);
   }
   void answer(nopaxos::ConnectionId to, SequencerIndex from, ByteView datagram) {
     User& user = *std::next(users_.begin(), static_cast<int>(to.value));
@@ -143,6 +168,8 @@ class World {
         [this, &user, from, copy = Bytes(datagram)] { user.connection.receive(from, copy, now); });
   }
 
+  std::array<std::set<nopaxos::ConnectionId>, 2> refused_by_standby_;
+  Instant busy_until_;
   std::list<User> users_;
   std::multimap<Instant, std::function<void()>> events_;
 };

@@ -1,40 +1,43 @@
-#include <gtest/gtest.h>
+#include "nopaxos/sequencer/admission.h"
 
-#include "nopaxos/sequencer/stamper.h"
+#include <gtest/gtest.h>
 
 namespace tidelock::nopaxos {
 namespace {
 
-// A stamper with a small queue.
-class Admission : public testing::Test, Network, Courier {
+class Admitting : public testing::Test {
  protected:
   bool submit(ByteView body, ConnectionId from = {1}) {
-    return stamper_.submit({{from}, ++last_call_, body}, [](ByteView it) { return it == "renew"; });
+    const auto is_urgent = [](ByteView it) { return it == "renew"; };
+    return admission_.admit({{from}, ++last_call_, body}, is_urgent, false);
   }
   void fill_with(ByteView body) {
     while (submit(body)) {
     }
   }
+  int stamps_until(ByteView body) {
+    int stamps = 1;
+    while (!admission_.empty() && admission_.pop().requests.find(body) == Bytes::npos) ++stamps;
+    return stamps;
+  }
 
  private:
-  void send(Node /*to*/, const Message& /*message*/) override {}
-  void multicast(const Message& /*message*/) override {}
-  void deliver(const Certificate& /*certificate*/, ByteView /*outputs*/) override {}
-
-  const Settings settings_{.max_queued_bytes = 8 << 10};
-  Stamper stamper_{settings_, {}, *this, *this, {}};
+  Admission admission_{64 << 10};
   CallId last_call_;
 };
 
-TEST_F(Admission, AFloodOfOtherRequestsLeavesRoomForUrgentOnes) {
+TEST_F(Admitting, AFloodOfOtherRequestsLeavesRoomForUrgentOnesWhichOvertakeIt) {
   fill_with("get");
   EXPECT_TRUE(submit("renew"));
   EXPECT_FALSE(submit("get"));
+  EXPECT_LE(stamps_until("renew"), 2);
 }
 
-TEST_F(Admission, AFloodOfUrgentRequestsLeavesRoomForEveryOtherClient) {
+TEST_F(Admitting, AFloodOfUrgentRequestsLeavesRoomForEveryOtherClient) {
   fill_with("renew");
+  EXPECT_TRUE(submit("renew", {6}));
   EXPECT_TRUE(submit("get", {7}));
+  EXPECT_LE(stamps_until("get"), 8);
 }
 
 }  // namespace

@@ -47,6 +47,7 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
   // What the client has got since the last time, a line for each datagram.
   std::vector<std::string> heard() {
     door.flush();
+    door.caught_up(now);
     return std::exchange(datagrams, {});
   }
 
@@ -157,6 +158,27 @@ TEST_F(AtTheDoor, ALostAnswerIsRepeatedFromMemoryWithItsOwnProof) {
 
   EXPECT_THAT(heard(), ElementsAre("slot 11, answer 2, slot 10, answer 1, slot 11, answer 3"));
   EXPECT_THAT(passed, ElementsAre(1, 2, 3));
+}
+
+TEST_F(AtTheDoor, ARetryThatWaitedAtTheSocketWhileItsAnswerLeftIsNotAnsweredAgain) {
+  call(1);
+  prove(10);
+  answer(1);
+  call(1);
+  EXPECT_THAT(heard(), ElementsAre("slot 10, answer 1"));
+
+  call(1);
+  EXPECT_THAT(heard(), ElementsAre("slot 10, answer 1"));
+}
+
+TEST_F(AtTheDoor, ANewSessionIsAnnouncedOnlyToThoseWhoMayBeWaitingForIt) {
+  const Bytes certified = wire::encode(nopaxos::ToClient(nopaxos::Certified{{.slot = {7}}}));
+  call(1);
+  door.from_core(Announcement{certified}, now + 500ms);
+  EXPECT_THAT(heard(), ElementsAre("slot 7"));
+
+  door.from_core(Announcement{certified}, now + 1min);
+  EXPECT_THAT(heard(), IsEmpty());
 }
 
 TEST_F(AtTheDoor, ARefusedCallMayComeAgainAtOnce) {

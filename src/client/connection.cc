@@ -106,8 +106,18 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
   calls_.erase(found);
   if (answer.call <= last_sent_) --calls_out_;
   if (call.sent()) policy_.record(now - call.began, call.first_delay);
+  hurry_if_overtaken_by(call, now);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   call.on_answer(std::move(*result), now);
+}
+
+// A call that was sent later has been answered, so the oldest was probably lost and not queued.
+void Connection::hurry_if_overtaken_by(const Call& answered, Instant now) {
+  if (calls_.empty() || !answered.sent()) return;
+  Call& oldest = calls_.begin()->second;
+  if (std::max(oldest.began, oldest.retried_at) >= answered.began) return;
+  oldest.retry_at = std::min(oldest.retry_at, now + policy_.first_delay());
+  retry_at_ = std::min(retry_at_, oldest.retry_at);
 }
 
 void Connection::on_notice(ByteView body, Instant now) {

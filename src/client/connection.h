@@ -88,6 +88,7 @@ class Connection {
 
   void on_saved(SequencerIndex from, const nopaxos::Certificate& certificate, Instant now);
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
+  void hurry_if_overtaken_by(const Call& answered, Instant now);
   void on_notice(ByteView body, Instant now);
   void on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now);
 

@@ -35,11 +35,12 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
   }
   void call(std::uint64_t id) { send(encoded_call(id)); }
 
-  void prove(std::uint64_t slot) {
+  static Bytes certified_at(std::uint64_t slot) {
     nopaxos::ToClient certified;
     std::get<nopaxos::Certified>(certified).certificate.slot = {slot};
-    door.from_core(Proof{wire::encode(certified)}, now);
+    return wire::encode(certified);
   }
+  void prove(std::uint64_t slot) { door.from_core(Proof{certified_at(slot)}, now); }
   void answer(std::uint64_t id, const Bytes& body = "ok") {
     door.from_core(nopaxos::Output{connection, CallId{id}, body}, now);
   }
@@ -172,7 +173,7 @@ TEST_F(AtTheDoor, ARetryThatWaitedAtTheSocketWhileItsAnswerLeftIsNotAnsweredAgai
 }
 
 TEST_F(AtTheDoor, ANewSessionIsAnnouncedOnlyToThoseWhoMayBeWaitingForIt) {
-  const Bytes certified = wire::encode(nopaxos::ToClient(nopaxos::Certified{{.slot = {7}}}));
+  const Bytes certified = certified_at(7);
   call(1);
   door.from_core(Announcement{certified}, now + 500ms);
   EXPECT_THAT(heard(), ElementsAre("slot 7"));

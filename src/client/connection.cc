@@ -105,7 +105,7 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
   const Call call = std::move(found->second);
   calls_.erase(found);
   if (answer.call <= last_sent_) --calls_out_;
-  if (call.sent()) policy_.record(now - call.began, call.first_delay);
+  if (call.sent()) policy_.record({now - call.began, now - call.last_sent, call.first_delay});
   hurry_if_overtaken_by(call, now);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   call.on_answer(std::move(*result), now);
@@ -115,7 +115,7 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
 void Connection::hurry_if_overtaken_by(const Call& answered, Instant now) {
   if (calls_.empty() || !answered.sent()) return;
   Call& oldest = calls_.begin()->second;
-  if (std::max(oldest.began, oldest.retried_at) >= answered.began) return;
+  if (!oldest.sent() || oldest.last_sent >= answered.began) return;
   oldest.retry_at = std::min(oldest.retry_at, now + policy_.first_delay());
   retry_at_ = std::min(retry_at_, oldest.retry_at);
 }
@@ -181,6 +181,7 @@ void Connection::send_new(Packer& packer, Instant now) {
     packer.add(call.message);
     last_sent_ = next->first;
     call.began = std::min(call.began, now);
+    call.last_sent = now;
     call.first_delay = policy_.first_delay();
     call.retry_at = now + call.first_delay;
     call.retried_at = Instant::min();
@@ -198,7 +199,7 @@ void Connection::retry(Packer& packer, Instant now) {
     if (id > last_sent_) break;
     if (call.retry_at <= now) {
       packer.add(call.message);
-      call.retried_at = now;
+      call.retried_at = call.last_sent = now;
       call.retry_at = now + policy_.later_delay(wait_of(call, now), entropy_());
     }
     retry_at_ = std::min(retry_at_, call.retry_at);
@@ -206,9 +207,10 @@ void Connection::retry(Packer& packer, Instant now) {
 }
 
 void Connection::probe(Instant now) {
-  const Call& oldest = calls_.begin()->second;
+  Call& oldest = calls_.begin()->second;
   probing_ = true;
   if (oldest.sent()) send(oldest.message, now);
+  oldest.last_sent = now;
   retry_at_ = now + policy_.later_delay(wait_of(oldest, now), entropy_());
 }
 

@@ -78,6 +78,7 @@ class Connection {
     Bytes message;  // An encoded nopaxos::ToSequencer.
     AnswerHandler on_answer;
     Instant began = kNever;  // When it was first sent.
+    Instant last_sent;
     Duration first_delay{};
     Instant retry_at;
     Instant retried_at = Instant::min();

@@ -17,11 +17,10 @@ constexpr int kMaxGrowth = 2;
 
 // An answer this many delays late was not merely lost once: there is a queue somewhere.
 constexpr int kQueuedAfter = 4;
-// One late answer may be from a hiccup that is over, so caution grows only as the queue lasts. But
-// a long queue leaves no time for that: each step would take as long as the queue.
-constexpr Duration kFirstCaution = 12ms;
-constexpr int kCautionGrowth = 8;
-constexpr Duration kLongQueue = 100ms;
+// But if it came right after a retry, the earlier copies were probably lost, in an outage or at a
+// queue that is short and full. Then much waiting would only starve this client.
+constexpr int kMaxTimesLastTry = 8;
+constexpr Duration kAlwaysAffordable = 12ms;
 constexpr Duration kMaxCaution = 1s;
 
 constexpr int kBackoff = 3;  // Each wait is this many times all the earlier ones, up to:
@@ -60,15 +59,16 @@ Duration RetryPolicy::pause(Wait wait) const {
   return std::max({patience(wait) * 2 / 3, (caution_ - kPauseAfter) * 3 / 4, 0ns});
 }
 
-void RetryPolicy::record(Duration latency, Duration first_delay) {
-  const Duration next_step = std::clamp(first_delay * kCautionGrowth, kFirstCaution, kMaxCaution);
-  const Duration most = latency > kLongQueue ? kMaxCaution : next_step;
-  caution_ = latency > first_delay_ * kQueuedAfter ? std::min(latency * 3 / 2, most) : 0ns;
+void RetryPolicy::record(const Timing& timing) {
+  const Duration most =
+      std::clamp(timing.last_try * kMaxTimesLastTry, kAlwaysAffordable, kMaxCaution);
+  const bool queued = timing.latency > first_delay_ * kQueuedAfter;
+  caution_ = queued ? std::min(timing.latency * 3 / 2, most) : 0ns;
 
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.
   samples_[recorded_++ % kWindow] =
-      std::min(latency, std::min(first_delay, first_delay_) * kMaxGrowth);
+      std::min(timing.latency, std::min(timing.first_delay, first_delay_) * kMaxGrowth);
 
   const std::span window = std::span(samples_).first(std::min(recorded_, kWindow));
   Sample highest{};

@@ -16,6 +16,13 @@ struct Wait {
   bool in_silence = false;  // No sequencer has said anything at all since it began.
 };
 
+// How a call went.
+struct Timing {
+  Duration latency{};      // From the first copy to the answer.
+  Duration last_try{};     // From the last copy to the answer.
+  Duration first_delay{};  // The one that it had.
+};
+
 // With 1% loss, one call in fifty loses its request or its answer, so the first delay sets p99.
 // It is the second highest of the last 32 latencies. However latency is distributed, the next call
 // exceeds that with probability 2/33, so about 6% of calls are sent twice.
@@ -30,8 +37,7 @@ class RetryPolicy {
   // It is zero unless the service is in trouble.
   [[nodiscard]] Duration pause(Wait wait) const;
 
-  // `latency` runs from the first send to the answer; `first_delay` is the one that the call had.
-  void record(Duration latency, Duration first_delay);
+  void record(const Timing& timing);
 
  private:
   using Sample = std::chrono::duration<std::uint32_t, std::nano>;

@@ -186,33 +186,36 @@ TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
   }
 }
 
+// A call that was answered a millisecond after its last copy left.
+void record(RetryPolicy& policy, Duration latency, Duration first_delay) {
+  policy.record({.latency = latency, .last_try = 1ms, .first_delay = first_delay});
+}
+
 TEST(Retries, AnOutlierSlowsOneCallAndAStallAtMostDoublesTheDelay) {
   RetryPolicy policy;
-  for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
-  policy.record(90ms, 1ms);
+  for (int i = 0; i < 32; ++i) record(policy, 1ms, policy.first_delay());
+  record(policy, 10s, 1ms);
   EXPECT_EQ(policy.first_delay(), 12ms);
-  policy.record(1ms, 12ms);
+  record(policy, 1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 1ms);
-  for (int i = 0; i < 100; ++i) policy.record(10s, 1ms);
-  policy.record(1ms, 12ms);
+  for (int i = 0; i < 100; ++i) record(policy, 10s, 1ms);
+  record(policy, 1ms, 12ms);
   EXPECT_EQ(policy.first_delay(), 2ms);
 }
 
-TEST(Retries, ItAllowsForAQueueThatLastsOrIsLongUntilOneAnswerIsPrompt) {
+TEST(Retries, ItAllowsForAQueueUntilOneAnswerIsPrompt) {
   RetryPolicy policy;
-  for (int i = 0; i < 32; ++i) policy.record(1ms, policy.first_delay());
-  for (int i = 0; i < 2; ++i) policy.record(60ms, policy.first_delay());
-  EXPECT_EQ(policy.first_delay(), 90ms);
-  policy.record(10s, policy.first_delay());
-  EXPECT_EQ(policy.first_delay(), 1s);
-  policy.record(1ms, policy.first_delay());
-  EXPECT_LE(policy.first_delay(), 2ms);
+  for (int i = 0; i < 32; ++i) record(policy, 1ms, policy.first_delay());
+  policy.record({.latency = 400ms, .last_try = 100ms, .first_delay = 1ms});
+  EXPECT_EQ(policy.first_delay(), 600ms);
+  record(policy, 1ms, 600ms);
+  EXPECT_EQ(policy.first_delay(), 1ms);
 }
 
 TEST(Retries, HeavyLossDoesNotTeachItToWaitEverLonger) {
   RetryPolicy policy;
   for (int i = 0; i < 1000; ++i) {
-    policy.record(i % 4 == 0 ? policy.first_delay() + 1ms : 1ms, policy.first_delay());
+    record(policy, i % 4 == 0 ? policy.first_delay() + 1ms : 1ms, policy.first_delay());
   }
   EXPECT_LE(policy.first_delay(), 2ms);
 }

@@ -78,6 +78,7 @@ mutants:
 lint: all
 	@tools/install lint
 	@tools/layers
+	@tools/docs
 	@tools/lint
 
 format:

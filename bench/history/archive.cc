@@ -19,7 +19,7 @@ constexpr double kOperationsOnAShelf = 500'000;
 constexpr std::uint32_t kLeastNameShelves = 32;  // For the checker's threads to share.
 constexpr std::uint64_t kTokensOnAShelf = 1 << 20;
 constexpr std::size_t kChunk = 32 << 10;
-constexpr double kBytesPerOperation = 52;  // With its offer, and the copy of a grant.
+constexpr double kBytesPerOperation = 56;  // With its offer, and the copy of a grant.
 constexpr double kMostInMemory = 2e9;
 
 // A short run stays off the disk, whose syncs it is there to time.

@@ -25,7 +25,7 @@ constexpr double kShareOfCores = 0.5;       // The servers need the rest.
 constexpr std::size_t kBaseHeap = 24 << 20;
 constexpr std::size_t kHeapPerClient = 6 << 10;
 constexpr double kHeapPerWaitingOperation = 1000;
-constexpr double kMaxHeapForBursts = 256 << 20;
+constexpr double kMaxHeapForBacklog = 256 << 20;
 constexpr Duration kArchiveInterval = 10ms;
 
 // Bounded by the descriptors of a process, and by the ports of an address.
@@ -59,10 +59,10 @@ net::Address source_for(const net::Address& sequencer) {
       fmt::format("127.{}.{}.{}:0", 128 + pid / 65536 % 64, pid / 256 % 256, pid % 256));
 }
 
-// What a burst adds to the usual rate may all have to wait inside the clients.
+// A second of the load may have to wait inside the clients, and all that a burst adds.
 std::size_t expected_heap(const Workload& workload, Share share) {
   std::size_t heap = kBaseHeap;
-  double backlog = 0;
+  double backlog = workload.peak_rate() / share.among;
   for (const Population& each : workload.populations) {
     heap += each.count * kHeapPerClient / share.among;
     for (const Burst& burst : each.bursts) {
@@ -71,7 +71,7 @@ std::size_t expected_heap(const Workload& workload, Share share) {
     }
   }
   return heap +
-         static_cast<std::size_t>(std::min(backlog * kHeapPerWaitingOperation, kMaxHeapForBursts));
+         static_cast<std::size_t>(std::min(backlog * kHeapPerWaitingOperation, kMaxHeapForBacklog));
 }
 
 void work(Surroundings& around, std::span<const Draws> draws, Share share, Instant latest_start) {

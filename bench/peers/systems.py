@@ -43,7 +43,7 @@ class System:
 
 
 class Tidelock(System):
-    rates = (10_000, 40_000, 125_000, 250_000, 500_000)
+    rates = (10_000, 100_000, 250_000, 400_000, 600_000)
 
     @staticmethod
     def prepare():
@@ -105,7 +105,7 @@ class Peer(System):
 
 
 class Etcd(Peer):
-    rates = (10_000, 20_000, 30_000, 40_000, 60_000)
+    rates = (10_000, 15_000, 20_000, 25_000, 30_000, 40_000, 60_000)
     port = 2379
 
     @staticmethod
@@ -127,6 +127,7 @@ class Etcd(Peer):
                 f"--listen-client-urls={clients}", f"--advertise-client-urls={clients}",
                 f"--listen-peer-urls={peers}", f"--initial-advertise-peer-urls={peers}",
                 "--initial-cluster=" + ",".join(f"{each}=http://{self.host(each)}:2380" for each in MEMBERS),
+                "--backend-batch-interval=25ms",  # Each transaction copies what is yet to be committed.
                 f"--quota-backend-bytes={8 << 30}", "--logger=zap", "--log-level=error"]
 
 

@@ -13,11 +13,14 @@ std::uint64_t rank_of(std::uint64_t per_mille, std::uint64_t count) {
   return (count * per_mille + 999) / 1000;
 }
 
-// Counts samples by their microsecond, which is as fine as they are reported.
+// Counts samples by their microsecond, rounded up to five digits so that there are few counts.
 class Histogram {
  public:
   void add(Duration sample) {
-    ++counts_[std::chrono::ceil<std::chrono::microseconds>(sample).count()];
+    const std::int64_t micros = std::chrono::ceil<std::chrono::microseconds>(sample).count();
+    std::int64_t unit = 1;
+    while (micros > 100'000 * unit) unit *= 10;
+    ++counts_[(micros + unit - 1) / unit * unit];
     ++total_;
   }
 

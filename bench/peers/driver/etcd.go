@@ -21,6 +21,9 @@ type etcdSession struct {
 	awaiting chan chan error // Renewals are answered in order.
 }
 
+// etcd fails writes once 5,000 wait to be applied, so any beyond these wait in the driver.
+var writing = make(chan struct{}, 2048)
+
 // It connects to the leader, which spares each operation a hop.
 func dialEtcd(members []string, _ int) (session, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
@@ -63,10 +66,18 @@ func openEtcdSession(ctx context.Context, connection *grpc.ClientConn) (session,
 	return s, nil
 }
 
+// A key that does not exist counts as created at revision zero.
 func (s *etcdSession) acquire(name string) (lock, error) {
-	put := &pb.PutRequest{Key: []byte(name), Lease: s.lease}
-	revision, err := s.ifUnchanged(lock{name, 0}, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
-	return lock{name, revision}, err
+	absent := &pb.Compare{Key: []byte(name), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{}}
+	put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(name), Lease: s.lease}}
+	writing <- struct{}{}
+	defer func() { <-writing }()
+	reply, err := s.kv.Txn(context.Background(),
+		&pb.TxnRequest{Compare: []*pb.Compare{absent}, Success: []*pb.RequestOp{{Request: put}}})
+	if err == nil && !reply.Succeeded {
+		err = errors.New("somebody else has the lock")
+	}
+	return lock{name: name}, err
 }
 
 func (s *etcdSession) renew(lock) error {
@@ -78,26 +89,13 @@ func (s *etcdSession) renew(lock) error {
 	return <-answer
 }
 
+// A plain delete, as in etcd's own locks. It costs etcd far less than a transaction.
 func (s *etcdSession) release(held lock) error {
-	remove := &pb.DeleteRangeRequest{Key: []byte(held.name)}
-	_, err := s.ifUnchanged(held, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}})
+	writing <- struct{}{}
+	defer func() { <-writing }()
+	_, err := s.kv.DeleteRange(context.Background(), &pb.DeleteRangeRequest{Key: []byte(held.name)})
 	return err
 }
 
 // The lease outlasts all the runs, so its keys are never cleared away.
 func (s *etcdSession) close() {}
-
-// A key that does not exist counts as created at revision zero.
-func (s *etcdSession) ifUnchanged(key lock, then *pb.RequestOp) (revision int64, err error) {
-	condition := &pb.Compare{Key: []byte(key.name), Target: pb.Compare_CREATE,
-		TargetUnion: &pb.Compare_CreateRevision{CreateRevision: key.version}}
-	reply, err := s.kv.Txn(context.Background(),
-		&pb.TxnRequest{Compare: []*pb.Compare{condition}, Success: []*pb.RequestOp{then}})
-	if err != nil {
-		return 0, err
-	}
-	if !reply.Succeeded {
-		return 0, errors.New("somebody else has the lock")
-	}
-	return reply.Header.Revision, nil
-}

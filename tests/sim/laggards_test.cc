@@ -42,6 +42,16 @@ TEST(Laggard, DoesNotSlowDownWhenItsFirstChoiceOfPeerIsDead) {
   EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
 }
 
+TEST(Laggard, DoesNotSlowDownWhenTheSequencerNeverAnswers) {
+  Cluster cluster({.settings = {.tick_interval = 1ms}});
+  ReplicaHost& laggard = cluster.follower(3);
+  cluster.trap(from(cluster.sequencer()) && to(laggard) && carrying<Stamp>());
+  cluster.run_for(2s);
+
+  // It learns of each stamp within a heartbeat, which is ten ticks.
+  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 20);
+}
+
 TEST(Laggard, GainsOnALoadThatIsFasterThanItsPace) {
   Cluster cluster(
       {.settings = {

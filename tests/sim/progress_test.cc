@@ -35,12 +35,13 @@ TEST(Progress, ALeaderThatNobodyHearsStepsDownThoughTheyKeepReporting) {
   EXPECT_TRUE(serves(cluster));
 }
 
-TEST(Progress, TwoReplicasThatReachNoSequencerDoNotTakeTurnsToLead) {
+// `loss` is what never passes between the two and the sequencers.
+void two_useless_replicas_do_not_take_turns_to_lead(const Filter& loss) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   const ReplicaHost& one = cluster.follower(0);
   const ReplicaHost& other = cluster.follower(2);
-  cluster.trap(touching(one, other) && touching(cluster.sequencer(), cluster.standby()));
+  cluster.trap(touching(one, other) && touching(cluster.sequencer(), cluster.standby()) && loss);
   // Each hears none of those that should go before it, and so stands as if it were first in line.
   cluster.trap(link_between(other, cluster.follower(1)));
   cluster.trap(link_between(one, cluster.follower(3)) || link_between(one, leader));
@@ -50,6 +51,15 @@ TEST(Progress, TwoReplicasThatReachNoSequencerDoNotTakeTurnsToLead) {
   leader.resume();
 
   EXPECT_TRUE(serves(cluster));
+}
+
+TEST(Progress, TwoReplicasThatReachNoSequencerDoNotTakeTurnsToLead) {
+  two_useless_replicas_do_not_take_turns_to_lead({[](const Packet&) { return true; }});
+}
+
+// Their pings get through, so no survey shows it.
+TEST(Progress, NorDoTwoWhoseVotesAreLost) {
+  two_useless_replicas_do_not_take_turns_to_lead(carrying<Votes>());
 }
 
 TEST(Progress, TheLeadGoesStraightToAReplicaThatCanReachASequencer) {
@@ -130,10 +140,14 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
       {.settings = {.max_unanswered_slots = 1, .max_queued_bytes = 2 << 10}, .sync_time = 50ms});
   ClientHost& glutton = cluster.add_client({.retry_for = 1h});
   for (int i = 0; i < 500; ++i) glutton.read(leases::Get{fmt::format("{:x>200}", i)});
+  cluster.run_for(100ms);  // Its first burst meets an idle sequencer, which drains the queue at once.
   run_until_counted(cluster, Event::kRequestRefused);
 
+  // It has one attempt, since a retry might be lucky and come just as the queue moves.
   const TrueTime began = cluster.world().now();
-  cluster.await(cluster.add_client({.retry_for = 1h}).read(leases::Get{"printer"}));
+  ClientHost& newcomer = cluster.add_client({.retry_for = 1h});
+  cluster.trap(from(newcomer) && to(cluster.sequencer()) && all_but_the_first_with("printer"));
+  cluster.await(newcomer.read(leases::Get{"printer"}));
   EXPECT_LT(cluster.world().now() - began, 500ms);
 }
 

@@ -201,7 +201,8 @@ void Nemesis::ambush() {
     if (!raging_ || victim.kind != Address::Kind::kReplica) return;
     ambushed_ = &cluster_.replicas()[victim.index];
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::cut_power, &Nemesis::wipe,
-                            &Nemesis::roll_back, &Nemesis::pause, &Nemesis::deafen_or_mute}))();
+                            &Nemesis::roll_back, &Nemesis::change_machine, &Nemesis::pause,
+                            &Nemesis::deafen_or_mute}))();
     ambushed_ = nullptr;
   };
   const auto patience = std::make_shared<std::uint64_t>(1 + random_.below(8));

@@ -140,7 +140,8 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
       {.settings = {.max_unanswered_slots = 1, .max_queued_bytes = 2 << 10}, .sync_time = 50ms});
   ClientHost& glutton = cluster.add_client({.retry_for = 1h});
   for (int i = 0; i < 500; ++i) glutton.read(leases::Get{fmt::format("{:x>200}", i)});
-  cluster.run_for(100ms);  // Its first burst meets an idle sequencer, which drains the queue at once.
+  cluster.run_for(
+      100ms);  // Its first burst meets an idle sequencer, which drains the queue at once.
   run_until_counted(cluster, Event::kRequestRefused);
 
   // It has one attempt, since a retry might be lucky and come just as the queue moves.

@@ -4,8 +4,8 @@ The simulator and the bench's checker were written alongside the system, and the
 reference is the lease machine itself. The [audit](../tests/audit/README.md) is a second opinion on
 [the promises](../docs/guarantees.md), from outside. Its model was written from `docs/leases.md` and the
 public headers; where they were silent (what a refusal shows, whether a ticket has its own token), the
-command line was asked. The check of elections, and the rule against asking twice, were added later
-with those features. All runs on one machine shared it with other work, at a load of 40 to 90 on 32 cores.
+command line was asked. The checks of elections and of asking twice are younger than the rest.
+All runs on one machine shared it with other work, at a load of 40 to 90 on 32 cores.
 
 ## On one machine
 
@@ -87,12 +87,12 @@ no check could notice. It now picks one that its caller saw.
 - **Expiry is the model's free choice,** at any time after the deadline in real time, since lease
   time may pause. So the model catches early expiry, and only the census catches none at all.
 
-## Again, at aa24d3a
+## The repetition at aa24d3a
 
-By a reader who had written none of the system, apart from the two fixes that
-[a million seeds](bugs-found.md#in-a-million-seeds) had just called for. The guarantees still say all that
-the design promised, and every test that they name exists. Three limits were missing and have been
-added: a second `init`, slow progress under a partial partition, and leases lost to a full network.
+Its auditor had written none of the system, apart from the two fixes that
+[a million seeds](bugs-found.md#in-a-million-seeds) called for. The guarantees said all that the design
+promised, and every test that they name existed, but they lacked three limits: a second `init`, slow
+progress under a partial partition, and leases lost to a full network.
 
 | where | faults | calls | spans of belief | verdict |
 |---|---|---|---|---|

@@ -8,7 +8,7 @@ from growth, sweeps or snapshots, and with the same behaviour on a replica that 
 to 64 bytes, 30,400 clients, batches of 20, 84% renewals, and names and handles drawn uniformly,
 which is the worst case for the cache. **Every figure here is from a busy 32-core VM** (load 14 to
 28, one shared 32 MB cache). The same binary varied twofold from run to run, so compare only figures
-from one sitting. These three ran at the same time:
+that were taken together. These three ran at the same time:
 
 | | mix, us an operation | acquire, us | restore, s | reset, s | bytes a lease |
 |---|---|---|---|---|---|

@@ -18,7 +18,7 @@ struct Settings {
   unsigned asks_before_noop = 3;
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
-  Duration linger = 120us;        // Under load, the least time between two rounds of stamps.
+  Duration linger = 120us;        // Between rounds of stamps, at least; it grows with distance.
   // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 1024;

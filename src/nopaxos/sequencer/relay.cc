@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kLeastTimeCreep = 2us;  // With each save, so that an old best is forgotten.
+
+}  // namespace
 
 bool Relay::Open::has_results() const {
   return answered || (!has_part.empty() && std::ranges::count(has_part, false) == 0);
@@ -37,6 +42,7 @@ void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
 
   const Duration took = now - at(saved_.next()).stamped_at;
   time_to_save_ += (std::min(took, 2 * time_to_save_ + 1ms) - time_to_save_) / 8;
+  least_time_to_save_ = std::min(took, least_time_to_save_ + kLeastTimeCreep);
   while (saved_ < saved) deliver(++saved_);
   close_answered();
 }

@@ -30,6 +30,8 @@ class Relay {
   [[nodiscard]] std::size_t open_requests() const { return open_requests_; }
   [[nodiscard]] Instant oldest_stamped_at() const { return slots_.front().stamped_at; }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
+  // What distance and the disks take, without the losses and the queues.
+  [[nodiscard]] Duration least_time_to_save() const { return least_time_to_save_; }
 
  private:
   struct Open {
@@ -60,6 +62,7 @@ class Relay {
   Slot saved_;
   Slot executed_;  // The latest slot for which results have come.
   Duration time_to_save_{};
+  Duration least_time_to_save_{};
   Asks asks_;
 };
 

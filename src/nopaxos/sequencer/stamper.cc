@@ -8,6 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr int kStampsPerRound = 32;
+constexpr Duration kLongestLinger = 1ms;
 constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
 
 }  // namespace
@@ -55,7 +56,7 @@ void Stamper::answer(Node to, const GapRequest& request) {
 
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
-  const auto rest = [&] { return has_requests() ? settings_.linger : settings_.tick_interval; };
+  const auto rest = [&] { return has_requests() ? linger() : settings_.tick_interval; };
   if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
     int stamps = 0;
     do {
@@ -71,6 +72,12 @@ void Stamper::advance(Agenda& agenda, Events& events) {
     agenda.continue_at_once();
   }
   relay_.ask(network_, agenda, events);
+}
+
+// Every round costs datagrams to and from all replicas. Where they are far away, a longer wait saves
+// most of those, and is little beside the journey.
+Duration Stamper::linger() const {
+  return std::max(settings_.linger, std::min(relay_.least_time_to_save() / 3, kLongestLinger));
 }
 
 // While nothing is being saved, nothing is stamped, ticks included. So an outage stops lease time,

@@ -20,6 +20,7 @@ class Stamper {
 
   [[nodiscard]] Relay& relay() { return relay_; }
   [[nodiscard]] const Relay& relay() const { return relay_; }
+  [[nodiscard]] Duration linger() const;
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
  private:

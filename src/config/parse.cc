@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/error.h"
@@ -10,6 +11,14 @@
 
 namespace tidelock::config {
 namespace {
+
+bool on_separate_machines(const std::vector<Sequencer>& sequencers) {
+  std::set<std::string> hosts;
+  for (const Sequencer& sequencer : sequencers) {
+    if (!sequencer.client_address.is_loopback()) hosts.insert(sequencer.client_address.host());
+  }
+  return hosts.size() == sequencers.size();
+}
 
 class Parser {
  public:
@@ -53,6 +62,9 @@ class Parser {
         table.reject("client_address", "of the same family, IPv4 or IPv6, as the first one");
       }
       table.reject_unknown_keys();
+    }
+    if (on_separate_machines(config_.sequencers)) {
+      config_.protocol.sequencer_hosts = config_.sequencers.size();
     }
   }
 

@@ -40,6 +40,7 @@ void each_tuning_key(auto& config, auto key) {
   key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
   key("max_queued_bytes", protocol.max_queued_bytes, 4096U, kMaxTunedBytes);
   key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);
+  key("deputies_above", protocol.deputies_above, 0U, 1U << 31);
   key("fetch_window", protocol.fetch_window, 1U, 4096U);
   key("max_buffered_bytes", protocol.max_buffered_bytes, 4096U, kMaxTunedBytes);
   key("snapshot_after_bytes", protocol.snapshot_after_bytes, 4096U, kMaxTunedBytes);

@@ -11,6 +11,7 @@ namespace tidelock::nopaxos {
 // Timeouts and bounds. None of them affects safety, so the simulator draws them from its seed.
 struct Settings {
   Group group;
+  std::uint8_t sequencer_hosts = 1;  // As many as the sequencers, if each has a machine of its own.
 
   Duration heartbeat_interval = 10ms;
   Duration failure_timeout = 50ms;  // At least; it grows for a few seconds after false alarms.
@@ -25,6 +26,8 @@ struct Settings {
   // Of the urgent requests that wait, and of the others. As much again is reserved for newcomers.
   std::size_t max_queued_bytes = 16 << 20;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
+
+  std::uint32_t deputies_above = 60'000;  // Calls a second. Then standbys share the clients.
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.

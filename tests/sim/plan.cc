@@ -6,11 +6,12 @@ namespace tidelock::sim {
 namespace {
 
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
-nopaxos::Settings draw_settings(Random& random) {
+nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
   const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
   const auto unanswered = random.one_of<std::size_t>({2, 8, 64, 4096});
   return {
       .group = {random.one_of<std::uint8_t>({3, 3, 3, 3, 5, 5, 5, 5, 7})},
+      .sequencer_hosts = random.one_of<std::uint8_t>({1, sequencers}),
       .heartbeat_interval = heartbeat,
       .failure_timeout = heartbeat * random.one_of({5, 6, 8}),
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
@@ -21,6 +22,7 @@ nopaxos::Settings draw_settings(Random& random) {
       .max_unanswered_slots = unanswered,
       .max_queued_bytes = random.one_of<std::size_t>({2 << 10, 4 << 20}),
       .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
+      .deputies_above = random.one_of({0U, 100U}),
       .fetch_window = random.one_of<std::size_t>({2, 8, 256}),
       .max_buffered_bytes = random.one_of<std::size_t>({8 << 10, 64 << 10, 160 << 20}),
       .snapshot_after_bytes = random.one_of<std::size_t>({1 << 10, 4 << 10, 16 << 10, 256 << 20}),
@@ -59,12 +61,13 @@ Weather draw_storm(Random& random, Weather weather) {
 Plan Plan::draw(std::uint64_t seed) {
   Random random(~seed);
   const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
+  const auto sequencers = random.one_of<std::uint8_t>({2, 2, 3});
   return {
       .seed = seed,
-      .settings = draw_settings(random),
+      .settings = draw_settings(random, sequencers),
       .layout = draw_layout(random),
       .limits = draw_limits(random),
-      .sequencers = random.one_of<std::uint8_t>({2, 2, 3}),
+      .sequencers = sequencers,
       .controllers = random.one_of<std::uint8_t>({0, 1, 2}),
       .weather = weather,
       .storm = draw_storm(random, weather),

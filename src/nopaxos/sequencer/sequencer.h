@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "base/entropy.h"
+#include "nopaxos/sequencer/deputies.h"
+#include "nopaxos/sequencer/deputy.h"
 #include "nopaxos/sequencer/stamper.h"
 #include "nopaxos/status.h"
 
@@ -27,11 +29,13 @@ class Sequencer {
   void take_over(SessionNumber replaces);
 
   // Asks to be replaced, and stamps until it is. It never applies for a session again.
-  void retire() { retiring_ = true; }
+  void retire();
 
   [[nodiscard]] SequencerStatus status() const;
 
  private:
+  void receive_from_sequencer(std::uint8_t from, const Message& message, Instant now);
+  void submit_forwarded(std::uint8_t deputy, ForwardedCall& call);
   void learn(const Session& session, Instant now);
   void apply_for_session();
   void ask_to_be_replaced();
@@ -49,7 +53,9 @@ class Sequencer {
   Instant urged_at_;
   Instant apply_at_;
   bool retiring_ = false;
-  std::optional<Stamper> stamper_;  // Set while `latest_` is ours.
+  Deputy deputy_{network_};
+  std::optional<Deputies> deputies_;  // These two are set while `latest_` is ours.
+  std::optional<Stamper> stamper_;
 };
 
 }  // namespace tidelock::nopaxos

@@ -15,7 +15,7 @@ namespace {
 bool on_separate_machines(const std::vector<Sequencer>& sequencers) {
   std::set<std::string> hosts;
   for (const Sequencer& sequencer : sequencers) {
-    if (!sequencer.client_address.is_loopback()) hosts.insert(sequencer.client_address.host());
+    hosts.insert(sequencer.client_address.host());
   }
   return hosts.size() == sequencers.size();
 }

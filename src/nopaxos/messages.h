@@ -250,6 +250,7 @@ using Message =
     std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links, Appointment, ForwardedCalls, ForwardedAnswers>;
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links, Appointment,
+                 ForwardedCalls, ForwardedAnswers>;
 
 }  // namespace tidelock::nopaxos

@@ -11,6 +11,10 @@
 
 namespace tidelock::nopaxos {
 
+// For what a sequencer itself asks of the state machine. It is at home everywhere. A client's id is
+// 64 pseudorandom bits, and so in practice never zero.
+inline constexpr ConnectionId kSequencersConnection{0};
+
 // Which sequencer each connection should talk to. Few have to move when one comes, goes or takes
 // over.
 struct Shares {
@@ -18,6 +22,9 @@ struct Shares {
   std::uint8_t stamping = 0;
 
   [[nodiscard]] std::uint8_t home_of(ConnectionId connection) const;
+  [[nodiscard]] bool belongs_at(std::uint8_t sequencer, ConnectionId connection) const {
+    return connection == kSequencersConnection || home_of(connection) == sequencer;
+  }
   [[nodiscard]] bool any_deputy() const { return deputies != decltype(deputies){}; }
 };
 

@@ -1,5 +1,6 @@
 // Principals and keys, managed from the command line while clients work.
 #include <atomic>
+#include <deque>
 #include <fstream>
 #include <sstream>
 
@@ -150,6 +151,31 @@ TEST_F(Access, ARunawayIsSlowedAndToldWhyWhileItsPrincipalsOtherClientsWork) {
     EXPECT_TRUE(ada.get("jobs/1").wait());
     const auto last = calls.back().wait();
     return !last && last.failure().message.find("over its rate") != std::string::npos;
+  }));
+}
+
+class AccessThroughADeputy : public Access {
+  void SetUp() override {
+    net::Address& address = config.sequencers[1].client_address;
+    address = net::Address::resolve(fmt::format("127.0.0.2:{}", address.port()));
+    config.protocol.deputies_above = 0;
+    start();
+  }
+};
+
+TEST_F(AccessThroughADeputy, ClientsAreServedAndHeldToTheirRates) {
+  add_runners("--hold jobs/ --connection-rate 5");
+  std::deque<Client> runners;
+  for (int i = 0; i < 24; ++i) runners.emplace_back(ClientOptions{file, key, 60s, 60s});
+  EXPECT_TRUE(eventually([&] {
+    std::vector<Pending<NameInfo>> calls;
+    for (std::size_t i = 0; i < 8 * runners.size(); ++i)
+      calls.push_back(runners[i / 8].get("jobs/1"));
+    for (auto& call : calls) EXPECT_TRUE(call.wait());
+    return std::ranges::any_of(await_health().sequencers, [](const auto& report) {
+      return !report->status.active && report->doors.calls_over_rate > 0 &&
+             report->status.events[nopaxos::Event::kRequestForwarded] > 100;
+    });
   }));
 }
 

@@ -205,8 +205,7 @@ void Invariants::on_answer(ConnectionId connection, CallId call, const leases::R
   require(slot <= logs_.saved().end(), "a client accepts only what is saved", slot, result);
   const Bytes accepted = wire::encode(result);
   const auto gave_it = [&](const Reference::Execution& execution) {
-    return execution.connection == connection &&
-           as_sent(execution.call) == call &&
+    return execution.connection == connection && as_sent(execution.call) == call &&
            execution.result == accepted;
   };
   require(std::ranges::any_of(reference_.at(slot).executions, gave_it),

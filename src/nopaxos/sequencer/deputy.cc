@@ -25,7 +25,7 @@ void Deputy::resign() {
 }
 
 bool Deputy::serves(ConnectionId connection) const {
-  return appointment_ && appointment_->shares.home_of(connection) == appointment_->deputy;
+  return appointment_ && appointment_->shares.belongs_at(appointment_->deputy, connection);
 }
 
 void Deputy::forward(const Request& request, bool urgent) {

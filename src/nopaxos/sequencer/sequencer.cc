@@ -65,8 +65,8 @@ void Sequencer::receive_from_sequencer(std::uint8_t from, const Message& message
       [&](const ForwardedCalls& forwarded) {
         if (!stamper_ || from >= kMaxSequencers) return;
         deputies_->heard_from(from, now);
-        wire::decode_each<ForwardedCall>(forwarded.calls,
-                                         [&](ForwardedCall& call) { submit_forwarded(from, call); });
+        wire::decode_each<ForwardedCall>(
+            forwarded.calls, [&](ForwardedCall& call) { submit_forwarded(from, call); });
       },
       [&](const ForwardedAnswers& answers) {
         courier_.deliver(answers.certificate, answers.outputs);
@@ -81,7 +81,8 @@ void Sequencer::submit_forwarded(std::uint8_t deputy, ForwardedCall& call) {
   if (call.request.body.size() > kMaxRequestBody) return events_.count(Event::kMessageDropped);
   call.request.call = through(deputy, call.request.call);
   deputies_->count_call();
-  const UrgencyTest says = call.urgent ? +[](ByteView) { return true; } : +[](ByteView) { return false; };
+  const UrgencyTest says =
+      call.urgent ? +[](ByteView) { return true; } : +[](ByteView) { return false; };
   if (!stamper_->submit(call.request, says)) events_.count(Event::kRequestRefused);
 }
 
@@ -135,7 +136,8 @@ void Sequencer::learn(const Session& session, Instant now) {
     // The clock starts only now, after every stamp that the last session got into the log.
     deputies_.emplace(settings_, session, network_, courier_);
     stamper_.emplace(settings_, session, network_, *deputies_, now);
-    if (const auto& appointment = deputy_.appointment()) deputies_->inherit(appointment->shares, now);
+    if (const auto& appointment = deputy_.appointment())
+      deputies_->inherit(appointment->shares, now);
     deputy_.resign();
   }
 }

@@ -8,6 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr int kStampsPerRound = 32;
+constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
 constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
 
@@ -74,10 +75,11 @@ void Stamper::advance(Agenda& agenda, Events& events) {
   relay_.ask(network_, agenda, events);
 }
 
-// Every round costs datagrams to and from all replicas. Where they are far away, a longer wait saves
-// most of those, and is little beside the journey.
+// Every round costs datagrams to and from all replicas. Where they are far away, a longer wait
+// saves most of those, and is little beside the journey.
 Duration Stamper::linger() const {
-  return std::max(settings_.linger, std::min(relay_.least_time_to_save() / 3, kLongestLinger));
+  const Duration journey = relay_.least_time_to_save() - kTimeToSaveNearby;
+  return std::max(settings_.linger, std::min(journey / 2, kLongestLinger));
 }
 
 // While nothing is being saved, nothing is stamped, ticks included. So an outage stops lease time,

@@ -56,7 +56,7 @@ void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
   }
   std::bitset<config::kMaxDoors> has_proof;
   wire::decode_each<nopaxos::Output>(outputs, [&](const nopaxos::Output& output) {
-    if (output.connection == QuotaReader::kConnection) return quota_reader_.on_answer(output);
+    if (output.connection == nopaxos::kSequencersConnection) return quota_reader_.on_answer(output);
     const std::size_t door = seal::door_of(output.connection, size());
     Mailbox<ToDoor>& letters = doors_[door]->letters();
     if (!has_proof[door]) has_proof[door] = letters.put(Proof{certified_});

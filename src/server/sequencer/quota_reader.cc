@@ -10,7 +10,7 @@ void QuotaReader::ask_if_due(nopaxos::Sequencer& sequencer, Instant now) {
   if (now < ask_at_) return;
   ask_at_ = now + kInterval;
   const Bytes body = wire::encode<leases::Request>(leases::ListPrincipals{after_});
-  std::ignore = sequencer.submit({{kConnection, leases::kOperator}, call_, body},
+  std::ignore = sequencer.submit({{nopaxos::kSequencersConnection, leases::kOperator}, call_, body},
                                  [](ByteView) { return true; });
 }
 

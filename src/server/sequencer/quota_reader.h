@@ -11,12 +11,9 @@ namespace tidelock::server {
 // through the log, as an operator would.
 class QuotaReader {
  public:
-  // Its answers come to this. A client's id is 64 pseudorandom bits, and so in practice never zero.
-  static constexpr nopaxos::ConnectionId kConnection{0};
-
   explicit QuotaReader(Throttle& throttle) : throttle_(throttle) {}
 
-  // An active sequencer's ticks call this often enough.
+  // A sequencer's heartbeats call this often enough.
   void ask_if_due(nopaxos::Sequencer& sequencer, Instant now);
   void on_answer(const nopaxos::Output& output);
   void start_over();  // For a new session: a standby has heard of no change.

@@ -76,7 +76,7 @@ void Door::from_core(const ToDoor& letter, Instant now) {
                  },
                  [&](const nopaxos::Output& output) { on_output(output, now); },
                  [&](const Refused& refused) { refuse(refused); },
-                 [&](SessionChanged) { recent_.session_changed(); },
+                 [&](SessionChanged change) { recent_.session_changed(change.ours); },
                  [&](const Announcement& announcement) {
                    announcement_ = announcement.certified;
                    uninformed_ = gate_.heard_since(now - kWaitersSpeakWithin);

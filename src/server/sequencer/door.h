@@ -22,7 +22,9 @@ struct Refused {
   nopaxos::ConnectionId connection;
   nopaxos::Refusal refusal;
 };
-struct SessionChanged {};
+struct SessionChanged {
+  bool ours = true;
+};
 // The session works. Clients that have been waiting for one are told so, and send their calls
 // again.
 struct Announcement {

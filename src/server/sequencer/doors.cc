@@ -64,10 +64,11 @@ void Doors::deliver(const nopaxos::Certificate& certificate, ByteView outputs) {
   });
 }
 
-void Doors::announce_session_change() {
+void Doors::announce_session_change(const nopaxos::SequencerStatus& status) {
   quota_reader_.start_over();  // Its answer brings the first certificate, even with no clients.
-  session_is_new_ = true;
-  for (const auto& door : doors_) std::ignore = door->letters().put(SessionChanged{});
+  // An announcement would draw the deputies' clients here too.
+  session_is_new_ = status.active && !status.has_deputies;
+  for (const auto& door : doors_) std::ignore = door->letters().put(SessionChanged{status.active});
 }
 
 void Doors::post() {

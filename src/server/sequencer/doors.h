@@ -20,7 +20,7 @@ class Doors final : public nopaxos::Courier {
 
   // What a door has no room for is lost, as if on the network.
   void deliver(const nopaxos::Certificate& certificate, ByteView outputs) override;
-  void announce_session_change();
+  void announce_session_change(const nopaxos::SequencerStatus& status);
   void post();
 
   void add_counts_to(SequencerReport& report) const;

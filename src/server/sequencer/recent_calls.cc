@@ -18,7 +18,7 @@ RecentCalls::Verdict RecentCalls::arrived(Key key, Instant now) {
     call.era = era_;
     call.first_passed_at = now;
     call.reply.clear();
-  } else if (now < call.held_until) {
+  } else if (holds_back_ && now < call.held_until) {
     return Verdict::kHoldBack;
   }
   call.held_until = now + std::clamp(2 * usual_wait_, kShortestHold, kLongestHold);

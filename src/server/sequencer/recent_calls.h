@@ -39,7 +39,12 @@ class RecentCalls {
   void answered(Key key, ByteView certified, ByteView answer, Instant now);
   void refused(Key key);
   void caught_up(Instant when) { caught_up_at_ = when; }
-  void session_changed() { ++era_; }  // What was in flight may never be answered.
+  // What was in flight may never be answered. A deputy holds nothing back, since what it passes on
+  // can be lost without its knowing.
+  void session_changed(bool ours) {
+    ++era_;
+    holds_back_ = ours;
+  }
 
   // Of the calls that it still remembered when they were answered.
   [[nodiscard]] const Latencies& latencies() const { return latencies_; }
@@ -62,6 +67,7 @@ class RecentCalls {
 
   std::vector<Call> calls_{kPlaces};
   std::uint64_t era_ = 0;
+  bool holds_back_ = true;
   Duration usual_wait_{};
   Instant caught_up_at_;  // What the door reads now arrived after this.
   Latencies latencies_;

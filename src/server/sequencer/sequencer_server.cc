@@ -82,7 +82,9 @@ class SequencerServer final : PeerPort::Listener {
 
   void note_session(Instant now) {
     const nopaxos::SequencerStatus status = sequencer_.status();
-    if (std::exchange(session_, status.session) != status.session) doors_.announce_session_change();
+    if (std::exchange(session_, status.session) != status.session) {
+      doors_.announce_session_change(status);
+    }
     log_.observe(now, [&] { return describe(status); });
   }
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "leases/urgency.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -43,7 +44,8 @@ CallId Connection::call(const leases::Request& request, Instant now, AnswerHandl
 
   calls_.emplace_hint(calls_.end(), id,
                       Call{.message = wire::encode(nopaxos::ToSequencer{nopaxos::Call{id, body}}),
-                           .on_answer = std::move(on_answer)});
+                           .on_answer = std::move(on_answer),
+                           .urgent = leases::is_urgent(request)});
   if (observer_ != nullptr) observer_->on_call(id, request, now);
   return id;
 }
@@ -206,11 +208,16 @@ void Connection::retry(Packer& packer, Instant now) {
   }
 }
 
+// The oldest call may be in a long queue that an urgent one would pass, had it not been lost.
 void Connection::probe(Instant now) {
   Call& oldest = calls_.begin()->second;
+  const auto unsent = calls_.upper_bound(last_sent_);
+  const auto urgent =
+      std::find_if(calls_.begin(), unsent, [](const auto& each) { return each.second.urgent; });
+  Call& scout = urgent == unsent ? oldest : urgent->second;
   probing_ = true;
-  if (oldest.sent()) send(oldest.message, now);
-  oldest.last_sent = now;
+  if (scout.sent()) send(scout.message, now);
+  scout.last_sent = now;
   retry_at_ = now + policy_.later_delay(wait_of(oldest, now), entropy_());
 }
 

@@ -77,6 +77,7 @@ class Connection {
   struct Call {
     Bytes message;  // An encoded nopaxos::ToSequencer.
     AnswerHandler on_answer;
+    bool urgent = false;
     Instant began = kNever;  // When it was first sent.
     Instant last_sent;
     Duration first_delay{};
@@ -120,7 +121,7 @@ class Connection {
   Instant last_heard_ = Instant::min();         // From the active sequencer, with proof.
   Instant last_sign_of_life_ = Instant::min();  // From any.
   Instant over_rate_at_ = Instant::min();
-  // While nobody answers, datagrams go to every sequencer, and only the oldest call is retried. So
+  // While nobody answers, datagrams go to every sequencer, and only one call is retried. So
   // an outage costs the same however many calls pile up.
   bool probing_ = false;
 };

@@ -109,11 +109,16 @@ void Client::start_queued(Instant now) {
   }
 }
 
-// Ordinary requests wait longest at the sequencer, so they must not fill the window.
+// Ordinary requests wait longest at the sequencer, so half of the window is kept for urgent ones,
+// however many of the others left before the congestion showed.
 bool Client::has_room(bool urgent, Instant now) const {
   if (in_flight_.size() >= leases::kMaxInFlight) return false;
   const std::size_t window = kCongestedWindow + backlog() / kRoundsForBacklog;
-  return in_flight_.size() < (urgent ? window : window / 2) || !connection_.congested(now);
+  if (in_flight_.size() < (urgent ? window : window / 2) || !connection_.congested(now))
+    return true;
+  return urgent &&
+         std::cmp_less(std::ranges::count_if(in_flight_, leases::is_urgent, &Task::request),
+                       window / 2);
 }
 
 Client::Tasks& Client::queue_for(const leases::Request& request) {

@@ -95,6 +95,38 @@ TEST(Connection, EveryCallFollowsWhenOneFindsASequencerThatHadNotHeardOfUs) {
   EXPECT_EQ(world.await(second).ended, (*first)->ended + 1ms);
 }
 
+TEST(Connection, IfTheAnnouncementIsLostItStillFindsTheNewSequencer) {
+  for (const auto& [outage, longest_wait] : {std::pair{50ms, 61ms}, {3000ms, 481ms}}) {
+    World world;
+    auto& ada = world.user();
+    warm_up(world, ada);
+    world.sequencers = {Mode::kDead, Mode::kStandby};
+    const auto reply = ada.get("x");
+    world.run_for(outage);
+    world.sequencers[1] = Mode::kActive;
+    ada.deaf = true;
+    world.run_for(5ms);
+    ada.deaf = false;
+    EXPECT_LE(latency(world.await(reply)), outage + 5ms + longest_wait);
+  }
+}
+
+TEST(Connection, ACallThatIsOvertakenIsSentAgainWithoutWaitingOutItsDelay) {
+  World world;
+  auto& ada = world.user();
+  warm_up(world, ada);
+  ada.mute = true;
+  const auto lost = ada.get("x");
+  world.run_for(1ms);
+  world.sequencers[0] = Mode::kOverloaded;
+  ada.mute = false;
+  world.run_for(2ms);  // Its retry is refused, so the next is 36 ms away at least.
+  world.sequencers[0] = Mode::kActive;
+
+  world.await(ada.get("y"));
+  EXPECT_LE(latency(world.await(lost)), 3ms + 3ms);
+}
+
 TEST(Connection, ANewCallFindsTheNewSequencerAtOnceAndTakesTheOldOnesAlong) {
   World world;
   auto& ada = world.user();

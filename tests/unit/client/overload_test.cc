@@ -68,12 +68,37 @@ TEST(Overload, CallsShareDatagramsWhenDatagramsAreWhatIsScarce) {
   EXPECT_EQ(flood.done, flood.offered);
 }
 
+TEST(Overload, ReadsThatWaitAtTheSequencerDoNotKeepARenewalAtHome) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  const auto lease = ada.hold("printer", 2s);
+  world.bottleneck.aside = 4s;
+  for (int i = 0; i < 20; ++i) ada.get("x");
+  world.run_for(5s);
+  EXPECT_EQ(ada.changes, std::vector<Standing>{});
+}
+
+TEST(Overload, ALostRenewalIsSentAgainWhileAnOlderReadWaitsAtTheSequencer) {
+  World world;
+  auto& ada = world.user();
+  const auto lease = ada.hold("printer", 3s);
+  world.bottleneck.aside = 4s;
+  ada.get("x");
+  world.run_for(1s);
+  ada.mute = true;
+  const auto renewal = ada.write(leases::Renew{lease->handle()});
+  world.run_for(500ms);
+  ada.mute = false;
+  EXPECT_NE(world.await(renewal).as<leases::Renewed>(), nullptr);
+}
+
 // One client, whose calls have been unanswered for long enough to fill its window.
 class Congested : public ::testing::Test {
  protected:
   void SetUp() override {
     ada.mute = true;
-    for (int i = 0; i < 20; ++i) ada.get("x");
+    for (int i = 0; i < 20; ++i) ada.write(leases::Release{});
     world.run_for(100ms);
   }
 

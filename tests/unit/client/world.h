@@ -10,6 +10,7 @@
 #include <set>
 
 #include "client/acquirer.h"
+#include "leases/urgency.h"
 #include "unit/client/service.h"
 
 namespace tidelock::client {
@@ -24,6 +25,7 @@ struct Bottleneck {
   Duration per_datagram{};
   Duration per_call{};
   Duration depth = 1h;  // A datagram that would wait longer is dropped.
+  Duration aside{};     // Instead of all that, calls that are not urgent wait this long.
 };
 
 class World {
@@ -151,6 +153,7 @@ class World {
     });
   }
   void serve(nopaxos::ConnectionId from, ByteView datagram) {
+    if (bottleneck.aside > 0ns) return serve_urgent_first(from, datagram);
     if (busy_until_ > now + bottleneck.depth) return;
     busy_until_ = std::max(busy_until_, now) + bottleneck.per_datagram;
     wire::decode_each<nopaxos::ToSequencer>(datagram,
@@ -160,6 +163,15 @@ class World {
     };
     if (busy_until_ == now) return execute();
     events_.emplace(busy_until_, execute);
+  }
+  void serve_urgent_first(nopaxos::ConnectionId from, ByteView datagram) {
+    wire::decode_each<nopaxos::ToSequencer>(datagram, [&](const nopaxos::ToSequencer& message) {
+      const bool urgent = leases::is_urgent_encoded(std::get<nopaxos::Call>(message).body);
+      events_.emplace(urgent ? now : now + bottleneck.aside,
+                      [this, from, call = wire::encode(message)] {
+                        service.execute(clock(), {from, {1}}, call);
+                      });
+    });
   }
   void answer(nopaxos::ConnectionId to, SequencerIndex from, ByteView datagram) {
     User& user = *std::next(users_.begin(), static_cast<int>(to.value));

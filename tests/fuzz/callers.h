@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "fuzz/input.h"
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "wire/codec.h"
 
 namespace tidelock::fuzz {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {

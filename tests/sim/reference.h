@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
 #include "nopaxos/entry.h"
 

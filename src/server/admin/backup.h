@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "server/admin/cluster_status.h"
 
 namespace tidelock::server {

@@ -1,6 +1,6 @@
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/replica/replica.h"

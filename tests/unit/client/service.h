@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "nopaxos/client_messages.h"
 #include "wire/codec.h"
 

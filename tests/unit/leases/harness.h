@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
 #include "wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "leases/name_index.h"
+#include "leases/tables/name_index.h"
 
 #include <gtest/gtest.h>
 

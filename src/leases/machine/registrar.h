@@ -3,10 +3,10 @@
 #include <cstddef>
 #include <optional>
 
-#include "leases/claim_table.h"
-#include "leases/lines.h"
+#include "leases/machine/lines.h"
 #include "leases/operations.h"
-#include "leases/principal_table.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/principal_table.h"
 
 namespace tidelock::leases {
 

@@ -1,9 +1,9 @@
-#include "leases/claim_table.h"
+#include "leases/tables/claim_table.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "leases/snapshot_format.h"
+#include "leases/containers/snapshot_format.h"
 #include "leases/validation.h"
 #include "wire/codec.h"
 

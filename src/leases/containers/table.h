@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "leases/chunked_array.h"
-#include "leases/dismantle.h"
-#include "leases/prefetch.h"
-#include "leases/snapshot_format.h"
+#include "leases/containers/chunked_array.h"
+#include "leases/containers/dismantle.h"
+#include "leases/containers/prefetch.h"
+#include "leases/containers/snapshot_format.h"
 
 namespace tidelock::leases {
 

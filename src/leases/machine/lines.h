@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <vector>
 
-#include "leases/claim_table.h"
-#include "leases/history.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/history.h"
 
 namespace tidelock::leases {
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "leases/claim_table.h"
-#include "leases/client_table.h"
-#include "leases/history.h"
 #include "leases/lease_clock.h"
 #include "leases/limits.h"
-#include "leases/lines.h"
-#include "leases/lookahead.h"
-#include "leases/principal_table.h"
-#include "leases/registrar.h"
+#include "leases/machine/lines.h"
+#include "leases/machine/registrar.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/client_table.h"
+#include "leases/tables/history.h"
+#include "leases/tables/lookahead.h"
+#include "leases/tables/principal_table.h"
 
 namespace tidelock::leases {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "leases/snapshot_format.h"
-#include "leases/state.h"
+#include "leases/containers/snapshot_format.h"
+#include "leases/machine/state.h"
 #include "wire/cursor.h"
 
 namespace tidelock::leases {

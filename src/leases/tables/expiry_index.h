@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "leases/containers/snapshot_format.h"
 #include "leases/lease_clock.h"
-#include "leases/snapshot_format.h"
 
 namespace tidelock::leases {
 

@@ -1,4 +1,4 @@
-#include "leases/history.h"
+#include "leases/tables/history.h"
 
 #include <algorithm>
 #include <array>

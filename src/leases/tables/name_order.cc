@@ -1,4 +1,4 @@
-#include "leases/name_order.h"
+#include "leases/tables/name_order.h"
 
 #include <boost/endian/conversion.hpp>
 

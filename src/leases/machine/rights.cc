@@ -1,4 +1,4 @@
-#include "leases/rights.h"
+#include "leases/machine/rights.h"
 
 #include <fmt/core.h>
 

@@ -1,12 +1,12 @@
-#include "leases/principal_table.h"
+#include "leases/tables/principal_table.h"
 
 #include <algorithm>
 #include <limits>
 #include <utility>
 
 #include "base/overloaded.h"
+#include "leases/containers/snapshot_format.h"
 #include "leases/failures.h"
-#include "leases/snapshot_format.h"
 #include "leases/validation.h"
 #include "wire/codec.h"
 

@@ -5,12 +5,12 @@
 #include <cstddef>
 #include <utility>
 
-#include "leases/claim.h"
-#include "leases/expiry_index.h"
-#include "leases/hash_index.h"
-#include "leases/name_index.h"
-#include "leases/table.h"
-#include "leases/usage.h"
+#include "leases/containers/hash_index.h"
+#include "leases/containers/table.h"
+#include "leases/tables/claim.h"
+#include "leases/tables/expiry_index.h"
+#include "leases/tables/name_index.h"
+#include "leases/tables/usage.h"
 
 namespace tidelock::leases {
 

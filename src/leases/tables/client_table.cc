@@ -1,10 +1,10 @@
-#include "leases/client_table.h"
+#include "leases/tables/client_table.h"
 
 #include <algorithm>
 #include <utility>
 
+#include "leases/containers/snapshot_format.h"
 #include "leases/failures.h"
-#include "leases/snapshot_format.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {

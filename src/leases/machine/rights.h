@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "leases/claim_table.h"
 #include "leases/operations.h"
-#include "leases/principal_table.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/principal_table.h"
 
 namespace tidelock::leases {
 

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "leases/claim.h"
-#include "leases/dismantle.h"
-#include "leases/prefetch.h"
+#include "leases/containers/dismantle.h"
+#include "leases/containers/prefetch.h"
+#include "leases/tables/claim.h"
 
 namespace tidelock::leases {
 

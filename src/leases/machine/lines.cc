@@ -1,4 +1,4 @@
-#include "leases/lines.h"
+#include "leases/machine/lines.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "leases/snapshot.h"
+#include "leases/machine/snapshot.h"
 
 #include <xxhash.h>
 

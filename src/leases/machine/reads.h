@@ -1,8 +1,8 @@
 // The answers that change nothing. They pass over whatever has expired, swept or not.
 #pragma once
 
-#include "leases/claim_table.h"
 #include "leases/operations.h"
+#include "leases/tables/claim_table.h"
 
 namespace tidelock::leases {
 

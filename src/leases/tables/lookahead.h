@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "leases/claim_table.h"
-#include "leases/client_table.h"
 #include "leases/operations.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/client_table.h"
 
 namespace tidelock::leases {
 

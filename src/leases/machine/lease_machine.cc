@@ -1,14 +1,14 @@
-#include "leases/lease_machine.h"
+#include "leases/machine/lease_machine.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "leases/reads.h"
-#include "leases/rights.h"
-#include "leases/snapshot.h"
-#include "leases/state.h"
+#include "leases/machine/reads.h"
+#include "leases/machine/rights.h"
+#include "leases/machine/snapshot.h"
+#include "leases/machine/state.h"
 #include "leases/validation.h"
 #include "wire/codec.h"
 

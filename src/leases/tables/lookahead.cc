@@ -1,7 +1,7 @@
-#include "leases/lookahead.h"
+#include "leases/tables/lookahead.h"
 
 #include "base/overloaded.h"
-#include "leases/prefetch.h"
+#include "leases/containers/prefetch.h"
 
 namespace tidelock::leases {
 

@@ -5,11 +5,11 @@
 
 #include <cstddef>
 
-#include "leases/claim_table.h"
-#include "leases/client_table.h"
+#include "leases/containers/table.h"
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
-#include "leases/table.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/client_table.h"
 
 namespace tidelock::leases {
 

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "leases/prefetch.h"
+#include "leases/containers/prefetch.h"
 
 namespace tidelock::leases {
 

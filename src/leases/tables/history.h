@@ -4,8 +4,8 @@
 #include <deque>
 #include <memory>
 
-#include "leases/claim.h"
 #include "leases/operations.h"
+#include "leases/tables/claim.h"
 
 namespace tidelock::leases {
 

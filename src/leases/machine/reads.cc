@@ -1,4 +1,4 @@
-#include "leases/reads.h"
+#include "leases/machine/reads.h"
 
 #include <algorithm>
 #include <utility>

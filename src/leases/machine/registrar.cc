@@ -1,11 +1,11 @@
-#include "leases/registrar.h"
+#include "leases/machine/registrar.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
 #include "leases/failures.h"
-#include "leases/reads.h"
+#include "leases/machine/reads.h"
 
 namespace tidelock::leases {
 namespace {

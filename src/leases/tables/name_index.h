@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "base/bytes.h"
-#include "leases/chunked_array.h"
-#include "leases/claim.h"
-#include "leases/hash_index.h"
-#include "leases/name_order.h"
+#include "leases/containers/chunked_array.h"
+#include "leases/containers/hash_index.h"
+#include "leases/tables/claim.h"
+#include "leases/tables/name_order.h"
 
 namespace tidelock::leases {
 

@@ -6,11 +6,11 @@
 #include <cstddef>
 #include <tuple>
 
-#include "leases/hash_index.h"
+#include "leases/containers/hash_index.h"
+#include "leases/containers/table.h"
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
-#include "leases/table.h"
-#include "leases/usage.h"
+#include "leases/tables/usage.h"
 #include "nopaxos/batch.h"
 
 namespace tidelock::leases {

@@ -86,7 +86,7 @@ func (c *Client) Revoke(ctx context.Context, name string, token Token) (Revocati
 // Renew makes a detached lease last at least ttl from now (if zero, the TTL that it was granted),
 // and says until when it is safe.
 func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (Instant, error) {
-	r, firstSent, err := c.session.timedWrite(ctx, renew{lease, ttl})
+	r, firstSent, err := c.session.renew(ctx, renew{lease, ttl})
 	done, err := expect[renewed](r, err)
 	if err != nil {
 		return 0, err

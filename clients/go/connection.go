@@ -37,11 +37,13 @@ type connection struct {
 
 	active     netip.AddrPort // The sequencer that brought the newest slot.
 	newestSlot uint64
-	lastHeard  Instant
+	lastHeard  Instant // From the active sequencer, with proof.
+	signOfLife Instant // The last, from any.
+	spokeAt    Instant // Zero after news that calls for sending at once.
 	overRateAt Instant
 	rejectedAt Instant // Zero unless it has been rejected, and never welcomed.
 	retryAt    Instant // Nothing is sent again before this.
-	// While nobody answers, datagrams go to every sequencer, and only the oldest call is retried. So
+	// While nobody answers, datagrams go to every sequencer, and only one call is retried. So
 	// an outage costs the same however many calls pile up.
 	probing bool
 	// Once welcomed, only these get a hello: behind a NAT, another's welcome may undo the one we need.
@@ -52,10 +54,12 @@ type pending struct {
 	id         uint64
 	message    []byte
 	answer     chan result // Closed if the client is rejected.
-	sent       bool
+	urgent     bool
+	out        bool // It has been sent since the last startOver.
 	firstDelay time.Duration
 
-	began, retryAt, retriedAt Instant
+	began                        Instant // When it was first sent; until then, never.
+	lastSent, retryAt, retriedAt Instant
 }
 
 func dial(config Config) (*connection, error) {
@@ -75,7 +79,7 @@ func dial(config Config) (*connection, error) {
 		config: config, sequencers: sequencers, socket: socket, active: sequencers[0],
 		wake: make(chan struct{}, 1), closed: make(chan struct{}),
 		channel: seal.NewChannel(key, randomBytes(), uint64(randomOpaque()/2)),
-		policy:  retryPolicy{first: 5 * time.Millisecond},
+		policy:  newRetryPolicy(),
 		waiters: map[Token]chan struct{}{}, retryAt: never,
 		rejectedBy: map[netip.AddrPort]bool{},
 	}
@@ -96,7 +100,7 @@ func (c *connection) call(ctx context.Context, r request) result {
 		return failed{failedInvalid, fmt.Sprintf("the request is %d bytes long; a name may have 255, "+
 			"a value 256, and names taken together 700", len(body))}
 	}
-	p := c.begin(string(body))
+	p := c.begin(string(body), isUrgent(r))
 	select {
 	case r := <-p.answer:
 		return r
@@ -111,19 +115,30 @@ func (c *connection) call(ctx context.Context, r request) result {
 	return nil
 }
 
-func (c *connection) begin(body string) *pending {
+func (c *connection) begin(body string, urgent bool) *pending {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastCall++
-	now, delay := Now(), c.policy.firstDelay()
 	p := &pending{id: c.lastCall, message: encode[toSequencer](call{c.lastCall, body}),
-		answer: make(chan result, 1), firstDelay: delay, began: now, retryAt: now.Add(delay)}
+		answer: make(chan result, 1), urgent: urgent, began: never}
 	c.calls = append(c.calls, p)
-	if !c.probing {
-		c.retryAt = least(c.retryAt, p.retryAt)
-	}
 	nudge(c.wake)
 	return p
+}
+
+// congested is true while answers are so late that more calls would only wait somewhere else.
+func (c *connection) congested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var oldest wait
+	if len(c.calls) > 0 {
+		oldest = c.waitOf(c.calls[0], Now())
+	}
+	return c.policy.pause(oldest) > 0
+}
+
+func (c *connection) waitOf(p *pending, until Instant) wait {
+	return wait{until.Sub(least(p.began, until)), c.signOfLife <= p.began}
 }
 
 func (c *connection) remove(id uint64) *pending {

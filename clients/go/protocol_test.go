@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,7 @@ func TestResultVectors(t *testing.T) {
 func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 	answered := func(before string) bool {
 		c := &connection{config: Config{Replicas: 3}, lastCall: 8}
-		p := c.begin("")
+		p := c.begin("", false)
 		c.onMessages(netip.AddrPort{}, unhex(before+vectors("to_client")["answer"]), Now())
 		return len(p.answer) == 1
 	}
@@ -125,6 +126,26 @@ func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 		for name, noProof := range vectors("no_proof") {
 			if answered(noProof) || answered(proof+noProof) {
 				t.Error("believed", name)
+			}
+		}
+	}
+}
+
+func TestRetryVectors(t *testing.T) {
+	page := string(must(os.ReadFile("../../docs/protocol.md")))
+	rows := regexp.MustCompile(`(?m)^retry .*`).FindAllString(page, -1)
+	equal(t, len(rows) > 0, true)
+	policy := newRetryPolicy()
+	for _, row := range rows {
+		cells := strings.Fields(row)
+		ms := func(i int) time.Duration { return must(time.ParseDuration(cells[i] + "ms")) }
+		for answers := must(strconv.Atoi(cells[1])); answers > 0; answers-- {
+			policy.record(ms(2), ms(3), ms(4))
+		}
+		w := wait{ms(5), cells[6] == "yes"}
+		for i, got := range []time.Duration{policy.firstDelay(), policy.later(w), policy.whenOverloaded(w.length), policy.pause(w)} {
+			if (got - ms(7+i)).Abs() > time.Microsecond {
+				t.Errorf("got %v for result %d of: %s", got, i+1, row)
 			}
 		}
 	}

@@ -36,12 +36,14 @@ func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 		c.rejectedBy[from] = true
 	}
 	if welcomed {
-		c.startOver(from, now)
+		c.startOver(from)
+	} else if messages != nil {
+		c.onMessages(from, messages, now)
 	}
-	c.onMessages(from, messages, now)
 }
 
 func (c *connection) onMessages(from netip.AddrPort, messages []byte, now Instant) {
+	c.signOfLife = now
 	proven := false
 	for _, message := range decodeEach[toClient](messages) {
 		switch message := message.(type) {
@@ -69,19 +71,19 @@ func (c *connection) onSaved(from netip.AddrPort, slot uint64, now Instant) {
 	}
 	c.lastHeard = now
 	if from != c.active {
-		c.startOver(from, now)
+		c.startOver(from)
 	} else if c.probing {
 		// A stall is over. The answers to the other calls are probably just behind this one.
-		c.probing, c.retryAt = false, now.Add(c.policy.firstDelay())
+		c.probing, c.spokeAt, c.retryAt = false, 0, now.Add(c.policy.firstDelay())
 		nudge(c.wake)
 	}
 }
 
 // startOver sends every call afresh to a sequencer that probably has none of them.
-func (c *connection) startOver(sequencer netip.AddrPort, now Instant) {
-	c.active, c.probing, c.retryAt = sequencer, false, now.Add(c.policy.firstDelay())
+func (c *connection) startOver(sequencer netip.AddrPort) {
+	c.active, c.probing, c.spokeAt, c.retryAt = sequencer, false, 0, never
 	for _, p := range c.calls {
-		p.sent, p.retryAt, p.retriedAt = false, c.retryAt, 0
+		p.out = false
 	}
 	nudge(c.wake)
 }
@@ -93,26 +95,42 @@ func (c *connection) onAnswer(a answer, now Instant) {
 		}
 	} else if r, ok := decode[result]([]byte(a.Body)); ok {
 		if p := c.remove(a.Call); p != nil {
-			c.policy.record(now.Sub(p.began), p.firstDelay)
+			c.learnFrom(p, now)
 			p.answer <- r
 		}
 	}
 }
 
+func (c *connection) learnFrom(answered *pending, now Instant) {
+	if answered.began == never {
+		return
+	}
+	c.policy.record(now.Sub(answered.began), now.Sub(answered.lastSent), answered.firstDelay)
+	if len(c.calls) == 0 {
+		return
+	}
+	// If a call that was sent later has been answered, the oldest was probably lost and not queued.
+	if oldest := c.calls[0]; oldest.out && oldest.lastSent < answered.began {
+		oldest.retryAt = least(oldest.retryAt, now.Add(c.policy.firstDelay()))
+		c.retryAt = least(c.retryAt, oldest.retryAt)
+	}
+	nudge(c.wake) // A pause may be over, too.
+}
+
 func (c *connection) onRefusal(r refusal, now Instant) {
 	for _, p := range c.calls {
-		if p.id != r.Call {
+		if p.id != r.Call || !p.out {
 			continue
 		}
 		if r.Reason == refusedOverRate {
 			c.overRateAt = now
 		}
 		if r.Reason != refusedByStandby {
-			if p.retryAt = now.Add(c.policy.whenOverloaded(now.Sub(p.began))); c.probing {
+			if p.retryAt = now.Add(jittered(c.policy.whenOverloaded(now.Sub(p.began)))); c.probing {
 				c.retryAt = p.retryAt
 			}
 		} else if !c.probing {
-			c.probing, c.retryAt = true, now
+			c.probing, c.spokeAt, c.retryAt = true, 0, now
 			nudge(c.wake)
 		}
 	}

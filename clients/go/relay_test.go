@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,6 +67,18 @@ func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 	c := connect(t, config)
 	eventually(t, func() bool { return errors.Is(c.Release(ctx, Handle{}), ErrGone) })
 	return c, r
+}
+
+// stick makes a call that every sequencer drops as too long. It is like one in an endless queue.
+func stick(t *testing.T, c *Client) {
+	c.session.begin(strings.Repeat("x", maxRequest+1), false)
+	eventually(t, func() bool { return locked(&c.session.mu, &c.session.probing) })
+}
+
+func locked[T any](mu *sync.Mutex, value *T) T {
+	mu.Lock()
+	defer mu.Unlock()
+	return *value
 }
 
 func eachDatagram(socket *net.UDPConn, use func([]byte, netip.AddrPort)) {

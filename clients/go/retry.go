@@ -5,44 +5,78 @@ import (
 	"time"
 )
 
+// These are as in src/client/retry_policy.cc, which says why.
 const (
 	retryWindow   = 32
 	minFirstDelay = time.Millisecond // Go's timers are no finer.
 	maxFirstDelay = 500 * time.Millisecond
-	maxCaution    = 12 * time.Millisecond
-	failoverDelay = 48 * time.Millisecond // While a new sequencer may appear at any moment.
-	outageDelay   = 90 * time.Millisecond // Then a fleet sends about as much as at its peak.
+
+	alwaysAffordable = 12 * time.Millisecond // Of caution.
+	maxCaution       = time.Second
+
+	shortOutage  = 48 * time.Millisecond
+	longestDelay = 384 * time.Millisecond
+	pauseAfter   = 16 * time.Millisecond // Mere loss seldom makes a call wait this long.
 )
 
-// A retryPolicy says when to send a call again. The first delay is the second highest of the last
-// 32 latencies, so about 6% of calls are sent twice, however latency is distributed.
-type retryPolicy struct {
-	first   time.Duration
-	samples []time.Duration
-	// After a very late answer, and until the next, so that a fleet stops adding to a queue at once.
-	caution time.Duration
+// A wait is a call's wait for its answer, so far.
+type wait struct {
+	length    time.Duration
+	inSilence bool // No sequencer has said anything at all since it began.
 }
 
-func (p *retryPolicy) firstDelay() time.Duration { return most(p.first, p.caution) }
+// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
+// a queue. If none can, we are probably cut off, and only asking will show when that ends.
+func (w wait) patience() time.Duration {
+	if w.inSilence {
+		return least(w.length/6, longestDelay)
+	}
+	return least(w.length, longestDelay)
+}
 
-// later is the next delay for a call that was first sent so long ago. Jitter spreads a fleet out.
-func (p *retryPolicy) later(waited time.Duration) time.Duration {
-	delay := most(p.first, most(least(waited*3, failoverDelay), least(waited/4, outageDelay)))
+// jittered is delay, give or take a quarter, which spreads a fleet out.
+func jittered(delay time.Duration) time.Duration {
 	return delay*3/4 + time.Duration(randomOpaque()%opaque(delay/2))
 }
 
-func (p *retryPolicy) whenOverloaded(waited time.Duration) time.Duration {
-	return p.later(most(waited*4, failoverDelay))
+// A retryPolicy says when to send a call again. The usual first delay is the second highest of the
+// last 32 latencies, so about 6% of calls are sent twice, however latency is distributed.
+type retryPolicy struct {
+	usual   time.Duration
+	samples []time.Duration
+	// The time to allow for a queue, while answers are very late. One prompt answer ends it.
+	caution time.Duration
 }
 
-// record takes a call's time from first send to answer, and the first delay that it had.
-func (p *retryPolicy) record(latency, first time.Duration) {
-	// An answer so late was not merely lost once: there is a queue somewhere.
-	if p.caution = 0; latency > 4*p.first {
-		p.caution = least(latency, maxCaution)
+func newRetryPolicy() retryPolicy { return retryPolicy{usual: 5 * time.Millisecond} }
+
+func (p *retryPolicy) firstDelay() time.Duration { return most(p.usual, p.caution) }
+
+func (p *retryPolicy) later(w wait) time.Duration {
+	return most(p.firstDelay(), most(least(w.length*3, shortOutage), w.patience()))
+}
+
+func (p *retryPolicy) whenOverloaded(waited time.Duration) time.Duration {
+	return p.later(wait{length: most(waited, shortOutage)})
+}
+
+// pause is how long a connection is silent after sending, given its oldest call's wait, so that its
+// calls share datagrams. It is zero unless the service is in trouble.
+func (p *retryPolicy) pause(w wait) time.Duration {
+	w.length -= pauseAfter
+	return most(most(w.patience()*2/3, (p.caution-pauseAfter)*3/4), 0)
+}
+
+// record takes the times to an answer from its call's first and last copies, and the first delay
+// that the call had.
+func (p *retryPolicy) record(latency, lastTry, firstDelay time.Duration) {
+	// An answer so late was not merely lost once: there is a queue somewhere. But if it came right
+	// after a retry, the earlier copies were probably lost, and much waiting would only starve us.
+	if p.caution = 0; latency > 4*p.usual {
+		p.caution = least(latency*3/2, least(most(8*lastTry, alwaysAffordable), maxCaution))
 	}
 	// A stall catches all the calls in flight. Together they can do no more than double the delay.
-	if p.samples = append(p.samples, least(latency, 2*first)); len(p.samples) > retryWindow {
+	if p.samples = append(p.samples, least(latency, 2*least(firstDelay, p.usual))); len(p.samples) > retryWindow {
 		p.samples = p.samples[1:]
 	}
 	falling := append([]time.Duration(nil), p.samples...)
@@ -54,5 +88,5 @@ func (p *retryPolicy) record(latency, first time.Duration) {
 	}
 	// Heavy loss or a stall fills the top of the window with retried calls, but leaves the median alone.
 	aim = least(aim, 2*falling[len(falling)/2])
-	p.first = least(most(aim, minFirstDelay), maxFirstDelay)
+	p.usual = least(most(aim, minFirstDelay), maxFirstDelay)
 }

@@ -37,22 +37,21 @@ func (c *connection) advance() Instant {
 		c.probing, c.retryAt = false, never
 		return never
 	}
-	if c.retryAt <= now {
-		c.retry(now)
+	if oldest := c.calls[0]; oldest.began <= c.spokeAt {
+		if resumeAt := c.spokeAt.Add(c.policy.pause(c.waitOf(oldest, c.spokeAt))); now < resumeAt {
+			return resumeAt
+		}
 	}
 	var messages []byte
-	for _, p := range c.calls {
-		if p.sent {
-			continue
-		}
+	for _, p := range append(c.retries(now), c.firstTries(now)...) {
 		if len(messages)+len(p.message) > seal.MaxMessages {
-			c.send(messages)
+			c.send(messages, now)
 			messages = nil
 		}
-		messages, p.sent = append(messages, p.message...), true
+		messages, p.lastSent = append(messages, p.message...), now
 	}
 	if messages != nil {
-		c.send(messages)
+		c.send(messages, now)
 	}
 	return c.retryAt
 }
@@ -64,23 +63,56 @@ func (c *connection) giveUp(now Instant) {
 	}
 }
 
-func (c *connection) retry(now Instant) {
+func (c *connection) firstTries(now Instant) (due []*pending) {
+	for _, p := range c.calls {
+		if p.out {
+			continue
+		}
+		p.out, p.began, p.firstDelay = true, least(p.began, now), c.policy.firstDelay()
+		p.retryAt, p.retriedAt = now.Add(p.firstDelay), 0
+		if due = append(due, p); !c.probing {
+			c.retryAt = least(c.retryAt, p.retryAt)
+		}
+	}
+	return due
+}
+
+func (c *connection) retries(now Instant) (due []*pending) {
+	if now < c.retryAt {
+		return nil
+	}
+	nextTry := func(p *pending) Instant { return now.Add(jittered(c.policy.later(c.waitOf(p, now)))) }
 	oldest := c.calls[0]
 	if retriedInVain := oldest.retryAt <= now && oldest.retriedAt > c.lastHeard; retriedInVain || c.probing {
-		c.probing, c.retryAt = true, now.Add(c.policy.later(now.Sub(oldest.began)))
-		c.send(oldest.message)
-		return
+		c.probing, c.retryAt = true, nextTry(oldest)
+		return c.scout()
 	}
 	c.retryAt = never
 	for _, p := range c.calls {
+		if !p.out {
+			break
+		}
 		if p.retryAt <= now {
-			p.sent, p.retriedAt, p.retryAt = false, now, now.Add(c.policy.later(now.Sub(p.began)))
+			due, p.retriedAt, p.retryAt = append(due, p), now, nextTry(p)
 		}
 		c.retryAt = least(c.retryAt, p.retryAt)
 	}
+	return due
 }
 
-func (c *connection) send(messages []byte) {
+// scout gives the call to probe with, if any is out. The oldest may be in a long queue that an
+// urgent one would pass, had it not been lost.
+func (c *connection) scout() (scout []*pending) {
+	for _, p := range c.calls {
+		if p.out && (scout == nil || p.urgent && !scout[0].urgent) {
+			scout = []*pending{p}
+		}
+	}
+	return scout
+}
+
+func (c *connection) send(messages []byte, now Instant) {
+	c.spokeAt = now
 	for _, to := range c.sequencers {
 		if c.probing || to == c.active {
 			c.sendTo(to, messages)

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	maxInFlight      = 256 // Of writes, and likewise of reads.
 	pauseWhenTooMany = 10 * time.Millisecond
 	closingTime      = time.Second
 )
@@ -17,7 +16,8 @@ const (
 // their results.
 type session struct {
 	*connection
-	reading    chan struct{} // Holds one for each read in flight.
+	window     window
+	renewals   sync.Map      // For each renew that waits in the window, its *renewal.
 	numbering  chan struct{} // Holds one while a write is registering, or waiting for room.
 	finished   chan struct{} // A signal that there may be room.
 	unfinished atomic.Int64  // Writes that close should wait for.
@@ -41,15 +41,25 @@ type numbered struct {
 }
 
 func newSession(c *connection) *session {
-	return &session{connection: c, reading: make(chan struct{}, maxInFlight),
+	return &session{connection: c, window: window{congested: c.congested},
 		numbering: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
 }
 
-func (s *session) read(ctx context.Context, r request) (result, error) {
-	retrying, cancel := context.WithTimeout(ctx, s.config.RetryFor)
+// takeTurn waits for a place in the window; leave is nil if it got none. Then r is to be retried
+// until the deadline: for the rest of RetryFor, but at least half of it.
+func (s *session) takeTurn(ctx context.Context, r request) (leave func(), deadline time.Time) {
+	began := time.Now()
+	waiting, cancel := context.WithTimeout(ctx, s.config.RetryFor)
 	defer cancel()
-	if enter(retrying, s.reading) {
-		defer func() { <-s.reading }()
+	leave = s.window.enter(waiting, isUrgent(r))
+	return leave, time.Now().Add(most(s.config.RetryFor-time.Since(began), s.config.RetryFor/2))
+}
+
+func (s *session) read(ctx context.Context, r request) (result, error) {
+	if leave, deadline := s.takeTurn(ctx, r); leave != nil {
+		defer leave()
+		retrying, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
 		if answer := s.call(retrying, r); answer != nil {
 			return answer, nil
 		}
@@ -66,10 +76,18 @@ func (s *session) write(ctx context.Context, op operation) (result, error) {
 func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant, error) {
 	s.unfinished.Add(1)
 	defer s.unfinished.Add(-1)
-	retrying, cancel := context.WithTimeout(ctx, s.config.RetryFor)
+	leave, deadline := s.takeTurn(ctx, write{Operation: op})
+	if op, ok := op.(renew); ok {
+		s.renewals.Delete(op) // One that is asked for from now on needs a request of its own.
+	}
+	if leave == nil {
+		return nil, 0, s.silence(ctx, ErrNotExecuted)
+	}
+	retrying, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	w, err := s.number(retrying)
 	if w == nil {
+		leave()
 		if err == nil {
 			err = s.silence(ctx, ErrNotExecuted)
 		}
@@ -82,11 +100,12 @@ func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant
 		defer cancel()
 		r = s.send(resolving, w, resolve{})
 	}
-	switch r.(type) {
-	case nil:
-		s.inBackground(func() { s.settle(w, op) })
+	if r == nil {
+		s.inBackground(func() { s.settle(w, op); leave() })
 		return nil, 0, s.silence(ctx, ErrUnknown)
-	case notExecuted:
+	}
+	leave()
+	if _, barred := r.(notExecuted); barred {
 		return nil, 0, s.silence(ctx, ErrNotExecuted)
 	}
 	return r, w.firstSent, nil

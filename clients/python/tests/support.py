@@ -12,11 +12,12 @@ from pathlib import Path
 import tidelock
 from tidelock._config import resolve
 
+PROTOCOL = (Path(__file__).parents[3] / "docs/protocol.md").read_text()
+
 
 def vectors(group: str) -> dict[str, str]:
     """A group of those in docs/protocol.md, by name."""
-    page = (Path(__file__).parents[3] / "docs/protocol.md").read_text()
-    found = dict(re.findall(rf"^{group}\.(\w+) += (\S+)", page, re.MULTILINE))
+    found = dict(re.findall(rf"^{group}\.(\w+) += (\S+)", PROTOCOL, re.MULTILINE))
     assert found
     return found
 

@@ -19,7 +19,7 @@ from tidelock import AsyncClient, ChangeKind, Client, Standing, errors
 from tidelock._clock import believe_until
 from tidelock._connection import KEY_INTERVAL
 from tidelock._messages import Goodbye
-from tidelock._session import MAX_IN_FLIGHT
+from tidelock._window import MAX_IN_FLIGHT
 
 LONG = 600
 background = ThreadPoolExecutor(200).submit

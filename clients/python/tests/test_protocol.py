@@ -1,11 +1,12 @@
 """The test vectors in docs/protocol.md, which the C++ and Go clients check too."""
 
 import asyncio
+import re
 from pathlib import Path
 from typing import Any
 
 import pytest
-from support import vectors
+from support import PROTOCOL, vectors
 
 from tidelock import Config
 from tidelock import _messages as m
@@ -13,6 +14,7 @@ from tidelock._calls import Answer, Call, Refusal, Refused, ToClient
 from tidelock._clock import believe_until
 from tidelock._codec import Opaque, decode, encode
 from tidelock._connection import Connection
+from tidelock._retry import RetryPolicy
 from tidelock._seal import Channel, Key
 
 S, T = Opaque(0x1122334455667788), Opaque(0x99AABBCCDDEEFF00)
@@ -106,6 +108,20 @@ def test_an_answer_counts_only_after_a_proof(tmp_path: Path) -> None:
         for name, no_proof in vectors("no_proof").items():
             assert not asyncio.run(answered(no_proof)), name
             assert not asyncio.run(answered(proof + no_proof)), name
+
+
+def test_the_retry_policy() -> None:
+    rows = [cells.split() for cells in re.findall(r"^retry ([^#\n]*)", PROTOCOL, re.MULTILINE)]
+    assert rows
+    policy = RetryPolicy()
+    for row in rows:
+        answers, in_silence = int(row[0]), row[5] == "yes"
+        latency, last_try, had, waited, *expected = (float(ms) / 1000 for ms in row[1:5] + row[6:])
+        for _ in range(answers):
+            policy.record(latency, last_try, had)
+        later, pause = policy.later(waited, in_silence), policy.pause(waited, in_silence)
+        got = [policy.first, later, policy.when_overloaded(waited), pause]
+        assert got == pytest.approx(expected, abs=1e-6), row
 
 
 def test_beliefs_and_handles() -> None:

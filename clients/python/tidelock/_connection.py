@@ -11,8 +11,8 @@ from ._calls import Answer, Call, Certificate, Refusal, Refused, ToClient
 from ._clock import now
 from ._codec import decode, decode_each, encode
 from ._config import Address, Config, resolve
-from ._messages import Failed, Reason, Request, Result, YourTurn
-from ._retry import RetryPolicy
+from ._messages import Failed, Reason, Request, Result, Write, YourTurn, is_urgent
+from ._retry import RetryPolicy, jittered
 from ._seal import MAX_DATAGRAM, MAX_MESSAGES, Channel, Key
 
 KEY_INTERVAL = 0.25
@@ -25,11 +25,13 @@ _BENEFIT_OF_THE_DOUBT = 0.3  # For a real sequencer to contradict a forged rejec
 class _Pending:
     message: bytes
     answer: asyncio.Future[Result | None]
-    began: float
-    first_delay: float
-    retry_at: float
+    urgent: bool
+    out: bool = False  # It has been sent since the last start over.
+    began: float = math.inf  # When it was first sent.
+    first_delay: float = 0
+    last_sent: float = math.inf
+    retry_at: float = math.inf
     retried_at: float = -math.inf
-    sent: bool = False
 
 
 class Connection:
@@ -47,11 +49,13 @@ class Connection:
         self._calls: dict[int, _Pending] = {}  # Oldest first.
         self._last_call = self._newest_slot = 0
         self._active = self._sequencers[0]  # The one that brought the newest slot.
-        self._last_heard = self._over_rate_at = self._key_read_at = -math.inf
+        self._last_heard = -math.inf  # From the active sequencer, with proof.
+        self._sign_of_life = self._over_rate_at = self._key_read_at = -math.inf
+        self._spoke_at = -math.inf  # Forgotten after news that calls for sending at once.
         self._retry_at = math.inf  # Nothing is sent again before this.
         self._alarm: asyncio.Handle | None = None
-        # While nobody answers, datagrams go to every sequencer, and only the oldest call is
-        # retried. So an outage costs the same however many calls pile up.
+        # While nobody answers, datagrams go to every sequencer, and only one call is retried.
+        # So an outage costs the same however many calls pile up.
         self._probing = False
 
         family = socket.AF_INET6 if ":" in self._active[0] else socket.AF_INET
@@ -85,16 +89,20 @@ class Connection:
         if self.closed:
             return None
         id = self._last_call = self._last_call + 1
-        began, delay = now(), self._policy.first
-        message, answer = encode(Call(id, body)), self._loop.create_future()
-        call = self._calls[id] = _Pending(message, answer, began, delay, began + delay)
-        if not self._probing:
-            self._retry_at = min(self._retry_at, call.retry_at)
+        urgent = isinstance(request, Write) and is_urgent(request.operation)
+        call = self._calls[id] = _Pending(
+            encode(Call(id, body)), self._loop.create_future(), urgent
+        )
         self._advance_in(0)
         try:
             return await call.answer
         finally:
             self._calls.pop(id, None)
+
+    def congested(self) -> bool:
+        """Are answers so late that more calls would only wait somewhere else?"""
+        wait = self._wait_of(self._oldest, now()) if self._calls else (0, False)
+        return self._policy.pause(*wait) > 0
 
     def silence(self, *, may_have_effect: bool) -> errors.Error:
         """Explains a call that had no result."""
@@ -113,6 +121,13 @@ class Connection:
     def _rejected(self) -> bool:
         return bool(self._channel.complaint) and not self._channel.connected
 
+    @property
+    def _oldest(self) -> _Pending:
+        return next(iter(self._calls.values()))
+
+    def _wait_of(self, call: _Pending, until: float) -> tuple[float, bool]:
+        return max(until - call.began, 0), self._sign_of_life <= call.began
+
     def _end(self, id: int, result: Result | None) -> None:
         if not (answer := self._calls.pop(id).answer).cancelled():
             answer.set_result(result)
@@ -123,6 +138,10 @@ class Connection:
         if self._alarm:
             self._alarm.cancel()
         self._alarm = self._loop.call_later(delay, self._advance)
+
+    def _speak_at_once(self) -> None:
+        self._spoke_at = -math.inf
+        self._advance_in(0)
 
     def _advance(self) -> None:
         """Sends all that is due, in as few datagrams as it can."""
@@ -135,17 +154,19 @@ class Connection:
         if not self._calls:
             self._probing, self._retry_at = False, math.inf
             return
-        if self._retry_at <= now():
-            self._retry(now())
+        at, spoke_at = now(), self._spoke_at
+        if self._oldest.began <= spoke_at:
+            resume_at = spoke_at + self._policy.pause(*self._wait_of(self._oldest, spoke_at))
+            if at < resume_at:
+                return self._advance_in(resume_at - at)
         messages = b""
-        for call in self._calls.values():
-            if not call.sent:
-                if len(messages) + len(call.message) > MAX_MESSAGES:
-                    self._send(messages)
-                    messages = b""
-                messages, call.sent = messages + call.message, True
+        for call in self._retries(at) + self._first_tries(at):
+            if len(messages) + len(call.message) > MAX_MESSAGES:
+                self._send(messages, at)
+                messages = b""
+            messages, call.last_sent = messages + call.message, at
         if messages:
-            self._send(messages)
+            self._send(messages, at)
         self._advance_in(self._retry_at - now())
 
     def _reload_key(self) -> None:
@@ -155,19 +176,34 @@ class Connection:
                 if (key := Key.read(self._config.key_file)) != self._channel.key:
                     self._channel.rekey(key)
 
-    def _retry(self, at: float) -> None:
-        oldest = next(iter(self._calls.values()))
-        if self._probing or (oldest.retry_at <= at and oldest.retried_at > self._last_heard):
-            self._probing, self._retry_at = True, at + self._policy.later(at - oldest.began)
-            self._send(oldest.message)
-            return
-        for call in self._calls.values():
-            if call.retry_at <= at:
-                call.sent, call.retried_at = False, at
-                call.retry_at = at + self._policy.later(at - call.began)
-        self._retry_at = min(call.retry_at for call in self._calls.values())
+    def _first_tries(self, at: float) -> list[_Pending]:
+        due, delay = [call for call in self._calls.values() if not call.out], self._policy.first
+        for call in due:
+            call.out, call.began, call.first_delay = True, min(call.began, at), delay
+            call.retry_at, call.retried_at = at + delay, -math.inf
+        if due and not self._probing:
+            self._retry_at = min(self._retry_at, at + delay)
+        return due
 
-    def _send(self, messages: bytes) -> None:
+    def _retries(self, at: float) -> list[_Pending]:
+        def next_try(call: _Pending) -> float:
+            return at + jittered(self._policy.later(*self._wait_of(call, at)))
+
+        if at < self._retry_at:
+            return []
+        oldest, out = self._oldest, [call for call in self._calls.values() if call.out]
+        if self._probing or (oldest.retry_at <= at and oldest.retried_at > self._last_heard):
+            self._probing, self._retry_at = True, next_try(oldest)
+            # The oldest may be in a long queue that an urgent one would pass, had it not been lost.
+            return ([call for call in out if call.urgent] or out)[:1]
+        due = [call for call in out if call.retry_at <= at]
+        for call in due:
+            call.retried_at, call.retry_at = at, next_try(call)
+        self._retry_at = min((call.retry_at for call in out), default=math.inf)
+        return due
+
+    def _send(self, messages: bytes, at: float) -> None:
+        self._spoke_at = at
         for sequencer in self._sequencers if self._probing else [self._active]:
             self._send_to(sequencer, messages)
 
@@ -197,7 +233,7 @@ class Connection:
                     self._rejected_by.add(source[:2])
 
     def _on_messages(self, source: Address, messages: bytes) -> None:
-        proven = False
+        self._sign_of_life, proven = now(), False
         for message in decode_each(ToClient, messages):
             if isinstance(message, Certificate):
                 if proven := message.proves_saved(self._config.replicas):
@@ -216,14 +252,14 @@ class Connection:
         elif self._probing:
             # A stall is over. The answers to the other calls are probably just behind this one.
             self._probing, self._retry_at = False, now() + self._policy.first
-            self._advance_in(0)
+            self._speak_at_once()
 
     def _start_over(self, sequencer: Address) -> None:
         """Sends every call afresh to a sequencer that probably has none of them."""
-        self._active, self._probing, self._retry_at = sequencer, False, now() + self._policy.first
+        self._active, self._probing, self._retry_at = sequencer, False, math.inf
         for call in self._calls.values():
-            call.sent, call.retry_at, call.retried_at = False, self._retry_at, -math.inf
-        self._advance_in(0)
+            call.out = False
+        self._speak_at_once()
 
     def _on_answer(self, answer: Answer) -> None:
         if answer.call == 0:
@@ -231,18 +267,29 @@ class Connection:
                 self.waiters[notice.place].set()
         elif answer.call in self._calls and (result := decode(Result, answer.body)) is not None:
             call = self._calls[answer.call]
-            self._policy.record(now() - call.began, call.first_delay)
             self._end(answer.call, result)
+            if call.began < math.inf:
+                self._learn_from(call, now())
+
+    def _learn_from(self, answered: _Pending, at: float) -> None:
+        self._policy.record(at - answered.began, at - answered.last_sent, answered.first_delay)
+        if not self._calls:
+            return
+        # If a call that was sent later has been answered, the oldest was probably lost, not queued.
+        if (oldest := self._oldest).out and oldest.last_sent < answered.began:
+            oldest.retry_at = min(oldest.retry_at, at + self._policy.first)
+            self._retry_at = min(self._retry_at, oldest.retry_at)
+        self._advance_in(0)  # A pause may be over, too.
 
     def _on_refusal(self, refusal: Refusal) -> None:
-        if not (call := self._calls.get(refusal.call)):
+        if not (call := self._calls.get(refusal.call)) or not call.out:
             return
         if refusal.reason is Refused.OVER_RATE:
             self._over_rate_at = now()
         if refusal.reason is not Refused.BY_STANDBY:
-            call.retry_at = now() + self._policy.when_overloaded(now() - call.began)
+            call.retry_at = now() + jittered(self._policy.when_overloaded(now() - call.began))
             if self._probing:
                 self._retry_at = call.retry_at
         elif not self._probing:
             self._probing, self._retry_at = True, now()
-            self._advance_in(0)
+            self._speak_at_once()

@@ -26,7 +26,7 @@ class Standing(enum.Enum):
 
 
 async def renew(session: Session, lease: m.Handle, ttl: float) -> float:
-    result, first_sent = await session.timed_write(m.Renew(lease, ttl))
+    result, first_sent = await session.renew(m.Renew(lease, ttl))
     return believe_until(first_sent, expect(m.Renewed, result).ttl)
 
 

@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 from . import _messages as m
@@ -9,10 +9,10 @@ from . import errors
 from ._clock import now
 from ._config import Config
 from ._connection import Connection
+from ._window import MAX_IN_FLIGHT, Window
 
 T = TypeVar("T")
 
-MAX_IN_FLIGHT = 256  # Of writes, and likewise of reads.
 _PAUSE_WHEN_TOO_MANY = 0.01
 _CLOSING_TIME = 1
 
@@ -78,6 +78,12 @@ class _Numbered:
     first_sent: float  # No copy left before this.
 
 
+@dataclasses.dataclass
+class _Renewal:
+    ended: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+    answer: tuple[m.Result, float] | None = None
+
+
 class Session:
     """Registers, numbers writes so that each takes effect at most once, and acknowledges them."""
 
@@ -86,16 +92,21 @@ class Session:
         self.connection = Connection(self.config)
         self.closing = False
         self._identity: _Identity | None = None
-        self._reading = asyncio.Semaphore(MAX_IN_FLIGHT)
+        self._window = Window(self.connection.congested)
+        self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
         self._numbering = asyncio.Lock()
         self._finished = asyncio.Event()  # Set when there may be room for another write.
         self._unfinished = 0
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def read(self, kind: type[T], request: m.Request) -> T:
-        async with at_most(self.config.retry_for), self._reading:
-            if (result := await self.connection.call(request)) is not None:
-                return expect(kind, result)
+        leave, time_left = await self._take_turn(None)
+        try:
+            async with at_most(time_left):
+                if (result := await self.connection.call(request)) is not None:
+                    return expect(kind, result)
+        finally:
+            leave()
         raise self.connection.silence(may_have_effect=False)
 
     async def write(self, kind: type[T], operation: m.Operation) -> T:
@@ -105,20 +116,42 @@ class Session:
     async def timed_write(self, operation: m.Operation) -> tuple[m.Result, float]:
         """Also says when it was first sent, which is what belief counts from."""
         write = result = None
-        try:
-            with self.delaying_close():
-                async with at_most(self.config.retry_for):
+        with self.delaying_close():
+            leave, time_left = await self._take_turn(operation)
+            try:
+                async with at_most(time_left):
                     if write := await self._number():
                         result = await self._send(write, operation)
                 if write and result is None:
                     async with at_most(self.config.resolve_for):
                         result = await self._send(write, m.Resolve())
-        finally:
-            if write and result is None:
-                self.spawn(self._settle(write, operation))
+            finally:
+                if write and result is None:
+                    self.spawn(self._settle(write, operation)).add_done_callback(lambda _: leave())
+                else:
+                    leave()
         if not write or result is None or isinstance(result, m.NotExecuted):
             raise self.connection.silence(may_have_effect=bool(write) and result is None)
         return result, write.first_sent
+
+    async def renew(self, operation: m.Renew) -> tuple[m.Result, float]:
+        """Is `timed_write`, but takes the answer of a twin that is still waiting in the window.
+
+        That is sent after both were asked for, so it does all that two would.
+        """
+        async with at_most(self.config.retry_for):
+            while twin := self._renewals.get(operation):
+                await twin.ended.wait()
+                if twin.answer:
+                    return twin.answer
+        if twin:
+            raise self.connection.silence(may_have_effect=False)
+        mine = self._renewals[operation] = _Renewal()
+        try:
+            mine.answer = await self.timed_write(operation)
+            return mine.answer
+        finally:
+            mine.ended.set()
 
     def give_back(self, *handles: m.Handle) -> None:
         for handle in handles:
@@ -160,6 +193,18 @@ class Session:
         finally:
             self.connection.close()
             self._finished.set()
+
+    async def _take_turn(self, operation: m.Operation | None) -> tuple[Callable[[], None], float]:
+        """Gives the function that frees its place in the window, and the time left for retries."""
+        began, retry_for = now(), self.config.retry_for
+        try:
+            async with at_most(retry_for):
+                leave = await self._window.enter(operation is not None and m.is_urgent(operation))
+                return leave, max(began + retry_for - now(), retry_for / 2)
+        finally:
+            if isinstance(operation, m.Renew):  # From now on, another needs a request of its own.
+                self._renewals.pop(operation, None)
+        raise self.connection.silence(may_have_effect=False)
 
     async def _settle(self, write: _Numbered, operation: m.Operation) -> None:
         """Nobody knows of what this write won, so that would block its name until it expired."""

@@ -27,7 +27,8 @@ struct ClientOptions {
   // moves to the new key and keeps its leases.
   std::filesystem::path key_file;
 
-  // A call is retried for this long, and takes effect at most once however often it is sent.
+  // A call is retried for this long, and takes effect at most once however often it is sent. Under
+  // overload it may first wait for its turn, for up to this long, and then has at least half of it.
   Millis retry_for = std::chrono::seconds(5);
   // Then the client asks the service to settle it: to give its result, or to bar it for ever
   // (kNotExecuted). If that too has no answer for this long, the call ends as kUnknown.

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/holding.h"
+#include "client/retry_policy.h"
 #include "seal/gate.h"
 #include "seal/handshake.h"
 #include "seal/key_file.h"
@@ -126,6 +127,27 @@ TEST(Protocol, BeliefsAndHandles) {
               std::stoll(nanoseconds) * 1ns);
   }
   EXPECT_EQ(vectors("handle")["text"], (tidelock::Handle{300, 0xff}.text()));
+}
+
+TEST(Protocol, RetryPolicy) {
+  constexpr std::uint64_t kNoJitter = 512;
+  client::RetryPolicy policy;
+  std::ifstream page(PROTOCOL);
+  int rows = 0;
+  for (std::string row; std::getline(page, row);) {
+    if (!row.starts_with("retry ")) continue;
+    ++rows;
+    const std::vector<std::string> cells = absl::StrSplit(row, ' ', absl::SkipEmpty());
+    const auto ms = [&](std::size_t i) { return round<Duration>(1ms * std::stod(cells.at(i))); };
+    for (int i = 0; i < std::stoi(cells.at(1)); ++i) policy.record({ms(2), ms(3), ms(4)});
+    const client::Wait wait{ms(5), cells.at(6) == "yes"};
+    const std::array got{policy.first_delay(), policy.later_delay(wait, kNoJitter),
+                         policy.delay_when_overloaded(wait.length, kNoJitter), policy.pause(wait)};
+    for (std::size_t i = 0; i < got.size(); ++i) {
+      EXPECT_LE(abs(got.at(i) - ms(7 + i)), 1us) << got.at(i).count() << " ns in: " << row;
+    }
+  }
+  EXPECT_GT(rows, 0);
 }
 
 TEST(Protocol, ARealGateTakesPartInTheHandshake) {

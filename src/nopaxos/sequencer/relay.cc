@@ -19,6 +19,7 @@ Relay::Relay(const Settings& settings, const Session& session, Courier& courier)
       courier_(courier),
       answered_(session.opened_at),
       saved_(session.opened_at),
+      longest_turn_(2 * settings.min_retry),
       asks_(settings) {}
 
 void Relay::open(std::size_t requests, Instant now) {
@@ -50,7 +51,10 @@ void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
 bool Relay::receive(const Results& results, Instant now) {
   if (results.session != session_ || !enter(results.view)) return false;
   if (results.slot <= answered_ || results.slot > stamped()) return false;
-  executed_ = std::max(executed_, results.slot);
+  if (results.slot > executed_) {
+    executed_ = results.slot;
+    executed_at_ = now;
+  }
   Open& open = at(results.slot);
   if (open.has_results()) return false;
 
@@ -71,8 +75,10 @@ bool Relay::receive(const Results& results, Instant now) {
 }
 
 void Relay::ask(Network& network, Agenda& agenda, Events& events) {
-  // The leader sends results in order, and before its vote.
-  const Slot overdue{std::max(saved_.value, lead(executed_, Slot{1}))};
+  // The leader sends results in order, and before its vote unless it is behind. While they keep
+  // coming it is behind, and asking for more would only add to its work.
+  if (saved_ > answered_ && agenda.reached(executed_at_ + longest_turn_)) expected_ = saved_;
+  const Slot overdue{std::max(expected_.value, lead(executed_, Slot{1}))};
   const auto have = [&](std::uint64_t slot) { return at({slot}).has_results(); };
   for (auto& [attempt, slots] : asks_.due(answered_.next().value, overdue.value, have, agenda)) {
     events.count(Event::kResultsAskedAgain, count_items(slots));
@@ -91,7 +97,7 @@ bool Relay::enter(const View& view) {
   if (view.leader >= group_.replicas) return false;
   if (view <= certificate_.view) return view == certificate_.view;
   certificate_.view = view;
-  saved_ = executed_ = answered_;
+  saved_ = expected_ = executed_ = answered_;
   for (Open& open : slots_) open = {open.stamped_at, open.requests, open.answered};
   asks_.clear();
   return true;

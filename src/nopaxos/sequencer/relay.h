@@ -61,8 +61,11 @@ class Relay {
   Certificate certificate_;  // The latest view, and its votes for `saved_`.
   Slot saved_;
   Slot executed_;  // The latest slot for which results have come.
+  Instant executed_at_;
+  Slot expected_;  // Results up to here should have come.
   Duration time_to_save_{};
   Duration least_time_to_save_{};
+  Duration longest_turn_;  // Of a busy leader.
   Asks asks_;
 };
 

@@ -1,0 +1,69 @@
+#include "nopaxos/sequencer/relay.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace tidelock::nopaxos {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A relay with four slots that are saved.
+class SavedSlots : public testing::Test, Network, Courier {
+ protected:
+  SavedSlots() {
+    for (int i = 0; i < 4; ++i) relay_.open(1, now_);
+    for (const ReplicaIndex replica : {0, 1, 2}) {
+      relay_.receive(replica, Votes{kView, {}, Slot{1}, std::vector<Digest>(4)}, now_);
+    }
+  }
+
+  void results_come(std::uint64_t slot) { relay_.receive(Results{kView, {}, Slot{slot}}, now_); }
+
+  std::vector<std::uint64_t> asked_after(Duration time) {
+    asked_.clear();
+    agenda_.set_time(now_ += time);
+    relay_.ask(*this, agenda_, events_);
+    return asked_;
+  }
+
+ private:
+  static constexpr View kView{{1}};
+
+  void send(Node /*to*/, const Message& message) override { multicast(message); }
+  void multicast(const Message& message) override {
+    for_each_item(std::get<ResultsRequest>(message).slots,
+                  [&](std::uint64_t slot) { asked_.push_back(slot); });
+  }
+  void deliver(const Certificate& /*certificate*/, ByteView /*outputs*/) override {}
+
+  Settings settings_;
+  Relay relay_{settings_, Session{}, *this};
+  Instant now_{1h};
+  Agenda agenda_;
+  Events events_;
+  std::vector<std::uint64_t> asked_;
+};
+
+TEST_F(SavedSlots, ALeaderThatIsWorkingThroughThemIsLeftInPeace) {
+  for (const std::uint64_t slot : {1, 2, 3}) {
+    results_come(slot);
+    EXPECT_THAT(asked_after(400us), IsEmpty());
+  }
+}
+
+TEST_F(SavedSlots, ALeaderThatFallsSilentIsAskedForAllThatIsMissing) {
+  results_come(1);
+  EXPECT_THAT(asked_after(1ms), ElementsAre(2, 3, 4));
+}
+
+TEST_F(SavedSlots, ResultsThatWerePassedOverAreAskedForAtOnce) {
+  results_come(2);
+  EXPECT_THAT(asked_after(0us), ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

@@ -8,7 +8,9 @@ namespace tidelock::nopaxos {
 namespace {
 
 // Little enough that stamps and syncs do not wait long for the next turn.
-constexpr int kSlotsPerTurn = 8;
+constexpr int kSlotsInHaste = 8;
+constexpr int kSlotsAtLeisure = 2;
+constexpr std::uint64_t kFarBehind = 128;  // In slots.
 constexpr std::size_t kRestoredPerTurn = 16 << 10;
 
 class Discard : public OutputSink {
@@ -39,7 +41,10 @@ void Executor::advance(bool leading) {
   if (restoring_) return restore_some();
 
   const Slot target = leading ? log.end() : ledger_.sync_point();
-  for (int i = 0; i < kSlotsPerTurn && executed_.slot < target; ++i) execute_next(leading);
+  // Clients wait for a follower's votes, and not for what it executes.
+  const bool haste = leading || lead(target, executed_.slot) > kFarBehind;
+  const int slots = haste ? kSlotsInHaste : kSlotsAtLeisure;
+  for (int i = 0; i < slots && executed_.slot < target; ++i) execute_next(leading);
   if (executed_.slot < target) context_.agenda.continue_at_once();
 }
 

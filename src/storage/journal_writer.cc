@@ -68,10 +68,10 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
 DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   if (!has_room(0)) start_segment();
   Segment& segment = end_.segments.back();
-  Bytes encoded;
+  encoded_.clear();
   std::size_t taken = 0;
-  for (; taken < entries.size() && has_room(encoded.size()); ++taken) {
-    put_entry(encoded, *entries[taken]);
+  for (; taken < entries.size() && has_room(encoded_.size()); ++taken) {
+    put_entry(encoded_, *entries[taken]);
   }
   if (taken > 0) segment.highest = std::max(segment.highest, head.keep + taken);
   entries = entries.subspan(taken);
@@ -81,7 +81,7 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   // again cannot harm the frames in it, whose bytes stay the same.
   Tail& tail = *end_.tail;
   DiskWrite write{segment.file, tail.page_offset, std::move(tail.page), Sync::kThisWrite};
-  end_.link = put_frame(write.bytes, tail.salt, end_.link, head, encoded);
+  end_.link = put_frame(write.bytes, tail.salt, end_.link, head, encoded_);
   const std::size_t filled = write.bytes.size() / kPage * kPage;
   tail.page_offset += filled;
   tail.page = write.bytes.substr(filled);

@@ -59,6 +59,7 @@ class JournalWriter final : public nopaxos::Journal {
   SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
   nopaxos::Slot trimmed_;
   bool full_ = false;
+  Bytes encoded_;  // Kept for its capacity.
 };
 
 }  // namespace tidelock::storage

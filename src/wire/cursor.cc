@@ -7,9 +7,10 @@ namespace tidelock::wire {
 std::uint64_t Cursor::long_varint() {
   constexpr std::size_t kLongest = 10;
   std::uint64_t value = 0;
-  const ByteView bytes = rest_.substr(0, kLongest);
-  for (std::size_t i = 0; i < bytes.size(); ++i) {
-    const std::uint64_t byte = static_cast<unsigned char>(bytes[i]);
+#pragma GCC unroll 10
+  for (std::size_t i = 0; i < kLongest; ++i) {
+    if (i == rest_.size()) break;
+    const std::uint64_t byte = static_cast<unsigned char>(rest_[i]);
     value |= (byte & 0x7f) << (7 * i);
     if (byte >= 0x80) continue;
     const bool padded = i > 0 && byte == 0;

@@ -80,20 +80,24 @@ void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
       decoded.reset();
     }
   }
-  state_->lookahead.fetch(state_->registrar.revision());
+  state_->lookahead.fetch_rest(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     if (!batch_[i] && !heard) continue;
-    reply_.clear();
-    answer(requests[i].caller, batch_[i]);
-    check(reply_.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");
-    out.emit({requests[i].caller.connection, requests[i].call, reply_});
+    const ByteView reply = answer(requests[i].caller, batch_[i]);
+    check(reply.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");
+    if (heard) out.emit({requests[i].caller.connection, requests[i].call, reply});
   }
 }
 
 // Every request passes through here. Whatever refuses one before run_once() must refuse every copy
 // of it, or else say that it proves nothing.
-void LeaseMachine::answer(const nopaxos::Caller& caller, const std::optional<Request>& request) {
-  const auto reply = [&](const Result& result) { wire::put(reply_, result); };
+ByteView LeaseMachine::answer(const nopaxos::Caller& caller,
+                              const std::optional<Request>& request) {
+  const auto reply = [&](const Result& result) -> ByteView {
+    reply_.clear();
+    wire::put(reply_, result);
+    return reply_;
+  };
   State& state = *state_;
   Problem problem = request ? find_problem(*request, state.limits) : "the request is malformed";
   if (problem) return reply(Failed{Failed::Reason::kInvalid, std::move(*problem)});
@@ -103,24 +107,25 @@ void LeaseMachine::answer(const nopaxos::Caller& caller, const std::optional<Req
   const std::optional<Failed> denial = find_denial(account, *request, state.claims);
   if (denial && !std::holds_alternative<Write>(*request)) return reply(*denial);
 
-  std::visit(Overloaded{
-                 [&](const Write& write) {
-                   const auto apply = [&] {
-                     if (denial) return Result(*denial);
-                     return state.registrar.apply({caller, write.client, account->policy.quota},
-                                                  write.operation);
-                   };
-                   state.clients.run_once(caller, write, apply, reply_);
-                 },
-                 [&](const Register& hello) {
-                   reply(state.clients.enroll(caller, hello.nonce, account->policy.quota));
-                 },
-                 [&](const Goodbye& bye) { reply(state.clients.dismiss(caller, bye.client)); },
-                 [&](const ListPrincipals& list) { reply(state.principals.list(list)); },
-                 [&](const Watch& watch) { reply(state.history.read(watch)); },
-                 [&](const auto& query) { reply(read(query, state.claims, state.clock.now)); },
-             },
-             *request);
+  return std::visit(
+      Overloaded{
+          [&](const Write& write) {
+            const auto apply = [&] {
+              if (denial) return Result(*denial);
+              return state.registrar.apply({caller, write.client, account->policy.quota},
+                                           write.operation);
+            };
+            return state.clients.run_once(caller, write, apply);
+          },
+          [&](const Register& hello) {
+            return reply(state.clients.enroll(caller, hello.nonce, account->policy.quota));
+          },
+          [&](const Goodbye& bye) { return reply(state.clients.dismiss(caller, bye.client)); },
+          [&](const ListPrincipals& list) { return reply(state.principals.list(list)); },
+          [&](const Watch& watch) { return reply(state.history.read(watch)); },
+          [&](const auto& query) { return reply(read(query, state.claims, state.clock.now)); },
+      },
+      *request);
 }
 
 void LeaseMachine::begin_snapshot() {

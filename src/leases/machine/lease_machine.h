@@ -58,7 +58,7 @@ class LeaseMachine final : public nopaxos::StateMachine {
  private:
   void dismantle_retired(std::size_t steps);
   void answer_all(std::span<const nopaxos::Request> requests, nopaxos::OutputSink& out);
-  void answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
+  ByteView answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
 
   std::unique_ptr<State> state_;
   std::vector<std::unique_ptr<State>> retired_;  // By reset(), and yet to be freed.

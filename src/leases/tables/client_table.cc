@@ -33,11 +33,11 @@ Result ClientTable::dismiss(const nopaxos::Caller& caller, ClientId id) {
   return Farewell{};
 }
 
-void ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
-                           absl::FunctionRef<Result()> execute, Bytes& reply) {
+ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
+                               absl::FunctionRef<Result()> execute) {
   const Client* found = find(caller, write.client);
-  if (found == nullptr) return wire::put<Result>(reply, unknown_client());
-  if (write.number <= found->acknowledged) return wire::put<Result>(reply, acknowledged());
+  if (found == nullptr) return refuse(unknown_client());
+  if (write.number <= found->acknowledged) return refuse(acknowledged());
 
   Client& client = rows_.edit(*found);
   client.deadline = now_ + limits_.client_idle;
@@ -45,15 +45,17 @@ void ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
 
   auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
   if (stored == client.results.end() || stored->number != write.number) {
-    if (!has_room(client, write.number)) return wire::put<Result>(reply, too_many_in_flight());
+    if (!has_room(client, write.number)) return refuse(too_many_in_flight());
     stored = stored == client.results.end() ? &client.results.emplace_back()
                                             : client.results.emplace(stored);
     stored->number = write.number;
     wire::put(stored->reply, execute());
     ++results_;
   }
-  reply.append(stored->reply);
+  return stored->reply;
 }
+
+ByteView ClientTable::refuse(const Result& failure) { return refusal_ = wire::encode(failure); }
 
 void ClientTable::patrol(std::size_t steps) {
   rows_.patrol(steps, [&](const Client& client) {

@@ -39,10 +39,10 @@ class ClientTable {
   Result enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota);
   Result dismiss(const nopaxos::Caller& caller, ClientId id);
 
-  // Appends the encoded Result of `write` to `reply`. Calls `execute` for it only if it is certain
-  // that no other copy has been executed.
-  void run_once(const nopaxos::Caller& caller, const Write& write,
-                absl::FunctionRef<Result()> execute, Bytes& reply);
+  // The encoded Result of `write`, which lasts until the table next changes or refuses. Calls
+  // `execute` for it only if it is certain that no other copy has been executed.
+  ByteView run_once(const nopaxos::Caller& caller, const Write& write,
+                    absl::FunctionRef<Result()> execute);
 
   // Evicts the idle clients among the next `steps` rows.
   void patrol(std::size_t steps);
@@ -69,6 +69,7 @@ class ClientTable {
 
   [[nodiscard]] const Client* find(const nopaxos::Caller& caller, ClientId id) const;
   [[nodiscard]] bool has_room(const Client& client, RequestNumber number) const;
+  ByteView refuse(const Result& failure);
   void acknowledge(Client& client, RequestNumber number);
   const Client& index(const Client& client);
   void remove(const Client& client);
@@ -81,6 +82,7 @@ class ClientTable {
   Usage by_owner_;
   ClientId last_id_;
   std::size_t results_ = 0;
+  Bytes refusal_;
 };
 
 }  // namespace tidelock::leases

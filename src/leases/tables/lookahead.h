@@ -18,31 +18,35 @@ class Lookahead {
   Lookahead(const ClientTable& clients, const ClaimTable& claims)
       : clients_(clients), claims_(claims) {}
 
-  // Each request of a batch is noted, and must last until fetch().
+  // Fetches the first link, in an index. The request must last until fetch_rest().
   void note(const Request& request);
-  void fetch(Token revision);
+  void fetch_rest(Token revision);
 
  private:
   void note(const Operation& operation);
-  void note_name(ByteView name, std::vector<ByteView>& list);
-  void note_token(Token token, std::vector<Token>& list);
-  void fetch_rows();
-  void fetch_neighbours();
+  void note(Token token, std::vector<Token>& list);
+  void note(ByteView name, std::vector<ByteView>& list);
+  void fetch_second_links();
+  void fetch_third_links();
+  void fetch_fourth_links();
 
   const ClientTable& clients_;
   const ClaimTable& claims_;
 
-  std::vector<ClientId> writers_;
-  std::vector<Token> extended_;  // Of claims whose first cache line is enough.
-  std::vector<Token> examined_;  // Of claims that are needed whole, with their names.
-  std::vector<ByteView> read_;
-  std::vector<ByteView> acquired_;
-
-  std::vector<const Client*> clients_found_;
-  std::vector<const Claim*> claims_found_;
-  std::vector<const Name*> names_found_;
-  std::vector<ByteView> names_missing_;
-  std::vector<const NameBucket*> buckets_;
+  struct {
+    std::vector<ClientId> writers;
+    std::vector<Token> extended;  // Claims whose first cache line is enough.
+    std::vector<Token> examined;  // Claims that are needed whole, with their names.
+    std::vector<ByteView> read;
+    std::vector<ByteView> acquired;
+    std::vector<ByteView> to_be_added;  // Of those.
+  } keys_;
+  struct {
+    std::vector<const Client*> clients;
+    std::vector<const Claim*> claims;
+    std::vector<const Name*> names;
+    std::vector<const NameBucket*> buckets;
+  } rows_;
 };
 
 }  // namespace tidelock::leases

@@ -12,7 +12,10 @@ namespace {
 
 TEST(NameIndex, ScansInOrderWhileItsBucketsSplitAndEmpty) {
   std::mt19937_64 random(1);
-  const auto some_name = [&] { return std::to_string(random() % 3000); };
+  // Some are alike for longer than the sixteen bytes that are compared first.
+  const auto some_name = [&] {
+    return (random() % 2 == 0 ? "" : "5/a/long/common/prefix/") + std::to_string(random() % 1500);
+  };
   NameIndex index;
   std::set<Bytes> model;
   for (const unsigned percent_added : {90, 50, 0, 0, 100}) {

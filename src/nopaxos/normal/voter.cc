@@ -19,7 +19,8 @@ void Voter::advance(Slot saved) {
   const Slot last = ledger_.durable_end();
   if (!ledger_.may_vote() || last < log.trimmed()) return;
   const Mark durable = log.prefix(last).mark;
-  if (view_ == ledger_.view() && voted_ == durable && !repeat_) return;
+  const bool is_new = view_ != ledger_.view() || voted_ != durable;
+  if (!is_new && !repeat_) return;
 
   // Replicas sync at different slots, so each votes for every slot, and any three can be matched.
   // Recent votes are repeated, so that the next message makes up for a lost one.
@@ -35,7 +36,8 @@ void Voter::advance(Slot saved) {
   }
   view_ = ledger_.view();
   voted_ = durable;
-  repeat_ = false;
+  // Nothing is saved without the leader's vote, so it gives each again at its next turn.
+  repeat_ = is_new && view_.leader == context_.self;
 }
 
 }  // namespace tidelock::nopaxos

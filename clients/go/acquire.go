@@ -13,6 +13,8 @@ const (
 	// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
 	// connection that it has not heard from.
 	pollInterval = 200 * time.Millisecond
+	// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
+	timePerWaiter = 2 * time.Millisecond
 
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 )
@@ -100,7 +102,12 @@ type waiter struct {
 	lostTurn *Error
 }
 
-func (w *waiter) ask(ctx context.Context, op operation) ([]*Lease, *Handle, error) {
+type placeInLine struct {
+	Handle
+	ahead uint16
+}
+
+func (w *waiter) ask(ctx context.Context, op operation) ([]*Lease, *placeInLine, error) {
 	leases, place, err := w.client.ask(ctx, op, w.options)
 	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
 		w.lostTurn = err.(*Error)
@@ -108,19 +115,21 @@ func (w *waiter) ask(ctx context.Context, op operation) ([]*Lease, *Handle, erro
 	return leases, place, err
 }
 
-func (w *waiter) standInLine(ctx context.Context, place Handle) ([]*Lease, error) {
+func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, error) {
 	session := w.client.session
 	session.unfinished.Add(1)
 	defer session.unfinished.Add(-1)
 	turn, forget := session.awaitTurn(place.Token)
 	defer forget()
-	for nap(pollInterval, turn, ctx.Done()) && w.client.open.Err() == nil {
-		leases, stillQueued, err := w.ask(ctx, confirm{place})
-		if stillQueued == nil && !errors.Is(err, ErrNotExecuted) && !errors.Is(err, ErrUnknown) {
+	for nap(most(pollInterval, time.Duration(place.ahead)*timePerWaiter), turn, ctx.Done()) && w.client.open.Err() == nil {
+		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle})
+		if stillQueued != nil {
+			place.ahead = stillQueued.ahead
+		} else if !errors.Is(err, ErrNotExecuted) && !errors.Is(err, ErrUnknown) {
 			return leases, err
 		}
 	}
-	session.giveBack(place)
+	session.giveBack(place.Handle)
 	return nil, waitIsOver(ctx)
 }
 
@@ -129,7 +138,7 @@ func waitIsOver(ctx context.Context) error {
 }
 
 // ask makes a write that ends in leases, or in a place in line, or in an error.
-func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lease, *Handle, error) {
+func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lease, *placeInLine, error) {
 	r, firstSent, err := c.session.timedWrite(ctx, op)
 	if err != nil {
 		return nil, nil, err
@@ -142,7 +151,7 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 	case grantedAll:
 		ttl = r.TTL
 	case queued:
-		return nil, &won[0], nil
+		return nil, &placeInLine{won[0], r.Ahead}, nil
 	default:
 		return nil, nil, errorOf(r)
 	}

@@ -157,7 +157,10 @@ type (
 		Tokens []Token
 		TTL    time.Duration
 	}
-	queued      struct{ Place Token }
+	queued struct {
+		Place Token
+		Ahead uint16
+	}
 	busy        struct{ Name NameInfo }
 	released    struct{}
 	transferred struct{ Ticket Token }

@@ -89,7 +89,7 @@ func TestResultVectors(t *testing.T) {
 		"renewed":      renewed{ten},
 		"granted":      granted{300, ten},
 		"granted_all":  grantedAll{[]Token{300, 301}, ten},
-		"queued":       queued{300},
+		"queued":       queued{300, 7},
 		"busy":         busy{lease},
 		"released":     released{},
 		"transferred":  transferred{300},

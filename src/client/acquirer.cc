@@ -11,6 +11,8 @@ using leases::Millis;
 using Ending = Acquired::Ending;
 
 constexpr Duration kLongestPause = 100ms;
+// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
+constexpr Duration kTimePerWaiter = 2ms;
 
 Acquirer::~Acquirer() {
   for (Attempt& attempt : attempts_) forget_place(attempt);
@@ -142,7 +144,10 @@ void Acquirer::on_queued(Attempts::iterator attempt, const Reply& reply) {
 
 void Acquirer::poll_later(Attempt& attempt, Instant now) {
   const bool prompted = std::exchange(attempt.prompted, false);
-  const Instant poll_at = prompted ? now : now + client_.settings().poll_interval;
+  const auto* queued = attempt.last_reply.as<leases::Queued>();
+  const Duration far_back = queued != nullptr ? queued->ahead * kTimePerWaiter : 0s;
+  const Instant poll_at =
+      prompted ? now : now + std::max(client_.settings().poll_interval, far_back);
   attempt.timer->set(std::min(poll_at, attempt.wait_until));
 }
 

@@ -190,8 +190,11 @@ struct GrantedAll {
   Millis ttl{};
 };
 
+inline constexpr std::uint16_t kMaxCountedAhead = 500;
+
 struct Queued {
   Token place;  // With the Acquire's secret, the handle for Confirm and Release. It fences nothing.
+  std::uint16_t ahead = 0;  // Waiters before this one, up to kMaxCountedAhead.
 };
 
 struct Renewed {

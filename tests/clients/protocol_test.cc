@@ -80,7 +80,7 @@ TEST(Protocol, Results) {
   expect_encodings<Result>("result", {{"renewed", Renewed{10s}},
                                       {"granted", Granted{{300}, 10s}},
                                       {"granted_all", GrantedAll{{{300}, {301}}, 10s}},
-                                      {"queued", Queued{{300}}},
+                                      {"queued", Queued{{300}, 7}},
                                       {"busy", Busy{lease}},
                                       {"released", Released{}},
                                       {"transferred", Transferred{{300}}},

@@ -87,6 +87,20 @@ class Fleet : nopaxos::OutputSink {
       write(Acquire{doomed, {}, {1s}, 1min});
     }
   }
+  // Queues this many behind one holder, and passes the lease down the whole line.
+  void serve_line(std::size_t waiters) {
+    const Bytes hot = name();
+    for (std::size_t i = 0; i <= waiters; ++i) write_as(i, Acquire{hot, {}, {1min}, 1min});
+    flush();
+    timings = {};
+    for (std::size_t i = 0; i < waiters; ++i) {
+      const std::size_t granted = handles_.size();
+      write_as(i, Release{handles_.back()});
+      write_as(i + 1, Confirm{places_[places_.size() - waiters + i]});
+      flush();
+      check(handles_.size() == granted + 1, "the next in line is served");
+    }
+  }
   void tick() {
     timings.time([&] { machine.execute(clock_ += 20ms, {}, *this); });
     replies_.clear();
@@ -98,20 +112,24 @@ class Fleet : nopaxos::OutputSink {
  private:
   Bytes name() { return prefix_ + std::to_string(random_() % (10 * kLeases)); }
 
-  void write(Operation operation) {
-    const std::size_t client = random_() % numbers_.size();
+  void write(Operation operation) { write_as(random_(), std::move(operation)); }
+  void write_as(std::size_t any, Operation operation) {
+    const std::size_t client = any % numbers_.size();
     const RequestNumber number = ++numbers_[client];
     send(Write{{client + 1}, number, number.previous(), std::move(operation)});
   }
 
   void send(const Request& request) {
     bodies_.push_back(wire::encode(request));
-    if (bodies_.size() < batch_) return;
+    if (bodies_.size() >= batch_) flush();
+  }
+  void flush() {
     std::vector<nopaxos::Request> batch;
     for (const Bytes& body : bodies_) batch.push_back({{.credential = kOperator}, {1}, body});
     timings.time([&] { machine.execute(clock_ += kRequestInterval * batch_, batch, *this); });
     wire::decode_each<Result>(replies_, [&](const Result& result) {
       if (const auto* granted = std::get_if<Granted>(&result)) handles_.push_back({granted->token});
+      if (const auto* queued = std::get_if<Queued>(&result)) places_.push_back({queued->place});
     });
     bodies_.clear();
     replies_.clear();
@@ -126,6 +144,7 @@ class Fleet : nopaxos::OutputSink {
   std::mt19937_64 random_;
   std::vector<RequestNumber> numbers_;
   std::vector<Handle> handles_;
+  std::vector<Handle> places_;
   std::vector<Bytes> bodies_;
   Bytes replies_;
   Duration clock_{};
@@ -153,6 +172,11 @@ void measure(std::size_t batch, std::size_t clients, const Bytes& prefix) {
   fleet.timings.report("queueing", batch);
   for (int i = 0; i < 100; ++i) fleet.tick();
   fleet.timings.report("die-off, by ticks");
+
+  for (const std::size_t waiters : {100, 1000, 10'000, 30'000}) {
+    fleet.serve_line(std::min(waiters, clients - 1));
+    fleet.timings.report(fmt::format("line of {}", waiters));
+  }
 
   Timings timings;
   std::vector<Bytes> pieces;

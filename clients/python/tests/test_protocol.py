@@ -64,7 +64,7 @@ def test_results() -> None:
         renewed=m.Renewed(10),
         granted=m.Granted(300, 10),
         granted_all=m.GrantedAll([300, 301], 10),
-        queued=m.Queued(300),
+        queued=m.Queued(300, 7),
         busy=m.Busy(lease),
         released=m.Released(),
         transferred=m.Transferred(300),

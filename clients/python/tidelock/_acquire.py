@@ -12,6 +12,7 @@ from ._session import Session, at_most, expect
 # A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
 # that it has not heard from.
 _POLL_INTERVAL = 0.2
+_TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
 _WAIT_IS_OVER = "the wait was over before the name could be had"
 
@@ -42,7 +43,7 @@ class Waiter:
                 won = await self._ask(operation := m.Acquire(name, m.new_secret(), terms, wait))
                 if isinstance(won, AsyncLease):
                     return won
-                return await self._stand_in_line(m.Handle(won.place, operation.secret))
+                return await self._stand_in_line(m.Handle(won.place, operation.secret), won)
             # It is in its own way, or missed its turn, or heard of its grant too late.
             except (errors.BusyError, errors.TooLateError) as error:
                 failure: errors.Error = error
@@ -70,13 +71,15 @@ class Waiter:
                 self._lost_turn = error
             raise
 
-    async def _stand_in_line(self, place: m.Handle) -> AsyncLease:
-        session, won = self._session, None
+    async def _stand_in_line(self, place: m.Handle, queued: m.Queued) -> AsyncLease:
+        session = self._session
+        won: AsyncLease | m.Queued = queued
         turn = session.connection.waiters[place.token] = asyncio.Event()
         try:
             with session.delaying_close():
                 while not isinstance(won, AsyncLease):
-                    async with at_most(min(_POLL_INTERVAL, self._left)):
+                    poll_interval = max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER)
+                    async with at_most(min(poll_interval, self._left)):
                         await turn.wait()
                     turn.clear()
                     if not self._left or session.closing:

@@ -231,6 +231,7 @@ class GrantedAll:
 @message(3)
 class Queued:
     place: int
+    ahead: int
 
 
 @message(4)

@@ -54,8 +54,9 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
     return over_quota("waiters", who.quota.waiters);
   }
   const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
+  const Queued queued{place, taken->waiters_before(place)};
   lines_.settle(*taken);
-  return Queued{place};
+  return queued;
 }
 
 Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
@@ -77,7 +78,8 @@ Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
 Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   const Claim* place = find_live(request.place);
   if (place == nullptr || place->granted()) return gone();
-  if (place->stage == Stage::kWaiting) return Queued{place->token};
+  if (place->stage == Stage::kWaiting)
+    return Queued{place->token, place->name->waiters_before(place->token)};
   // The waiter will believe from the moment that it sent this, so the TTL starts now.
   const Millis ttl = place->ttl;
   ClaimState lease = *place;

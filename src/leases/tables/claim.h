@@ -65,6 +65,13 @@ struct Name {
   std::size_t place = 0;  // In its bucket.
 
   [[nodiscard]] const Claim* first_waiter() const { return line ? line->begin()->second : nullptr; }
+  // Of a place that is in line.
+  [[nodiscard]] std::uint16_t waiters_before(Token place) const {
+    std::uint16_t count = 0;
+    for (auto next = line->begin(); next->first < place && count < kMaxCountedAhead; ++next)
+      ++count;
+    return count;
+  }
 };
 
 }  // namespace tidelock::leases

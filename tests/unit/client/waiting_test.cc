@@ -34,6 +34,20 @@ TEST_F(Waiting, PollingFindsATurnWhoseNoticesWereLost) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
 }
 
+TEST_F(Waiting, AWaiterFarBackInLinePollsSeldom) {
+  for (int i = 0; i < leases::kMaxCountedAhead; ++i) world.user().acquire("printer", 1s, 30s);
+  world.run_for(10ms);
+  World::User& last = world.user();
+  const auto lasts = last.acquire("printer", 1s, 30s);
+  world.run_for(10ms);
+  const std::size_t bobs_before = bob.datagrams;
+  const std::size_t lasts_before = last.datagrams;
+
+  world.run_for(2100ms);
+  EXPECT_EQ(bob.datagrams - bobs_before, 10);
+  EXPECT_EQ(last.datagrams - lasts_before, 2);
+}
+
 TEST_F(Waiting, AWaiterThatMissesItsTurnJoinsTheLineAgain) {
   const auto cyds = world.user().acquire("printer", 2s, 30s);
   world.run_for(10ms);

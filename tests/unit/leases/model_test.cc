@@ -99,6 +99,12 @@ class Model {
     const auto stake = std::ranges::find(stakes_, handle, &Stake::handle);
     return stake != stakes_.end() && stake->kind == kind ? &*stake : nullptr;
   }
+  Queued queued(const Bytes& name, Token place) const {
+    const auto ahead = std::ranges::count_if(stakes_, [&](const Stake& other) {
+      return other.name == name && other.kind == kWaiting && other.handle.token < place;
+    });
+    return {place, static_cast<std::uint16_t>(ahead)};
+  }
   static Failed refuse(const Stake* stake) { return {stake ? Reason::kRevoked : Reason::kGone}; }
 
   Result apply(const Acquire& request) {
@@ -108,7 +114,7 @@ class Model {
       return Granted{add(name, secret, terms, kHeld, terms.ttl), terms.ttl};
     }
     if (wait == 0ms) return Busy{get(name, 1)};
-    return Queued{add(name, secret, terms, kWaiting, wait)};
+    return queued(name, add(name, secret, terms, kWaiting, wait));
   }
   Result apply(const AcquireAll& request) {
     for (const auto& member : request.members) {
@@ -123,7 +129,8 @@ class Model {
     return granted;
   }
   Result apply(const Confirm& request) {
-    if (find(request.place, kWaiting)) return Queued{request.place.token};
+    if (const Stake* own = find(request.place, kWaiting))
+      return queued(own->name, own->handle.token);
     Stake* place = find(request.place, kCalled);
     if (!place) return refuse(place);
     const Terms terms = place->terms;

@@ -33,6 +33,7 @@ struct Stamp {
   Slot slot;
   Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
   ByteView batch;
+  bool dozing = false;
 };
 
 // Sequencer to replicas, so that a lost last stamp or vote is noticed.
@@ -41,7 +42,14 @@ struct Heartbeat {
   Slot stamped;
   Slot saved;
   Duration clock{};
+  bool dozing = false;  // It has had no request for long, and is about to slow down, or has.
 };
+
+// Replica to a dozing sequencer: something is going on, so the group needs its usual pace.
+struct Wake {};
+
+// A dozing leader to a standby: the next offer can wait.
+struct Doze {};
 
 // Replica to sequencer: one vote for each of the slots from `first` on.
 struct Votes {
@@ -251,6 +259,6 @@ using Message =
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
                  SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links, Appointment,
-                 ForwardedCalls, ForwardedAnswers>;
+                 ForwardedCalls, ForwardedAnswers, Wake, Doze>;
 
 }  // namespace tidelock::nopaxos

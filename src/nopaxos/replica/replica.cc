@@ -70,8 +70,10 @@ Instant Replica::advance(Instant now) {
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   executor_.advance(leader_.has_value());
+  doze_or_wake();
 
-  return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
+  const Duration wait = context_.agenda.end_turn(context_.settings.heartbeat_interval);
+  return now + wait * (dozing_ ? kDozeFactor : 1);
 }
 
 void Replica::vouch() {
@@ -96,11 +98,27 @@ std::optional<Bytes> Replica::read_backup(SnapshotId id, std::uint64_t chunk) {
 }
 
 void Replica::set_time(Instant now) {
+  const Duration passed = (now - context_.real_time) / (dozing_ ? kDozeFactor : 1);
   // A turn comes at least once a heartbeat, so after two the process was not running.
-  const Duration awake = std::clamp(now - context_.real_time, Duration::zero(),
-                                    2 * context_.settings.heartbeat_interval);
+  const Duration awake =
+      std::clamp(passed, Duration::zero(), 2 * context_.settings.heartbeat_interval);
   context_.agenda.set_time(context_.now() + awake);
   context_.real_time = now;
+}
+
+bool Replica::at_ease() const {
+  return voting() && executor_.in_step() && !sequencer_.failing() && !sequencer_.doubts_clock() &&
+         !(follower_ && follower_->watch().overdue()) &&
+         context_.timeout() == context_.settings.failure_timeout;
+}
+
+// To doze is to let the agenda's time run slowly, which stretches every interval and timeout alike.
+// The sequencer sets the pace, and any replica with a worry or with work to do may raise it.
+void Replica::doze_or_wake() {
+  dozing_ = sequencer_.dozes() && at_ease();
+  if (dozing_ || !sequencer_.dozes()) return;
+  if (!context_.agenda.every(context_.settings.heartbeat_interval, wake_sequencer_at_)) return;
+  context_.network.send(sequencer_node(ledger_.log().session().sequencer_index), Wake{});
 }
 
 // A replica that led its view and then resigned or restarted has no further part in it.
@@ -132,15 +150,19 @@ ReplicaStatus::Phase Replica::phase() const {
   return normal() ? kFollowing : kChangingView;
 }
 
-ReplicaStatus Replica::status() const {
-  const Log& log = ledger_.log();
+bool Replica::voting() const {
   const bool close_behind =
       leader_ || (phase() == ReplicaStatus::Phase::kFollowing && follower_->watch().established() &&
-                  lead(follower_->leader_end(), log.end()) < kVotingWithin);
+                  lead(follower_->leader_end(), ledger_.log().end()) < kVotingWithin);
+  return close_behind && ledger_.may_vote();
+}
+
+ReplicaStatus Replica::status() const {
+  const Log& log = ledger_.log();
   ReplicaStatus status{.phase = phase(),
                        .incarnation = context_.incarnation,
                        .standing = ledger_.standing(),
-                       .voting = close_behind && ledger_.may_vote(),
+                       .voting = voting(),
                        .rebuilding = !executor_.in_step(),
                        .failure_timeout = context_.timeout(),
                        .session = log.session(),

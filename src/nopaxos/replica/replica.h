@@ -60,6 +60,9 @@ class Replica {
   void set_time(Instant now);
   [[nodiscard]] bool normal() const;
   [[nodiscard]] ReplicaStatus::Phase phase() const;
+  [[nodiscard]] bool voting() const;
+  [[nodiscard]] bool at_ease() const;
+  void doze_or_wake();
   void extend_log();
   void advance_catch_up();
 
@@ -98,6 +101,8 @@ class Replica {
   Election election_;
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;
+  bool dozing_ = false;
+  Instant wake_sequencer_at_;
 
   // Its part in the promised view. Exactly one is set.
   std::optional<Follower> follower_;

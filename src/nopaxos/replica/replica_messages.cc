@@ -13,7 +13,7 @@ Heartbeat heartbeat_in(const Stamp& stamp) {
   wire::Cursor batch(stamp.batch);
   BatchHeader header;
   wire::get(batch, header);
-  return {stamp.session, stamp.slot, stamp.saved, header.clock};
+  return {stamp.session, stamp.slot, stamp.saved, header.clock, stamp.dozing};
 }
 
 }  // namespace
@@ -46,6 +46,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
       },
       [&](const SessionRequest& request) {
         sequencer_.offered(from.index, request);
+        if (leader_ && dozing_) context_.network.send(from, Doze{});
         announce_session(from.index, request.replaces);
       },
       [&](const SessionEnding& ending) {

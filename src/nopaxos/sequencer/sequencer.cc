@@ -50,6 +50,10 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
         if (stamper_) stamper_->answer(from, request);
       },
       [&](const Ping& ping) { network_.send(from, ping); },
+      [&](Wake) {
+        if (stamper_) stamper_->wake();
+      },
+      [&](Doze) { postpone_application(); },
       [&](const SessionSaved& saved) { learn(saved.session, now); },
       [&](const auto&) { events_.count(Event::kMessageDropped); },
   };
@@ -92,13 +96,14 @@ Instant Sequencer::advance(Instant now) {
     urgently_replacing_.reset();
   }
   if (stamper_) {
+    if (retiring_) stamper_->wake();
     deputies_->advance(agenda_, stamper_->linger());
     stamper_->advance(agenda_, events_);
   }
   deputy_.advance(agenda_);
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
-  return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
+  return now + agenda_.end_turn(2 * settings_.heartbeat_interval * kDozeFactor);
 }
 
 void Sequencer::take_over(SessionNumber replaces) {
@@ -116,6 +121,7 @@ SequencerStatus Sequencer::status() const {
   SequencerStatus status{.active = stamper_.has_value(), .session = latest_, .events = events_};
   if (stamper_) {
     status.has_deputies = deputies_->shares().any_deputy();
+    status.dozing = stamper_->dozing();
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
     status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
@@ -126,6 +132,7 @@ SequencerStatus Sequencer::status() const {
 void Sequencer::learn(const Session& session, Instant now) {
   if (session.number <= latest_.number) return;
   latest_ = session;
+  may_postpone_ = false;
   apply_at_ = {};
   if (stamper_) {
     events_.count(Event::kSequencerSuperseded);
@@ -148,6 +155,12 @@ void Sequencer::apply_for_session() {
       urgent ? settings_.heartbeat_interval / 4 : settings_.heartbeat_interval * 2;
   if (!agenda_.every(interval, apply_at_)) return;
   network_.multicast(SessionRequest{latest_.number, id_, urgent});
+  may_postpone_ = !urgent;
+}
+
+void Sequencer::postpone_application() {
+  if (std::exchange(may_postpone_, false))
+    apply_at_ += settings_.heartbeat_interval * 2 * (kDozeFactor - 1);
 }
 
 void Sequencer::ask_to_be_replaced() {

@@ -25,6 +25,7 @@ class SequencerWatch {
   void advance();
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
+  [[nodiscard]] bool dozes() const { return present_.dozing; }
   [[nodiscard]] bool doubts_clock() const { return present_.clock.disagrees(); }
   [[nodiscard]] bool failing() const;  // Silent, deaf or condemned.
   // It is to be replaced, whatever it does from now on.
@@ -53,6 +54,7 @@ class SequencerWatch {
     Slot saved;
     Slot most_saved;
     ClockCheck clock;
+    bool dozing = false;
     bool unreachable = false;
     bool condemned = false;
   };

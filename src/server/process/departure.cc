@@ -8,7 +8,7 @@
 namespace tidelock::server {
 namespace {
 
-// It wakes nobody: every server takes a turn at least every other heartbeat.
+// It wakes nobody: every server takes a turn at least every other heartbeat, dozing or not.
 std::atomic<bool> signalled = false;
 
 }  // namespace

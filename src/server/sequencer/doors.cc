@@ -36,7 +36,6 @@ bool Doors::have_requests() const {
 }
 
 bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
-  quota_reader_.ask_if_due(sequencer, net::now());
   bool any = false;
   for (const auto& door : doors_) {
     any |= door->requests().read([&](const nopaxos::Request& request) {
@@ -45,6 +44,8 @@ bool Doors::pass_requests_to(nopaxos::Sequencer& sequencer) {
       std::ignore = door->letters().put(Refused{request.caller.connection, {request.call, *why}});
     });
   }
+  if (any) quota_reader_.note_calls();
+  quota_reader_.ask_if_due(sequencer, net::now());
   return any;
 }
 

@@ -1,13 +1,15 @@
 #include "server/sequencer/quota_reader.h"
 
 #include <tuple>
+#include <utility>
 
 #include "wire/codec.h"
 
 namespace tidelock::server {
 
 void QuotaReader::ask_if_due(nopaxos::Sequencer& sequencer, Instant now) {
-  if (now < ask_at_) return;
+  if (now < ask_at_ || (!in_round_ && !outdated_)) return;
+  if (!std::exchange(in_round_, true)) outdated_ = false;
   ask_at_ = now + kInterval;
   const Bytes body = wire::encode<leases::Request>(leases::ListPrincipals{after_});
   std::ignore = sequencer.submit({{nopaxos::kSequencersConnection, leases::kOperator}, call_, body},
@@ -16,6 +18,8 @@ void QuotaReader::ask_if_due(nopaxos::Sequencer& sequencer, Instant now) {
 
 void QuotaReader::start_over() {
   throttle_.doubt();
+  outdated_ = true;
+  in_round_ = false;
   after_.clear();
   ++call_;
   ask_at_ = {};
@@ -33,6 +37,7 @@ void QuotaReader::on_answer(const nopaxos::Output& output) {
   } else {
     after_.clear();
     throttle_.end_round();
+    in_round_ = false;
   }
 }
 

@@ -15,6 +15,8 @@ class QuotaReader {
 
   // A sequencer's heartbeats call this often enough.
   void ask_if_due(nopaxos::Sequencer& sequencer, Instant now);
+  // Only a call can change a quota. With none, it stops asking, and so lets the group doze.
+  void note_calls() { outdated_ = true; }
   void on_answer(const nopaxos::Output& output);
   void start_over();  // For a new session: a standby has heard of no change.
 
@@ -25,6 +27,8 @@ class QuotaReader {
   Bytes after_;  // The last name that this round has reached.
   nopaxos::CallId call_{1};
   Instant ask_at_;
+  bool in_round_ = false;
+  bool outdated_ = true;  // Something may have changed since the last round began.
 };
 
 }  // namespace tidelock::server

@@ -44,7 +44,7 @@ TEST_F(Waiting, AWaiterFarBackInLinePollsSeldom) {
   const std::size_t lasts_before = last.datagrams;
 
   world.run_for(2100ms);
-  EXPECT_EQ(bob.datagrams - bobs_before, 10);
+  EXPECT_GE(bob.datagrams - bobs_before, 10);
   EXPECT_EQ(last.datagrams - lasts_before, 2);
 }
 

@@ -1,6 +1,7 @@
 #include "net/poller.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kLongestWait = 1h;
 constexpr Duration kLongestSpin = 300us;
+constexpr Duration kLongestExpectation = 1ms;
 constexpr std::size_t kCoresToSpin = 16;
 
 // By default the kernel may let a thread's timers run 50 us late.
@@ -38,7 +40,8 @@ int wait_on(int epoll, std::span<epoll_event> events, Duration timeout) {
 
 Poller::Poller(Idling idling)
     : epoll_(::epoll_create1(EPOLL_CLOEXEC), "create a poller"),
-      spins_(idling == Idling::kSpinWhenBusy && usable_cores() >= kCoresToSpin),
+      idling_(idling),
+      may_spin_(usable_cores() >= kCoresToSpin),
       usual_wait_(kLongestSpin) {}
 
 void Poller::watch(int fd, std::uint64_t token) {
@@ -50,13 +53,25 @@ void Poller::forget(int fd) {
   require(::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr), "stop watching a descriptor");
 }
 
+void Poller::expect(Instant now) { expected_by_ = now + kLongestExpectation; }
+
+Duration Poller::time_to_spin(Instant now) const {
+  const bool busy = usual_wait_ < kLongestSpin / 2;
+  if (!busy) return std::max(expected_by_, now) - now;
+  return idling_ == Idling::kSpinWhenBusy ? kLongestSpin : 0ns;
+}
+
 std::span<const Ready> Poller::wait_for(Duration timeout) {
-  if (!spins_ || timeout <= 0ns) return poll(timeout);
+  if (!may_spin_ || timeout <= 0ns) return poll(timeout);
   const Instant began = now();
-  const Duration spin = usual_wait_ < kLongestSpin / 2 ? std::min(kLongestSpin, timeout) : 0ns;
+  const Duration spin = std::min(time_to_spin(began), timeout);
   std::span<const Ready> ready;
   Duration waited{};
-  for (; ready.empty() && waited < spin; waited = now() - began) ready = poll(0ns);
+  for (; ready.empty() && waited < spin; waited = now() - began) {
+    ready = poll(0ns);
+    // The kernel often queues a thread that we have just woken behind us, on our own core.
+    if (ready.empty()) ::sched_yield();
+  }
   if (ready.empty() && waited < timeout) ready = poll(timeout - waited);
   usual_wait_ += (std::min(now() - began, 4 * kLongestSpin) - usual_wait_) / 16;
   return ready;

@@ -34,15 +34,23 @@ class Poller {
   void watch(int fd, std::uint64_t token = 0);
   void forget(int fd);
 
+  // Someone waits for what is about to be ready. A thread that is not busy stays awake for it, for
+  // a while, if the machine has cores to spare.
+  void expect(Instant now);
+  void expect_nothing() { expected_by_ = {}; }
+
   // What is ready, valid until the next wait. It may be nothing, even before the time is up.
   std::span<const Ready> wait_for(Duration timeout);
   std::span<const Ready> wait_until(Instant deadline);  // On the clock of now(), or kNever.
 
  private:
+  [[nodiscard]] Duration time_to_spin(Instant now) const;
   std::span<const Ready> poll(Duration timeout);
 
   Descriptor epoll_;
-  bool spins_;
+  Idling idling_;
+  bool may_spin_;
+  Instant expected_by_;
   Duration usual_wait_;
   std::array<epoll_event, kMaxReady> events_{};
   std::array<Ready, kMaxReady> ready_{};

@@ -38,6 +38,9 @@ struct BatchHeader {
   Duration clock{};  // The sequencer's, since its session began; read after the requests came.
 };
 
+inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
+constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader; }
+
 // Something for a client: the reply to `call`, or a notice if `call` is zero.
 struct Output {
   ConnectionId connection;

@@ -9,7 +9,6 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMaxBatchHeader = 10;
 constexpr std::size_t kMaxPack = kMaxBatch - kMaxBatchHeader;
 constexpr std::size_t kBacklog = 4;        // In packs.
 constexpr std::size_t kUsualRequest = 64;  // In bytes.

@@ -65,7 +65,10 @@ class ReplicaServer final : PeerPort::Listener {
 
   void wait_until(Instant deadline) {
     for (const net::Ready ready : poller_.wait_until(deadline)) {
-      if (ready.token == kDisk) disk_.progress().clear();
+      if (ready.token == kDisk) {
+        disk_.progress().clear();
+        poller_.expect_nothing();
+      }
       if (!ready.error) continue;
       while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
     }
@@ -80,6 +83,8 @@ class ReplicaServer final : PeerPort::Listener {
   }
 
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
+    const auto* stamp = std::get_if<nopaxos::Stamp>(&message);
+    if (stamp && !nopaxos::is_tick(stamp->batch)) poller_.expect(now);  // Its sync.
     replica_.receive(from, message, now);
   }
 

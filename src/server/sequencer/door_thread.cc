@@ -62,7 +62,13 @@ void DoorThread::wait() {
   bell_.stop_listening();
 }
 
+bool DoorThread::to_core(const nopaxos::Request& request) {
+  poller_.expect(now_);
+  return requests_.put(request);
+}
+
 void DoorThread::to_client(const net::Datagram& datagram) {
+  poller_.expect_nothing();
   way_out_.pass(station_, kClientStation, datagram, now_,
                 [&](const net::Datagram& passed) { outbox_.add(passed.peer, passed.bytes); });
 }

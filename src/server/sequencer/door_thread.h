@@ -30,7 +30,7 @@ class DoorThread final : Door::Outlet {
 
   void run(const std::stop_token& stop);
   void wait();
-  bool to_core(const nopaxos::Request& request) override { return requests_.put(request); }
+  bool to_core(const nopaxos::Request& request) override;
   void to_client(const net::Datagram& datagram) override;
 
   const net::Station station_;

@@ -45,7 +45,8 @@ class SequencerServer final : PeerPort::Listener {
       next = sequencer_.advance(now);
       port_.flush();
       heap_.keep_ahead(now);
-      note_session(now);
+      if (busy) poller_.expect(now);
+      note_status(now);
       doors_.post();
     }
   }
@@ -80,11 +81,12 @@ class SequencerServer final : PeerPort::Listener {
     return now - *idle_since_ > setup_.config.protocol.failure_timeout || departure_.overdue(now);
   }
 
-  void note_session(Instant now) {
+  void note_status(Instant now) {
     const nopaxos::SequencerStatus status = sequencer_.status();
     if (std::exchange(session_, status.session) != status.session) {
       doors_.announce_session_change(status);
     }
+    if (status.requests_in_flight == 0) poller_.expect_nothing();
     log_.observe(now, [&] { return describe(status); });
   }
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::uint64_t kMostStretch = 1024;  // In items.
 constexpr std::size_t kLeastCharge = 100;     // In bytes: no datagram is free.
-constexpr std::uint64_t kLateByDistance = 4;  // Answers in a row.
 
 void add(std::vector<Asks::Request>& requests, unsigned attempt, std::uint64_t item) {
   auto request = std::ranges::find(requests, attempt, &Asks::Request::attempt);
@@ -65,10 +64,10 @@ void Asks::keep_up_with(std::uint64_t newest) {
 bool Asks::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const auto ask = open_.find(item);
   if (ask == open_.end()) return false;
-  // An answer that took several asks shows either loss or distance. Only distance shows every time.
-  // The cap keeps an outage from passing for it.
-  late_in_a_row_ = ask->second.attempts == 1 ? 0 : late_in_a_row_ + 1;
-  if (late_in_a_row_ == 0 || late_in_a_row_ >= kLateByDistance) {
+  // An answer that took several asks shows loss or distance; distance, if none has taken only one
+  // for a while. The cap keeps an outage from passing for it.
+  if (ask->second.attempts == 1) prompt_answer_at_ = now;
+  if (ask->second.attempts == 1 || prompt_answer_at_ + max_retry_ <= ask->second.first_at) {
     round_trip_ += (std::min(now - ask->second.first_at, 2 * wait_after(0s)) - round_trip_) / 8;
   }
   return close(item, bytes);

@@ -58,7 +58,7 @@ class Asks {
   Instant paid_until_;
   std::uint64_t newest_ = 0;
   Duration round_trip_{};
-  std::uint64_t late_in_a_row_ = 0;
+  Instant prompt_answer_at_ = Instant::min();
   absl::btree_map<std::uint64_t, Ask> open_;
 };
 

@@ -47,6 +47,18 @@ TEST_F(AsksTest, LossIsNotTakenForDistance) {
   EXPECT_EQ(asks_for(100, settings.min_retry + 20us), 2);
 }
 
+TEST_F(AsksTest, NorAreTheStragglersOfABurst) {
+  constexpr std::uint64_t kBurst = 32;
+  std::uint64_t answered = 0;
+  while (answered < kBurst) {
+    const auto have = [&](std::uint64_t item) { return item <= answered; };
+    const bool asked = !asks.due(1, kBurst, have, agenda).empty();
+    agenda.set_time(agenda.now() + 100us);
+    for (int i = 0; asked && i < 4; ++i) asks.arrived(++answered, 0, agenda.now());
+  }
+  EXPECT_EQ(asks_for(kBurst + 1, settings.min_retry + 20us), 2);
+}
+
 TEST_F(AsksTest, ADistantPeerIsSoonAskedOnlyOnce) {
   EXPECT_GT(asks_for(1, 10ms), 1);
   for (std::uint64_t item = 2; item < 30; ++item) asks_for(item, 10ms);

@@ -45,7 +45,7 @@ struct Heartbeat {
   bool dozing = false;  // It has had no request for long, and is about to slow down, or has.
 };
 
-// Replica to a dozing sequencer: something is going on, so the group needs its usual pace.
+// To a dozing sequencer or standby: something is going on, so the group needs its usual pace.
 struct Wake {};
 
 // A dozing leader to a standby: the next offer can wait.

@@ -116,9 +116,19 @@ bool Replica::at_ease() const {
 // The sequencer sets the pace, and any replica with a worry or with work to do may raise it.
 void Replica::doze_or_wake() {
   dozing_ = sequencer_.dozes() && at_ease();
-  if (dozing_ || !sequencer_.dozes()) return;
+  if (dozing_) return;
+  for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
+    if (std::exchange(dozing_standbys_[index], false))
+      context_.network.send(sequencer_node(index), Wake{});
+  }
+  if (!sequencer_.dozes()) return;
   if (!context_.agenda.every(context_.settings.heartbeat_interval, wake_sequencer_at_)) return;
   context_.network.send(sequencer_node(ledger_.log().session().sequencer_index), Wake{});
+}
+
+void Replica::let_doze(Node standby) {
+  dozing_standbys_[standby.index] = true;
+  context_.network.send(standby, Doze{});
 }
 
 // A replica that led its view and then resigned or restarted has no further part in it.

@@ -63,6 +63,7 @@ class Replica {
   [[nodiscard]] bool voting() const;
   [[nodiscard]] bool at_ease() const;
   void doze_or_wake();
+  void let_doze(Node standby);
   void extend_log();
   void advance_catch_up();
 
@@ -102,6 +103,7 @@ class Replica {
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;
   bool dozing_ = false;
+  Sequencers dozing_standbys_{};
   Instant wake_sequencer_at_;
 
   // Its part in the promised view. Exactly one is set.

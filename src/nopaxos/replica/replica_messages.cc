@@ -46,7 +46,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
       },
       [&](const SessionRequest& request) {
         sequencer_.offered(from.index, request);
-        if (leader_ && dozing_) context_.network.send(from, Doze{});
+        if (leader_ && dozing_) let_doze(from);
         announce_session(from.index, request.replaces);
       },
       [&](const SessionEnding& ending) {

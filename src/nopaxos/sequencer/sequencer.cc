@@ -52,6 +52,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
       [&](const Ping& ping) { network_.send(from, ping); },
       [&](Wake) {
         if (stamper_) stamper_->wake();
+        if (!stamper_) apply_at_ = {};
       },
       [&](Doze) { postpone_application(); },
       [&](const SessionSaved& saved) { learn(saved.session, now); },

@@ -16,8 +16,8 @@ using leases::Write;
 // While the service is congested, a client has this many requests out, and a share of its backlog.
 // So the service's queue is short whatever is offered, and a client with many leases is not
 // starved.
-constexpr std::size_t kCongestedWindow = 8;
-constexpr std::size_t kRoundsForBacklog = 8;
+constexpr std::size_t kCongestedWindow = 16;
+constexpr std::size_t kRoundsForBacklog = 4;
 constexpr std::size_t kMaxRiders = 256;
 
 bool failed_as(const leases::Result& result, Failed::Reason reason) {

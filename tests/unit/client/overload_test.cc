@@ -99,7 +99,7 @@ class Congested : public ::testing::Test {
   void SetUp() override {
     for (int i = 0; i < 40; ++i) ada.write(leases::Release{});  // For the urgent half.
     ada.mute = true;
-    for (int i = 0; i < 20; ++i) ada.get("x");
+    for (int i = 0; i < 40; ++i) ada.get("x");
     world.run_for(100ms);
   }
 

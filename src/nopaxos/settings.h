@@ -31,7 +31,7 @@ struct Settings {
   std::size_t max_queued_bytes = 16 << 20;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
-  std::uint32_t deputies_above = 60'000;  // Calls a second. Then standbys share the clients.
+  std::uint32_t deputies_above = 20'000;  // Calls a second. Then standbys share the clients.
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPeriod = 100ms;  // Over which calls are counted.
 // Moving a client costs several datagrams, so it is done at a pace, and not undone at every lull.
-constexpr unsigned kSentAwayPerHeartbeat = 64;
+constexpr unsigned kSentAwayPerHeartbeat = 256;
 constexpr Duration kBusyFor = 30s;
 constexpr Duration kForgetAfter = 1s;
 

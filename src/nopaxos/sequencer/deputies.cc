@@ -1,18 +1,15 @@
 #include "nopaxos/sequencer/deputies.h"
 
-#include <algorithm>
-
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 namespace {
 
 constexpr Duration kPeriod = 100ms;  // Over which calls are counted.
-constexpr Duration kBusyFor = 30s;   // Moving clients costs datagrams, so a lull must not undo it.
-// After a hiccup every client asks everywhere. Were they served here, they would all stay.
-constexpr std::uint8_t kMostTimesSentAway = 4;
+// Moving a client costs several datagrams, so it is done at a pace, and not undone at every lull.
+constexpr unsigned kSentAwayPerHeartbeat = 256;
+constexpr Duration kBusyFor = 30s;
 constexpr Duration kForgetAfter = 1s;
-constexpr std::size_t kCounts = 1 << 17;
 
 }  // namespace
 
@@ -38,11 +35,9 @@ void Deputies::heard_from(std::uint8_t deputy, Instant now) {
 }
 
 bool Deputies::send_away(ConnectionId connection) {
-  if (!shares_.any_deputy() || shares_.belongs_at(shares_.stamping, connection)) return false;
-  times_sent_away_.resize(kCounts);
-  std::uint8_t& times = times_sent_away_[connection.value % kCounts];
-  if (times == kMostTimesSentAway) return false;
-  ++times;
+  if (may_send_away_ == 0 || shares_.belongs_at(shares_.stamping, connection)) return false;
+  if (!sent_away_.insert(connection.value).second) return false;
+  --may_send_away_;
   return true;
 }
 
@@ -57,7 +52,8 @@ void Deputies::advance(Agenda& agenda, Duration linger) {
   }
   if (!last_busy_ || !agenda.every(settings_.heartbeat_interval, appoint_at_)) return;
   appoint(now, linger / 2);
-  if (agenda.every(kForgetAfter, forget_at_)) std::ranges::fill(times_sent_away_, 0);
+  may_send_away_ = kSentAwayPerHeartbeat;
+  if (agenda.every(kForgetAfter, forget_at_)) sent_away_.clear();
 }
 
 void Deputies::appoint(Instant now, Duration linger) {

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
-#include <vector>
 
 #include "nopaxos/agenda.h"
 #include "nopaxos/network.h"
@@ -19,8 +20,8 @@ class Deputies final : public Courier {
   void inherit(const Shares& shares, Instant now);
   void heard_from(std::uint8_t deputy, Instant now);
   void count_call() { ++calls_; }
-  // Whether to refuse this call, so that its client asks all sequencers and finds its deputy. One that
-  // keeps coming back is served, since it may be unable to reach its deputy.
+  // Whether to refuse this call, so that its client asks all sequencers and finds its deputy. It is
+  // seldom the same client twice, so one that cannot reach its deputy is still served.
   [[nodiscard]] bool send_away(ConnectionId connection);
   void advance(Agenda& agenda, Duration linger);
 
@@ -45,8 +46,9 @@ class Deputies final : public Courier {
   std::array<Instant, kMaxSequencers> heard_at_{};
   Shares shares_;
 
-  std::vector<std::uint8_t> times_sent_away_;  // Lately. Connections may share a count.
+  absl::flat_hash_set<std::uint64_t> sent_away_;  // Connections, lately. The pace bounds them.
   Instant forget_at_;
+  unsigned may_send_away_ = 0;
 
   std::array<Bytes, kMaxSequencers> outputs_;  // Of one slot, for each sequencer.
 };

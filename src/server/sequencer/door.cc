@@ -58,20 +58,14 @@ void Door::on_call(const nopaxos::Request& request, Instant now) {
     case RecentCalls::Verdict::kHoldBack:
       ++counts_.retries_held_back;
       return;
-    case RecentCalls::Verdict::kReassure:
-      ++counts_.retries_held_back;
-      return repeat(key.connection, proof_);
     case RecentCalls::Verdict::kAnswered:
       ++counts_.retries_answered;
-      return repeat(key.connection, recent_.reply(key));
+      const ByteView reply = recent_.reply(key);
+      Parcel& parcel = parcel_with_room(key.connection, reply.size());
+      parcel.messages.append(reply);
+      parcel.proof = 0;
+      return;
   }
-}
-
-// `messages` begin with a proof of their own.
-void Door::repeat(nopaxos::ConnectionId connection, ByteView messages) {
-  Parcel& parcel = parcel_with_room(connection, messages.size());
-  parcel.messages.append(messages);
-  parcel.proof = 0;
 }
 
 void Door::from_core(const ToDoor& letter, Instant now) {
@@ -136,7 +130,9 @@ void Door::send(Parcel& parcel) {
 
 void Door::announce_to_some() {
   for (std::size_t i = 0; i < kAnnouncementsPerFlush && !uninformed_.empty(); ++i) {
-    repeat(uninformed_.back(), announcement_);
+    Parcel& parcel = parcel_with_room(uninformed_.back(), announcement_.size());
+    parcel.messages.append(announcement_);
+    parcel.proof = 0;
     uninformed_.pop_back();
   }
 }

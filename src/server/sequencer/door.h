@@ -73,7 +73,6 @@ class Door {
   void on_call(const nopaxos::Request& request, Instant now);
   void on_output(const nopaxos::Output& output, Instant now);
   void announce_to_some();
-  void repeat(nopaxos::ConnectionId connection, ByteView messages);
   void refuse(const Refused& refused);
   ByteView encode(const nopaxos::ToClient& message);
   Parcel& parcel_with_room(nopaxos::ConnectionId connection, std::size_t room);

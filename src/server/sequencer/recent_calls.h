@@ -25,7 +25,6 @@ class RecentCalls {
   enum class Verdict : std::uint8_t {
     kPassOn,    // It is in flight from now on.
     kHoldBack,  // Another copy is in flight, or its answer is.
-    kReassure,  // Hold it back, and tell the client to stay.
     kAnswered,  // See reply().
   };
 
@@ -40,9 +39,11 @@ class RecentCalls {
   void answered(Key key, ByteView certified, ByteView answer, Instant now);
   void refused(Key key);
   void caught_up(Instant when) { caught_up_at_ = when; }
+  // What was in flight may never be answered. A deputy holds nothing back, since what it passes on
+  // can be lost without its knowing.
   void session_changed(bool ours) {
-    ++era_;  // What was in flight may never be answered.
-    forwarding_ = !ours;
+    ++era_;
+    holds_back_ = ours;
   }
 
   // Of the calls that it still remembered when they were answered.
@@ -53,26 +54,20 @@ class RecentCalls {
 
   static constexpr Duration kLongestCrossing = 20ms;  // As long as the door's queue can be.
 
-  static constexpr Duration kLongestReassurance = 150ms;  // Enough for a hiccup or a failover.
-
   struct Call {
     Key key;
     std::uint64_t era = 0;
     Instant first_passed_at;
-    Instant passed_at;
     Instant held_until;
     Instant answered_at;
     Bytes reply;  // Empty while it is in flight.
   };
 
   static std::size_t place_of(Key key);
-  [[nodiscard]] bool may_still_come(const Call& call, Instant now) const;
 
   std::vector<Call> calls_{kPlaces};
   std::uint64_t era_ = 0;
-  bool forwarding_ = false;
-  Instant newest_answered_;  // When that call was passed on.
-  Instant last_answer_at_;
+  bool holds_back_ = true;
   Duration usual_wait_{};
   Instant caught_up_at_;  // What the door reads now arrived after this.
   Latencies latencies_;

@@ -146,6 +146,13 @@ TEST_F(AtTheDoor, NoRetryIsHeldBackAcrossASessionChange) {
   EXPECT_THAT(passed, ElementsAre(1, 1));
 }
 
+TEST_F(AtTheDoor, ADeputyHoldsNoRetryBack) {
+  door.from_core(SessionChanged{.ours = false}, now);
+  call(1);
+  call(1);
+  EXPECT_THAT(passed, ElementsAre(1, 1));
+}
+
 TEST_F(AtTheDoor, ALostAnswerIsRepeatedFromMemoryWithItsOwnProof) {
   send(encoded_call(1) + encoded_call(2) + encoded_call(3));
   prove(10);

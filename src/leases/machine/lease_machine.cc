@@ -65,6 +65,7 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
     out.emit({connection, nopaxos::CallId{}, wire::encode<Notice>(YourTurn{place})});
   }
   state.lines.wakeups().clear();
+  if (writer_) writer_->set_aside();
 }
 
 void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,

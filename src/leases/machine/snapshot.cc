@@ -13,7 +13,7 @@ namespace {
 // More than a client with every result in flight, each as long as can be.
 constexpr std::size_t kMaxRecord = 2 * kMaxInFlight * nopaxos::kMaxOutputBody;
 
-constexpr std::size_t kHistoryPerPiece = 16 << 10;
+constexpr std::size_t kPiece = 16 << 10;
 constexpr std::size_t kClaimsAtOnce = 16;
 
 // No real count or time comes near this, and below it none can overflow.
@@ -53,7 +53,18 @@ SnapshotWriter::~SnapshotWriter() {
   state_.principals.rows().end_snapshot();
 }
 
+void SnapshotWriter::set_aside() {
+  if (saved_.size() < kPiece) return;
+  waiting_.push_back(saved_);
+  saved_.clear();
+}
+
 bool SnapshotWriter::write(Bytes& out) {
+  if (!waiting_.empty()) {
+    out.append(waiting_.front());
+    waiting_.pop_front();
+    return false;
+  }
   const auto hand_over = [&] {
     out.append(saved_);
     saved_.clear();
@@ -67,7 +78,7 @@ bool SnapshotWriter::write(Bytes& out) {
 }
 
 bool SnapshotWriter::continue_history() {
-  while (history_saved_ < history_.newest() && saved_.size() < kHistoryPerPiece) {
+  while (history_saved_ < history_.newest() && saved_.size() < kPiece) {
     save(saved_, history_, ++history_saved_);
   }
   return history_saved_ == history_.newest();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -20,6 +21,8 @@ class SnapshotWriter {
   SnapshotWriter& operator=(const SnapshotWriter&) = delete;
   ~SnapshotWriter();
 
+  // Must follow each batch, so that what its changes have saved is kept in small pieces.
+  void set_aside();
   // Appends the next piece. Returns true after the last.
   bool write(Bytes& out);
 
@@ -29,7 +32,9 @@ class SnapshotWriter {
   State& state_;
   const History history_;
   Revision history_saved_;
-  Bytes saved_;  // Since the last piece. It holds each row at most once.
+  // What is yet to be handed over. Changes can outrun the disk, but save each row at most once.
+  std::deque<Bytes> waiting_;
+  Bytes saved_;  // After those.
 };
 
 // Fills an empty state.

@@ -86,6 +86,26 @@ TEST(Snapshots, HoldTheStateAsItWasWhenTheyBeganAndRestoredMachinesBehaveAlike) 
 
 using Snapshot = Story;
 
+TEST_F(Snapshot, ComesInSmallPiecesEvenIfEveryLeaseChangesWhileTheDiskIsBusy) {
+  std::vector<Handle> leases;
+  for (int i = 0; i < 2000; ++i) {
+    leases.push_back(ada.hold(std::to_string(i), {1min, kExclusive, Bytes(kMaxValue, 'v')}));
+  }
+  const std::uint64_t at_the_start = service.machine.fingerprint();
+  service.machine.begin_snapshot();
+  for (const Handle lease : leases) ada.release(lease);
+
+  Bytes snapshot;
+  for (bool done = false; !done;) {
+    const std::size_t before = snapshot.size();
+    done = service.machine.continue_snapshot(snapshot);
+    EXPECT_LT(snapshot.size() - before, 64U << 10);
+  }
+  LeaseMachine copy;
+  ASSERT_TRUE(restore_into(copy, snapshot, 4096));
+  EXPECT_EQ(copy.fingerprint(), at_the_start);
+}
+
 TEST_F(Snapshot, KeepsStoredResultsAndTheOrderOfALine) {
   const Write acquire{ada.id, {1}, {}, Acquire{"printer", {1}, {1s}}};
   const Token token = as<Granted>(ada.send(acquire)).token;

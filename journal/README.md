@@ -21,6 +21,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [journal-writes](journal-writes.md): the ways of syncing a write, compared.
 - [background-writes](background-writes.md): keeping new segments and snapshots out of the journal's way.
 - [lease-tables](lease-tables.md): storing 1.4 million leases without a pause.
+- [replica-cost](replica-cost.md): what an operation costs a replica, and what limits one group.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
 - [separate-machines](separate-machines.md): eleven machines, what limits one group, and a collapse that is still open.
 

@@ -62,3 +62,4 @@ and p99 of 2.4, 2.8 and 3.0 ms.
 A replica sometimes sleeps 4 to 8 ms inside a turn, probably in the file system as it submits a write.
 Now and then a run has a few hundred milliseconds in which p99 is 10 to 70 ms, with no slow turn on any
 replica; we have not found the cause. The leader runs at about 90% of a core at the peak.
+[replica-cost.md](replica-cost.md) takes up the sleeps and the load.

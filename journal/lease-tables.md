@@ -43,4 +43,5 @@ sitting. **Huge pages** (glibc's tunable, on A) gave no clear gain and stalls of
 time. Batches took about 40% longer meanwhile. `fork()` was not tried: it pauses to copy the page
 tables, and the simulator could not run it.
 
+The indexes and the prefetching have since been reworked: see [replica-cost.md](replica-cost.md).
 **Freeing and rebuilding** the tables are in [restart-speed.md](restart-speed.md).

@@ -32,7 +32,7 @@ machine is not in M, since installing v makes it lost, and the new one is not ye
 
 So the sequencers and clients need no new rule, and addresses play no part in safety.
 
-**What I first got wrong**, on paper. I verified the newcomer as it installed v, like any other on the
+**A wrong first design**, on paper. It verified the newcomer as it installed v, like any other on the
 roster. But if only the leader and the newcomer install v, the old machine and two others can form a
 view that knows nothing of it, and then both machines are verified. Hence *upheld*.
 

@@ -2,9 +2,12 @@
 // servers follow; it is for the operator to copy it to other machines. No key crosses the network.
 #include <absl/strings/str_join.h>
 
+#include <thread>
+
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
+#include "seal/key_watch.h"
 #include "server/admin/operator.h"
 
 namespace tidelock::cli {
@@ -58,6 +61,8 @@ class Rollout {
 };
 
 Exit conclude(const Options& options, const seal::Keyring& keyring, std::string_view text) {
+  // A sequencer's report speaks for its core. Each of its doors looks at the file in its own time.
+  std::this_thread::sleep_for(seal::KeyringWatch::kInterval);
   return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
 }
 

@@ -11,6 +11,22 @@ Names are independent, so they are checked in parallel. Lease time may pause, so
 that a lease is alive, never that it has ended: a lease that expires late is no violation, and shows
 only as expiry lag. Belief is what the library reported, not what the checker thinks it should be.
 
+**Half an hour.** With every record in memory, the soak needed 50 GB. We reasoned about checking as the
+run goes and forgetting old leases, but each rule would then need its own argument for what may be
+forgotten, and the checker would compete with the servers for cores. Instead the records are sorted onto
+shelves in a file, by name, and the same rules read a few shelves at a time. Both runs below were on a
+busy machine:
+
+| | records | file | memory | check |
+|---|---|---|---|---|
+| 8 minutes of `soak.toml` on shared sockets, which ran late | 43 million | 2.4 GB | parent 52 to 60 MB, each worker 150 to 158 | 57 s, 2.6 GB |
+| one 30 s recording, repeated 242 times; the file in memory | 459 million | 22.5 GB | | 91 s, 1.7 GB |
+
+The first run's check was that large because it counted latencies by the microsecond, and they spread over
+two minutes. They are now rounded to five digits. The second reported 3,000 violations for each repetition,
+in the examples shown rightly: it granted the 1,000 preloaded leases anew each time. One rule, for a client
+refused by its own lease, searched all of a name's leases, and now searches only that client's.
+
 **Evidence that it can fail.** Unit tests doctor a history for each kind of violation. Two of the
 deliberate bugs were also run through `tests/processes/every-fault.toml`, once each:
 

@@ -68,4 +68,5 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [audit](audit.md): real processes under faults, judged by an independent checker.
 - [fuzzing](fuzzing.md): the fuzzers and their inputs.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
+- [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.

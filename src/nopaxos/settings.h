@@ -28,7 +28,7 @@ struct Settings {
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 1024;
   // Of the urgent requests that wait, and of the others. As much again is reserved for newcomers.
-  std::size_t max_queued_bytes = 16 << 20;
+  std::size_t max_queued_bytes = 32 << 20;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
   std::uint32_t deputies_above = 20'000;  // Calls a second. Then standbys share the clients.

@@ -3,13 +3,12 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kLongBacklogShare = 64;  // Of the bound: by default, some 10 ms of work.
+constexpr std::size_t kLongBacklogShare = 128;  // Of the bound: by default, some 10 ms of work.
 constexpr unsigned kMostPassedOver = 7;  // So what stepped aside gets an eighth of the stamps.
 
 }  // namespace
 
-Admission::Admission(std::size_t max_queued_bytes)
-    : max_bytes_(max_queued_bytes), ahead_(max_bytes_), aside_(max_bytes_) {}
+Admission::Admission(std::size_t max_queued_bytes) : max_bytes_(max_queued_bytes) {}
 
 bool Admission::admit(const Request& request, UrgencyTest is_urgent, bool held_up) {
   const bool overloaded = !aside_.empty() || ahead_.bytes() > max_bytes_ / kLongBacklogShare;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstddef>
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "nopaxos/batch.h"
@@ -16,9 +19,7 @@ class RequestQueue {
     std::size_t count = 0;
   };
 
-  explicit RequestQueue(std::size_t usual_bound);  // In bytes. It only sizes the cache of copies.
-
-  // Behind a backlog, or while stamping is `held_up`, it usually drops a copy of a request that is
+  // Behind a backlog, or while stamping is `held_up`, it drops a copy of a request that is
   // still waiting. Otherwise the retries of those who wait would lengthen the wait, and the queue
   // might never drain.
   void push(const Request& request, bool held_up);
@@ -33,18 +34,14 @@ class RequestQueue {
   [[nodiscard]] std::size_t count() const { return count_; }
 
  private:
-  struct Seen {
-    ConnectionId connection;
-    CallId call;
-    std::uint64_t pack = 0;  // Counted from 1.
+  using Key = std::pair<std::uint64_t, std::uint64_t>;  // A connection, and a call or zero.
+  struct Waiting {
+    Pack pack;
+    std::vector<Key> keys;  // To be forgotten when it leaves.
   };
 
-  [[nodiscard]] Seen& seen(ConnectionId connection, CallId call);
-
-  int seen_bits_;
-  std::deque<Pack> packs_;
-  std::uint64_t packs_popped_ = 0;
-  std::vector<Seen> seen_;  // A cache, in which a request may displace another. Made on first use.
+  std::deque<Waiting> packs_;
+  absl::flat_hash_set<Key> remembered_;
   std::size_t bytes_ = 0;
   std::size_t count_ = 0;
   Bytes encoded_;

@@ -11,6 +11,11 @@ class Admitting : public testing::Test {
     const auto is_urgent = [](ByteView it) { return it == "renew"; };
     return admission_.admit({{from}, ++last_call_, body}, is_urgent, false);
   }
+  void submit_again(CallId call) {
+    ASSERT_TRUE(admission_.admit(
+        {{{1}}, call, "renew"}, [](ByteView) { return true; }, true));
+  }
+  [[nodiscard]] std::size_t waiting() const { return admission_.count(); }
   void fill_with(ByteView body) {
     while (submit(body)) {
     }
@@ -38,6 +43,17 @@ TEST_F(Admitting, AFloodOfUrgentRequestsLeavesRoomForEveryOtherClient) {
   EXPECT_TRUE(submit("renew", {6}));
   EXPECT_TRUE(submit("get", {7}));
   EXPECT_LE(stamps_until("get"), 8);
+}
+
+TEST_F(Admitting, NoCopyJoinsARequestThatStillWaits) {
+  for (int round = 0; round < 3; ++round) {
+    for (CallId call{1}; call.value <= 2000; ++call) submit_again(call);
+  }
+  EXPECT_EQ(waiting(), 2000);
+
+  stamps_until("nothing");
+  submit_again({1});
+  EXPECT_EQ(waiting(), 1);
 }
 
 }  // namespace

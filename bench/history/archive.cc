@@ -61,8 +61,8 @@ std::filesystem::path scratch_folder() {
 }
 
 Archivist::Archivist(double expected_operations)
-    : name_shelves_(
-          std::max<std::uint32_t>(expected_operations / kOperationsOnAShelf, kLeastNameShelves)),
+    : name_shelves_(std::max(static_cast<std::uint32_t>(expected_operations / kOperationsOnAShelf),
+                             kLeastNameShelves)),
       shelves_(std::make_shared<Shelves>(nameless_file(expected_operations * kBytesPerOperation))) {
 }
 

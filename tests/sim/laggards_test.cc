@@ -105,6 +105,16 @@ TEST(Laggard, DoesNotAskTheSequencerForWhatItCannotHaveKept) {
   EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
 }
 
+TEST(Laggard, DoesNotDozeWithTheGroup) {
+  Cluster cluster({.settings = {.doze_after = 10ms, .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  ClientHost& ada = cluster.add_client();
+  for (int i = 0; i < 1000; ++i) cluster.await(ada.read(leases::Get{"printer"}));
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 1s);
+}
+
 TEST(Laggard, SoonPassesOverDonorsThatDoNotAnswer) {
   Cluster cluster({.settings = {.snapshot_after_bytes = 4096, .log_tail_bytes = 0}});
   ReplicaHost& laggard = cluster.follower(3);

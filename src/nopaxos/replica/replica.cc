@@ -107,8 +107,9 @@ void Replica::set_time(Instant now) {
 }
 
 bool Replica::at_ease() const {
+  if (follower_ && follower_->leader_end() > ledger_.log().end()) return false;
   return voting() && executor_.in_step() && !sequencer_.failing() && !sequencer_.doubts_clock() &&
-         !(follower_ && follower_->watch().overdue()) &&
+         !(follower_ && follower_->watch().worried()) &&
          context_.timeout() == context_.settings.failure_timeout;
 }
 

@@ -23,6 +23,9 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [lease-tables](lease-tables.md): storing 1.4 million leases without a pause.
 - [replica-cost](replica-cost.md): what an operation costs a replica, and what limits one group.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
+- [one-client](one-client.md): where a lone request's millisecond goes.
+- [hot-locks](hot-locks.md): ten thousand waiters, and what their polls cost.
+- [dozing](dozing.md): slowing an idle group down without slowing failover under load.
 - [separate-machines](separate-machines.md): eleven machines, what limits one group, and a collapse that is still open.
 
 ## Rival designs, built and measured

@@ -15,4 +15,22 @@ That is about 2,700 no-ops a second, with no view change and no violation, so th
 But the latency is that of an overload, and a longer run might not complete. The leader spends 5 ms on
 its six asks before each no-op, every later slot waits behind it, and clients send each call twice.
 The load generator ran 240 to 650 ms late at p99, so we cannot say how much of the delay is the
-service's. Giving up sooner, or a sequencer that says "I do not have it", was not tried.
+service's.
+
+## Stamping again
+
+`no-op-storm.toml` makes this a standard workload: no copy of 23% of the stamps reaches any replica. The
+sequencer still has those requests, and the leader's empty results tell it of the no-op, so it stamps
+them again at once. That needs no new message. And since a no-op now costs its clients only one more
+trip, the leader gives up after three asks, about 1 ms. Runs of 3 s at the peak, on 32 quiet cores:
+
+| | no-ops a second | p50 ms | p99 ms | longest stall ms | datagrams an operation |
+|---|---|---|---|---|---|
+| before | 2,396 | 33 | 469 | 2.5 | 1.75 |
+| stamping again, three asks (`4f8985c`) | 2,788 | 4.0 | 20 | 5.0 | 1.11 |
+| and the leader votes twice | 2,830, 2,876, 2,779 | 3.6, 4.1, 3.8 | 11, 18, 12 | 1.4, 1.3, 1.6 | 1.07 to 1.15 |
+| with all of [gap-repair.md](gap-repair.md) (`48ebf26`) | 2,679, 2,601 | 2.7, 3.0 | 8.5, 10 | 1.3, 2.5 | 1.07, 1.08 |
+
+Every operation completed in all of them. A batch is stamped eight times at most, or one that can never
+arrive (too large for some link, say) would go round for ever, ahead of all others. A leader that is far
+from the sequencer gives up too soon at first, and learns the distance from the answers that come late.

@@ -49,4 +49,4 @@ virtual machine a Python loop that only sleeps costs 89 us for each wake-up, and
 | defaults, later: half as many controller probes, the journal through io_uring | 21% |
 | `heartbeat_interval = "50ms"`, `tick_interval = "100ms"`, `failure_timeout = "400ms"` | 6% |
 
-To have both that and quick failover, the protocol would have to slow down when it is idle.
+To have both that and quick failover, the protocol has since learnt to [doze](dozing.md).

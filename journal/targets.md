@@ -26,15 +26,15 @@ One run each unless several are listed, at commits from `11e1225` to `af3b6f7`. 
 | workload | target | result | |
 |---|---|---|---|
 | `peak` | p50 within 1.5, p99 within 2 times the floor's | 1.0 and 2.3 ms over 8 s; 1.0 and 1.8 ms over 15 s. The floor's, in other sittings, were 0.9 and 1.3 to 2.8 | met |
-| `gap-storm`, `gap-hurricane` | 2,500 gaps a second, all complete, no stall over 20 ms | 1,000 and 2,320 a second; all complete; stalls under 2 ms; p99 41 and 142 ms | missed |
-| 2,500 no-ops a second | the same | all complete, but p99 1.3 to 1.6 s; see [alternatives.md](alternatives.md) | only as an overload |
+| `server-gaps` | 2,500 gaps a second, all complete, no stall over 20 ms | 2,630 to 2,680 a second; all complete; stalls under 10 ms; p99 3.3 to 20 ms, in four runs of 3 s at `48ebf26`. With 20% loss for clients too (`gap-hurricane`): 2,200 a second, p99 767 ms, 2 incomplete ([gap-repair.md](gap-repair.md)) | met between servers |
+| `no-op-storm` | the same, with no-ops | 2,600 and 2,680 a second; all complete; stalls under 3 ms; p99 8.5 and 10 ms, at `48ebf26` | met |
 | `peak` at twice the rate | p99 under 50 ms | p99 3.1 s, with the generator 1.8 s late; before the overload work | missed |
 | `shared-sockets` | 2,000,000 a second | a replica's thread is full at about 300,000 ([overload.md](overload.md)) | missed |
 | `many-clients` | 300,000 clients at the peak | **collapsed**: 95% completed, p50 4.6 s, 4 live leases lost; the generator was 3 s late | missed |
-| `one-client` | p50 within 1.25 times the floor's | 0.88 against 0.54 ms | missed |
-| `hot-locks` | hand-over p99 within 5 times the floor's p99 | 17 ms; in `peak-loss` it is 4.5 to 7 | missed |
+| `one-client` | p50 within 1.25 times the floor's | 1.01 and 1.11 times at 100 a second, and 1.25 and 1.28 times at 2,000, with the floor at the same rate ([one-client.md](one-client.md)) | met at 100, just missed at 2,000 |
+| `hot-locks` | hand-over p99 within 5 times the floor's p99 | 3.4 and 3.7 ms; a release costs the same with 1,000 or 30,000 waiters ([hot-locks.md](hot-locks.md)) | met |
 | footprint | 1 GiB of memory, 2 GiB of disk, flat for 30 minutes | 729 and 496 MiB over 90 s | 30 minutes not run |
-| idle | under 10% of a core | 21% | missed |
+| idle | under 10% of a core | 6.4% at `48ebf26` | met |
 | `junk` | 100,000 junk packets a second lose no lease | none lost at the full peak in two contended runs; p99 43 and 48 ms | met |
 | sealing | under 10% of server CPU | 7.9% at the peak, of a total that includes spinning | met |
 | `crashes` | stall 50 ms | 17, 12, 16, and 12 contended | met |

@@ -89,11 +89,12 @@ quarter of its bound, and could force one trial with the worst settings. These h
 | 98% | A sequencer with a bad clock was replaced, and at once came back. | An order to take over a session that did not exist yet had waited for it. | Such an order lapses in a second. |
 | 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
 | 94% | There, an election was followed at once by a renewal. | The candidate doubted the sequencer's clock, but only a leader acted on that. | The candidate opens the session. |
-| 49% | A leader with a slow disk stayed for 4.9 s. | A dozing follower timed that disk five times too slowly. | It wakes when the leader's disk falls behind its own. |
 | 34% | A laggard repaired at a fraction of its pace. | Within 4,096 slots it counted as voting, and dozed with the group. | It dozes only when it is level. |
 
 The very slow disk is still the nearest: its 10 s are 14 writes, and the worst of 20,000 forced trials
-took 11, with a change of session in the middle.
+took 11, with a change of session in the middle. One leader with a slow disk stayed for 4.9 s, while its
+two followers suspected it only on and off. Dozing was blamed, wrongly it seems: a change on that account
+made no difference in a story, and went again.
 
 ## By the audit
 

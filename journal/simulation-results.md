@@ -13,6 +13,7 @@ simulated seconds, so a million take an hour on twelve idle cores:
 | 5ba4907 | 1,000,000, from 7,000,000,001: 45 simulated days, in 3 minutes on 320 cores | 20 failed; see [bugs-found](bugs-found.md#in-a-million-seeds). |
 | 60137ec | 60,000, from 8,000,000,001 | 1 failed: in 8000013814 a laggard needs more than 10 s. |
 | 4910eb8, 9f6cb87, 970a499, e3dfa80, 9c95481, and twice ece9d84 | 50,000 each, from 9,000,000,001 | None failed. These draw the shipped ratio of timeout to heartbeat, and watch from made-up revisions. The build also printed long waits: none used more than 65% of its bound. |
+| just after the last laggard's fix | 12,000, from 9,100,000,001 | None failed. |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

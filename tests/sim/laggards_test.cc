@@ -110,7 +110,8 @@ TEST(Laggard, DoesNotDozeWithTheGroup) {
   ReplicaHost& laggard = cluster.follower(3);
   laggard.crash();
   ClientHost& ada = cluster.add_client();
-  for (int i = 0; i < 1000; ++i) cluster.await(ada.read(leases::Get{"printer"}));
+  for (int i = 0; i < 2000; ++i) cluster.await(ada.read(leases::Get{"printer"}));
+  cluster.run_for(1s);
 
   EXPECT_LT(time_to_catch_up(cluster, laggard), 1s);
 }

@@ -135,16 +135,6 @@ TEST(Progress, AnOrderToReplaceASessionThatDoesNotExistDoesNotLieInWaitForIt) {
   EXPECT_EQ(cluster.saved().prefix.session.number, present.next());
 }
 
-TEST(Progress, ADozingGroupSoonReplacesALeaderWithASlowDisk) {
-  Cluster cluster({.settings = {.doze_after = 10ms}});
-  cluster.run_for(1s);
-  ReplicaHost& leader = cluster.leader();
-  leader.slow_disk(4 * Settings().failure_timeout);
-
-  cluster.run_for(10 * Settings().failure_timeout);
-  EXPECT_NE(&cluster.leader(), &leader);
-}
-
 TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
   Cluster cluster(
       {.settings = {.max_unanswered_slots = 1, .max_queued_bytes = 2 << 10}, .sync_time = 50ms});

@@ -109,7 +109,7 @@ void Replica::set_time(Instant now) {
 bool Replica::at_ease() const {
   if (follower_ && follower_->leader_end() > ledger_.log().end()) return false;
   return voting() && executor_.in_step() && !sequencer_.failing() && !sequencer_.doubts_clock() &&
-         !(follower_ && follower_->watch().worried()) &&
+         !(follower_ && follower_->watch().overdue()) &&
          context_.timeout() == context_.settings.failure_timeout;
 }
 

@@ -22,10 +22,6 @@ bool LeaderWatch::overdue() const {
   return context_->agenda.reached(heard_at_ + context_->settings.heartbeat_interval * 3 / 2);
 }
 
-bool LeaderWatch::worried() const {
-  return context_->agenda.reached(pacer_set_at_ + context_->settings.heartbeat_interval * 3 / 2);
-}
-
 bool LeaderWatch::suspects() const {
   return resigned_ || lagging_ || (unreachable_ && overdue()) ||
          context_->agenda.reached(heard_at_ + context_->timeout());

@@ -17,8 +17,6 @@ class LeaderWatch {
 
   // Whether a heartbeat is overdue. Sending to the leader then shows if its process is gone.
   [[nodiscard]] bool overdue() const;
-  // Whether a heartbeat is overdue that shows the leader's disk level with ours.
-  [[nodiscard]] bool worried() const;
   [[nodiscard]] bool suspects() const;
   // Whether it has been seen to lead, rather than only to ask for promises.
   [[nodiscard]] bool established() const { return established_; }

@@ -51,7 +51,12 @@ Two seeds still failed at 8a44d56, 56994084719433680 and 62035843329564100. They
 
 Also open: a retry of a request that is stamped but not yet saved is stamped again, which wastes a
 slow disk's time; and under overload the queue is first come, first served, with no bound on its delay.
-The stories added for these fixes have not been run with the fixes taken out.
+
+Thirteen fixes with stories were later taken out one at a time. Three stories still passed, since newer code
+covered for them: standing back after a stall, timing only the sequencer's answers, and the reserved place in
+a full queue. Each has a story again that fails. **Five fixes in the table above have no story**, and no story
+fails without them: the promise of a snapshot, the faster fetch, the least timeout, the failed candidate and
+the full follower.
 
 ### In a million seeds
 
@@ -61,11 +66,11 @@ now. A fix changes the course of a run, so passing alone proves little.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
-| 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390). The story for the first half fails without it. |
-| 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec). It has no story. |
+| 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390).  |
+| 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec).  |
 
-The first fix narrows a window and does not close it: a former machine that returns just as its
-successor is admitted, and is not heard in time, still loses its vote.
+The first fix only narrowed a window. [Generations](generations.md#not-unseating-the-innocent) tells how
+it was closed, and of two more bugs that reading turned up there.
 
 ### The slow ones that were left
 

@@ -14,11 +14,11 @@ and the old one forms a view with the other two, which never saw it. The story
 2. The same number, kept on disk and spread with promises. That is safe, but still has to be typed.
 3. A lost replica claims a higher number for itself, and everyone keeps the highest. A late claim from
    a dead process could then unseat a healthy successor: the flaw of option 2 in `restart.md`.
-4. The number is part of the view, and is chosen like the log: from the highest last normal view. A
+4. The number (now a random name; see below) is part of the view, and is chosen like the log: from the highest last normal view. A
    failed proposal then vanishes, and no operator is involved.
 
 **Why it is safe.** Say that view v raises place p's generation and is upheld by a majority M. The old
-machine is not in M, since installing v makes it lost, and the new one is not yet verified.
+machine is not in M, since installing v stops its votes, and the new one is not yet verified.
 
 - Views below v: M has promised v, so they save nothing more. What they did save is in v's log, by the
   roster argument as before: the newcomer was heard before v's deciding round began. If the old
@@ -28,7 +28,7 @@ machine is not in M, since installing v makes it lost, and the new one is not ye
   upheld view above its best log. Every promise that it counted comes from a holder whose generation
   was current until u, so they share a replica with the majority that upheld u. But that replica's
   last normal view is u or later, and would have been the best log. So there is no such view; all
-  count the old machine's promise as lost, and make it lost if it installs them.
+  count the old machine's promise as lost, and stop its votes if it installs them.
 
 So the sequencers and clients need no new rule, and addresses play no part in safety.
 
@@ -36,19 +36,56 @@ So the sequencers and clients need no new rule, and addresses play no part in sa
 roster. But if only the leader and the newcomer install v, the old machine and two others can form a
 view that knows nothing of it, and then both machines are verified. Hence *upheld*.
 
-**Not unseating the innocent.** A raise makes the present holder lost, so a replayed message must not
-cause one. The leader raises only for a replica that says that it is lost *and* has installed the
-leader's present view, and only if the renewal finds no view in between.
-
 **The simulator** got a fault in which a replica swaps between two machines, each keeping its disk and
-marker. No seed broke a promise. Three of the first 3,000 failed for lack of progress: the trial had
-counted a returned machine as verified when it chose a bare majority, and the group rightly refused.
-The trial now counts it as suspect, and 9,000 seeds pass.
+marker. Its two machines take turns; in `spec/generations.pml` they run at once.
 
-**Cost.** Eight bytes in each journal frame. A lost replica cannot lead, and waits for one more sync
-message before it votes. One that returns during an election needs a renewal afterwards.
+**Cost.** About 30 bytes in each journal frame. (With 64-bit generations it was 64, and four storage tests
+that depend on a frame's size said so.) A lost replica cannot lead, and waits for one more sync message
+before it votes. One that returns during an election needs a renewal afterwards.
 
-**Left open.** An unproven disk gets no new generation: after a power cut there is no majority to
-uphold anything, and a failed raise would turn a mere reboot into a lost disk. So a *copied* data
-directory still makes two machines of one generation; `tidelock replace` refuses one. The Spin models
-do not have generations. The simulator does, but its two machines take turns and never run at once.
+## Not unseating the innocent
+
+**Problem.** In 11 of a million seeds a verified replica lost its vote to a newcomer that had gone, and in
+7 of those the group then stopped for good. The first fix, 05d3390, only narrowed that.
+
+**What cannot be helped.** Some message makes the newcomer a voter, and its sender cannot know whether it
+arrived. So if a newcomer is alive when its admission begins and then goes, the place may have voted for
+things that the old machine never saw. That is one forgotten disk, and no further round changes it.
+
+**What was our fault**, and is mended:
+
+1. The leader admitted on a report from *before* the view, which may be older than the old machine's
+   return. Now the newcomer must show up for the view itself. It says so at once and not after its sync,
+   or a slow disk there would stall the service; the candidate waits half a timeout at most.
+2. A disk that learned of a successor became lost for good, even if that view never counted, and at its
+   next start it dropped its log. Now it is only *replaced*, by the generations of its last view.
+3. A former machine that could not learn of its successor, since no view formed, still said "verified".
+   `status` then blamed the network, and `vouch` refused. Both now compare the generations.
+
+**Rejected**, on paper: counting a replaced disk as unproven. With two others lost the group would then go
+on by itself, and rightly so if the successor never voted. If it did, a saved write is lost without a word.
+
+**Measured**, with a scratch nemesis that does little but swap machines: 7 of 12,000 seeds fail with the
+first rule taken out, and none of 50,000 with it. The simulator's account changed with the rule. It used to
+take one vote in the newest view for proof that a returned machine was safe. Now, if a newcomer has applied
+since, that view or a later one must have saved something, which is what `status` shows as serving.
+
+## Copies, and a second `init`
+
+**Problem.** Both made a disk that was unproven, not lost, and so got no new generation. Three fresh disks
+could even pass for old copies, and start a view without what their predecessors had saved.
+
+**Options** (reasoned about; the last three were built).
+
+1. A new generation for every unproven disk too. After a power cut no majority can uphold it, so all five
+   would have to install a view before anyone votes. And a second reboot at the wrong moment would turn a
+   whole disk into a replaced one.
+2. Take a directory that is found on another machine for lost. Then changing every address loses everything.
+3. An identity drawn at the first view, which servers and clients pin. A client that starts later pins the
+   impostor. The keys are already an identity that everyone pins, so it is enough that they begin only once.
+4. Generations are random names and not counts, and `init` draws the first. A fresh disk is then replaced
+   from the start, with no new rule.
+5. A directory names its home, and anywhere else refuses to run.
+6. `init` asks the replicas, and makes no disk under keys that are over a day old.
+
+What remains is in [the guarantees](../docs/guarantees.md#copied-fresh-and-replaced-disks).

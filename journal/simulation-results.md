@@ -31,5 +31,6 @@ seeds missed these, which shows where random search is weak:
 Apart from those, the rarest first showed at seeds 455 (`start-view-when-normal`) and 337
 (`best-log-ignores-views`).
 
-On the code of aa24d3a, `make mutants` **caught 26 of 27, and so fails**: nothing that it runs catches
-`no-confirming-round`. That needs a story.
+At aa24d3a it caught 26 of 27. `no-confirming-round` had got away because its story wiped a disk, and
+generations had come to guard against that too. The story is now also told with an old copy. At 59bda42,
+with four new bugs in the rules for generations, it **caught all 31**, with only seeds 1 to 200.

@@ -110,7 +110,7 @@ void check_reentry(const Story& story, Findings& findings) {
   for (std::size_t i = 1; i < stakes.size(); ++i) {
     const auto& [earlier, until] = stakes[i - 1];
     const Operation* later = stakes[i].request;
-    if (later->client == earlier->client && later->answered < until) {
+    if (later->client == earlier->client && story.clocks.before(later->answered, until)) {
       findings.add({Breach::kReentered, later, earlier});
     }
   }

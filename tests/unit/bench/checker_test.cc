@@ -231,5 +231,14 @@ TEST_F(Checker, FindsAClientThatWasLetInTwice) {
   EXPECT_EQ(breaches(), std::vector<std::string_view>(2, "reentered"));
 }
 
+TEST_F(Checker, DoesNotTakeAWitnessWhoseClockIsAheadForProofOfAReentry) {
+  const Operation& first = granted({0, 1}, 1);
+  released({10, 11}, 1);
+  granted({12, 13}, 2).client = first.client;
+  busy({18, 19}, 1);
+  EXPECT_THAT(breaches(10ms), IsEmpty());
+  EXPECT_THAT(breaches(), Contains("reentered"));
+}
+
 }  // namespace
 }  // namespace tidelock::bench

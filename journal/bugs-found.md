@@ -111,4 +111,5 @@ made no difference in a story, and went again.
 
 | symptom | cause | fix |
 |---|---|---|
+| One `reentered` in a run from four load machines. | The checker's. That rule compared two machines' clocks without their uncertainty. See [separate-machines.md](separate-machines.md#bursts). | It allows for it, as the others do (ec4f8b5). |
 | A run of `overload.toml` that collapsed reported 440 violations. Their kinds were not captured. With the result table cut to 1,500 entries, a 5 s run gave 19; the ten shown were all `token_out_of_order`. | The bench's recorder, not the service. With a full result table, one copy of a write is told to come back later while another copy is executed. The recorder began a new record at the client's next call, so the grant seemed to have been asked for after it was made. | One record from the first send on (26df74c), which the failed run lacked. No rule changed: `recorder_test.cc` shows that a token from before the first send is still caught. With the fix the same run gave none. That the 440 had this cause is an inference; a later full-size run, which also collapsed, had none. |

@@ -18,5 +18,7 @@ Relaying stays. On loopback the hop is too cheap to see beside the sync, and at 
 cannot carry 1.25 million replies a second. The load generator, which must open them all, ran 3.6 s
 late, so that run shows the limit of the whole machine and not of the replicas alone.
 
-We did not try it on separate machines, where a hop costs more and the sequencer's network queue is
-the limit. It may well win there.
+On [separate machines](separate-machines.md) it collapsed at 75,000 a second, where relaying held (one
+run each, with the old retries): the five replies filled the load machines' network queues. The floor's
+direct route does carry more than its relayed one there. Deputies reach as far without the clients
+hearing from replicas, so it is not kept as an option.

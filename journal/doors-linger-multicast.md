@@ -20,6 +20,8 @@ twice as many stamps, for no gain in latency. Under load a fixed tick is nearly 
 rule. It should cost a lone client 60 us, but one run of 200 operations could not show that (p50
 1.15 ms against 1.20). The adaptive rule stays, on that reasoning and not on a measurement.
 
+Where the replicas are far away the linger [grows with the distance](separate-machines.md).
+
 **Multicast.** Both runs were good, but the median is within the default's range, and on loopback the
 sender's kernel still makes the five copies. Copies stay the default because they work on any network.
 Multicast remains a setting.

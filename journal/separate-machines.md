@@ -1,102 +1,149 @@
 # On separate machines
 
-**The aim of 250,000 operations a second was missed.** The group held 50,000, at about the floor's
-latency, and 75,000 only for seconds. The floor itself failed between 100,000 and 200,000. Beyond its
-limit the group does not degrade but collapses, and that is ours to fix.
+**The aim, 250,000 operations a second with two sequencer machines, was missed.** Two held 100,000, at
+a p99 below the floor's; before, they held 50,000. Four held 150,000 in most runs. They carried 250,000
+at a p99 of 14 to 30 ms for up to 7 s at a time, but never through a whole run. The floor, which has one
+sequencer machine, fails at 100,000 to 125,000.
 
-Eleven virtual machines at MTU 1500, about 1 ms apart: five replicas with 4 cores, and two sequencer
-hosts and four load machines with 8. **All traffic goes through tunnels that use the machines' own
-cores**, and one thread of the tunnel was at 99% on the sequencer's machine whenever anything was
-overloaded. The machines are uneven, and so are the days: the floor once held 200,000 on such a set,
-but on another that we had first, 4 ms apart, it failed at 75,000. An MTU of 60,000, on a third, did
-not help.
+A full network no longer stays full. But above about half of its capacity, one hiccup of 30 to 100 ms
+can still start **an episode of 2 to over 10 s in which calls take seconds**, and three runs lost live
+leases that way. That is open.
 
-The load is `peak.toml` with its 30,400 clients and a smaller rate. Each row is one run, of 5 s with no
-preload unless it says otherwise, at 905810d or aa16273. Histories were merged and checked with a clock
-uncertainty of 50 ms. The floor's range is over the load machines.
+Virtual machines at MTU 1500, 1 to 2 ms apart: five replicas with 4 cores, and two or four sequencer
+machines and four load machines with 8. **All traffic goes through tunnels that use the machines' own
+cores.** We had four sets in one afternoon. They differ, and on the third up to 28% of a machine's time
+was stolen. The load is `peak.toml` with its 30,400 clients at another rate, with no preload unless it
+says so. Each figure is one run. Histories were merged and checked with a clock uncertainty of 50 ms.
+
+## What the queue charges for
+
+One thread of the tunnel carries all of a machine's datagrams. With bare sockets, on the first set:
+
+| one machine | most a second |
+|---|---|
+| receives 100 bytes | 311,000; 332,000 if the reader naps and need not be woken |
+| sends 100 bytes | 350,000; 580,000 in trains |
+| sends 1,400 bytes | 170,000 to 200,000 arrive, in trains or not |
+| echoes 100 bytes | 157,000 to 226,000, once 200,000 at a p99 of 32 ms |
+
+So it charges about 3 us for a datagram, twice that for a full one, and less in a burst. We had guessed
+that waking the doors was costly; it is at most 7%. What it cannot send it drops, and what it cannot
+receive waits for seconds. **One such machine cannot take 250,000 calls and answer them**, whatever the
+protocol does. At the sequencer's machine, for each operation:
+
+| | datagrams in, out | bytes in, out |
+|---|---|---|
+| floor, 500 us linger, 100,000 a second | 1.44, 1.45 | 274, 726 |
+| one machine, 500 us linger, 75,000 | 1.24, 1.27 | 149, 384 |
+| one machine, 1 ms linger, 75,000 | 1.12, 1.21 | 132, 407 |
+| two, 100,000: the one that stamps | 0.61, 0.67 | 113, 321 |
+| its deputy | 0.64, 0.64 | 76, 122 |
+| four, 250,000: the one that stamps | 0.32, 0.43 | 93, 293 |
+| each deputy | 0.30, 0.30 | 36, 58 |
+
+Of the 2.33 in the third row, 2 are the client's call (110 bytes) and answer (160). The five copies of
+the stamps are 0.2; votes, results and heartbeats are 0.1. Syncs pass between the replicas.
+
+## The options
+
+| option | result | |
+|---|---|---|
+| A linger of 120 us, as on one machine | Collapsed at 50,000 on the first set, where 1 ms held 75,000 at a p99 of 6.2 ms. | |
+| A linger that follows the distance: half of what the quickest save takes beyond 500 us, from 120 us to 1 ms | Used in the runs below. Where a save can take under 740 us, as on one machine, it is 120 us. We did not measure that again. | kept |
+| A linger of 1 or 2 ms, with deputies | No better at 200,000. | |
+| One door, not two | p99 of 17.5 ms against 6.2 at 75,000, but with half the linger. Four collapsed on an earlier day. The rule stays. | |
+| Stamps passed on by replicas, smaller encodings, fewer votes | Not built. All the servers' datagrams are a seventh of the load, and a relay adds a hop. | |
+| [Direct replies](direct-replies.md) (`bedb57d`) | Collapsed at 75,000, with the old retries, where relaying held. The load machines' tunnels filled. The floor's direct route held 150,000 (p99 of 26 to 279 ms), and failed at 250,000. | |
+| **[Deputies](../docs/replication.md#deputies)**: the standbys talk to a share of the clients | At 100,000, a p99 of 8.6 ms against 1,743 without. | kept |
+| Appointing them at 20,000 calls a second, not 60,000, and moving clients four times as fast | A jump from nothing to 250,000 still takes about 5 s to settle, and often costs a needless failover. A jump to 100,000 had been overloaded, and no longer was, but on other machines. | kept |
+| A deputy holds retries back until a later call overtakes them, and tells the client to stay (`5c22cd7`) | Rode out five of six pauses of 30 ms, against two of three, and halved the sequencer's bytes in an episode. But episodes were no shorter, and p99 after a failover was 2.9 s against 1.7. | dropped |
+| Refusing a deputy's clients more firmly (`ea17cdf`) | No better. | dropped |
+| No retry before 40 ms | Still an episode at 250,000. | dropped |
+
+The last three were tried on the third set, whose noise may have hidden a gain. Deputies cost a round
+trip between sequencers, and a principal's [rate](../docs/security.md) applies at each of them.
 
 ## Steady load
 
-| a second | | p50 ms | p99 ms | datagrams an operation |
+The fourth set, at 70dbfc0 or 628a096, alternating with the floor. Runs are 8 to 20 s. The floor's range
+is over the load machines. Every operation completed unless it says otherwise.
+
+| a second | sequencer machines | p50 ms | p99 ms | |
 |---|---|---|---|---|
-| 50,000 | floor | 2.9 to 3.1 | 4.5 to 5.4 | |
-| | **Tidelock** | 3.6 | **5.5** | 1.01 |
-| | with 1% loss | 3.2 | **8.7** | 1.03 |
-| | three sites 5 ms apart: floor, clients at the sequencer's site | 6.6 to 6.8 | 7.9 to 8.5 | |
-| | Tidelock there, with 1% loss and a million leases, for each 100 ms | about 7.6 | 18 to 21 | |
-| | Tidelock, clients at another site, no loss | 11.5 | 13.1 | 1.01 |
-| 75,000 | floor, 150 us linger | 3.5 | 35 to 39 | |
-| | floor, 500 us linger (two runs) | 4.4 to 4.6 | 6.6 to 15 | |
-| | Tidelock | 3.6 | 5.7 | 1.02 |
-| | a million leases, 15 s, at 84edf81: collapsed in the sixth second, **19 live leases lost** | 1,285 | 13,370 | 9.2 |
-| | with 1% loss: collapsed | 10 | 3,477 | 5.0 |
-| 100,000 | floor (two runs) | 3.2 to 4.2 | 16 to 250 | |
-| | Tidelock: 74% completed | 855 | 9,794 | 11.5 |
-| 150,000 | Tidelock: 26% completed | 13,146 | 16,370 | 17.1 |
-| 200,000 | floor: half completed | | over 900 | |
+| 75,000 | floor | 5.2 to 5.5 | 8.6 to 9.1 | |
+| 100,000 | floor, twice | 10 to 11 | 42 to 115; 26 to 30 | |
+| | **2**, twice | 5.6; 7.5 | **11; 19** | 1.05 datagrams an operation |
+| | 2, 1% loss, a million leases | 6.4 | 490 | about 22 for 7 s, then an episode |
+| 120,000 | 2 | 6.3 | 1,568 | mostly 9 to 12 for 7 s, then an episode |
+| 125,000 | floor | about 100 | 290 to 388 | 80% to 85% completed |
+| 150,000 | 2 | 9.1 | 3,711 | 11 to 18 for 5 s; 105 not completed, **3 live leases lost** |
+| | **4**, twice | 6.4; 7.1 | **12**; 493 | the second had one episode of 2 s |
+| | 4, 1% loss | 6.1 | **22** | p99.9 of 104 |
+| 200,000 | 4 | 16 | 2,182 | 2 not completed |
+| 250,000 | 4, three times | 15 to 119 | 1,684 to 4,127 | one had 1,939 not completed |
 
-## Settings, at 75,000
+The best run at 250,000 was on the second set, with a draft: p50 of 6.0 ms, p99 of 28, p99.9 of 189.
 
-| `[tuning]` | p50 ms | p99 ms |
-|---|---|---|
-| defaults: two doors on 8 cores, 120 us | 3.6 | 5.7 |
-| `doors = 1` (with 1.39 datagrams an operation) | 4.5 | 7.5 |
-| `doors = 4`, twice | collapsed | |
-| `linger = "500us"` | 3.7 | 6.0 |
-| `linger = "1ms"` | 3.6 | 14 |
+**Three sites 5 ms apart**, with two, two and one replicas, sequencers at two or three of them, and the
+clients beside the first. Most calls cross once more than the floor's, to reach their deputy.
 
-The first row ran on the other sequencer host, which was the faster, and the defaults collapsed at this
-rate too. So this shows only that nothing beat them, and they stay. They count cores and not network
-queues: on a larger machine with one queue, set `doors = 2`.
+| a second | sequencer machines | p50 ms | p99 ms |
+|---|---|---|---|
+| 75,000 | floor | 8.9 to 9.2 | 39 to 86 |
+| 100,000 | 2 | 18 | 23 |
+| 150,000 | 4 | 15 | 23 |
 
-## Losing machines, at 50,000
+## Losing machines
 
-| what was lost | slowest operation | afterwards |
-|---|---|---|
-| the sequencer's machine, cut off | 214 ms | p99 of 30 to 50 ms for 3 s |
-| the leader's machine, cut off | 15 ms; the cut seems to have reached its peers before the sequencer | normal |
-| a site with the sequencer, the leader and a follower, cut off, no added delay | 114 ms | p99 of 25 to 40 ms for 3 s |
-| a site with the sequencer and two followers, 5 ms away; 1% loss, a million leases | about 180 ms | p99 of 60 to 90 ms for 3 s, then 27 |
-| the leader, frozen; 1% loss, a million leases | 248 ms | normal within 0.7 s |
-| later in that run, the sequencer's machine, frozen | | p99 of 23 to 65 ms for 3 s |
-| the same two faults, an earlier run | 14 s | **collapsed, 11 live leases lost** |
+Each was cut off in silence. The stall is the longest time in which nothing completed.
 
-In the last, a quarter of the operations were already stuck 0.4 s before the leader froze, as if one
-load machine's tunnel had paused. The 3 s are each client finding out, on its own next call, that its
-sequencer is silent: at this rate a runner calls only 1.5 times a second.
+| what was lost | a second, machines | stall | afterwards |
+|---|---|---|---|
+| the leader's machine | 150,000, 4 | up to 61 ms | p99 up to 444 ms, normal in 1.5 s |
+| then the sequencer's | | up to 61 ms | p99 up to 2.4 s and a second failover, normal in 5 s |
+| the sequencer's machine | 50,000, 2 | 50 ms | p99 up to 559 ms, 82 after 1 s, normal in 3 s |
+| the sequencer's machine | 75,000, 2 | 111 ms | too much for the survivor: p99 up to 4.6 s, not normal 7 s later, **8 live leases lost** |
+| a site with the sequencer and two followers | 100,000, 4 | 68 ms | p99 up to 269 ms, normal in 1.5 s |
+| a site with a deputy and two followers | 150,000, 4 | 1 ms | p99 up to 121 ms, normal in 1.5 s |
 
-No run had a violation, but for one in which our script ran `init` again under clients that were still
-retrying. Tokens began again from 1 at that moment, and the checker said so 78,406 times.
+No site that we cut had the leader in it.
 
-## The collapse (open)
+## Bursts
 
-A waiting client asks every sequencer every 90 ms, so 30,000 of them send 330,000 datagrams a second
-to a machine that can take a third of that. The queue is in front of our sockets and seconds deep, where
-admission control cannot reach it. After a burst of 184,000 a second for 1 s, on top of 50,000:
+The runners' rate was multiplied for 2 s. Before the [new retries](overload.md), a burst of 1 s left the
+group collapsed for as long as we watched.
 
-| client | datagrams an operation | 6 s later |
-|---|---|---|
-| as it was (two runs) | 6.2, 10.2 | still collapsed |
-| a draft of 2e6744f, which pauses between sends | 6.4 | p99 still over 500 ms |
-| backing off to 320 ms | 5.8 | still collapsed |
-| backing off to 2 s | 2.3 | drained after 3.5 s |
-| slowing down at each duplicate answer | 4.9 | still collapsed, but on the third set, which was in trouble before the burst |
+| usual rate, machines | factor | p99 | normal after the burst | not completed | live leases lost |
+|---|---|---|---|---|---|
+| 50,000, 1 | 5 | 2.8 s | 3 s | 0 | 0 |
+| 75,000, 2 | 6 | 4.8 s | 5 s | 1,631 | 0 |
+| 100,000, 2, overloaded already by the warm-up | 5 | 3.7 s | 4 s | 123 | **1** |
+| 100,000, 2 | 5 | 8.9 s | 7 s | 108,234 | 0 |
 
-None was kept. With 2 s, a lone renewal could sleep through the service's return and lose its lease.
-Until a client can tell a queue from an outage, **the sequencer's machine must be able to take 11
-datagrams a second from every client, and answer them, however light the usual load is.**
+**The episodes (open).** In one that we looked at closely, completions fell by a quarter for 200 ms, as
+if one load machine had paused; the floor shows such pauses too, but never retries. Calls that are 6 ms
+late are sent again, and at about 30 ms they go to every sequencer. That fills the queue before a client
+with eight calls a second can learn of it. Then the tunnel drops stamps and answers, clients change
+sequencers and send everything again, and the copies double the stamps. Renewals go first at the client
+and at the sequencer, but not in that queue, so we suppose that the leases lost were the schedulers', with
+TTLs of 3 to 5 s. **Have enough sequencer machines that each is under half full after one is lost.**
+
+**One violation was reported**, `reentered`, in the last run at 250,000. It was the checker's: the client
+had released the lease, and the only witness that it still held it was on another machine, whose clock
+the tokens showed to be 7 to 22 ms ahead. That rule alone ignored the clocks' uncertainty (`ec4f8b5`).
+The same records then passed.
 
 ## What limits one group, and what would change it
 
-Every operation costs the sequencer's machine a datagram in and one out, and five copies of its bytes.
-Here that filled one network queue while the machine was 60% idle and the replicas 70%. The rest is
-reasoning, not measurement.
+First the clients' two datagrams for each call, which deputies divide by up to four. Then the machine
+that stamps, which at 250,000 sends 73 MB a second, most of it five copies of each stamp, with its tunnel
+at 77%. The leader's thread was then half busy. The rest is reasoning, not measurement.
 
-- **Multicast** removes four of the five copies, but none of the clients' datagrams. Clients that share
-  a socket do reduce those.
+- **A network card with several queues**, or clients that share sockets, remove the first limit.
+- **Multicast** removes four of the five copies, but none of the clients' datagrams.
 - **A real switch** would stamp and copy at line rate, but cannot hold keys or gather votes. Each
-  replica would then open every request and answer every client, which the floor did at 400,000 a
-  second on such machines, and not at 250,000 on one. Latency would lose a hop. The limit would move
-  to the replicas' network queues and then the leader's one thread. The switch would also need a clock.
+  replica would then open every request and answer every client, and each client would receive five
+  datagrams for one. Latency would lose a hop. The limit would move to the replicas' network queues and
+  then the leader's one thread. The switch would also need a clock.
 - **Several groups**, split by name, multiply all of these limits. They give up the one order of tokens,
   and `acquire_all`, `list` and `watch` across groups. A client that uses them all probes them all.

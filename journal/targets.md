@@ -49,7 +49,7 @@ One run each unless several are listed, at commits from `11e1225` to `af3b6f7`. 
 | `blackout` | serving in 5 s, no collapse | stall 2.4 s; all complete; normal after 8.9 s | met once |
 | `overload` | never below the peak rate; normal in 2 s | **collapsed** (contended): 45% completed, falling to almost none, and 130 live leases lost | missed |
 | `soak` | 30 minutes, no needless failover | | not measured |
-| separate machines | 250,000 a second | 50,000; see [separate-machines.md](separate-machines.md) | missed |
+| separate machines | 250,000 a second | 100,000, or 150,000 with four sequencer machines; see [separate-machines.md](separate-machines.md) | missed |
 | `make compare` | ten times etcd's rate, at a lower p99 | 250,000 at 6.5 ms against 10,000 at 41 ms ([the figures](../docs/compare.csv)); 7.6 to 10 times the best that etcd has reached on such a machine | met once |
 
 **What to do next.** Overload first: once a backlog is over 5 s old, its writes time out into resolves,

@@ -2,7 +2,7 @@
 
 **The aim, 250,000 operations a second with two sequencer machines, was missed.** Two held 100,000, at
 a p99 below the floor's; before, they held 50,000. Four held 150,000 in most runs. They carried 250,000
-at a p99 of 14 to 30 ms for up to 7 s at a time, but never through a whole run. The floor, which has one
+at a p99 of 14 to 30 ms for up to 6 s at a time, but never through a whole run. The floor, which has one
 sequencer machine, fails at 100,000 to 125,000.
 
 A full network no longer stays full. But above about half of its capacity, one hiccup of 30 to 100 ms

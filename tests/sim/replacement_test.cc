@@ -107,6 +107,22 @@ TEST(Replacement, AMachineThatWasNeverSucceededKeepsItsVote) {
   EXPECT_EQ(cluster.count(Event::kFoundReplaced), 0U);
 }
 
+TEST(Replacement, ANewcomerThatLeavesBeforeItIsAdmittedCostsTheOldMachineNothing) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& moved = cluster.follower(0);
+  const View view = leader.status().standing.promised;
+  Trap& promises = cluster.trap(carrying<DoViewChange>());
+  move_to_other_machine(moved);
+  cluster.run_until("the leader renews its view to admit it",
+                    [&] { return leader.status().standing.promised > view; });
+  move_to_other_machine(moved);
+  promises.lift();
+
+  cluster.settle();
+  EXPECT_EQ(cluster.count(Event::kFoundReplaced), 0U);
+}
+
 TEST(Replacement, ANewcomerThatHasGoneIsNotAdmittedThoughTheOldMachineIsNotHeardInTime) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();

@@ -136,8 +136,10 @@ void Annals::on_watch(const Watch& watch, const Result& result) {
 // watch begins is known only if some answer ended there.
 std::optional<Annals::Place> Annals::place_of(const Watch& watch) const {
   if (!watch.after) return Place{changes_.size(), now_};
-  if (watch.after == Revision{}) return Place{};
   const auto known = places_.find({watch.prefix, *watch.after});
+  require(known != places_.end() || made_up_.contains({watch.prefix, *watch.after}),
+          "a watcher resumes from where some answer left it", watch);
+  if (watch.after == Revision{}) return Place{};
   if (known != places_.end()) return known->second;
   probes_.hit("watch from a made-up revision");
   return std::nullopt;

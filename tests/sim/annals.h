@@ -19,6 +19,8 @@ class Annals {
   void begin_slot(Duration lease_time);
   void on_write(const leases::Operation& operation, const leases::Result& result);  // Once each.
   void on_watch(const leases::Watch& watch, const leases::Result& result);
+  // Any other watch must resume from where some answer ended.
+  void allow_made_up(const leases::Watch& watch) { made_up_.emplace(watch.prefix, *watch.after); }
 
  private:
   struct Stake {
@@ -55,6 +57,7 @@ class Annals {
   std::map<Bytes, std::set<leases::Token>> by_name_;  // Likewise, until the name is next granted.
   std::vector<leases::Change> changes_;               // All but expiries, and without revisions.
   std::map<std::pair<Bytes, leases::Revision>, Place> places_;
+  std::set<std::pair<Bytes, leases::Revision>> made_up_;
   std::map<leases::Revision, leases::Change> told_;  // To any watcher.
 };
 

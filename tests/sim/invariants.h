@@ -43,6 +43,7 @@ class Invariants {
                  const leases::Result& result, nopaxos::Slot slot);
   void on_reply(const client::Reply& reply);
   void on_belief(const client::Belief& belief, TrueTime until);
+  void allow_made_up(const leases::Watch& watch) { annals_.allow_made_up(watch); }
 
   // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
   void excuse_time() { time_excused_ = true; }

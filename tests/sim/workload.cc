@@ -113,7 +113,9 @@ void Workload::read(ClientHost& client) {
 // Some revisions have been forgotten, and some are yet to come.
 void Workload::watch_from_anywhere(ClientHost& client) {
   const leases::Revision after{random_.below(random_.one_of({10, 100, 1000}))};
-  client.read(leases::Watch{random_.one_of<Bytes>({"", "n", any_name()}), after});
+  const leases::Watch watch{random_.one_of<Bytes>({"", "n", any_name()}), after};
+  world_.invariants.allow_made_up(watch);
+  client.read(watch);
 }
 
 Bytes Workload::any_name() { return fmt::format("n{}", random_.below(world_.plan.names)); }

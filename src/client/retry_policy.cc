@@ -1,6 +1,8 @@
 #include "client/retry_policy.h"
 
 #include <algorithm>
+#include <bit>
+#include "base/knob.h"
 #include <functional>
 #include <span>
 
@@ -26,6 +28,7 @@ constexpr Duration kMaxCaution = 1s;
 constexpr int kBackoff = 3;  // Each wait is this many times all the earlier ones, up to:
 constexpr Duration kShortOutage = 48ms;
 constexpr int kWaitsInSilence = 6;
+constexpr int kLostOftenOnLossyPath = 2;
 // Lease time stands still in an outage, so this is what a holder may lose of it afterwards.
 constexpr Duration kLongestDelay = 384ms;
 
@@ -36,13 +39,14 @@ Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
   return delay * 3 / 4 + delay / 2 * static_cast<int>(random % kSteps) / kSteps;
 }
 
-// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
-// a queue. If none can, we are probably cut off, and only asking will show when that ends.
-Duration patience(Wait wait) {
-  return std::min(wait.in_silence ? wait.length / kWaitsInSilence : wait.length, kLongestDelay);
-}
-
 }  // namespace
+
+// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
+// a queue. But if none can, or if much is being lost, only asking again will help.
+Duration RetryPolicy::patience(Wait wait) const {
+  const bool lossy = std::popcount(lost_often_) >= kLostOftenOnLossyPath;
+  return std::min(wait.length / (wait.in_silence || lossy ? kWaitsInSilence : 1), kLongestDelay);
+}
 
 Duration RetryPolicy::later_delay(Wait wait, std::uint64_t random) const {
   const Duration at_first = std::min(wait.length * kBackoff, kShortOutage);
@@ -62,8 +66,9 @@ Duration RetryPolicy::pause(Wait wait) const {
 void RetryPolicy::record(const Timing& timing) {
   const Duration most =
       std::clamp(timing.last_try * kMaxTimesLastTry, kAlwaysAffordable, kMaxCaution);
-  const bool queued = timing.latency > first_delay_ * kQueuedAfter;
-  caution_ = queued ? std::min(timing.latency * 3 / 2, most) : 0ns;
+  const bool queued = timing.latency > X(first_delay_,KNOB(QA,kQueuedAfter));
+  lost_often_ = lost_often_ << 1U | (timing.latency > first_delay_ * 4 && timing.last_try <= first_delay_ ? 1U : 0U);
+  caution_ = queued ? std::min(timing.latency * 3 / 2, most) : X(caution_,KNOB(DECAY,0));
 
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.

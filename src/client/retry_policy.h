@@ -43,11 +43,15 @@ class RetryPolicy {
   using Sample = std::chrono::duration<std::uint32_t, std::nano>;
   static constexpr std::size_t kWindow = 32;
 
+  [[nodiscard]] Duration patience(Wait wait) const;
+
   std::array<Sample, kWindow> samples_{};
   std::size_t recorded_ = 0;
   Duration first_delay_ = 5ms;
   // The time to allow for a queue, while answers are very late. One prompt answer ends it.
   Duration caution_{};
+  // A bit for each of the last 32 calls: it was very late, yet its last copy was answered promptly.
+  std::uint32_t lost_often_ = 0;
 };
 
 }  // namespace tidelock::client

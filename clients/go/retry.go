@@ -1,6 +1,7 @@
 package tidelock
 
 import (
+	"math/bits"
 	"sort"
 	"time"
 )
@@ -25,15 +26,6 @@ type wait struct {
 	inSilence bool // No sequencer has said anything at all since it began.
 }
 
-// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
-// a queue. If none can, we are probably cut off, and only asking will show when that ends.
-func (w wait) patience() time.Duration {
-	if w.inSilence {
-		return least(w.length/6, longestDelay)
-	}
-	return least(w.length, longestDelay)
-}
-
 // jittered is delay, give or take a quarter, which spreads a fleet out.
 func jittered(delay time.Duration) time.Duration {
 	return delay*3/4 + time.Duration(randomOpaque()%opaque(delay/2))
@@ -46,14 +38,25 @@ type retryPolicy struct {
 	samples []time.Duration
 	// The time to allow for a queue, while answers are very late. One prompt answer ends it.
 	caution time.Duration
+	// Of the last calls, those that were very late although their last copy was answered promptly.
+	lostOften uint32
 }
 
 func newRetryPolicy() retryPolicy { return retryPolicy{usual: 5 * time.Millisecond} }
 
 func (p *retryPolicy) firstDelay() time.Duration { return most(p.usual, p.caution) }
 
+// A sequencer that can hear us will announce it if it takes over, and until then we are probably in
+// a queue. But if none can, or if much is being lost, only asking again will help.
+func (p *retryPolicy) patience(w wait) time.Duration {
+	if w.inSilence || bits.OnesCount32(p.lostOften) >= 2 {
+		return least(w.length/6, longestDelay)
+	}
+	return least(w.length, longestDelay)
+}
+
 func (p *retryPolicy) later(w wait) time.Duration {
-	return most(p.firstDelay(), most(least(w.length*3, shortOutage), w.patience()))
+	return most(p.firstDelay(), most(least(w.length*3, shortOutage), p.patience(w)))
 }
 
 func (p *retryPolicy) whenOverloaded(waited time.Duration) time.Duration {
@@ -64,7 +67,7 @@ func (p *retryPolicy) whenOverloaded(waited time.Duration) time.Duration {
 // calls share datagrams. It is zero unless the service is in trouble.
 func (p *retryPolicy) pause(w wait) time.Duration {
 	w.length -= pauseAfter
-	return most(most(w.patience()*2/3, (p.caution-pauseAfter)*3/4), 0)
+	return most(most(p.patience(w)*2/3, (p.caution-pauseAfter)*3/4), 0)
 }
 
 // record takes the times to an answer from its call's first and last copies, and the first delay
@@ -72,8 +75,12 @@ func (p *retryPolicy) pause(w wait) time.Duration {
 func (p *retryPolicy) record(latency, lastTry, firstDelay time.Duration) {
 	// An answer so late was not merely lost once: there is a queue somewhere. But if it came right
 	// after a retry, the earlier copies were probably lost, and much waiting would only starve us.
+	p.lostOften <<= 1
 	if p.caution = 0; latency > 4*p.usual {
 		p.caution = least(latency*3/2, least(most(8*lastTry, alwaysAffordable), maxCaution))
+		if lastTry <= p.usual {
+			p.lostOften |= 1
+		}
 	}
 	// A stall catches all the calls in flight. Together they can do no more than double the delay.
 	if p.samples = append(p.samples, least(latency, 2*least(firstDelay, p.usual))); len(p.samples) > retryWindow {

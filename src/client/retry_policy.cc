@@ -1,8 +1,6 @@
 #include "client/retry_policy.h"
 
 #include <algorithm>
-#include <bit>
-#include "base/knob.h"
 #include <functional>
 #include <span>
 
@@ -28,7 +26,7 @@ constexpr Duration kMaxCaution = 1s;
 constexpr int kBackoff = 3;  // Each wait is this many times all the earlier ones, up to:
 constexpr Duration kShortOutage = 48ms;
 constexpr int kWaitsInSilence = 6;
-constexpr int kLostOftenOnLossyPath = 2;
+constexpr std::size_t kLostOftenOnLossyPath = 2;
 // Lease time stands still in an outage, so this is what a holder may lose of it afterwards.
 constexpr Duration kLongestDelay = 384ms;
 
@@ -44,7 +42,7 @@ Duration give_or_take_a_quarter(Duration delay, std::uint64_t random) {
 // A sequencer that can hear us will announce it if it takes over, and until then we are probably in
 // a queue. But if none can, or if much is being lost, only asking again will help.
 Duration RetryPolicy::patience(Wait wait) const {
-  const bool lossy = std::popcount(lost_often_) >= kLostOftenOnLossyPath;
+  const bool lossy = lost_often_.count() >= kLostOftenOnLossyPath;
   return std::min(wait.length / (wait.in_silence || lossy ? kWaitsInSilence : 1), kLongestDelay);
 }
 
@@ -66,9 +64,10 @@ Duration RetryPolicy::pause(Wait wait) const {
 void RetryPolicy::record(const Timing& timing) {
   const Duration most =
       std::clamp(timing.last_try * kMaxTimesLastTry, kAlwaysAffordable, kMaxCaution);
-  const bool queued = timing.latency > X(first_delay_,KNOB(QA,kQueuedAfter));
-  lost_often_ = lost_often_ << 1U | (timing.latency > first_delay_ * 4 && timing.last_try <= first_delay_ ? 1U : 0U);
-  caution_ = queued ? std::min(timing.latency * 3 / 2, most) : X(caution_,KNOB(DECAY,0));
+  const bool very_late = timing.latency > first_delay_ * kQueuedAfter;
+  caution_ = very_late ? std::min(timing.latency * 3 / 2, most) : 0ns;
+  lost_often_ <<= 1;
+  lost_often_[0] = very_late && timing.last_try <= first_delay_;
 
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 
@@ -50,8 +51,8 @@ class RetryPolicy {
   Duration first_delay_ = 5ms;
   // The time to allow for a queue, while answers are very late. One prompt answer ends it.
   Duration caution_{};
-  // A bit for each of the last 32 calls: it was very late, yet its last copy was answered promptly.
-  std::uint32_t lost_often_ = 0;
+  // Of the last calls, those that were very late although their last copy was answered promptly.
+  std::bitset<kWindow> lost_often_;
 };
 
 }  // namespace tidelock::client

@@ -16,12 +16,6 @@ def jittered(delay: float) -> float:
     return delay * _jitter.uniform(0.75, 1.25)
 
 
-def _patience(waited: float, in_silence: bool) -> float:
-    # A sequencer that can hear us will announce it if it takes over, and until then we are probably
-    # in a queue. If none can, we are probably cut off, and only asking will show when that ends.
-    return min(waited / 6 if in_silence else waited, _LONGEST_DELAY)
-
-
 class RetryPolicy:
     """Says when to send a call again.
 
@@ -35,20 +29,28 @@ class RetryPolicy:
         # The time to allow for a queue, while answers are very late. One prompt answer ends it.
         self._caution = 0.0
         self._samples: deque[float] = deque(maxlen=_WINDOW)
+        # Whether each was very late although its last copy was answered promptly.
+        self._lost_often: deque[bool] = deque(maxlen=_WINDOW)
 
     @property
     def first(self) -> float:
         return max(self._usual, self._caution)
 
+    def _patience(self, waited: float, in_silence: bool) -> float:
+        # A sequencer that can hear us will announce it if it takes over, and until then we are
+        # probably in a queue. But if none can, or if much is being lost, only asking will help.
+        lossy = sum(self._lost_often) >= 2
+        return min(waited / 6 if in_silence or lossy else waited, _LONGEST_DELAY)
+
     def later(self, waited: float, in_silence: bool) -> float:
-        return max(self.first, min(waited * 3, _SHORT_OUTAGE), _patience(waited, in_silence))
+        return max(self.first, min(waited * 3, _SHORT_OUTAGE), self._patience(waited, in_silence))
 
     def when_overloaded(self, waited: float) -> float:
         return self.later(max(waited, _SHORT_OUTAGE), in_silence=False)
 
     def pause(self, waited: float, in_silence: bool) -> float:
         """How long to be silent after sending, given the oldest call's wait. Normally zero."""
-        patience = _patience(waited - _PAUSE_AFTER, in_silence)
+        patience = self._patience(waited - _PAUSE_AFTER, in_silence)
         return max(patience * 2 / 3, (self._caution - _PAUSE_AFTER) * 3 / 4, 0)
 
     def record(self, latency: float, last_try: float, first: float) -> None:
@@ -56,7 +58,9 @@ class RetryPolicy:
         # An answer so late was not merely lost once: there is a queue somewhere. But if it came
         # right after a retry, the earlier copies were probably lost, and waiting would starve us.
         caution = min(latency * 3 / 2, max(8 * last_try, _ALWAYS_AFFORDABLE), _MAX_CAUTION)
-        self._caution = caution if latency > 4 * self._usual else 0.0
+        very_late = latency > 4 * self._usual
+        self._caution = caution if very_late else 0.0
+        self._lost_often.append(very_late and last_try <= self._usual)
         # A stall catches all the calls in flight. Together they can only double the delay.
         self._samples.append(min(latency, 2 * min(first, self._usual)))
         falling = sorted(self._samples, reverse=True)

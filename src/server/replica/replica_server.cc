@@ -1,6 +1,3 @@
-#include <unistd.h>
-#include <sys/syscall.h>
-#include "base/knob.h"
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
 #include "leases/machine/lease_machine.h"
@@ -124,9 +121,6 @@ class ReplicaServer final : PeerPort::Listener {
 
 }  // namespace
 
-void run_replica(const Setup& setup) {
-  struct { uint32_t size=48, policy=0; uint64_t flags=1; int32_t nice=KNOB(NICE,0); uint32_t prio=0; uint64_t runtime=KNOB(SLICE,0)*1000, d=0,p=0; } attr;
-  if (attr.runtime || attr.nice) syscall(SYS_sched_setattr,0,&attr,0);
- ReplicaServer(setup).run(); }
+void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
 
 }  // namespace tidelock::server

@@ -1,7 +1,6 @@
 #include "server/sequencer/door_thread.h"
 
 #include <pthread.h>
-#include "base/knob.h"
 
 #include "net/clock.h"
 
@@ -17,7 +16,7 @@ DoorThread::DoorThread(const Setup& setup, std::size_t number, net::UdpSocket so
       keys_(setup.keys),
       door_(keys_.key(), throttle, *this) {
   socket_.enlarge_buffers();
-  socket_.limit_backlog(KNOB(BL,1)*kMaxBacklog);
+  socket_.limit_backlog(kMaxBacklog);
   poller_.watch(socket_.fd(), kClients);
   poller_.watch(bell_.waker().fd(), kBell);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });

@@ -1,7 +1,6 @@
 #include "server/sequencer/recent_calls.h"
 
 #include <algorithm>
-#include "base/knob.h"
 
 namespace tidelock::server {
 
@@ -11,7 +10,7 @@ RecentCalls::Verdict RecentCalls::arrived(Key key, Instant now) {
     // A door that is behind reads copies that were sent before the answer. If it answered them all,
     // it would fall further behind.
     const bool crossed =
-        call.answered_at > caught_up_at_ && now < call.answered_at + X(kLongestCrossing,KNOB(BL,1));
+        call.answered_at > caught_up_at_ && now < call.answered_at + kLongestCrossing;
     return crossed ? Verdict::kHoldBack : Verdict::kAnswered;
   }
   if (call.key != key || call.era != era_) {

@@ -78,7 +78,7 @@ func (p *retryPolicy) record(latency, lastTry, firstDelay time.Duration) {
 	p.lostOften <<= 1
 	if p.caution = 0; latency > 4*p.usual {
 		p.caution = least(latency*3/2, least(most(8*lastTry, alwaysAffordable), maxCaution))
-		if lastTry <= p.usual {
+		if lastTry <= least(p.usual, alwaysAffordable) {
 			p.lostOften |= 1
 		}
 	}

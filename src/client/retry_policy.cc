@@ -67,7 +67,8 @@ void RetryPolicy::record(const Timing& timing) {
   const bool very_late = timing.latency > first_delay_ * kQueuedAfter;
   caution_ = very_late ? std::min(timing.latency * 3 / 2, most) : 0ns;
   lost_often_ <<= 1;
-  lost_often_[0] = very_late && timing.last_try <= first_delay_;
+  // A queue that is always full becomes the usual, and its drops are not the path's.
+  lost_often_[0] = very_late && timing.last_try <= std::min(first_delay_, kAlwaysAffordable);
 
   // Retried calls count too: without them the window would hold nothing above the delay, and the
   // delay could only shrink.

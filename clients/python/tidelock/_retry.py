@@ -60,7 +60,7 @@ class RetryPolicy:
         caution = min(latency * 3 / 2, max(8 * last_try, _ALWAYS_AFFORDABLE), _MAX_CAUTION)
         very_late = latency > 4 * self._usual
         self._caution = caution if very_late else 0.0
-        self._lost_often.append(very_late and last_try <= self._usual)
+        self._lost_often.append(very_late and last_try <= min(self._usual, _ALWAYS_AFFORDABLE))
         # A stall catches all the calls in flight. Together they can only double the delay.
         self._samples.append(min(latency, 2 * min(first, self._usual)))
         falling = sorted(self._samples, reverse=True)

@@ -35,7 +35,7 @@ struct Request {
 
 // A batch is this header and then any number of Requests. One with no request is a tick.
 struct BatchHeader {
-  Duration clock{};  // The sequencer's, since its session began; read after the requests came.
+  Duration clock{};  // The sequencer's ServiceClock, read after the requests came.
 };
 
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.

@@ -34,6 +34,7 @@ struct Stamp {
   Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
   ByteView batch;
   bool dozing = false;
+  Duration stood_still{};  // How far the batch's clock is behind the one in heartbeats.
 };
 
 // Sequencer to replicas, so that a lost last stamp or vote is noticed.

@@ -24,7 +24,7 @@ struct Settings {
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
   Duration linger = 120us;        // Between rounds of stamps, at least; it grows with distance.
-  // The sequencer stops stamping, and so stops lease time, when a stamp waits this long.
+  // The sequencer stops stamping when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 1024;
   // Of the urgent requests that wait, and of the others. As much again is reserved for newcomers.

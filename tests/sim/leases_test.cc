@@ -23,6 +23,27 @@ TEST(LeaseTime, GainsNothingFromReadingsThatGoBackOrFromOverlappingSessions) {
   EXPECT_EQ(time_after(160ms), 110ms);
 }
 
+// The stamps of the outage are saved once it is over, and so are their readings of the clock.
+TEST(LeaseTime, CountsATenthOfASecondOfAnOutageAtMost) {
+  Cluster cluster;
+  ClientHost& bob = cluster.add_client();
+  cluster.await(cluster.add_client().acquire("printer", {.ttl = 1s}));
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(5s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.resume();
+
+  cluster.run_for(880ms);
+  EXPECT_TRUE(cluster.await(bob.acquire("printer"))->as<leases::Busy>());
+  cluster.run_for(200ms);
+  EXPECT_TRUE(cluster.await(bob.acquire("printer"))->granted());
+}
+
+TEST(LeaseTime, ASequencerThatHoldsItBackIsNotTakenForOneWithASlowClock) {
+  Cluster cluster({.sync_time = 150ms});
+  cluster.run_for(8 * Settings().clock_check_interval);
+  EXPECT_EQ(cluster.count(Event::kSequencerClockDoubted), 0U);
+}
+
 // Counterexample 11.
 TEST(Belief, AWaiterThatConfirmsLateGetsAWholeTtlFromThen) {
   Cluster cluster;

@@ -13,7 +13,7 @@ Heartbeat heartbeat_in(const Stamp& stamp) {
   wire::Cursor batch(stamp.batch);
   BatchHeader header;
   wire::get(batch, header);
-  return {stamp.session, stamp.slot, stamp.saved, header.clock, stamp.dozing};
+  return {stamp.session, stamp.slot, stamp.saved, header.clock + stamp.stood_still, stamp.dozing};
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
   if (from.index >= settings_.group.replicas) return events_.count(Event::kMessageDropped);
   const auto handlers = Overloaded{
       [&](const Votes& votes) {
-        if (stamper_) stamper_->relay().receive(from.index, votes, now);
+        if (stamper_) stamper_->receive(from.index, votes, now);
       },
       [&](const Results& results) {
         if (stamper_ && results.view.leader == from.index) stamper_->receive(results, now);

@@ -11,7 +11,7 @@ constexpr int kStampsPerRound = 32;
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
 constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
-constexpr Duration kLongestDozingTick = 90ms;  // Lease time counts only 100 ms of any step.
+constexpr Duration kLongestDozingTick = 90ms;  // Any longer, and the ServiceClock would stop.
 
 }  // namespace
 
@@ -21,6 +21,7 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       session_(session.number),
       network_(network),
       began_at_(now),
+      clock_(now),
       queue_(settings.max_queued_bytes),
       relay_(settings, session, courier),
       stamped_at_(now - settings.tick_interval),
@@ -28,6 +29,12 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
 
 bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
   return queue_.admit(request, is_urgent, held_up_);
+}
+
+void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
+  const Slot saved = relay_.saved();
+  relay_.receive(from, votes, now);
+  if (relay_.saved() > saved) clock_.note_save(now);
 }
 
 // A slot gives no outputs if it became a no-op, or if a new leader has not kept them. Its clients
@@ -85,8 +92,8 @@ Duration Stamper::linger() const {
   return std::max(settings_.linger, std::min(journey / 2, kLongestLinger));
 }
 
-// While nothing is being saved, nothing is stamped, ticks included. So an outage stops lease time,
-// and no log runs far beyond its sync point.
+// While nothing is being saved, nothing is stamped, ticks included. So no log runs far beyond its
+// sync point.
 bool Stamper::may_stamp(Instant now) const {
   if (relay_.open_slots() == 0) return true;
   return relay_.open_slots() < settings_.max_unanswered_slots &&
@@ -123,7 +130,7 @@ Duration Stamper::heartbeat_interval(Instant now) const {
 }
 
 Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
-  const Bytes header = wire::encode(BatchHeader{now - began_at_});
+  const Bytes header = wire::encode(BatchHeader{clock_.read(now)});
   if (fruitless_.empty()) {
     const RequestQueue::Pack pack = queue_.pop();
     events.count(Event::kRequestStamped, pack.count);
@@ -142,7 +149,8 @@ Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
 void Stamper::stamp(Instant now, Events& events) {
   const Recent& recent = recent_.emplace_back(take_batch(now, events));
   relay_.open(recent.requests, now);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch, dozing_});
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch, dozing_,
+                           now - began_at_ - clock_.read(now)});
 
   if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();
   stamped_at_ = spoke_at_ = now;

@@ -4,6 +4,7 @@
 
 #include "nopaxos/sequencer/admission.h"
 #include "nopaxos/sequencer/relay.h"
+#include "nopaxos/sequencer/service_clock.h"
 
 namespace tidelock::nopaxos {
 
@@ -14,12 +15,12 @@ class Stamper {
           Instant now);
 
   [[nodiscard]] bool submit(const Request& request, UrgencyTest is_urgent);  // False if full.
+  void receive(ReplicaIndex from, const Votes& votes, Instant now);
   void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
   void wake() { stirred_ = true; }
   void advance(Agenda& agenda, Events& events);
 
-  [[nodiscard]] Relay& relay() { return relay_; }
   [[nodiscard]] const Relay& relay() const { return relay_; }
   [[nodiscard]] Duration linger() const;
   [[nodiscard]] bool dozing() const { return dozing_; }
@@ -46,6 +47,7 @@ class Stamper {
   SessionNumber session_;
   Network& network_;
   Instant began_at_;
+  ServiceClock clock_;
   Admission queue_;
   Relay relay_;
   std::deque<Recent> recent_;     // The batches up to the last one stamped.

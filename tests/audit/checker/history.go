@@ -20,6 +20,7 @@ import (
 //	census    after all other calls, HolderCount names were in use under the prefix Name;
 //	          each also appears as a get
 //	change    Watcher was told of Revision, which is about Token; if that is new, it is in Holders
+//	outage    from Sent to Ended, no replica ran; the lease on Name was granted before, and left to expire
 //	fault     for the reader
 type Event struct {
 	Op          string

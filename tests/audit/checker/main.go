@@ -59,4 +59,9 @@ func summarize(h History) {
 		len(h.all("belief")), len(h.all("change")), len(unwittingGrants(h)))
 	fmt.Printf("%d faults, %d demands for progress, the longest met in %d ms\n",
 		len(h.all("fault")), len(h.all("progress")), longest/1e6)
+	fmt.Printf("%d renewals shared a request; of each outage there counted:", sharedRenewals(h))
+	for _, counted := range outages(h) {
+		fmt.Printf(" %d ms", counted.Milliseconds())
+	}
+	fmt.Println()
 }

@@ -20,6 +20,8 @@ var promises = []promise{
 	{"P3 at most once", atMostOnce, []forgery{executeTwice, refuseOwnRetry}},
 	{"P4 executed or not", executedOrNot, []forgery{disownGrant}},
 	{"P5 progress when able", progress, []forgery{stall, neverExpire}},
+	{"P5 an outage expires nobody", outagesExpireNobody, []forgery{expireInOutage}},
+	{"P6 a margin for drift", marginsKept, []forgery{dropMargin}},
 	{"P6 tokens rise", tokensRise, []forgery{reuseToken, swapTokens}},
 	{"P6 one believer", oneBeliever, []forgery{believeTooLong}},
 	{"observers see the leader", observersAgree, []forgery{seeFormerLeader, seeStranger, seeNobody}},

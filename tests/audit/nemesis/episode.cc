@@ -1,6 +1,7 @@
 #include "audit/nemesis/episode.h"
 
 #include <algorithm>
+#include <csignal>
 #include <ranges>
 
 namespace tidelock::audit {
@@ -73,6 +74,11 @@ void Episode::harm_a_disk(const std::function<void(std::uint8_t)>& harm) {
 void Episode::pause(Member member) {
   cluster_.pause(member);
   cures_.emplace_back([=, this] { cluster_.resume(member); });
+}
+
+void Episode::pause(const server::Process& client) {
+  client.signal(SIGSTOP);
+  cures_.emplace_back([&client] { client.signal(SIGCONT); });
 }
 
 void Episode::block(Member from, Member to) {

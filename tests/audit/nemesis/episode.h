@@ -18,6 +18,7 @@ class Episode {
   struct Stage {
     server::LocalCluster& cluster;
     std::span<const server::Process> clients;
+    const std::optional<server::Process>& load;
     bool may_mount = false;
     // Since the cluster was last seen healthy. The fault model allows two.
     std::set<std::uint8_t> forgetful_disks;
@@ -45,6 +46,7 @@ class Episode {
   void harm_a_disk(const std::function<void(std::uint8_t)>& harm);
   void perhaps_restart(Member member);
   void pause(Member member);
+  void pause(const server::Process& client);
   void block(Member from, Member to);
 
   // In faults.cc.
@@ -71,6 +73,7 @@ class Episode {
   void kill_controllers();
   void pause_controller();
   void pause_client();
+  void strike_in_a_lull();
 
   Stage& stage_;
   server::LocalCluster& cluster_;

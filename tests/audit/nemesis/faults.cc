@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <csignal>
 
 #include "audit/nemesis/disks.h"
 #include "audit/nemesis/episode.h"
@@ -37,6 +36,7 @@ std::span<const Episode::Fault> Episode::faults() {
       {"no-controller", &Episode::kill_controllers},
       {"pause-controller", &Episode::pause_controller},
       {"pause-client", &Episode::pause_client},
+      {"lull", &Episode::strike_in_a_lull},
   });
   return kAll;
 }
@@ -208,10 +208,17 @@ void Episode::pause_controller() {
   pause(controller_member(dice_.below(cluster_.config().controllers.size())));
 }
 
-void Episode::pause_client() {
-  const server::Process& client = stage_.clients[dice_.below(stage_.clients.size())];
-  client.signal(SIGSTOP);
-  cures_.emplace_back([&client] { client.signal(SIGCONT); });
+void Episode::pause_client() { pause(stage_.clients[dice_.below(stage_.clients.size())]); }
+
+// With every client paused, the group dozes off.
+void Episode::strike_in_a_lull() {
+  for (const server::Process& client : stage_.clients) pause(client);
+  if (stage_.load) pause(*stage_.load);
+  std::this_thread::sleep_for(400ms);
+  static constexpr std::array kBlows{&Episode::kill_replica, &Episode::pause_replica,
+                                     &Episode::isolate, &Episode::kill_sequencer,
+                                     &Episode::make_zombie};
+  (this->*kBlows[dice_.below(kBlows.size())])();
 }
 
 }  // namespace tidelock::audit

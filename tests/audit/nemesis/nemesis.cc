@@ -23,6 +23,10 @@ config::Config config_for(const Ordeal& ordeal) {
   if (ordeal.seed % 2 == 1) {
     const net::Address first = config.controllers[0].address;
     config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
+    // As on separate machines, so that the standby serves a share of the clients.
+    net::Address& door = config.sequencers[1].client_address;
+    door = net::Address::resolve("127.0" + door.text().substr(door.text().find('.', 4)));
+    config.protocol.deputies_above = 0;
   }
   // Small, so that snapshots, trimming and catch-up happen every few seconds.
   const std::size_t scale = ordeal.load.empty() ? 1 : 16;
@@ -34,13 +38,35 @@ config::Config config_for(const Ordeal& ordeal) {
   return config;
 }
 
+// How often the sequencers took their rarer paths, at least. It is for the reader, and not judged.
+class Paths {
+ public:
+  void note(const server::ClusterStatus& status) {
+    for (const auto& report : status.sequencers) {
+      if (report) by_process_[report->process.pid] = report->status.events;
+    }
+  }
+
+  void print() const {
+    using enum nopaxos::Event;
+    for (const nopaxos::Event event : {kRequestForwarded, kDozedOff, kStampedAgain}) {
+      std::uint64_t times = 0;
+      for (const auto& [pid, events] : by_process_) times += events[event];
+      fmt::print("{}: {}\n", nopaxos::kEventNames[static_cast<std::size_t>(event)], times);
+    }
+  }
+
+ private:
+  std::map<std::uint32_t, nopaxos::Events> by_process_;
+};
+
 class Nemesis {
  public:
   Nemesis(const Ordeal& ordeal, bool may_mount)
       : ordeal_(ordeal),
         dice_(ordeal.seed),
         cluster_(file_, config_for(ordeal), {program_, true}),
-        stage_{.cluster = cluster_, .may_mount = may_mount} {
+        stage_{.cluster = cluster_, .load = load_, .may_mount = may_mount} {
     await_health();
     for (int i = 0; i < kRecorders; ++i) {
       recorders_.push_back(spawn(
@@ -59,6 +85,10 @@ class Nemesis {
       play(rest.first(count));
       rest = rest.subspan(count);
     }
+    await_health();
+    time_an_outage(
+        witness_, [&] { each_replica(&server::LocalCluster::pause); },
+        [&] { each_replica(&server::LocalCluster::resume); });
   }
 
   void finish() {
@@ -70,6 +100,7 @@ class Nemesis {
       while (recorder.running()) std::this_thread::sleep_for(10ms);
     }
     take_census(witness_);
+    paths_.print();
   }
 
  private:
@@ -88,6 +119,7 @@ class Nemesis {
 
     if (healthy_ && episode.tolerable()) require_progress();
     dice_.sleep_up_to(1s);
+    paths_.note(cluster_.status(30ms));
     episode.heal();
     healthy_ = false;
     if (dice_.one_in(3)) return;  // The next faults strike during the recovery.
@@ -95,8 +127,14 @@ class Nemesis {
     require_progress();
   }
 
+  void each_replica(void (server::LocalCluster::*act)(Member)) {
+    for (std::size_t i = 0; i < cluster_.config().replicas.size(); ++i) {
+      (cluster_.*act)(server::replica_member(i));
+    }
+  }
+
   void await_health() {
-    cluster_.await(&server::ClusterStatus::healthy, kTimeToRecover);
+    paths_.note(cluster_.await(&server::ClusterStatus::healthy, kTimeToRecover));
     healthy_ = true;
     stage_.forgetful_disks.clear();
   }
@@ -122,12 +160,13 @@ class Nemesis {
   const fs::path program_ = fs::read_symlink("/proc/self/exe").replace_filename("tidelock");
   Dice dice_;
   server::LocalCluster cluster_;
+  std::optional<server::Process> load_;
   Episode::Stage stage_;
   History history_{ordeal_.folder / "history", "nemesis"};
   Witness witness_{{.config_file = file_}, history_};
   std::list<server::Tether> tethers_;
   std::vector<server::Process> recorders_;
-  std::optional<server::Process> load_;
+  Paths paths_;
   bool healthy_ = false;
 };
 

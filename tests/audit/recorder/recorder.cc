@@ -7,6 +7,7 @@
 
 #include "audit/recorder/candidate.h"
 #include "audit/recorder/contender.h"
+#include "audit/recorder/scheduler.h"
 
 namespace tidelock::audit {
 namespace {
@@ -17,6 +18,7 @@ constexpr int kContendersPerClient = 3;
 // Impatient clients make the rare endings common: not executed, and unknown.
 constexpr std::array<Millis, 3> kTimeouts{3ms, 60ms, 2s};
 constexpr auto kPatience = 60s;
+constexpr Millis kOutage = 1500ms;
 
 // False if `attempt` never succeeded.
 bool persist(auto attempt) {
@@ -64,6 +66,11 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
     stand_for_election({.config_file = config_file, .retry_for = 500ms, .resolve_for = 500ms},
                        history, own_seed, token);
   });
+  Witness& scheduler = witnesses.emplace_back(
+      ClientOptions{.config_file = config_file, .retry_for = 300ms, .resolve_for = 300ms}, history);
+  contenders.emplace_back([&scheduler, own_seed = dice.roll()](const std::stop_token& token) {
+    schedule_in_bursts(scheduler, own_seed, token);
+  });
   for (const Millis timeout : kTimeouts) {
     Witness& witness = witnesses.emplace_back(
         ClientOptions{.config_file = config_file, .retry_for = timeout, .resolve_for = 3 * timeout},
@@ -92,6 +99,21 @@ bool demand_progress(Witness& witness) {
   demand["ended"] = now();
   witness.history().add(demand);
   return served;
+}
+
+void time_an_outage(Witness& witness, const std::function<void()>& stop,
+                    const std::function<void()>& resume) {
+  auto held = witness.acquire(kContested + witness.history().unique_word(),
+                              {.ttl = kOutage, .auto_renew = false});
+  if (!held) return;
+  std::ignore = held->lease.detach();
+  stop();
+  Record outage{{"op", "outage"}, {"name", held->claim.name}, {"sent", now()}};
+  std::this_thread::sleep_for(kOutage);
+  outage["ended"] = now();
+  resume();
+  witness.history().add(outage);
+  persist([&] { return !witness.validate(held->claim); });
 }
 
 void take_census(Witness& witness) {

@@ -21,6 +21,10 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
 // gave up, after a minute.
 bool demand_progress(Witness& witness);
 
+// Records when a lease ends that would have expired between `stop` and `resume`, had time run on.
+void time_an_outage(Witness& witness, const std::function<void()>& stop,
+                    const std::function<void()>& resume);
+
 // Once all other clients have ended: records what the service still holds.
 void take_census(Witness& witness);
 

@@ -43,6 +43,14 @@ Record end(Record record, const Result<T>& result) {
   return record;
 }
 
+void describe(Record& /*record*/, Released /*answer*/) {}
+void describe(Record& record, Clock::time_point until) {
+  record["safe_until"] = nanoseconds(until);
+}
+void describe(Record& record, const Validity& validity) {
+  if (!validity.current) record["outcome"] = "gone";
+}
+
 Record told(const std::string& watcher, const Change& change) {
   const std::int64_t at = now();
   Record record{{"op", "change"},     {"name", change.name},         {"token", change.token},
@@ -126,25 +134,36 @@ std::optional<Held> Witness::note_grant(Record record, Claim claim, Result<Lease
   return Held{std::move(claim), std::move(result).value()};
 }
 
+template <class T>
+Witness::Ending Witness::ending(Record record, Pending<T> call) {
+  return [this, record, pending = std::make_shared<Pending<T>>(std::move(call))] {
+    Result<T> result = pending->wait();
+    Record ended = end(record, result);
+    if (result) describe(ended, result.value());
+    history_.add(ended);
+    return ended["outcome"] != "gone";
+  };
+}
+
 void Witness::renew(Held& held, Millis ttl) {
   Record record = begin(label_, "renew", held.claim);
   record["ttl_ms"] = ttl.count();
-  note_renewal(record, held.lease.renew(ttl).wait());
+  ending(record, held.lease.renew(ttl))();
 }
 
-void Witness::renew(const Claim& claim) {
+Witness::Ending Witness::begin_renew(const Claim& claim) {
   const Record record = begin(label_, "renew", claim);
-  note_renewal(record, client_.renew(claim.handle, claim.terms.ttl).wait());
+  return ending(record, client_.renew(claim.handle, claim.terms.ttl));
 }
 
-void Witness::note_renewal(Record record, Result<Clock::time_point> result) {
-  if (result) record["safe_until"] = nanoseconds(result.value());
-  history_.add(end(std::move(record), result));
-}
-
-void Witness::release(const Claim& claim) {
+Witness::Ending Witness::begin_release(const Claim& claim) {
   const Record record = begin(label_, "release", claim);
-  history_.add(end(record, client_.release(claim.handle).wait()));
+  return ending(record, client_.release(claim.handle));
+}
+
+Witness::Ending Witness::begin_validate(const Claim& claim) {
+  const Record record = begin(label_, "validate", claim);
+  return ending(record, client_.validate(claim.name, claim.handle.token));
 }
 
 std::optional<Claim> Witness::transfer(const Claim& claim) {
@@ -161,14 +180,6 @@ void Witness::revoke(const Claim& claim) {
   Result<Revocation> result = client_.revoke(claim.name, claim.handle.token).wait();
   record = end(record, result);
   if (result && result->holders == 0) record["outcome"] = "gone";
-  history_.add(record);
-}
-
-void Witness::validate(const Claim& claim) {
-  Record record = begin(label_, "validate", claim);
-  Result<Validity> result = client_.validate(claim.name, claim.handle.token).wait();
-  record = end(record, result);
-  if (result && !result->current) record["outcome"] = "gone";
   history_.add(record);
 }
 

@@ -2,6 +2,7 @@
 // public API.
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "audit/recorder/history.h"
@@ -30,14 +31,20 @@ class Witness {
   std::vector<Held> acquire_all(const std::vector<std::string>& names, LeaseOptions terms);
   std::optional<Held> redeem(const Claim& ticket);
   void renew(Held& held, Millis ttl);
-  void renew(const Claim& claim);
-  void release(const Claim& claim);
+  void renew(const Claim& claim) { begin_renew(claim)(); }
+  void release(const Claim& claim) { begin_release(claim)(); }
   std::optional<Claim> transfer(const Claim& claim);
   void revoke(const Claim& claim);
-  void validate(const Claim& claim);
+  bool validate(const Claim& claim) { return begin_validate(claim)(); }
   void get(const std::string& name);
   // Until it is stopped, or has fallen too far behind.
   void watch(const std::string& prefix, const std::stop_token& stop);
+
+  // These do not block. Their Ending does, and is false if the lease was gone.
+  using Ending = std::function<bool()>;
+  Ending begin_renew(const Claim& claim);
+  Ending begin_release(const Claim& claim);
+  Ending begin_validate(const Claim& claim);
 
   // Every name in use under `prefix`, or nothing if a page went unanswered. It is not recorded.
   std::optional<std::vector<NameInfo>> list(const std::string& prefix);
@@ -46,7 +53,8 @@ class Witness {
 
  private:
   std::optional<Held> note_grant(Record record, Claim claim, Result<Lease> result);
-  void note_renewal(Record record, Result<Clock::time_point> result);
+  template <class T>
+  Ending ending(Record record, Pending<T> call);
 
   Client client_;
   History& history_;

@@ -3,6 +3,7 @@
 One file for each key decision: the problem, the options, the numbers, and what went wrong on the way.
 Each tells how things stood when it was written; [docs/](../docs/architecture.md) tells how they are.
 Many figures are from a busy machine, and many options were only reasoned about. The files say which.
+[alternatives](alternatives.md) lists the commits that hold the designs that lost.
 
 ## Replication
 
@@ -30,7 +31,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Rival designs, built and measured
 
-- [alternatives](alternatives.md): where they are in the history, the method, and the noise.
+- [alternatives](alternatives.md): their commits, the method, and the noise.
 - [direct-replies](direct-replies.md): replies straight from the replicas, as in the paper.
 - [gap-repair](gap-repair.md): asking, copies, parity, and the paper's stop-and-wait.
 - [no-op-storm](no-op-storm.md): 2,700 stamps a second that nobody can recover.
@@ -65,7 +66,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Testing and measuring
 
-- [bugs-found](bugs-found.md): the bugs that the tests found, with their causes and fixes.
+- [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.

@@ -1,17 +1,35 @@
-# How the alternatives were measured
+# The designs that lost
 
-Each rival design was built behind an environment variable, so that one program could run them all.
-They are in the history only: check out `bedb57d`, `make`, and run for instance
+They are in the history only. Most were built behind an environment variable, so that one program could run
+them all: check out `bedb57d`, `make`, and run for instance
 `ALT_PARITY=1 build/tidelock bench bench/workloads/gap-storm.toml`. Its base is `aa16273`.
 
-The verdicts are in [direct-replies.md](direct-replies.md), [gap-repair.md](gap-repair.md),
-[no-op-storm.md](no-op-storm.md), [vote-before-sync.md](vote-before-sync.md),
-[io-uring-and-offload.md](io-uring-and-offload.md) and [doors-linger-multicast.md](doors-linger-multicast.md).
+| in `bedb57d` | added by | verdict |
+|---|---|---|
+| replies straight from the replicas | `1844494` | [direct-replies](direct-replies.md) |
+| copies of stamps; parity; stop-and-wait | `43ed966`; `5c00d41`; `c4ef8c4` | [gap-repair](gap-repair.md) |
+| stamps that are lost for good | `8aeec35` | [no-op-storm](no-op-storm.md) |
+| voting before the sync | `34c987f` | [vote-before-sync](vote-before-sync.md) |
+| io_uring in the doors; no offload | `bedb57d`; `f37726c` | [io-uring-and-offload](io-uring-and-offload.md) |
+| other numbers of doors, other lingers, multicast | `130e4e4` | [doors-linger-multicast](doors-linger-multicast.md) |
 
-All ran interleaved with the default, on a virtual machine with 32 cores and nothing
-else on it, over loopback. Runs were cut to 2 s of warm-up and 3 s measured. There are only
-one or two of each. Every run is reported but the first, which was to be discarded. The
-checker found no violation in any, and every operation completed unless it says otherwise.
+| elsewhere | commit | verdict |
+|---|---|---|
+| B-trees of names and timers | `302017c` | [lease-tables](lease-tables.md) |
+| naps and spins for each kind of thread | `11e1225` | [latency](latency.md) |
+| io_uring in the load generator | `4cf05ae` | [load-generator](load-generator.md) |
+| a deputy that holds retries back; firmer refusals | `5c22cd7`; `ea17cdf` | [separate-machines](separate-machines.md) |
+| more cautious clients, deeper queues at the doors, shorter slices for replicas | `aa2476c` | [overload](overload.md) |
+
+Where a file of this journal names no commit for an option that it measured, do not expect to find one: most
+were scratch builds.
+
+## The method, and the noise
+
+This is for those in `bedb57d`. All ran interleaved with the default, on a virtual machine with 32 cores and
+nothing else on it, over loopback. Runs were cut to 2 s of warm-up and 3 s measured. There are only one or two
+of each. Every run is reported but the first, which was to be discarded. The checker found no violation in any,
+and every operation completed unless it says otherwise.
 
 **The noise is larger than most differences.** These are the default's four runs of `peak-loss.toml`:
 

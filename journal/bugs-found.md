@@ -1,27 +1,103 @@
 # Bugs that the tests found
 
-## By the simulator
+One broke a promise of safety, and the audit found it. The simulator's broke none: nearly all stopped or
+slowed the service. They are sorted here by kind. "Found by" is one of:
 
-None of these broke a safety promise; all but the last stopped or slowed the service. A seed means
-something only at the commit that it failed on, a little before the fix, and 11473, 9471 and 8687 were
-run with the partial-partition trial forced. `tests/sim/progress_test.cc` keeps four of them as
-stories, each of which fails when its fix is taken out.
+| | |
+|---|---|
+| a number | A seed. It means something only at the commit that it failed on, a little before the fix. M means [one of a million](#in-a-million-seeds), given less 7,000,000,000; the three after an "and" are from other runs, and whole. |
+| a draft | A seed that failed between commits, once [the tests were strict again](#failures-that-were-first-blamed-on-the-simulator). It does not replay. |
+| a share | A [near miss](#the-slow-ones-that-were-left): a wait that used so much of its bound, and had not failed yet. |
 
-| seed | symptom | cause | fix |
+## A wrong answer
+
+| found by | symptom | cause | fix |
 |---|---|---|---|
-| 582 | A deaf sequencer was never replaced. The leader renewed its view 70 times instead. | Promising the renewal restarted the clock by which deafness is judged, so the candidate saw no reason to open a session. | The leader's verdict stands once it renews (ad4ce8a). |
-| 538 | A follower 400 slots behind never caught up. | Repair was timed from the first ask. Where that always fails (the sequencer no longer has the stamp, or the first peer is dead), each wait counted as distance and lengthened the next, up to the failure timeout. The seed's tiny window was also to blame, but in the story the laggard is 2,800 slots behind without the fix and under 10 with it. | Only the sequencer's answers are timed (2c06dca). |
+| the audit | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
+
+## A vote lost without need
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| M 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390). |
+
+That fix only narrowed a window. [Generations](generations.md#not-unseating-the-innocent) tells how it was
+closed, and of two more bugs that reading turned up there.
+
+## Leaders that could not serve
+
+Seeds 11473, 9471 and 8687 were run with the partial-partition trial forced.
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
 | 2350 | A leader that no majority could hear stayed in office, and ignored the only candidate. | A deaf follower keeps reporting, and that counted as support. | Support is an answer to a new sync (47f5d54). |
 | 1637, 2968 | Under a partial partition a leader swapped sequencers for ever, or skipped every stamp, and nobody objected. | Followers judged a stall, but every renewal and session restarted their clocks. | Two patches (3fe85dd, 1a4c87f), later replaced. |
 | 29673 | The same, with a follower that could hear the leader but not be heard. | It never got the view's log, and only followers with the log judged stalls. | A third patch (f8d8fff), later replaced. |
 | 11473, 9471 | The same again; and elsewhere a working leader was challenged every second. | A follower that cannot hear the sequencer cannot know whether it is stalled. | The three patches went. The leader judges its own stall and steps down; followers only say whether they hear any sequencer (f4abd1d). |
 | 8687 | Two useless leaders took turns for ever. | Candidates that cannot hear each other stand at once, and the higher index wins. | A leader that stalled goes last for a while (ae5e9a1). |
-| 121519 | After a flood, a healthy but slow group never worked off its queue. | Every retry joined the queue behind its own first copy. 200 calls became 2,325 requests in the story that now tests it, and 297 after the fix. | Behind a backlog, a copy of a waiting request is dropped (0851ccc). |
+| a draft, **no story** | Under a partial partition, one useless leader won every election. | Each replica waited its turn in its own timeouts, and the useless one had the shortest. | All use the least timeout, and whoever failed last goes last. |
+| a draft, **no story** | Two candidates that no majority could hear took turns for ever. | Only failed leaders stood back. | Failed candidates do too. |
+| M 321780, 586740; and 62035843329564100 | A partial partition took more than 10 s. | Each donor out of reach cost four timeouts, and each useless leader six. | A silent peer costs two heartbeats, and there is a [survey](survey.md). |
+| 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
+
+## Sequencers that stayed, or came back
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| 582 | A deaf sequencer was never replaced. The leader renewed its view 70 times instead. | Promising the renewal restarted the clock by which deafness is judged, so the candidate saw no reason to open a session. | The leader's verdict stands once it renews (ad4ce8a). |
+| 98% | A sequencer with a bad clock was replaced, and at once came back. | An order to take over a session that did not exist yet had waited for it. | Such an order lapses in a second. |
+| 94% | With a very slow disk in a bare majority, an election was followed at once by a renewal. | The candidate doubted the sequencer's clock, but only a leader acted on that. | The candidate opens the session. |
+
+## Laggards that repaired too slowly
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| 538 | A follower 400 slots behind never caught up. | Repair was timed from the first ask. Where that always fails (the sequencer no longer has the stamp, or the first peer is dead), each wait counted as distance and lengthened the next, up to the failure timeout. The seed's tiny window was also to blame, but in the story the laggard is 2,800 slots behind without the fix and under 10 with it. | Only the sequencer's answers are timed (2c06dca). |
+| a draft | "One troubled follower" changed the leader. | Another was still 370 slots behind, and the simulator had called it caught up. | Laggards gain faster, and `settle` now also demands that they be within 16 slots. |
+| a draft, **no story** | With that stricter `settle`, 5 of 14,000 seeds never caught up. | A follower logs only one buffer beyond what it knows to be saved, and learned that once a heartbeat. | It reports when it is full, and the leader tells it at once. |
+| M 231716, 441322; and 8000013814 | A laggard adopted a log of 10,000 slots or more, two at a time. | Window and pace stretched only with a sequence that grows, and a view's starting log does not. | The window covers half of what is left, and an adoption's pace follows the live log. |
+| M 572006; and 56994084719433680 | Two laggards repaired gaps a few at a time. | Each window was first asked of the other laggard, or of the sequencer, and waited for in vain. | The same window, and the peer that answered last is asked first. |
+| 41% | A laggard repaired 32 slots in 200 ms. | It asked the sequencer for more than that keeps, and paid a full datagram of its pace for each vain ask. | It asks the sequencer only for what that can have. |
+| 34% | A laggard repaired at a fraction of its pace. | Within 4,096 slots it counted as voting, and dozed with the group. | It dozes only when it is level. |
+
+## Laggards and snapshots
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| a draft, **no story** | Three laggards waited 20 s for each other's snapshots. | A replica that was fetching one still promised to take one. | It does not. |
+| a draft | A bare majority waited 10 s for its laggard. | Each dead donor cost four grown timeouts. | Least timeouts, until a transfer has begun. |
+| a draft, **no story** | A laggard fetched snapshots for ever. | Each was out of date, by more than its buffer, when it came. | Each that follows within a second comes twice as fast, up to 16 times. |
+| M 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec). |
+| M 635167 | A laggard fetched 52 snapshots or more. | Two chunks at a time took so long that the peers had trimmed what came next. | The window covers half of what is left, as above. |
 | 310 | For one turn, a replica reported a state that its log no longer led to. Nothing used it. | A fetched snapshot was taken in after the executor's turn. | It is taken in before (24eecc1). |
 
-### Failures that were first blamed on the simulator
+## A backlog that fed on itself
 
-Five times a failing seed changed the test and not the system. A second reader went through each.
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| 121519 | After a flood, a healthy but slow group never worked off its queue. | Every retry joined the queue behind its own first copy. 200 calls became 2,325 requests in the story that now tests it, and 297 after the fix. | Behind a backlog, a copy of a waiting request is dropped (0851ccc). |
+
+Still open: a retry of a request that is stamped but not yet saved can be stamped again, which wastes a slow
+disk's time; and though [renewals now go first](overload.md), the queue's delay has no bound.
+
+## False alarms
+
+### By the simulator
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| a draft | A former machine "lost more trust than it must". | The simulator's fault: it took a vote in a stale view for proof that the machine had not been replaced. | Only a vote in the newest view is. |
+
+### By the bench
+
+| symptom | cause | fix |
+|---|---|---|
+| One `reentered` in a run from four load machines. | The checker's. That rule compared two machines' clocks without their uncertainty. See [separate-machines.md](separate-machines.md#bursts). | It allows for it, as the others do (ec4f8b5). |
+| A run of `overload.toml` that collapsed reported 440 violations. Their kinds were not captured. With the result table cut to 1,500 entries, a 5 s run gave 19; the ten shown were all `token_out_of_order`. | The bench's recorder, not the service. With a full result table, one copy of a write is told to come back later while another copy is executed. The recorder began a new record at the client's next call, so the grant seemed to have been asked for after it was made. | One record from the first send on (26df74c), which the failed run lacked. No rule changed: `recorder_test.cc` shows that a token from before the first send is still caught. With the fix the same run gave none. That the 440 had this cause is an inference; a later full-size run, which also collapsed, had none. |
+
+## Failures that were first blamed on the simulator
+
+Five times a failing seed changed the test and not the system. Each change was reviewed afterwards.
 
 | the change | reproduced | verdict |
 |---|---|---|
@@ -33,83 +109,34 @@ Five times a failing seed changed the test and not the system. A second reader w
 
 The changes to the audit, the command tests and the bench's tests were read too, and loosen no bound.
 
-The strict tests then found more. These seeds ran on drafts between commits, and do not replay.
+## How sure the fixes are
 
-| symptom | cause | fix |
-|---|---|---|
-| Three laggards waited 20 s for each other's snapshots. | A replica that was fetching one still promised to take one. | It does not. |
-| A bare majority waited 10 s for its laggard. | Each dead donor cost four grown timeouts. | Least timeouts, until a transfer has begun. |
-| A laggard fetched snapshots for ever. | Each was out of date, by more than its buffer, when it came. | Each that follows within a second comes twice as fast, up to 16 times. |
-| Under a partial partition, one useless leader won every election. | Each replica waited its turn in its own timeouts, and the useless one had the shortest. | All use the least timeout, and whoever failed last goes last. |
-| Two candidates that no majority could hear took turns for ever. | Only failed leaders stood back. | Failed candidates do too. |
-| "One troubled follower" changed the leader. | Another was still 370 slots behind, and the simulator had called it caught up. | Laggards gain faster, and `settle` now also demands that they be within 16 slots. |
-| With that stricter `settle`, 5 of 14,000 seeds never caught up. | A follower logs only one buffer beyond what it knows to be saved, and learned that once a heartbeat. | It reports when it is full, and the leader tells it at once. |
-| A former machine "lost more trust than it must". | The simulator's fault: it took a vote in a stale view for proof that the machine had not been replaced. | Only a vote in the newest view is. |
-
-Two seeds still failed at 8a44d56, 56994084719433680 and 62035843329564100. They are
-[below](#the-slow-ones-that-were-left).
-
-Also open: a retry of a request that is stamped but not yet saved is stamped again, which wastes a
-slow disk's time; and under overload the queue is first come, first served, with no bound on its delay.
+A fix changes the course of a run, so a seed that passes afterwards proves little. A story that fails
+without the fix proves more. `tests/sim/progress_test.cc` keeps four of the earliest bugs as such stories.
 
 Thirteen fixes with stories were later taken out one at a time. Three stories still passed, since newer code
 covered for them: standing back after a stall, timing only the sequencer's answers, and the reserved place in
-a full queue. Each has a story again that fails. **Five fixes in the table above have no story**, and no story
-fails without them: the promise of a snapshot, the faster fetch, the least timeout, the failed candidate and
-the full follower.
+a full queue. Each has a story again that fails. **Five fixes above have no story**, and no story fails
+without them: the promise of a snapshot, the faster fetch, the least timeout, the failed candidate and the full
+follower.
 
 ### In a million seeds
 
-At 5ba4907, 20 failed, all on progress or on a vote lost without need. Seeds are given less 7,000,000,000.
-In each fixed group two seeds were read, and the rest were put there by their last state and by passing
-now. A fix changes the course of a run, so passing alone proves little.
+At 5ba4907, 20 failed, all on progress or on a vote lost without need: 11 lost a vote, 3 fetched snapshots for
+ever, and 6 were slow. In each of the first two groups two seeds were read, and the rest were put there by their
+last state and by passing now.
 
-| seeds | symptom | cause | fix |
-|---|---|---|---|
-| 178365, 141309, 398223, 587933; 277405, 37191, 38040, 706060, 772139, 772811, 946634 | A verified replica became lost. In the last seven, with other disks lost as well, **the group stopped for good.** | The leader admitted a newcomer that had gone, on its last report or a delayed one. That raised the generation over the verified replica that now held the place. | Not if another incarnation has promised there, or has answered a later sync (05d3390).  |
-| 36746, 287068, 375560 | Two laggards fetched snapshots for ever. | Each asked the other first, every time, and the wait made the snapshot too old. | A repeated fetch begins with the donor that answered (60137ec).  |
-
-The first fix only narrowed a window. [Generations](generations.md#not-unseating-the-innocent) tells how
-it was closed, and of two more bugs that reading turned up there.
+The six slow ones were mended together with three other seeds: 8000013814, and 56994084719433680 and
+62035843329564100, which still failed at 8a44d56. Each of those fixes has a story in `laggards_test.cc` or
+`progress_test.cc`, which was run with that fix alone taken out, and failed. 441322 and 586740 were not read,
+only seen to end like their neighbours.
 
 ### The slow ones that were left
 
-Six of that million, and three other seeds. Each fix has a story in `laggards_test.cc` or
-`progress_test.cc`, which was run with that fix alone taken out, and failed. 441322 and 586740 were not
-read, only seen to end like their neighbours.
-
-| seeds | symptom | cause | fix |
-|---|---|---|---|
-| 231716, 441322, 8000013814 | A laggard adopted a log of 10,000 slots or more, two at a time. | Window and pace stretched only with a sequence that grows, and a view's starting log does not. | The window covers half of what is left, and an adoption's pace follows the live log. |
-| 572006, 56994084719433680 | Two laggards repaired gaps a few at a time. | Each window was first asked of the other laggard, or of the sequencer, and waited for in vain. | The same window, and the peer that answered last is asked first. |
-| 635167 | A laggard fetched 52 snapshots or more. | Two chunks at a time took so long that the peers had trimmed what came next. | The same window. |
-| 321780, 586740, 62035843329564100 | A partial partition took more than 10 s. | Each donor out of reach cost four timeouts, and each useless leader six. | A silent peer costs two heartbeats, and there is a [survey](survey.md). |
-
 Seeds that fail once in a million are a slow way to learn. A scratch build printed every wait that used a
-quarter of its bound, and could force one trial with the worst settings. These had not failed yet:
+quarter of its bound, and could force one trial with the worst settings. That found the five near misses above.
 
-| share of its bound | symptom | cause | fix |
-|---|---|---|---|
-| 41% | A laggard repaired 32 slots in 200 ms. | It asked the sequencer for more than that keeps, and paid a full datagram of its pace for each vain ask. | It asks the sequencer only for what that can have. |
-| 98% | A sequencer with a bad clock was replaced, and at once came back. | An order to take over a session that did not exist yet had waited for it. | Such an order lapses in a second. |
-| 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
-| 94% | There, an election was followed at once by a renewal. | The candidate doubted the sequencer's clock, but only a leader acted on that. | The candidate opens the session. |
-| 34% | A laggard repaired at a fraction of its pace. | Within 4,096 slots it counted as voting, and dozed with the group. | It dozes only when it is level. |
-
-The very slow disk is still the nearest: its 10 s are 14 writes, and the worst of 20,000 forced trials
-took 11, with a change of session in the middle. One leader with a slow disk stayed for 4.9 s, while its
+The very slow disk in a bare majority is still the nearest: its 10 s are 14 writes, and the worst of 20,000
+forced trials took 11, with a change of session in the middle. One leader with a slow disk stayed for 4.9 s, while its
 two followers suspected it only on and off. Dozing was blamed, wrongly it seems: a change on that account
 made no difference in a story, and went again.
-
-## By the audit
-
-| symptom | cause | fix |
-|---|---|---|
-| A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
-
-## By the bench
-
-| symptom | cause | fix |
-|---|---|---|
-| One `reentered` in a run from four load machines. | The checker's. That rule compared two machines' clocks without their uncertainty. See [separate-machines.md](separate-machines.md#bursts). | It allows for it, as the others do (ec4f8b5). |
-| A run of `overload.toml` that collapsed reported 440 violations. Their kinds were not captured. With the result table cut to 1,500 entries, a 5 s run gave 19; the ten shown were all `token_out_of_order`. | The bench's recorder, not the service. With a full result table, one copy of a write is told to come back later while another copy is executed. The recorder began a new record at the client's next call, so the grant seemed to have been asked for after it was made. | One record from the first send on (26df74c), which the failed run lacked. No rule changed: `recorder_test.cc` shows that a token from before the first send is still caught. With the fix the same run gave none. That the 440 had this cause is an inference; a later full-size run, which also collapsed, had none. |

@@ -20,8 +20,8 @@ its latencies mean nothing.
 | **sealing** | **7.9%** |
 | rights, quotas and rates (what was not inlined) | 0.3% |
 
-The aim is under 10%. At the peak, batching lowers the kernel's cost for each operation but not the two
-AEAD calls at the door (1.6 us together, see `choice-of-aead.md`), so the share may well be higher there.
+The aim is under 10%. We expected a higher share at the peak, where batching lowers the kernel's cost for each
+operation but not the [two AEAD calls](choice-of-aead.md) at the door (1.6 us together); without the spinning, it is.
 The first thing to try is the connection table, whose 4 MiB of sets for each door is sized for the worst
 case and so is mostly cold.
 

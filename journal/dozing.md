@@ -1,10 +1,13 @@
 # An idle cluster's CPU
 
-The aim is a tenth of a core, and we used a fifth. Nothing spins, but a wake-up costs about 100 us in our
-virtual machine, and heartbeats, syncs, ticks, the standby's offers and the controller's probes made
-2,000 to 3,000 a second. No one of them was even half, so all had to slow down, and the timeouts too.
+The aim is a tenth of a core. On a busy machine our first version used 42% and 33%, and 21% with half as many
+controller probes and the journal through io_uring. Nothing spins, but a wake-up costs about 100 us in our virtual
+machine (89 us for a Python loop that only sleeps), and heartbeats, syncs, ticks, the standby's offers and the
+controller's probes made 2,000 to 3,000 a second. No one of them was even half, so all had to slow down, and the
+timeouts too.
 
-- *Longer intervals always.* It gave 6%, but a failure timeout of 400 ms, under load too.
+- *Longer intervals always:* heartbeats every 50 ms and ticks every 100. It gave 6%, but a failure timeout of
+  400 ms, under load too.
 - *Each message says when the next will come.* Only reasoned about. Timeouts are used in some twenty
   places, and each would have to cope with the change of pace.
 - *The replica's time runs slower.* Kept. It already has a time of its own, which stops while the process

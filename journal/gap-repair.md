@@ -71,6 +71,7 @@ the same two sittings, and four runs are few.
 
 At 1% loss the second vote is within the noise (p99 2.47 against 2.57 ms, one run each).
 
-**Still bad:** `gap-hurricane.toml`, where over a third of all tries are lost on the clients' own hops.
+**Bad:** `gap-hurricane.toml`, where over a third of all tries are lost on the clients' own hops.
 At `48ebf26` it never stalled, but p99 was 767 ms and 2 operations did not complete. With the earlier
-clients and changes 1 to 3, p99 was 185 ms and all did.
+clients and changes 1 to 3, p99 was 185 ms and all did. Clients have since learnt to
+[retry sooner on a lossy path](client-retries.md) (`e5bc333`).

@@ -19,8 +19,8 @@ that were taken together. These three ran at the same time:
 A is commit 302017c. It ran with one TTL for all leases, which flatters its timers; B and C ran with
 random TTLs. A's best run, on a quieter machine, was 1.1 us. C was kept; with a faster patrol and
 the principals' checks it measured 1.6 us and 3.3 s under a heavier load. **All three aims are
-missed** in these runs. Profiles show the time in lookups that miss the cache. It has yet to be
-measured on a quiet machine.
+missed** in these runs. Profiles show the time in lookups that miss the cache.
+[replica-cost.md](replica-cost.md) reworks the indexes and the prefetching, and has figures from a quiet machine.
 
 **Names.** We guessed that a B-tree with the first 16 bytes of each name inline would be cheap
 enough, since 84% of operations need no name. It took over 30% of all cycles, and twice the time
@@ -43,5 +43,4 @@ sitting. **Huge pages** (glibc's tunable, on A) gave no clear gain and stalls of
 time. Batches took about 40% longer meanwhile. `fork()` was not tried: it pauses to copy the page
 tables, and the simulator could not run it.
 
-The indexes and the prefetching have since been reworked: see [replica-cost.md](replica-cost.md).
 **Freeing and rebuilding** the tables are in [restart-speed.md](restart-speed.md).

@@ -3,9 +3,9 @@
 **The problem.** It must offer the load of 30,400 clients, each with a socket and the shipped client
 code, without becoming the limit or adding to p99.
 
-**The figures before "What an operation costs" are from a machine whose 32 cores were saturated by other work** (load average 20
-to 50). They show what the generator's time goes on, not what it or the service can do. Its targets
-of 1.5 million operations a second, and 2 million on shared sockets, have not been shown.
+Until [what an operation costs](#what-an-operation-costs), **the figures are from a machine whose 32 cores were
+saturated by other work** (load average 20 to 50). They show what the generator's time goes on, not what it or the
+service can do. Its targets of 1.5 million operations a second, and 2 million on shared sockets, have not been shown.
 
 **Shape** (reasoned, not compared). Processes, because of the limit on descriptors; one event loop in
 each; a timing wheel of 8 us with one live alarm for each socket. Workers spin only on a large machine,
@@ -29,13 +29,14 @@ and `--workers`. On shared sockets an operation cost 18 us, retries included.
 timer, so it could retry calls whose answers lay unread. That was found by reasoning and fixed, but
 it was not the cause of the collapse below.
 
-**Open: a collapse under retries.** On the saturated machine, most runs from 100,000 operations a
+**A collapse under retries.** On the saturated machine, most runs from 100,000 operations a
 second upwards tipped into 3.5 to 12 datagrams an operation and latencies of seconds, and often did
 not drain within 10 s of the load's end. None had a violation; one lost 25 live leases. Runs at
 100,000 that did not tip had 1.2 to 1.5 datagrams an operation; in one the sequencer's core thread
 was 100% busy. Slower client back-off (64 and 400 ms for 16 and 90 ms) did not cure it: 7.0 and 10.2
 datagrams an operation against 6.9 and 12.2, in alternation at 170,000 a second. The workers were
-saturated too, so which side tips first is not known. That needs a quiet machine.
+saturated too, so these runs could not tell which side tips first. A quiet machine did: see
+[latency.md](latency.md) and [overload.md](overload.md).
 
 **Setup** takes 5.4 s for 30,400 clients and a million leases, 16 to a request. 300,000 clients took
 35 s on the busy machine and 12.6 s on a quiet one. All their handshakes are done before the load begins.

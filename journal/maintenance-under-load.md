@@ -1,7 +1,7 @@
 # What handovers, backups and replacements cost
 
-Every figure is from one run on a busy 32-core machine, with all replicas on one
-disk. None is at the peak rate.
+Every figure is from one run on a busy 32-core machine, with all replicas on one disk. None is at the peak
+rate; [targets.md](targets.md) has a rolling restart that is.
 
 **Handover** needed no new election rule. A leader that resigns already says so, and its followers
 elect at once. A sequencer sends `SessionEnding`, which makes the leader treat it as failed while it

@@ -33,6 +33,7 @@ had not finished after 100 s, so those stories are just the first found.
   fixed without having been reproduced.
 - An assumption that was written nowhere: a replica that was moved to another machine must not run
   on the old one again, whose marker still says that its disk is current.
+  [Generations](generations.md) have since removed it.
 
 **Generations** got a model of their own, with two machines that run at once. Written like `restart.pml`,
 it was stopped after a minute at 2,600,000 states for only two views. Starting a view in one step and

@@ -22,7 +22,9 @@ with a scrape, an overview and a search every second.
 - A repeat, on a yet busier machine: p50 72 against 75 ms, and p99 160 against 162 ms; in the first slices,
   p50 65 against 79.
 - That shows no cost overall, but could not have shown a small one, and the first slices were worse both
-  times. It should be repeated on a quiet machine.
+  times.
+- On a quiet machine at `caac62a`, `peak-loss` had a p99 of 2.76, 2.51 and 2.32 ms with a monitor running, and
+  2.77, 2.33 and 2.26 without.
 - The monitor itself used 0.18 s of CPU in a minute with the page open, and 16 MB.
 
 **Getting in.** Pasting a key into a browser would hand out the right to hold leases in order to look at

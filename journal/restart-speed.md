@@ -33,5 +33,6 @@ notices, and the longest took 9 ms. A request that arrives just then waits for i
 pages. We first took that for the busy machine. A test of its own showed that the first touch of a huge page costs
 this VM 0.1 to 7 ms of the thread's CPU time, at the median 6 ms in one run and 0.3 ms in another. A growing log
 touches about seven a second at the peak, and a restart some 280. A thread now touches them ahead of the replica
-(`WarmHeap`; a first version, measured here, still left the main thread one page in sixteen). Run side by side, p99.9 fell from 6,672 to 302 us for batches of acquires, and from 6,280 to 179 us
-for pieces of a snapshot. One page in 16 is still the replica's to touch, so the longest pause is as before.
+(`WarmHeap`). With a first version of it, run side by side, p99.9 fell from 6,672 to 302 us for batches of acquires,
+and from 6,280 to 179 us for pieces of a snapshot. That version left the replica one page in sixteen to touch, so its
+longest pause was as before. It was removed in `aa16273`; [latency.md](latency.md) has the one that stayed.

@@ -20,7 +20,8 @@ DISC 2017). And no disk can show that it is not an old copy.
 **Choice.** The third: one mechanism for a wipe, a rollback and a power cut. It costs every view
 change one more round trip (no sync), and a returning *unverified* replica costs the group one view
 change under the same leader, once it has caught up. A mere process crash costs nothing, because the
-marker proves that the disk is current.
+marker proves that the disk is current. The argument takes a replica's former selves to be dead; a replaced
+machine need not be, so a lost disk also needs a new [generation](generations.md).
 
 **A hole in the starting quorum rule.** `r - min(u, 2) >= 3` lets five unverified replicas start a
 view even when three of them are visibly empty, and so lose saved writes without a word. Replicas

@@ -14,8 +14,8 @@ A bare thread carries only 65,000 to 100,000 client round trips a second on our 
 
 At 100,000 operations a second from 4,400 sockets the eight doors used 174% of a core together, and
 the core 18%. That was one run on an overloaded machine (load average 38 on 32 cores), where waiting
-makes batches fuller, so it shows the proportions and no more. Letting busy doors linger too, instead
-of waking for each datagram, has not been tried.
+makes batches fuller, so it shows the proportions and no more. Whether busy doors should sleep, nap or spin
+is in [latency.md](latency.md).
 
 ## Trains
 
@@ -36,17 +36,3 @@ small cache for each connection. One table for the door, in which a new call tak
 has a fixed size and also suits a connection with hundreds of calls in flight. A stamp can become a
 no-op without the door hearing of it, so a retry is held back only for twice the usual time to an
 answer, between 5 and 250 ms. Those figures are reasoned, not measured.
-
-## Idling
-
-The aim is a tenth of a core for an idle cluster, and the defaults miss it. Nothing spins, but in our
-virtual machine a Python loop that only sleeps costs 89 us for each wake-up, and heartbeats every
-10 ms and ticks every 20 ms made about 3,000 wake-ups a second. These were taken on a busy machine:
-
-| settings | of one core |
-|---|---|
-| defaults, first version (two runs) | 42%, 33% |
-| defaults, later: half as many controller probes, the journal through io_uring | 21% |
-| `heartbeat_interval = "50ms"`, `tick_interval = "100ms"`, `failure_timeout = "400ms"` | 6% |
-
-To have both that and quick failover, the protocol has since learnt to [doze](dozing.md).

@@ -4,7 +4,7 @@ The promise is service whenever a majority and one sequencer can all reach each 
 links are cut. At first the group found such a leader by trial: one that saved nothing for six timeouts
 stepped down, and went last in the next election. That ends, but slowly. Each useless leader costs six
 timeouts, the failed candidacies between them lengthen the timeout, and three
-[seeds](bugs-found.md#in-a-million-seeds) needed more than 10 s.
+[seeds](bugs-found.md#leaders-that-could-not-serve) needed more than 10 s.
 
 **The first guess was half wrong.** In 321780 the right replica led twice, and stepped down twice. Its
 followers needed a snapshot, and spent four timeouts on each donor that they could not reach. That was

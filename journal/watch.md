@@ -9,7 +9,7 @@ rights and the absence of speculation with no new rule, and no queue for a slow 
 about: pushing notices, which get lost, so that the history and the polling would be needed anyway;
 and a history for each watched prefix, which would cost nothing while nobody watches but makes a read
 change the state, and cannot resume a watch that was away for long. The price is a delay of up to one
-interval, and that each watcher makes every replica pass over every change.
+interval, and that each watcher makes the leader pass over every change. (At first every replica did.)
 
 **Every figure here is from a busy 32-core VM** (load 44 to 147), with old and new run side by side.
 

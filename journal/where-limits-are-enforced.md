@@ -11,8 +11,9 @@ denied if the right is granted later.
 
 **Rates are at the doors.** In the lease machine they would be exact, but a runaway's calls would have
 been stamped, sent five times and synced before being refused. The sequencer learns the quotas by
-listing the principals through the log four times a second, which needed no new message. Until it has,
-it lets everything through, so that a failover at the peak refuses nobody.
+listing the principals through the log, four times a second while there are calls, which needed no new
+message. Until it has, it lets everything through, so that a failover at the peak refuses nobody.
+[Deputies](separate-machines.md) do the same, so each allows the whole rate to its share of the clients.
 
 A rate for each principal alone was the first plan, and does not do the job: 30,000 runners share one
 principal, so one runaway would use up the rate of all of them. Each connection has a rate too, which

@@ -1,7 +1,8 @@
 # Bugs that the tests found
 
-One broke a promise of safety, and the audit found it. The simulator's broke none: nearly all stopped or
-slowed the service. They are sorted here by kind. "Found by" is one of:
+Two broke what the documents promised of answers and of time, and the audit found both. Of the simulator's, none
+broke a promise of safety: nearly all stopped or slowed the service. They are sorted here by kind.
+Unless it is the audit, "found by" is one of:
 
 | | |
 |---|---|
@@ -14,6 +15,12 @@ slowed the service. They are sorted here by kind. "Found by" is one of:
 | found by | symptom | cause | fix |
 |---|---|---|---|
 | the audit | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
+
+## Lease time that ran on
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| the audit | An outage cost a lease 600 ms, where the documents said 100 at most. | The sequencer stamped on for half a second. Those stamps were saved in the end, and their clock readings counted. | The clock in the stamps stops 95 ms after the last save (c6077b7). |
 
 ## A vote lost without need
 

@@ -98,3 +98,52 @@ progress under a partial partition, and leases lost to a full network.
 |---|---|---|---|---|
 | one busy machine, seed 452635, 6 rounds | 138; all 86 demands for progress met, the slowest in 120 ms | 239,987 | 24,852 | passed |
 | eight virtual machines, as above | those of runs 2 and 3, with dates moved by up to 25 days; all 14 demands met, the slowest in 78 ms | 446,079 | 46,797 | passed |
+
+## The repetition at c6077b7
+
+Its auditor had written none of the system before the fix below. First the audit was held against the
+documents, and against what had changed since aa24d3a:
+
+| promise or path | what was missing | now |
+|---|---|---|
+| queued renewals share a request, and urgent calls go first | no client had more than a few calls open | a scheduler makes some 650 at once |
+| deputies | all sequencers had one address, so there were none | odd seeds have one |
+| dozing | the clients never rested | a fault that strikes in a lull |
+| an outage counts as 100 ms at most | the model allowed expiry in real time | `outagesExpireNobody` |
+| a belief leaves a margin for drift | nothing looked | `marginsKept` |
+
+**The finding: an outage cost every lease 600 ms, not 100.** With all five replicas paused for 1.5 s,
+two runs measured 569 and 581 ms. The sequencer stamps on for `max_stamp_wait`, 500 ms, those stamps are
+saved when the replicas return, and each one's reading counted. The simulator's trial has a TTL of 2 s,
+and never noticed. No belief was wrong, but a lease with under 600 ms left could expire in an outage.
+
+Now the clock in the batches stops 95 ms after the last save (c6077b7), and 68 outages counted for 42
+to 92 ms. Stamps say how far it is behind, or the replicas would replace the sequencer for a slow clock.
+The price is that lease time runs slow while saves are over 95 ms apart. A shorter `max_stamp_wait` was
+only reasoned about: the step after the outage would still have counted for 100 ms more.
+
+| where | faults | calls | spans of belief | verdict |
+|---|---|---|---|---|
+| one machine of 8 cores; 12 seeds, 8 of them with the background load | 1,632; all 937 demands met, the slowest in 467 ms | 6,393,295 | 304,833 | passed |
+| eight virtual machines, as above, with `deputies_above` at 1,000 | see below; all 29 demands met, the slowest in 693 ms | 1,499,675 | 75,539 | passed |
+| the same, dozing, with no background load | the deputy's power cut; twice the sequencer cut off with two replicas; a power cut to all five; all 9 demands met | 167,241 | 7,071 | passed |
+
+The second run had 1% loss throughout. Power was cut to one, two and five replicas (to two, and twice to
+five, with disks capped at 20 operations a second), to the deputy and to the sequencer. There were eight
+partitions, dates moved by up to 25 days, a disk made again by `init` and left with the two that had missed
+its writes (the group waited), a disk that refused another `machine-id` until `move-in`, and a
+replica's machine replaced by an empty one.
+
+The new paths were taken. On one machine, deputies forwarded 4.9 million requests (the load's
+included), 394,000 renewals shared a request, 7,318 batches were stamped again, and the group dozed off
+110 times. On eight, the standby was forwarding whenever a serving group was asked. Overtaking and
+announcements have no counters, so that they happened is only inferred. Each history had all 22
+forgeries rejected, and a client built to share renewals of different TTLs was caught on both seeds
+tried. After the fix, 420,000 fresh seeds of the simulator passed.
+
+Three of the new tests were blind at first. The outage check measured nothing, because it took a
+watcher's event for the last call. A lull paused the bench but not its workers, so four of the 12 seeds
+hardly dozed, and the third run had to be added. And the story of the slow clock passed without its fix.
+
+Still not checked here: the order of a line, that `acquire_all` is atomic, how late a lease expires,
+`tidelock run`, backups, restores and rolling restarts. The bench and `tests/processes` have those.

@@ -38,9 +38,20 @@ TEST(LeaseTime, CountsATenthOfASecondOfAnOutageAtMost) {
   EXPECT_TRUE(cluster.await(bob.acquire("printer"))->granted());
 }
 
-TEST(LeaseTime, ASequencerThatHoldsItBackIsNotTakenForOneWithASlowClock) {
-  Cluster cluster({.sync_time = 150ms});
-  cluster.run_for(8 * Settings().clock_check_interval);
+// Under load there are no heartbeats, so the replicas judge its clock by its stamps alone.
+TEST(LeaseTime, ASequencerThatHeldItBackIsNotTakenForOneWithASlowClock) {
+  Cluster cluster(
+      {.settings = {.heartbeat_interval = 100ms, .failure_timeout = 1s, .min_retry = 50ms}});
+  ClientHost& ada = cluster.add_client();
+  for (int stall = 0; stall < 4; ++stall) {
+    Trap& votes = cluster.trap(carrying<Votes>());
+    cluster.run_for(400ms);
+    votes.release();
+    for (Duration busy{}; busy < 3 * Settings().clock_check_interval; busy += 10ms) {
+      ada.read(leases::Get{"printer"});
+      cluster.run_for(10ms);
+    }
+  }
   EXPECT_EQ(cluster.count(Event::kSequencerClockDoubted), 0U);
 }
 

@@ -213,7 +213,7 @@ void Episode::pause_client() { pause(stage_.clients[dice_.below(stage_.clients.s
 // With every client paused, the group dozes off.
 void Episode::strike_in_a_lull() {
   for (const server::Process& client : stage_.clients) pause(client);
-  if (stage_.load) pause(*stage_.load);
+  if (stage_.load) stage_.load->kill();  // A pause would not reach its workers.
   std::this_thread::sleep_for(400ms);
   static constexpr std::array kBlows{&Episode::kill_replica, &Episode::pause_replica,
                                      &Episode::isolate, &Episode::kill_sequencer,

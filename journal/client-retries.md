@@ -24,11 +24,31 @@ direct way to trade datagrams for p99. Leaving out retried calls, as TCP does, r
 then holds nothing above the delay, which can only shrink.
 
 Two guards, each with a test: a sample counts for at most twice the delay that its call had, so a
-stall cannot do more than double the delay; and the delay is at most five times the median, so that
+stall cannot do more than double the delay; and the delay is at most twice the median (at first [five times](latency.md)), so that
 heavy loss cannot ratchet it up.
 
 **Outages** (reasoned, not compared). If each call backed off by itself, a stall of one second at
 the peak would leave 250,000 calls retrying ten times a second. So once a retry has brought no
-answer of any kind, a connection retries only its oldest call, at every sequencer: at doubling
-intervals up to 16 ms, and then at a quarter of the time waited, up to 90 ms. New calls are still
-sent once. When the probe is answered the rest follow.
+answer of any kind, a connection retries only one call, at every sequencer. When that is answered the
+rest follow.
+
+## A queue, an outage or loss?
+
+They look alike, and want opposite things. Probing every 90 ms ends an outage quickly, but 30,000 clients
+then keep [a queue](overload.md) full for ever. [protocol.md](../docs/protocol.md#retries-and-overload) has
+the rules; these are the reasons. Figures are from the model in that file, unless they name a workload.
+
+- **Waits double, up to 384 ms.** A cap of 1 or 2 s drained queues no sooner, and recovered from an outage 1
+  to 2 s later. Growing by half rather than doubling left a deep queue full 1 to 3 s longer.
+- **A new sequencer announces itself** to those who asked it while it stood by. So long waits cost a failover
+  nothing.
+- **In total silence waits grow by only a sixth.** Nobody can announce anything to a client that is cut off,
+  and a test of a cut-off holder failed without this. The price: with the standby dead, a deep queue takes
+  about twice as long to drain.
+- **Caution** makes the next call allow for the last one's latency. At first it grew eightfold with each late
+  answer, but each step takes as long as the queue. Then any answer over 100 ms late was believed at once,
+  which starved unlucky clients at a short queue that drops. Now it is bounded by how long the *last copy*
+  took, which tells the two apart.
+- **A lossy path** (`e5bc333`). Doubling took the p99 of `gap-hurricane` from 185 to 767 ms. Two very late
+  answers in 32, each prompt after its last copy, now mean loss, and the waits of silence apply: 153 ms, one
+  run each. The first version also took a queue that is always full for loss; a test caught it (`06c7370`).

@@ -1,58 +1,79 @@
-# Targets: met, missed and not yet measured
+# Targets: met and missed
 
 One machine of 32 virtual cores and one disk, default settings, fresh seeds, every answer checked:
-`build/tidelock bench bench/workloads/NAME.toml --json`. The host has other tenants. "Contended" marks
-runs in which it kept our cores waiting for 24 to 80 s in all, against under 4 s otherwise.
+`build/tidelock bench bench/workloads/NAME.toml --json`. No run below had a violation, and on one machine
+none lost a live holder's lease.
+
+The host has other tenants. *Contended* marks runs in which it kept our cores waiting for 1 to 4 s in each
+second, against under 0.05 s when quiet. Runs are at `06c7370` unless marked \* for `aca4107`, which differs
+by [one fix to the lease clock](audit.md).
 
 ## The main number
 
-`peak-loss`, commit `caac62a` and the [baseline](baseline.md) in alternation; milliseconds.
+`peak-loss`, in alternation with the [baseline](baseline.md) and the floor; milliseconds.
 
 | | p50 | p99 | p99.9 | datagrams an operation |
 |---|---|---|---|---|
-| baseline | 3.2, 1.7, 1.6 | 711, 766, 769 | 1,451, 1,928, 1,529 | 1.94, 2.10, 1.92 |
-| **`caac62a`** | 0.97, 0.90, 0.95 | **2.77, 2.33, 2.26** | 12.6, 9.5, 4.0 | 1.06 |
-| the same, with `tidelock monitor` running | 1.00, 0.92, 0.89 | 2.76, 2.51, 2.32 | 6.3, 5.9, 5.9 | 1.06 |
-| the floor, without loss | 1.05, 0.86, 0.84 | 2.84, 1.30, 2.04 | 4.5, 1.7, 3.2 | 1 |
+| **Tidelock**\* | 1.02, 0.86, 0.92 | **2.36, 2.01, 2.30** | 3.6, 4.7, 5.0 | 1.05 |
+| the floor just before each, without loss | 0.99, 0.88, 0.88 | 2.41, 1.43, 1.79 | 8.2, 3.6, 2.7 | 1 |
+| baseline | 10, 293, 1.7 | 890, 1,975, 1,062 | 1,661, 2,443, 1,511 | 1.9 to 2.1 |
+| Tidelock, on a somewhat busy host | 1.34, 1.11, 1.12 | 8.6, 3.7, 5.2 | 15, 9.0, 11 | 1.14, 1.08, 1.09 |
+| the floor just before each | 1.30, 1.19, 1.03 | 2.86, 2.33, 1.84 | 4.5, 4.0, 3.2 | 1 |
+| baseline | 355, 1.7, 4.3 | 1,455, 666, 1,136 | 2,356, 1,339, 2,096 | 1.6 to 1.7 |
 
-Met: every operation completed, p99 was 1.0 to 1.8 times the floor's p99 (target 3), and p99.9 was 2.0 to
-7.3 times it (target 8). It is fragile: a contended run had a p99 of 13.9 ms, and four runs of 3 s had 3.2
-to 43 ms ([alternatives.md](alternatives.md)).
+Met when quiet: all completed, p99 was 1.0 to 1.4 times the floor's p99 (target 3), and p99.9 1.5 to 3.3 times
+(target 8). On the busier host one run of three just missed, in p99 and in datagrams. Part of the gain over
+the baseline is [the load generator's](latency.md). The work since `caac62a` (p99 2.26 to 2.77) bought
+headroom, not a lower p99.
 
-## The rest
-
-One run each unless several are listed, at commits from `11e1225` to `af3b6f7`. None had a violation.
+## Steady load
 
 | workload | target | result | |
 |---|---|---|---|
-| `peak` | p50 within 1.5, p99 within 2 times the floor's | 1.0 and 2.3 ms over 8 s; 1.0 and 1.8 ms over 15 s. The floor's, in other sittings, were 0.9 and 1.3 to 2.8 | met |
-| `server-gaps` | 2,500 gaps a second, all complete, no stall over 20 ms | 2,630 to 2,680 a second; all complete; stalls under 10 ms; p99 3.3 to 20 ms, in four runs of 3 s at `48ebf26`. With 20% loss for clients too (`gap-hurricane`): 2,200 a second, p99 767 ms, 2 incomplete ([gap-repair.md](gap-repair.md)) | met between servers |
-| `no-op-storm` | the same, with no-ops | 2,600 and 2,680 a second; all complete; stalls under 3 ms; p99 8.5 and 10 ms, at `48ebf26` | met |
-| `peak` at twice the rate | p99 under 50 ms | p99 3.1 s, with the generator 1.8 s late; before the overload work | missed |
-| `shared-sockets` | 2,000,000 a second | a replica's thread is full at about 300,000 ([overload.md](overload.md)) | missed |
-| `many-clients` | 300,000 clients at the peak | **collapsed**: 95% completed, p50 4.6 s, 4 live leases lost; the generator was 3 s late | missed |
-| `one-client` | p50 within 1.25 times the floor's | 1.01 and 1.11 times at 100 a second, and 1.25 and 1.28 times at 2,000, with the floor at the same rate ([one-client.md](one-client.md)) | met at 100, just missed at 2,000 |
-| `hot-locks` | hand-over p99 within 5 times the floor's p99 | 3.4 and 3.7 ms; a release costs the same with 1,000 or 30,000 waiters ([hot-locks.md](hot-locks.md)) | met |
-| footprint | 1 GiB of memory, 2 GiB of disk, flat for 30 minutes | 729 and 496 MiB over 90 s | 30 minutes not run |
-| idle | under 10% of a core | 6.4% at `48ebf26` | met |
-| `junk` | 100,000 junk packets a second lose no lease | none lost at the full peak in two contended runs; p99 43 and 48 ms | met |
-| sealing | under 10% of server CPU | 7.9% at the peak, of a total that includes spinning | met |
-| `crashes` | stall 50 ms | 17, 12, 16, and 12 contended | met |
-| | recovered in 250 ms | 100 and 200 ms; 6.4 s and 5.1 s (contended), where a later bad 100 ms counts against the fault | met twice in four |
-| `two-crashes` | the same | stall 17 ms; no 100 ms was bad | met once |
-| `freezes` | stall 150 ms; recovered in 500 ms | stalls 53, 55, 57 ms; 200 ms, 200 ms, and 5.9 s for the same reason | stall met |
-| `follower-faults` | no stall over 20 ms, no view change | 6 ms; none | met once |
-| `rolling-restart` | no failed request | all 5.0 million completed; stall 5 ms | met once |
-| `catch-up` | voting in 10 s; p99 within 1.5 times | 2.7 s; p99 3.0 ms over the run | met once |
-| `empty-disk` | the same | | not measured |
-| `runners-die` | the next waiter holds within 100 ms | 7.4 ms; the others' p99 2.5 ms | met once |
-| `blackout` | serving in 5 s, no collapse | stall 2.4 s; all complete; normal after 8.9 s | met once |
-| `overload` | never below the peak rate; normal in 2 s | **collapsed** (contended): 45% completed, falling to almost none, and 130 live leases lost | missed |
-| `soak` | 30 minutes, no needless failover | | not measured |
-| separate machines | 250,000 a second | 100,000, or 150,000 with four sequencer machines; see [separate-machines.md](separate-machines.md) | missed |
-| `make compare` | ten times etcd's rate, at a lower p99 | 250,000 at 6.5 ms against 10,000 at 41 ms ([the figures](../docs/compare.csv)); 7.6 to 10 times the best that etcd has reached on such a machine | met once |
+| `peak` | p50 within 1.5, p99 within 2 times the floor's | on the busier host p50 was 0.8 to 1.2 times, and p99 1.2, 2.3 and 2.8 times; 1.0 and 1.8 ms when quiet, at `af3b6f7` or just before | p50 met; p99 met once in three |
+| `server-gaps` | 2,500 gaps a second, all complete, no stall over 20 ms | 2,676 a second; stall 7 ms; p99 4.3 ms; one needless view change. The loss is between servers only; `gap-storm` has 1,000 a second and a p99 of 13 ms | met |
+| `no-op-storm` | the same, with no-ops | 2,722 a second; stall 2 ms; p99 8.6 ms | met |
+| `twice-the-peak` | 99.9% complete, p99 under 50 ms | all complete; p99 271 ms | **missed** |
+| `shared-sockets` | 2,000,000 a second at a p99 under 10 ms | 500,000, with a p99 of 42 ms; once 5.8 ms. [The leader is full](replica-cost.md) near 600,000 | **missed** |
+| `many-clients` | 300,000 clients at the peak | all complete; p50 1.0 and p99 12 ms | held, but p99 over 10 ms |
+| `one-client` | p50 within 1.25 times the floor's | 0.71 against 0.76 ms at 100 a second; [1.25 and 1.28 times](one-client.md) at 2,000 | met; just missed at 2,000 |
+| `hot-locks`, `long-line` | hand-over p99 within 5 times the floor's p99; 10,000 waiters at a constant cost | 3.0 and 2.1 ms; [the same cost](hot-locks.md) with 1,000 or 30,000 | met |
+| footprint | 1 GiB of memory, 2 GiB of disk, flat for 30 minutes | 767 and 498 MiB, flat after the first 12 minutes | met |
+| `idle` | under 10% of a core | 4.8% | met |
+| `junk` | 100,000 junk packets a second lose no lease | none lost in two contended runs, at `af3b6f7` or before | met |
+| sealing | under 10% of server CPU | 7.9% of a total that includes spinning, at `af3b6f7` or before | met |
+| `make compare`\* | ten times etcd's replicated rate, at a lower p99 | 250,000 at 1.7 to 1.9 ms, against 20,000 at 49 to 76 ms, of which two thirds are replicated ([figures](../docs/compare.csv)) | met |
 
-**What to do next.** Overload first: once a backlog is over 5 s old, its writes time out into resolves,
-and it never drains. The generator shares the machine and cannot offer the bursts, so the two must be
-told apart on separate machines. Then the lease machine, whose 2 to 3 us an operation is the ceiling of
-one group.
+## Failures
+
+`recovery_ms` counts any later 100 ms with a p99 over 20 ms against the fault, whatever its cause.
+
+| workload | target | result | |
+|---|---|---|---|
+| `crashes` | stall 50 ms | 17\*; contended 14, 17, 17 | met |
+| | recovered in 250 ms | 3.5 s\*: normal 200 ms after each kill, but slow again soon after each return. 100 ms at `970a499`; contended 0.3 to 12 s | **missed** in most runs |
+| `two-crashes` | the same | contended: stall 16 ms, never calm. Quiet at `af3b6f7` or before: 17 ms, and no 100 ms was bad | stall met |
+| `crashes-in-flight` | the same, with 20,000 in flight | stall 6 ms\* with 19,341 and 23,941; recovered in 5.5 s. Contended: 24 ms with 58,956 | stall met; recovery **missed** |
+| `freezes` | stall 150 ms; recovered in 500 ms | 53 ms and 199 ms; contended 54 and 60 ms, and 6 s | met when quiet |
+| `follower-faults` | no stall over 20 ms, no view change | contended: 10 ms; none | met |
+| `rolling-restart` | no failed request | all 5.0 million completed; stall 5 ms, at `af3b6f7` | met |
+| `catch-up` | voting in 10 s; p99 within 1.5 times; 1 and 2 GiB | 2.7 s\*; p99 2.1 ms over the run; 742 and 496 MiB. Contended: 4.3 s, and p99 544 ms | met when quiet |
+| `empty-disk` | the same | 2.6 s; p99 2.2 ms over the run; but one view change, with a stall of 30 ms | met, with that blemish |
+| `overload` | never below the peak rate | quiet\*: all completed; the worst 100 ms had 92% of the peak rate. Contended: 3 to 4% not completed, and the worst had a fifth | nearly, when quiet |
+| | normal within 2 s | 2.1 s after three times the peak, and 5.5 s after six times ([overload.md](overload.md)) | **missed** |
+| `runners-die` | the next waiter holds within 100 ms; the others' p99 within 2 times | contended: 9.9 ms; 9.8 ms. Quiet at `af3b6f7` or before: 7.4 ms; 2.5 ms | met when quiet |
+| `blackout` | serving in 5 s, no collapse | contended: stall 2.8 s; all but one operation completed | met |
+| `soak` | 30 minutes, no needless failover | all 452 million completed; p99 3.9 ms; **one failover**, with a stall of 116 ms. Builds and tests shared the machine for part of the run | **missed** |
+| separate machines | 250,000 a second | 100,000, or 150,000 with four sequencer machines. [Three runs near the limit lost live leases](separate-machines.md) | **missed** |
+
+## What holds the rest back
+
+- **The leader's one thread** costs 1.5 us an operation, so a group is full near 600,000 a second. That decides
+  `shared-sockets`, and how fast a burst drains.
+- **The machine.** At twice the peak, the generator and the servers want 28 of its 32 cores. The floor's own
+  p99 is 40 to 50 ms there.
+- **Quick retries.** They win the main number, but double the load in any hiccup. So near a limit, a hiccup
+  of 10 ms becomes a second of slow answers. That is our best guess for the slow recoveries too.
+
+The soak's figure for CPU (4 cores, against 10 in shorter runs) is wrong. Probably the bench does not count
+a sequencer that was replaced without its knowing.

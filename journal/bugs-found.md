@@ -46,6 +46,7 @@ Seeds 11473, 9471 and 8687 were run with the partial-partition trial forced.
 | a draft, **no story** | Two candidates that no majority could hear took turns for ever. | Only failed leaders stood back. | Failed candidates do too. |
 | M 321780, 586740; and 62035843329564100 | A partial partition took more than 10 s. | Each donor out of reach cost four timeouts, and each useless leader six. | A silent peer costs two heartbeats, and there is a [survey](survey.md). |
 | 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
+| 9200927903 | A candidate fetched the best log for ever, and the group stood still. | The machine that had that log was swapped for its predecessor. Each fetch failed at its last digest and began again, which counted as progress. | Only getting further than before is progress. Its test is that seed, not a story. |
 
 ## Sequencers that stayed, or came back
 

@@ -67,7 +67,11 @@ void Adoption::stage(LogEntry next) {
   }
   tip_ = longer;
   staged_.push_back(std::move(next.entry));
-  progressed_at_ = context_.now();
+  // A source whose disk has changed may lead up to the wrong target again and again.
+  if (tip_.mark.slot > furthest_) {
+    furthest_ = tip_.mark.slot;
+    progressed_at_ = context_.now();
+  }
   if (last || next.saved) splice();
   if (next.saved) ledger_.advance_sync_point(tip_.mark.slot);
 }

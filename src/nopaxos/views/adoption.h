@@ -40,6 +40,7 @@ class Adoption {
   Prefix tip_;
   absl::btree_map<Slot, LogEntry> early_;
   Asks asks_;
+  Slot furthest_;  // That the tip has ever reached.
   Instant progressed_at_;
 };
 

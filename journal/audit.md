@@ -147,3 +147,10 @@ hardly dozed, and the third run had to be added. And the story of the slow clock
 
 Still not checked here: the order of a line, that `acquire_all` is atomic, how late a lease expires,
 `tidelock run`, backups, restores and rolling restarts. The bench and `tests/processes` have those.
+
+## The repetition at 0154a2a
+
+This one was on one machine only. Seeds 131598 and 131599 (3 rounds), and 848421 and 848422 (2 rounds, with the
+background load), all **passed**: 975,677 calls, 240 faults, all 151 demands met, the slowest in 248 ms, and all 22
+forgeries rejected in each. These faults swap no machine for its predecessor, so that commit's fix was only read: it
+changes when a candidate gives up, not what it adopts. A fetch that starts over must pass its old mark within two timeouts.

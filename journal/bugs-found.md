@@ -144,7 +144,8 @@ only seen to end like their neighbours.
 Seeds that fail once in a million are a slow way to learn. A scratch build printed every wait that used a
 quarter of its bound, and could force one trial with the worst settings. That found the five near misses above.
 
-The very slow disk in a bare majority is still the nearest: its 10 s are 14 writes, and the worst of 20,000
+The very slow disk in a bare majority is still the nearest, and [one seed in three million](simulation-results.md)
+went over. Its 10 s are 14 writes, and the worst of 20,000
 forced trials took 11, with a change of session in the middle. One leader with a slow disk stayed for 4.9 s, while its
 two followers suspected it only on and off. Dozing was blamed, wrongly it seems: a change on that account
 made no difference in a story, and went again.

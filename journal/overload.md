@@ -45,10 +45,10 @@ the network stayed full for good. The cause was the same in both: **what clients
 backlog.** Real runs are slow and noisy, so the choices were made in a model: the real client code, 100
 clients, and one queue scaled to match. `tests/unit/client/overload_test.cc` keeps two of its cases.
 
-| in the model, at six times the load for 2 s | the old client | the new |
+| in the model, at six times the load for 2 s | the old client | the new, at `ba1be67` |
 |---|---|---|
 | a network queue 3 s deep | 87% completed; never drained | 99.9%; drained in about 5 s, but relapses |
-| a door's queue, 17 ms deep | all; normal 1 s later | all; normal 0.5 s later |
+| a door's queue, 17 ms deep | all; normal within 1 s | the same |
 | replicas that can do 600,000 a second | 77%; never drained | all; normal 4 s later |
 
 | what was kept | why |

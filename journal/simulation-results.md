@@ -1,7 +1,7 @@
 # What the simulator has shown
 
-**A million seeds broke no safety rule, but 20 made too little progress. Since those were mended,
-350,000 more have all passed.**
+**Four runs of a million seeds broke no safety rule. 22 made too little progress; of those, one is still
+too slow. The last million all passed.**
 One core runs about 24 seeds a second, each about four
 simulated seconds, so a million take an hour on twelve idle cores:
 `build/tidelock-sim --count 1000000`. The first two runs were on a busy machine, with mimalloc preloaded.
@@ -14,6 +14,9 @@ simulated seconds, so a million take an hour on twelve idle cores:
 | 60137ec | 60,000, from 8,000,000,001 | 1 failed: in 8000013814 a laggard needs more than 10 s. |
 | 4910eb8, 9f6cb87, 970a499, e3dfa80, 9c95481, and twice ece9d84 | 50,000 each, from 9,000,000,001 | None failed. These draw the shipped ratio of timeout to heartbeat, and watch from made-up revisions. The build also printed long waits: none used more than 65% of its bound. |
 | just after the last laggard's fix | 12,000, from 9,100,000,001 | None failed. |
+| 06c7370 | 1,000,000, from 9,100,000,000 | None failed. |
+| aca4107 | 1,000,000, from 9,200,000,000 | 2 failed. 9200927903 stood still for good, and is mended (0154a2a). **9200917452 still fails:** with a very slow disk in a bare majority, it has a leader but no answer after 10 s. Its trace has not been read. |
+| 0154a2a | 1,000,000, from 9,300,000,000: 45 simulated days | None failed. |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

@@ -6,7 +6,7 @@ none lost a live holder's lease.
 
 The host has other tenants. *Contended* marks runs in which it kept our cores waiting for 1 to 4 s in each
 second, against under 0.05 s when quiet. Runs are at `06c7370` unless marked \* for `aca4107`, which differs
-by [one fix to the lease clock](audit.md).
+by [one fix to the lease clock](audit.md). One later fix, to a candidate's patience, was not measured.
 
 ## The main number
 
@@ -22,7 +22,7 @@ by [one fix to the lease clock](audit.md).
 | baseline | 355, 1.7, 4.3 | 1,455, 666, 1,136 | 2,356, 1,339, 2,096 | 1.6 to 1.7 |
 
 Met when quiet: all completed, p99 was 1.0 to 1.4 times the floor's p99 (target 3), and p99.9 1.5 to 3.3 times
-(target 8). On the busier host one run of three just missed, in p99 and in datagrams. Part of the gain over
+(target 8). On the busier host one run of three was at the limit in p99, and over it in datagrams. Part of the gain over
 the baseline is [the load generator's](latency.md). The work since `caac62a` (p99 2.26 to 2.77) bought
 headroom, not a lower p99.
 

@@ -37,3 +37,6 @@ Apart from those, the rarest first showed at seeds 455 (`start-view-when-normal`
 At aa24d3a it caught 26 of 27. `no-confirming-round` had got away because its story wiped a disk, and
 generations had come to guard against that too. The story is now also told with an old copy. At 59bda42,
 with four new bugs in the rules for generations, it **caught all 31**, with only seeds 1 to 200.
+
+On the code of 0154a2a, a run that was stopped after 29 of the 31 caught 28. `time-through-outages` got away,
+because the sequencer's own clock now stops in an outage too. It now removes both guards, and a story catches it.

@@ -1,8 +1,45 @@
 #include "leases/urgency.h"
 
+#include <algorithm>
+#include <cstddef>
+
+#include "base/overloaded.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
+namespace {
+
+// Every replica logs each byte. A renewal, and an Acquire with a usual name, are shorter than this.
+constexpr std::size_t kBytesPerUnit = 128;
+
+// The worst cases in tests/micro, in units of a renewal's whole path through a replica.
+std::size_t work_of(const Operation& operation) {
+  return std::visit(Overloaded{
+                        [](const Acquire&) -> std::size_t { return 2; },
+                        [](const AcquireAll& all) {
+                          return 2 * std::clamp<std::size_t>(all.members.size(), 1, kMaxMembers);
+                        },
+                        [](const Revoke&) -> std::size_t { return 32; },
+                        [](const Administer&) -> std::size_t { return 8; },
+                        [](const auto&) -> std::size_t { return 1; },
+                    },
+                    operation);
+}
+
+std::size_t work_of(const Request& request) {
+  return std::visit(Overloaded{
+                        [](const Write& write) { return work_of(write.operation); },
+                        [](const Register&) -> std::size_t { return 2; },
+                        [](const Get&) -> std::size_t { return 2; },
+                        [](const List&) -> std::size_t { return 10; },
+                        [](const Watch&) -> std::size_t { return 10; },
+                        [](const ListPrincipals&) -> std::size_t { return 10; },
+                        [](const auto&) -> std::size_t { return 1; },
+                    },
+                    request);
+}
+
+}  // namespace
 
 bool is_urgent(const Request& request) {
   const auto* write = std::get_if<Write>(&request);
@@ -15,6 +52,13 @@ bool is_urgent(const Request& request) {
 bool is_urgent_encoded(ByteView request) {
   const std::optional decoded = wire::decode<Request>(request);
   return decoded && is_urgent(*decoded);
+}
+
+std::optional<RequestClass> classify(ByteView request) {
+  Request decoded;
+  if (!wire::decode_into(request, decoded)) return std::nullopt;
+  const std::size_t cost = work_of(decoded) + request.size() / kBytesPerUnit;
+  return RequestClass{.urgent = is_urgent(decoded), .cost = static_cast<std::uint32_t>(cost)};
 }
 
 }  // namespace tidelock::leases

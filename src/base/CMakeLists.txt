@@ -1,1 +1,1 @@
-tidelock_library(base fmt::fmt)
+tidelock_library(base fmt::fmt Boost::headers)

@@ -1,0 +1,1 @@
+tidelock_test(base tidelock_base)

@@ -26,7 +26,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
 - [one-client](one-client.md): where a lone request's millisecond goes.
 - [hot-locks](hot-locks.md): ten thousand waiters, and what their polls cost.
-- [dozing](dozing.md): slowing an idle group down without slowing failover under load.
+- [dozing](dozing.md): slowing an idle group down without slowing failover under load (since removed).
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 
 ## Rival designs, built and measured

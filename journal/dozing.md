@@ -1,5 +1,8 @@
 # An idle cluster's CPU
 
+**Dozing has been removed.** It touched every timeout, and saved a fifth of a core on an idle machine. The aim is
+now 30% of a core for a whole local cluster. What follows is the record of how dozing worked.
+
 The aim is a tenth of a core. On a busy machine our first version used 42% and 33%, and 21% with half as many
 controller probes and the journal through io_uring. Nothing spins, but a wake-up costs about 100 us in our virtual
 machine (89 us for a Python loop that only sleeps), and heartbeats, syncs, ticks, the standby's offers and the
@@ -12,7 +15,7 @@ timeouts too.
   places, and each would have to cope with the change of pace.
 - *The replica's time runs slower.* Kept. It already has a time of its own, which stops while the process
   is paused. Slowing that stretches everything alike, and silence that began while dozing counts for little
-  after waking. [The rules](../docs/replication.md#dozing).
+  after waking.
 
 | `tidelock up`, all processes, over 5 s | before | dozing |
 |---|---|---|

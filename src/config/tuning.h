@@ -32,7 +32,6 @@ void each_tuning_key(auto& config, auto key) {
   auto& protocol = config.protocol;
   key("heartbeat_interval", protocol.heartbeat_interval, 1ms, 10s);
   key("failure_timeout", protocol.failure_timeout, 5ms, 60s);
-  key("doze_after", protocol.doze_after, 10ms, 365 * 24h);
   key("min_retry", protocol.min_retry, 50us, 1s);
   key("asks_before_noop", protocol.asks_before_noop, 1U, 1000U);
   key("tick_interval", protocol.tick_interval, 1ms, 100ms);

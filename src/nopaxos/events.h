@@ -35,7 +35,6 @@ namespace tidelock::nopaxos {
   EVENT(kSnapshotTaken, "snapshots_taken")                           \
   EVENT(kSnapshotFetched, "snapshots_fetched")                       \
   EVENT(kDonorChanged, "donors_changed")                             \
-  EVENT(kDozedOff, "dozes")                                          \
   EVENT(kRequestStamped, "requests_stamped")                         \
   EVENT(kStampedAgain, "batches_stamped_again")                      \
   EVENT(kRequestForwarded, "requests_forwarded")                     \

@@ -33,7 +33,7 @@ struct Stamp {
   Slot slot;
   Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
   ByteView batch;
-  bool dozing = false;
+  Slot answered{};         // As in a Heartbeat. Zero in a repair.
   Duration stood_still{};  // How far the batch's clock is behind the one in heartbeats.
 };
 
@@ -42,15 +42,9 @@ struct Heartbeat {
   SessionNumber session;
   Slot stamped;
   Slot saved;
+  Slot answered;  // Up to here, the sequencer has passed the results on to the clients.
   Duration clock{};
-  bool dozing = false;  // It has had no request for long, and is about to slow down, or has.
 };
-
-// To a dozing sequencer or standby: something is going on, so the group needs its usual pace.
-struct Wake {};
-
-// A dozing leader to a standby: the next offer can wait.
-struct Doze {};
 
 // Replica to sequencer: one vote for each of the slots from `first` on.
 struct Votes {
@@ -260,6 +254,6 @@ using Message =
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
                  SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links, Appointment,
-                 ForwardedCalls, ForwardedAnswers, Wake, Doze>;
+                 ForwardedCalls, ForwardedAnswers>;
 
 }  // namespace tidelock::nopaxos

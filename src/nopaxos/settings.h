@@ -8,9 +8,6 @@
 
 namespace tidelock::nopaxos {
 
-// While a group dozes, its heartbeats and timeouts are all this many times as long.
-inline constexpr int kDozeFactor = 5;
-
 // Timeouts and bounds. None of them affects safety, so the simulator draws them from its seed.
 struct Settings {
   Group group;
@@ -18,7 +15,6 @@ struct Settings {
 
   Duration heartbeat_interval = 10ms;
   Duration failure_timeout = 50ms;  // At least; it grows for a few seconds after false alarms.
-  Duration doze_after = 100ms;      // Without a request.
   Duration min_retry = 300us;       // At least; retries follow the measured round trip.
   unsigned asks_before_noop = 3;
 

@@ -41,9 +41,9 @@ struct SequencerStatus {
   bool active = false;
   Session session;  // Its own if it is active, otherwise the latest that it has heard of.
   bool has_deputies = false;
-  bool dozing = false;
   Slot stamped;
   Slot saved;
+  Slot answered;
   std::uint64_t requests_in_flight = 0;  // Queued or stamped, and not yet answered.
   Events events;
 };

@@ -105,8 +105,8 @@ TEST(Laggard, DoesNotAskTheSequencerForWhatItCannotHaveKept) {
   EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
 }
 
-TEST(Laggard, DoesNotDozeWithTheGroup) {
-  Cluster cluster({.settings = {.doze_after = 10ms, .catch_up_bytes_per_second = kSlowPace}});
+TEST(Laggard, CatchesUpAtFullPaceWhileTheGroupIsIdle) {
+  Cluster cluster({.settings = {.catch_up_bytes_per_second = kSlowPace}});
   ReplicaHost& laggard = cluster.follower(3);
   laggard.crash();
   ClientHost& ada = cluster.add_client();

@@ -14,7 +14,6 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .sequencer_hosts = random.one_of<std::uint8_t>({1, sequencers}),
       .heartbeat_interval = heartbeat,
       .failure_timeout = heartbeat * random.one_of({5, 6, 8}),
-      .doze_after = random.one_of<Duration>({10ms, 100ms, 1s}),
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
       .asks_before_noop = random.one_of({1U, 1U, 2U, 3U, 6U}),
       .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),

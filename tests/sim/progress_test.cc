@@ -153,7 +153,7 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
 }
 
 TEST(Patience, GrowsFromANearMissButNotFromARealFaultAndSoonWearsOff) {
-  Cluster cluster({.settings = {.doze_after = 1h}});
+  Cluster cluster;
   const Duration least = Settings().failure_timeout;
   ReplicaHost& follower = cluster.follower(0);
   const auto deafen_for = [&](Duration silence) {

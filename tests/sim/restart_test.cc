@@ -20,7 +20,7 @@ void view_does_not_start_from_a_forgotten_promise(bool by_old_copy) {
   ReplicaHost& waverer = cluster.follower(2);
   const ReplicaHost::DiskImage backup = amnesiac.copy_disk();
 
-  // Three suspect the leader. The amnesiac promises, and the candidate dozes off with that promise.
+  // Three suspect the leader. The amnesiac promises, and the candidate is paused with that promise.
   cluster.trap(carrying<Suspicion>() && !to(candidate));
   Trap& silence = cluster.trap(from(leader) && to(candidate, amnesiac, waverer));
   Trap& question = cluster.trap(carrying<StartViewChange>() && from(candidate) && !to(amnesiac));

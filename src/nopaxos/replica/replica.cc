@@ -70,10 +70,8 @@ Instant Replica::advance(Instant now) {
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   executor_.advance(leader_.has_value());
-  doze_or_wake();
 
-  const Duration wait = context_.agenda.end_turn(context_.settings.heartbeat_interval);
-  return now + wait * (dozing_ ? kDozeFactor : 1);
+  return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
 }
 
 void Replica::vouch() {
@@ -98,38 +96,12 @@ std::optional<Bytes> Replica::read_backup(SnapshotId id, std::uint64_t chunk) {
 }
 
 void Replica::set_time(Instant now) {
-  const Duration passed = (now - context_.real_time) / (dozing_ ? kDozeFactor : 1);
+  const Duration passed = now - context_.real_time;
   // A turn comes at least once a heartbeat, so after two the process was not running.
   const Duration awake =
       std::clamp(passed, Duration::zero(), 2 * context_.settings.heartbeat_interval);
   context_.agenda.set_time(context_.now() + awake);
   context_.real_time = now;
-}
-
-bool Replica::at_ease() const {
-  if (follower_ && follower_->leader_end() > ledger_.log().end()) return false;
-  return voting() && executor_.in_step() && !sequencer_.failing() && !sequencer_.doubts_clock() &&
-         !(follower_ && follower_->watch().overdue()) &&
-         context_.timeout() == context_.settings.failure_timeout;
-}
-
-// To doze is to let the agenda's time run slowly, which stretches every interval and timeout alike.
-// The sequencer sets the pace, and any replica with a worry or with work to do may raise it.
-void Replica::doze_or_wake() {
-  dozing_ = sequencer_.dozes() && at_ease();
-  if (dozing_) return;
-  for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
-    if (std::exchange(dozing_standbys_[index], false))
-      context_.network.send(sequencer_node(index), Wake{});
-  }
-  if (!sequencer_.dozes()) return;
-  if (!context_.agenda.every(context_.settings.heartbeat_interval, wake_sequencer_at_)) return;
-  context_.network.send(sequencer_node(ledger_.log().session().sequencer_index), Wake{});
-}
-
-void Replica::let_doze(Node standby) {
-  dozing_standbys_[standby.index] = true;
-  context_.network.send(standby, Doze{});
 }
 
 // A replica that led its view and then resigned or restarted has no further part in it.

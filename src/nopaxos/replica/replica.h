@@ -61,9 +61,6 @@ class Replica {
   [[nodiscard]] bool normal() const;
   [[nodiscard]] ReplicaStatus::Phase phase() const;
   [[nodiscard]] bool voting() const;
-  [[nodiscard]] bool at_ease() const;
-  void doze_or_wake();
-  void let_doze(Node standby);
   void extend_log();
   void advance_catch_up();
 
@@ -102,9 +99,6 @@ class Replica {
   Election election_;
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;
-  bool dozing_ = false;
-  Sequencers dozing_standbys_{};
-  Instant wake_sequencer_at_;
 
   // Its part in the promised view. Exactly one is set.
   std::optional<Follower> follower_;

@@ -13,7 +13,7 @@ Heartbeat heartbeat_in(const Stamp& stamp) {
   wire::Cursor batch(stamp.batch);
   BatchHeader header;
   wire::get(batch, header);
-  return {stamp.session, stamp.slot, stamp.saved, header.clock + stamp.stood_still, stamp.dozing};
+  return {stamp.session, stamp.slot, stamp.saved, stamp.answered, header.clock + stamp.stood_still};
 }
 
 }  // namespace
@@ -46,7 +46,6 @@ void Replica::from_sequencer(Node from, const Message& message) {
       },
       [&](const SessionRequest& request) {
         sequencer_.offered(from.index, request);
-        if (leader_ && dozing_) let_doze(from);
         announce_session(from.index, request.replaces);
       },
       [&](const SessionEnding& ending) {

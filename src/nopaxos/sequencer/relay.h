@@ -26,6 +26,7 @@ class Relay {
 
   [[nodiscard]] Slot stamped() const { return answered_ + slots_.size(); }
   [[nodiscard]] Slot saved() const { return saved_; }  // In the latest view.
+  [[nodiscard]] Slot answered() const { return answered_; }
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
   [[nodiscard]] std::size_t open_requests() const { return open_requests_; }
   [[nodiscard]] Instant oldest_stamped_at() const { return slots_.front().stamped_at; }

@@ -50,11 +50,6 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
         if (stamper_) stamper_->answer(from, request);
       },
       [&](const Ping& ping) { network_.send(from, ping); },
-      [&](Wake) {
-        if (stamper_) stamper_->wake();
-        if (!stamper_) apply_at_ = {};
-      },
-      [&](Doze) { postpone_application(); },
       [&](const SessionSaved& saved) { learn(saved.session, now); },
       [&](const auto&) { events_.count(Event::kMessageDropped); },
   };
@@ -97,14 +92,13 @@ Instant Sequencer::advance(Instant now) {
     urgently_replacing_.reset();
   }
   if (stamper_) {
-    if (retiring_) stamper_->wake();
     deputies_->advance(agenda_, stamper_->linger());
     stamper_->advance(agenda_, events_);
   }
   deputy_.advance(agenda_);
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
-  return now + agenda_.end_turn(2 * settings_.heartbeat_interval * kDozeFactor);
+  return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
 }
 
 void Sequencer::take_over(SessionNumber replaces) {
@@ -122,9 +116,9 @@ SequencerStatus Sequencer::status() const {
   SequencerStatus status{.active = stamper_.has_value(), .session = latest_, .events = events_};
   if (stamper_) {
     status.has_deputies = deputies_->shares().any_deputy();
-    status.dozing = stamper_->dozing();
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
+    status.answered = stamper_->relay().answered();
     status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
   }
   return status;
@@ -133,7 +127,6 @@ SequencerStatus Sequencer::status() const {
 void Sequencer::learn(const Session& session, Instant now) {
   if (session.number <= latest_.number) return;
   latest_ = session;
-  may_postpone_ = false;
   apply_at_ = {};
   if (stamper_) {
     events_.count(Event::kSequencerSuperseded);
@@ -156,12 +149,6 @@ void Sequencer::apply_for_session() {
       urgent ? settings_.heartbeat_interval / 4 : settings_.heartbeat_interval * 2;
   if (!agenda_.every(interval, apply_at_)) return;
   network_.multicast(SessionRequest{latest_.number, id_, urgent});
-  may_postpone_ = !urgent;
-}
-
-void Sequencer::postpone_application() {
-  if (std::exchange(may_postpone_, false))
-    apply_at_ += settings_.heartbeat_interval * 2 * (kDozeFactor - 1);
 }
 
 void Sequencer::ask_to_be_replaced() {

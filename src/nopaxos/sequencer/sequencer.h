@@ -38,7 +38,6 @@ class Sequencer {
   void submit_forwarded(std::uint8_t deputy, ForwardedCall& call);
   void learn(const Session& session, Instant now);
   void apply_for_session();
-  void postpone_application();
   void ask_to_be_replaced();
 
   Settings settings_;
@@ -53,7 +52,6 @@ class Sequencer {
   std::optional<SessionNumber> urgently_replacing_;
   Instant urged_at_;
   Instant apply_at_;
-  bool may_postpone_ = false;
   bool retiring_ = false;
   Deputy deputy_{network_};
   std::optional<Deputies> deputies_;  // These two are set while `latest_` is ours.

@@ -10,7 +10,7 @@ namespace tidelock::nopaxos {
 // stamps of an outage are saved in the end, and their readings would count against every lease.
 class ServiceClock {
  public:
-  // Just longer than a dozing tick.
+  // Several ticks, so that a late save does not stop the clock.
   static constexpr Duration kRunsAfterSave = 95ms;
 
   explicit ServiceClock(Instant now) : saved_at_(now) {}

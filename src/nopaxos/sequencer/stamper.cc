@@ -11,7 +11,6 @@ constexpr int kStampsPerRound = 32;
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
 constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
-constexpr Duration kLongestDozingTick = 90ms;  // Any longer, and the ServiceClock would stop.
 
 }  // namespace
 
@@ -65,8 +64,7 @@ void Stamper::answer(Node to, const GapRequest& request) {
 
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
-  note_idleness(now, events);
-  const auto rest = [&] { return has_requests() ? linger() : tick_interval(now); };
+  const auto rest = [&] { return has_requests() ? linger() : settings_.tick_interval; };
   if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
     int stamps = 0;
     do {
@@ -75,9 +73,9 @@ void Stamper::advance(Agenda& agenda, Events& events) {
     if (agenda.reached(now + rest())) agenda.continue_at_once();
   }
   held_up_ = !may_stamp(now);
-  if (agenda.reached(spoke_at_ + heartbeat_interval(now))) {
+  if (agenda.reached(spoke_at_ + heartbeat_interval())) {
     network_.multicast(
-        Heartbeat{session_, relay_.stamped(), relay_.saved(), now - began_at_, dozing_});
+        Heartbeat{session_, relay_.stamped(), relay_.saved(), relay_.answered(), now - began_at_});
     spoke_at_ = now;
     ++heartbeats_since_stamp_;
     agenda.continue_at_once();
@@ -100,30 +98,9 @@ bool Stamper::may_stamp(Instant now) const {
          now - relay_.oldest_stamped_at() < settings_.max_stamp_wait;
 }
 
-void Stamper::note_idleness(Instant now, Events& events) {
-  const bool worried =
-      relay_.open_slots() > 0 && now - relay_.oldest_stamped_at() >= settings_.heartbeat_interval;
-  if (std::exchange(stirred_, false) || has_requests() || worried) stirred_at_ = now;
-  const bool was_dozing = std::exchange(dozing_, now - stirred_at_ >= settings_.doze_after);
-  if (dozing_ && !was_dozing) events.count(Event::kDozedOff);
-  if (was_dozing && !dozing_) spoke_at_ = now - settings_.heartbeat_interval;
-}
-
-// It gives notice first, for so long that a replica that misses it all would suspect it anyway.
-bool Stamper::slowed_down(Instant now) const {
-  return now - stirred_at_ >= settings_.doze_after + settings_.failure_timeout;
-}
-
-Duration Stamper::tick_interval(Instant now) const {
-  const Duration usual = settings_.tick_interval;
-  return slowed_down(now) ? std::max(usual, std::min(usual * kDozeFactor, kLongestDozingTick))
-                          : usual;
-}
-
 // With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.
-Duration Stamper::heartbeat_interval(Instant now) const {
-  if (relay_.saved() == relay_.stamped())
-    return settings_.heartbeat_interval * (slowed_down(now) ? kDozeFactor : 1);
+Duration Stamper::heartbeat_interval() const {
+  if (relay_.saved() == relay_.stamped()) return settings_.heartbeat_interval;
   const Duration overdue = std::max(settings_.min_retry, relay_.usual_time_to_save() * 2);
   return std::min(overdue * (1 << std::min(heartbeats_since_stamp_, 8U)),
                   settings_.heartbeat_interval);
@@ -149,8 +126,8 @@ Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
 void Stamper::stamp(Instant now, Events& events) {
   const Recent& recent = recent_.emplace_back(take_batch(now, events));
   relay_.open(recent.requests, now);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch, dozing_,
-                           now - began_at_ - clock_.read(now)});
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch,
+                           relay_.answered(), now - began_at_ - clock_.read(now)});
 
   if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();
   stamped_at_ = spoke_at_ = now;

@@ -18,12 +18,10 @@ class Stamper {
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
   void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
-  void wake() { stirred_ = true; }
   void advance(Agenda& agenda, Events& events);
 
   [[nodiscard]] const Relay& relay() const { return relay_; }
   [[nodiscard]] Duration linger() const;
-  [[nodiscard]] bool dozing() const { return dozing_; }
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
  private:
@@ -37,10 +35,7 @@ class Stamper {
   [[nodiscard]] bool has_requests() const { return !queue_.empty() || !fruitless_.empty(); }
   [[nodiscard]] Recent take_batch(Instant now, Events& events);
   [[nodiscard]] bool may_stamp(Instant now) const;
-  void note_idleness(Instant now, Events& events);
-  [[nodiscard]] bool slowed_down(Instant now) const;
-  [[nodiscard]] Duration tick_interval(Instant now) const;
-  [[nodiscard]] Duration heartbeat_interval(Instant now) const;
+  [[nodiscard]] Duration heartbeat_interval() const;
   void stamp(Instant now, Events& events);
 
   const Settings& settings_;
@@ -54,9 +49,6 @@ class Stamper {
   std::deque<Recent> fruitless_;  // They go first, so there are never more than may be unanswered.
   Instant stamped_at_;
   Instant spoke_at_;
-  Instant stirred_at_;
-  bool stirred_ = true;  // In this turn.
-  bool dozing_ = false;
   bool held_up_ = false;  // At the end of the last turn, it could not have stamped.
   unsigned heartbeats_since_stamp_ = 0;
 };

@@ -19,7 +19,7 @@ struct Context {
   Entropy entropy;
   Patience patience;
   // Its time stands still while the process does not run, so that a replica that was paused does
-  // not blame the silence on others. It runs slowly while the group dozes.
+  // not blame the silence on others.
   Agenda agenda;
   Instant real_time;
   Events events;

@@ -23,7 +23,6 @@ void SequencerWatch::heard(const Heartbeat& heartbeat) {
   if (heartbeat.session != present_.session.number) return;
   present_.heard_at = context_.now();
   present_.unreachable = false;
-  present_.dozing = heartbeat.dozing;
   if (heartbeat.saved > present_.most_saved || heartbeat.saved == heartbeat.stamped) {
     progressed_at_ = present_.level_at = context_.now();
   }

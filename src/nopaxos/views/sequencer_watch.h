@@ -25,7 +25,6 @@ class SequencerWatch {
   void advance();
 
   [[nodiscard]] Slot saved() const { return present_.saved; }
-  [[nodiscard]] bool dozes() const { return present_.dozing; }
   [[nodiscard]] bool doubts_clock() const { return present_.clock.disagrees(); }
   [[nodiscard]] bool failing() const;  // Silent, deaf or condemned.
   // It is to be replaced, whatever it does from now on.
@@ -54,7 +53,6 @@ class SequencerWatch {
     Slot saved;
     Slot most_saved;
     ClockCheck clock;
-    bool dozing = false;
     bool unreachable = false;
     bool condemned = false;
   };

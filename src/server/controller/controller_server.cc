@@ -42,7 +42,7 @@ class ControllerServer final : Watchdog::Actions {
       if (net::now() < next_round) continue;
       for (auto& [index, ward] : wards_) keep_running(index, ward);
       watchdog_.begin_round();
-      next_round = net::now() + round * (watchdog_.may_doze() ? nopaxos::kDozeFactor : 1);
+      next_round = net::now() + round;
     }
   }
 

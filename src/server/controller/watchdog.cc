@@ -61,12 +61,6 @@ void Watchdog::exited(std::uint8_t sequencer) {
   press_for_take_over();
 }
 
-bool Watchdog::may_doze() const {
-  return !latest_must_go_ && std::ranges::any_of(sequencers_, [](const Watched& watched) {
-    return watched.status && watched.status->dozing && watched.silent_rounds <= 1;
-  });
-}
-
 void Watchdog::press_for_take_over() {
   if (!latest_must_go_) return;
   const auto standby = std::ranges::find_if(sequencers_, [](const Watched& watched) {

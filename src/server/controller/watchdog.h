@@ -34,8 +34,6 @@ class Watchdog {
   void heard(std::uint8_t sequencer, const nopaxos::SequencerStatus& status);
   void heard_replica() { rounds_since_any_answer_ = 0; }
   void exited(std::uint8_t sequencer);
-  // Whether the group dozes and all is well, so that the next round can wait longer.
-  [[nodiscard]] bool may_doze() const;
 
  private:
   static constexpr unsigned kRoundsBeforeDoubt = 3;

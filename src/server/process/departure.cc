@@ -8,7 +8,7 @@
 namespace tidelock::server {
 namespace {
 
-// It wakes nobody: every server takes a turn at least every other heartbeat, dozing or not.
+// It wakes nobody: every server takes a turn at least every other heartbeat.
 std::atomic<bool> signalled = false;
 
 }  // namespace

@@ -15,7 +15,7 @@ class QuotaReader {
 
   // A sequencer's heartbeats call this often enough.
   void ask_if_due(nopaxos::Sequencer& sequencer, Instant now);
-  // Only a call can change a quota. With none, it stops asking, and so lets the group doze.
+  // Only a call can change a quota. With none, it stops asking.
   void note_calls() { outdated_ = true; }
   void on_answer(const nopaxos::Output& output);
   void start_over();  // For a new session: a standby has heard of no change.

@@ -210,7 +210,7 @@ void Episode::pause_controller() {
 
 void Episode::pause_client() { pause(stage_.clients[dice_.below(stage_.clients.size())]); }
 
-// With every client paused, the group dozes off.
+// A fault must also be noticed while no client sends anything.
 void Episode::strike_in_a_lull() {
   for (const server::Process& client : stage_.clients) pause(client);
   if (stage_.load) stage_.load->kill();  // A pause would not reach its workers.

@@ -49,7 +49,7 @@ class Paths {
 
   void print() const {
     using enum nopaxos::Event;
-    for (const nopaxos::Event event : {kRequestForwarded, kDozedOff, kStampedAgain}) {
+    for (const nopaxos::Event event : {kRequestForwarded, kStampedAgain}) {
       std::uint64_t times = 0;
       for (const auto& [pid, events] : by_process_) times += events[event];
       fmt::print("{}: {}\n", nopaxos::kEventNames[static_cast<std::size_t>(event)], times);

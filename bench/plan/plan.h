@@ -40,6 +40,7 @@ struct Plan {
         workload(parse_workload(recipe.workload, source)),
         names(workload, recipe.tag) {
     for (Population& each : workload.populations) each.ops_per_second *= recipe.rate_factor;
+    workload.network.server_datagrams_per_second *= recipe.rate_factor;
   }
 
   Recipe recipe;

@@ -75,6 +75,7 @@ struct Target {
     kLeader,
     kFollower,
     kAllReplicas,
+    kProxy,
     kClients,
   };
 
@@ -118,6 +119,7 @@ struct Workload {
   Duration warmup{};
   std::uint32_t preload = 0;
   std::vector<Population> populations;
+  std::uint32_t proxies = 0;
   net::Weather network;
   double junk_per_second = 0;
   std::vector<Fault> faults;

@@ -85,6 +85,9 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
 
 Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
                        const std::filesystem::path& program) {
+  if (plan.workload.proxies > 0) {
+    throw Error("[cluster] asks for proxies, which this version cannot start");
+  }
   if (std::filesystem::exists(folder) && !std::filesystem::is_empty(folder)) {
     throw Error("{} is not empty; the bench needs a fresh folder for its cluster", folder.string());
   }

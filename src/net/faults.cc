@@ -43,6 +43,8 @@ void FaultBoard::set_weather(const Weather& weather) {
   shared_->reorder_percent = weather.reorder_percent;
   shared_->spares_clients = weather.spares_clients;
   shared_->doomed_stamp_percent = weather.doomed_stamp_percent;
+  shared_->delay = weather.delay;
+  shared_->server_datagrams_per_second = weather.server_datagrams_per_second;
 }
 
 void FaultBoard::block(Station from, Station to, bool on) {
@@ -56,9 +58,9 @@ void FaultBoard::delay_syncs(Station station, Duration delay) {
 }
 
 Weather FaultBoard::weather() const {
-  return {shared_->loss_percent,        shared_->loss_run, shared_->duplicate_percent,
-          shared_->reorder_percent,     shared_->seed,     shared_->spares_clients,
-          shared_->doomed_stamp_percent};
+  return {shared_->loss_percent,         shared_->loss_run, shared_->duplicate_percent,
+          shared_->reorder_percent,      shared_->seed,     shared_->spares_clients,
+          shared_->doomed_stamp_percent, shared_->delay,    shared_->server_datagrams_per_second};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "net/descriptor.h"
+#include "net/network_queue.h"
 
 namespace tidelock::net {
 
@@ -21,6 +22,8 @@ struct Weather {
   std::uint64_t seed = 0;
   bool spares_clients = false;
   double doomed_stamp_percent = 0;  // No copy of these reaches any replica, repairs included.
+  Duration delay{};                 // Also between clients and servers, whatever `spares_clients`.
+  double server_datagrams_per_second = 0;  // See NetworkQueue. Zero is no limit.
 };
 
 // One end of a link. The board's owner decides what each number stands for.
@@ -45,13 +48,16 @@ class FaultBoard {
   [[nodiscard]] bool blocked(Station from, Station to) const;
   [[nodiscard]] bool dooms_stamp(std::uint64_t slot) const;  // The same for all who ask.
   [[nodiscard]] Duration sync_delay(Station station) const;
+  [[nodiscard]] double datagrams_per_second() const { return shared_->server_datagrams_per_second; }
+  [[nodiscard]] NetworkQueue& queue() const { return *queue_; }  // This process's own.
 
  private:
   struct Shared {
     std::atomic<double> loss_percent, loss_run, duplicate_percent, reorder_percent;
     std::atomic<std::uint64_t> seed;
     std::atomic<bool> spares_clients;
-    std::atomic<double> doomed_stamp_percent;
+    std::atomic<double> doomed_stamp_percent, server_datagrams_per_second;
+    std::atomic<Duration> delay;
     std::array<std::array<std::atomic<std::uint8_t>, kMaxStations>, kMaxStations> blocks;
     std::array<std::atomic<Duration>, kMaxStations> sync_delays;
   };
@@ -60,6 +66,7 @@ class FaultBoard {
 
   Descriptor file_;
   std::shared_ptr<Shared> shared_;
+  std::shared_ptr<NetworkQueue> queue_ = std::make_shared<NetworkQueue>();
 };
 
 }  // namespace tidelock::net

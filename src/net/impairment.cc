@@ -9,7 +9,7 @@ void Impairment::pass(Station from, Station to, const Datagram& datagram, Instan
 
   const Weather weather = board_->weather();
   if (weather.spares_clients && (from == kClientStation || to == kClientStation)) {
-    return deliver(datagram);
+    return deliver_after(weather.delay, datagram, now, deliver);
   }
   if (seed_ != weather.seed) {
     seed_ = weather.seed;
@@ -20,11 +20,19 @@ void Impairment::pass(Station from, Station to, const Datagram& datagram, Instan
   for (int copies = draw() * 100 < weather.duplicate_percent ? 2 : 1; copies > 0; --copies) {
     if (draw() * 100 < weather.reorder_percent && held_.size() < kMaxHeld) {
       const auto hold = std::chrono::ceil<Duration>(kLongestHold * draw());
-      held_.emplace(now + hold, Held{datagram.peer, Bytes(datagram.bytes)});
+      held_.emplace(now + weather.delay + hold,
+                    OwnedDatagram{datagram.peer, Bytes(datagram.bytes)});
     } else {
-      deliver(datagram);
+      deliver_after(weather.delay, datagram, now, deliver);
     }
   }
+}
+
+void Impairment::deliver_after(Duration delay, const Datagram& datagram, Instant now,
+                               Deliver deliver) {
+  if (delay == 0ns) return deliver(datagram);
+  if (delayed_.size() == kMaxDelayed) return;
+  delayed_.emplace_back(now + delay, OwnedDatagram{datagram.peer, Bytes(datagram.bytes)});
 }
 
 bool Impairment::loses(LossRun& run, const Weather& weather, Instant now) {
@@ -45,12 +53,19 @@ bool Impairment::loses(LossRun& run, const Weather& weather, Instant now) {
 
 void Impairment::release(Instant now, Deliver deliver) {
   while (next_release() <= now) {
-    const auto held = held_.extract(held_.begin());
-    deliver({held.mapped().peer, held.mapped().bytes});
+    if (!held_.empty() && held_.begin()->first == next_release()) {
+      deliver(held_.extract(held_.begin()).mapped().view());
+    } else {
+      deliver(delayed_.front().second.view());
+      delayed_.pop_front();
+    }
   }
 }
 
-Instant Impairment::next_release() const { return held_.empty() ? kNever : held_.begin()->first; }
+Instant Impairment::next_release() const {
+  return std::min(held_.empty() ? kNever : held_.begin()->first,
+                  delayed_.empty() ? kNever : delayed_.front().first);
+}
 
 double Impairment::draw() { return std::uniform_real_distribution<double>()(random_); }
 

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <random>
 
@@ -33,16 +34,14 @@ class Impairment {
 
  private:
   static constexpr std::size_t kMaxHeld = 4096;
+  static constexpr std::size_t kMaxDelayed = 1 << 20;  // More are lost.
 
   struct LossRun {
     Instant ends_by;
     unsigned length = 1;  // So far, or of the last one.
   };
-  struct Held {
-    Address peer;
-    Bytes bytes;
-  };
 
+  void deliver_after(Duration delay, const Datagram& datagram, Instant now, Deliver deliver);
   bool loses(LossRun& run, const Weather& weather, Instant now);
   double draw();  // From 0 to 1.
 
@@ -51,7 +50,8 @@ class Impairment {
   std::optional<std::uint64_t> seed_;
   std::mt19937_64 random_;
   std::array<LossRun, kMaxStations> runs_{};
-  std::multimap<Instant, Held> held_;
+  std::multimap<Instant, OwnedDatagram> held_;             // Those that are being reordered.
+  std::deque<std::pair<Instant, OwnedDatagram>> delayed_;  // In order.
 };
 
 }  // namespace tidelock::net

@@ -17,6 +17,14 @@ struct Datagram {
   ByteView bytes;  // One that was too long is cut to just over wire::kMaxDatagram.
 };
 
+// A copy of a datagram, to be delivered later.
+struct OwnedDatagram {
+  Address peer;
+  Bytes bytes;
+
+  [[nodiscard]] Datagram view() const { return {peer, bytes}; }
+};
+
 // Room to receive many datagrams in one system call. One inbox can serve any number of sockets.
 class Inbox {
  public:

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "net/clock.h"
 #include "wire/limits.h"
 
 namespace tidelock::net {
@@ -39,12 +40,24 @@ msghdr Outbox::Train::header() {
   return header;
 }
 
-Outbox::Outbox(const UdpSocket& socket) : socket_(socket), offload_(can_offload(socket)) {
+Outbox::Outbox(const UdpSocket& socket, const FaultBoard* faults)
+    : socket_(socket), lane_(faults, Direction::kSent), offload_(can_offload(socket)) {
   bytes_.reserve(kMaxDatagrams * wire::kMaxDatagram);
 }
 
 void Outbox::add(const Address& to, ByteView datagram) {
   check(!datagram.empty() && datagram.size() <= wire::kMaxDatagram, "a datagram fits the MTU");
+  if (!lane_.enabled()) return append({to, datagram});
+  lane_.pass({to, datagram}, now(), [&](const Datagram& passed) { append(passed); });
+}
+
+void Outbox::flush() {
+  if (lane_.enabled()) lane_.release(now(), [&](const Datagram& passed) { append(passed); });
+  send_trains();
+}
+
+void Outbox::append(const Datagram& passed) {
+  const auto& [to, datagram] = passed;
   if (!offload_ || trains_.empty() || !trains_.back().can_take(to, datagram.size())) {
     trains_.push_back({.to = to,
                        .extent = {bytes_.data() + bytes_.size(), 0},
@@ -52,10 +65,10 @@ void Outbox::add(const Address& to, ByteView datagram) {
   }
   bytes_.append(datagram);
   trains_.back().extent.iov_len += datagram.size();
-  if (++datagrams_ == kMaxDatagrams) flush();
+  if (++datagrams_ == kMaxDatagrams) send_trains();
 }
 
-void Outbox::flush() {
+void Outbox::send_trains() {
   headers_.clear();
   for (Train& train : trains_) headers_.push_back({.msg_hdr = train.header()});
   for (std::size_t next = 0; next < headers_.size();) {

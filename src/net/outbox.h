@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "net/network_queue.h"
 #include "net/udp_socket.h"
 
 namespace tidelock::net {
@@ -17,10 +18,13 @@ namespace tidelock::net {
 // kernel handles a train as one packet for most of its way (UDP segmentation offload).
 class Outbox {
  public:
-  explicit Outbox(const UdpSocket& socket);
+  // A server passes its `faults`, so that what it sends counts against its NetworkQueue.
+  explicit Outbox(const UdpSocket& socket, const FaultBoard* faults = nullptr);
 
   void add(const Address& to, ByteView datagram);  // Copies it, and flushes when full.
   void flush();
+  // When to flush again, even if nothing is added. Without faults: never.
+  [[nodiscard]] Instant deadline() const { return lane_.next_release(); }
 
  private:
   static constexpr std::size_t kMaxDatagrams = 256;
@@ -36,9 +40,12 @@ class Outbox {
     [[nodiscard]] msghdr header();
   };
 
+  void append(const Datagram& passed);
+  void send_trains();
   void send_separately(const Train& train);
 
   const UdpSocket& socket_;
+  QueueLane lane_;
   Bytes bytes_;  // Never grows beyond its first capacity, since the trains point into it.
   std::size_t datagrams_ = 0;
   std::vector<Train> trains_;

@@ -26,11 +26,16 @@ class Intake {
   void drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);
   [[nodiscard]] bool caught_up() const { return !inbox_.was_filled(); }  // At the last drain.
   // When to drain again, even if nothing arrives.
-  [[nodiscard]] Instant deadline() const { return impairment_.next_release(); }
+  [[nodiscard]] Instant deadline() const {
+    return std::min(impairment_.next_release(), lane_.next_release());
+  }
+  [[nodiscard]] const net::FaultBoard* faults() const { return faults_; }
 
  private:
+  const net::FaultBoard* faults_ = nullptr;
   net::Inbox inbox_;
   net::Impairment impairment_{nullptr, 0};
+  net::QueueLane lane_;
   net::Station self_ = 0;
   Locator locate_;  // Empty if there are no faults.
 };

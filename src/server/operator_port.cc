@@ -18,7 +18,8 @@ void OperatorPort::send(nopaxos::Node to, const Numbered<Order>& order) {
   if (keys_.poll(net::now())) channel_.rekey(keys_.key());
   Bytes datagram;
   channel_.seal(to, wire::encode(order), datagram);
-  socket_.send(address_of(member_at(to), config_), datagram);
+  outbox_.add(address_of(member_at(to), config_), datagram);
+  outbox_.flush();
 }
 
 void OperatorPort::drain(Handler handle) {
@@ -31,6 +32,7 @@ void OperatorPort::drain(Handler handle) {
     }
     handle(peer.from->index, *report);
   };
+  outbox_.flush();
   Bytes plain;
   intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
     std::visit(Overloaded{on_peer, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },

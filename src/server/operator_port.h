@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "net/outbox.h"
 #include "seal/key_watch.h"
 #include "seal/peer_channel.h"
 #include "server/intake.h"
@@ -23,7 +24,9 @@ class OperatorPort {
   void send(nopaxos::Node to, const Numbered<Order>& order);
   // The index is that of a configured server, of the role that the report implies.
   void drain(Handler handle);
-  [[nodiscard]] Instant deadline() const { return intake_.deadline(); }
+  [[nodiscard]] Instant deadline() const {
+    return std::min(intake_.deadline(), outbox_.deadline());
+  }
 
   [[nodiscard]] net::UdpSocket& socket() { return socket_; }
   [[nodiscard]] const Drops& drops() const { return drops_; }
@@ -36,6 +39,7 @@ class OperatorPort {
   const config::Config& config_;
   net::UdpSocket socket_;
   Intake intake_;
+  net::Outbox outbox_{socket_, intake_.faults()};
   seal::KeyringWatch keys_;
   seal::PeerChannel channel_;
   Drops drops_;

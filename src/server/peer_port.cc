@@ -14,7 +14,7 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
       addresses_(setup.config, setup.invocation.config_file),
       socket_(setup.address),
       intake_(setup.peer_intake()),
-      outbox_(socket_),
+      outbox_(socket_, setup.faults()),
       keys_(setup.keys),
       channel_(keys_.key(), self) {
   if (!socket_.enlarge_buffers()) {

@@ -28,7 +28,9 @@ class PeerPort final : public nopaxos::Network {
   PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, std::uint64_t token);
 
   void drain(Listener& listener);
-  [[nodiscard]] Instant deadline() const { return intake_.deadline(); }
+  [[nodiscard]] Instant deadline() const {
+    return std::min(intake_.deadline(), outbox_.deadline());
+  }
   // For a replica: the next server at whose address nothing listens. Ask when a poll says "error".
   [[nodiscard]] std::optional<nopaxos::Node> take_unreachable();
 

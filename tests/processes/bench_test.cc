@@ -65,6 +65,25 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
   EXPECT_GT(std::filesystem::file_size(path("timeline.svg")), 0);
 }
 
+TEST_F(Bench, DelaysEachOfTheFourHopsOfAnOperation) {
+  EXPECT_GT(figures("bench " + small_workload("[network]\ndelay_ms = 4")).at("p50_us"), 16'000);
+}
+
+// Each of the two sequencers can pass 2,000 datagrams a second, and an operation takes two.
+TEST_F(Bench, NoServerPassesMoreDatagramsThanItsBudget) {
+  const json result = figures("bench " + small_workload(R"(
+    [[bursts]]
+    clients = "rivals"
+    at_s = 0
+    for_s = 1
+    factor = 8
+    [network]
+    server_datagrams_per_second = 2000
+  )"));
+  EXPECT_GT(result.at("p50_us"), 100'000);
+  EXPECT_EQ(result.at("violations"), 0);
+}
+
 TEST_F(Bench, SaysWhatIsWrongBeforeItStartsAnything) {
   EXPECT_THAT(tidelock("bench " + small_workload("hold_s = 1")), Exits(2, "hold_s is not a known"));
   EXPECT_THAT(tidelock("bench " + small_workload() + " --timeline a.png"), Exits(2, ".svg"));

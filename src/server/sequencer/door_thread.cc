@@ -54,8 +54,8 @@ void DoorThread::run(const std::stop_token& stop) {
 void DoorThread::wait() {
   bell_.listen();
   if (!letters_.has_letters() && !door_.has_more_to_flush()) {
-    for (const auto ready :
-         poller_.wait_until(std::min(intake_.deadline(), way_out_.next_release()))) {
+    for (const auto ready : poller_.wait_until(
+             std::min({intake_.deadline(), way_out_.next_release(), outbox_.deadline()}))) {
       if (ready.token == kBell) bell_.waker().clear();
     }
   }

@@ -41,7 +41,7 @@ class DoorThread final : Door::Outlet {
   Mailbox<ToDoor> letters_{bell_};
   Intake intake_;
   net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
-  net::Outbox outbox_{socket_};
+  net::Outbox outbox_{socket_, intake_.faults()};
   seal::KeyringWatch keys_;
   Door door_;
   Instant now_;

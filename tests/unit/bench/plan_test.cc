@@ -67,7 +67,15 @@ TEST(Workload, AFaultMustSuitItsTarget) {
   EXPECT_THAT(fault("isolate", "clients:runners:40"), HasSubstr("kill or pause"));
   EXPECT_THAT(fault("wipe", "sequencer"), HasSubstr("has a disk"));
   EXPECT_THAT(fault("cut", "leader"), HasSubstr("from is missing"));
+  EXPECT_THAT(fault("isolate", "proxy"), HasSubstr("unless [cluster] has proxies"));
   EXPECT_THAT(fault("melt", "leader"), HasSubstr("slow-disk"));
+}
+
+TEST(Workload, TheRateFactorScalesTheServersBudgetButNotTheDelay) {
+  const std::string network = "[network]\ndelay_ms = 0.35\nserver_datagrams_per_second = 300000";
+  const Plan plan({.workload = kSmallest + network, .rate_factor = 0.5}, "small.toml");
+  EXPECT_EQ(plan.workload.network.server_datagrams_per_second, 150'000);
+  EXPECT_EQ(plan.workload.network.delay, 350us);
 }
 
 TEST(Names, TurnIntoNumbersAndBack) {

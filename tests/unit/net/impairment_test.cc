@@ -55,6 +55,17 @@ TEST_F(Impaired, LosesTheShareThatWasAskedFor) {
   EXPECT_NEAR(percent_lost(send_every(10us)), 5, 0.2);
 }
 
+TEST_F(Impaired, DelaysEveryDatagramAndKeepsTheirOrderEvenIfClientsAreSpared) {
+  owners.set_weather({.spares_clients = true, .delay = 5ms});
+  for (const Station from : {Station{1}, kClientStation}) {
+    EXPECT_TRUE(send_every(1ms, from, 3).empty());
+    EXPECT_EQ(link.next_release(), now + 2ms);
+    Bytes order;
+    link.release(now += 4ms, [&](const Datagram& got) { order += got.bytes; });
+    EXPECT_EQ(order, "012");
+  }
+}
+
 TEST_F(Impaired, LossesComeInRunsWithTheSameTotal) {
   owners.set_weather({.loss_percent = 5, .loss_run = 4});
   const auto arrived = send_every(10us);

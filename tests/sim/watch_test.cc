@@ -48,6 +48,25 @@ TEST(Watch, ResumesFromSnapshotsAfterEveryReplicaHasRestarted) {
   EXPECT_EQ(changes[1].kind, Change::Kind::kExpired);
 }
 
+TEST(Watch, AWatcherThatIsSeveralPagesBehindMissesNoChange) {
+  constexpr std::size_t kChanges = 20;
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  const auto bookmark = follow(leases::Watch{});
+  cluster.await(ada.next(bookmark, 0s));
+  for (std::size_t i = 0; i < kChanges; ++i) {
+    cluster.await(ada.acquire(std::to_string(i), {.value = Bytes(200, 'v')}));
+  }
+
+  for (std::size_t seen = 0; seen < kChanges;) {
+    const CallPtr page = cluster.await(ada.next(bookmark));
+    ASSERT_LT(page->as<leases::Changes>()->changes.size(), kChanges);
+    for (const Change& change : page->as<leases::Changes>()->changes) {
+      ASSERT_EQ(change.name, std::to_string(seen++));
+    }
+  }
+}
+
 TEST(Election, ACandidateOutwaitsTheLongestWaitAndSucceedsALeaderThatIsCutOff) {
   Cluster cluster({.limits = {.max_wait = 1s}});
   const Wish term{.ttl = 1s, .wait = client::kForever, .auto_renew = true};

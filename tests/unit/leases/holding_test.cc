@@ -173,5 +173,11 @@ TEST_F(Holding, TicksAloneReclaimWhatHasExpired) {
   EXPECT_EQ(service.machine.census().names, 0U);
 }
 
+TEST_F(Holding, ARevokedTicketCannotBeRedeemed) {
+  const Handle ticket{as<Transferred>(ada.write(Transfer{ada.hold("machine"), {7}})).ticket, {7}};
+  cat.write(Revoke{"machine"});
+  EXPECT_EQ(reason(bob.write(Redeem{ticket, {8}, 2s})), Reason::kRevoked);
+}
+
 }  // namespace
 }  // namespace tidelock::leases

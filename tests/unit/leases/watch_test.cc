@@ -53,6 +53,16 @@ TEST_F(Watching, StartsFromNowUnlessToldOtherwise) {
   EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, lease.token)));
 }
 
+TEST_F(Watching, ReportsAnExpiryThatTheNextAcquirerFindsBeforeTheSweep) {
+  const Handle first = ada.hold("job/1", {1s});
+  service.pass(999ms);
+  service.clock += 1ms;  // The next batch moves time, and runs its request before its sweep.
+  const Handle second = bob.hold("job/1");
+  EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, first.token),
+                                  is_change(Kind::kExpired, first.token),
+                                  is_change(Kind::kGranted, second.token)));
+}
+
 TEST_F(Watching, ReportsAnExpiryInItsOwnTickAmongAnyNumberOfLeases) {
   for (int i = 0; i < 50'000; ++i) ada.hold("other/" + std::to_string(i), {1h});
   const Handle lease = ada.hold("job/1");

@@ -85,6 +85,12 @@ TEST_F(LedgerTest, SplicingWhatItHasKeepsWhatFollows) {
   EXPECT_EQ(ledger.log().end(), Slot{2});
 }
 
+TEST_F(LedgerTest, ASnapshotOfWhatItHasKeepsWhatFollows) {
+  ledger.note_snapshot(ledger.log().prefix({2}));
+  EXPECT_EQ(ledger.log().end(), Slot{3});
+  EXPECT_EQ(ledger.durable_end(), Slot{3});
+}
+
 TEST(LedgerRecovery, ALogThatEndsBeforeItsSyncPointIsLost) {
   ManualJournal journal;
   const Ledger ledger{journal, {}, {{kView, kView, {3}, Trust::kVerified}, entries_of({"a"})}};

@@ -65,5 +65,30 @@ TEST_F(SavedSlots, ResultsThatWerePassedOverAreAskedForAtOnce) {
   EXPECT_THAT(asked_after(0us), ElementsAre(1));
 }
 
+struct Delivered : Courier {
+  void deliver(const Certificate& /*certificate*/, ByteView outputs) override {
+    all.emplace_back(outputs);
+  }
+  std::vector<Bytes> all;
+};
+
+// The later view may have saved another entry in the slot.
+TEST(Relay, OneViewsVotesDoNotCertifyAnothersResults) {
+  constexpr View kOld{{1}, 0};
+  constexpr View kNew{{2}, 1};
+  const Settings settings;
+  Delivered delivered;
+  Relay relay(settings, Session{}, delivered);
+  relay.open(1, {});
+  relay.receive(Results{kOld, {}, Slot{1}, 0, 1, "speculated"}, {});
+  for (const ReplicaIndex replica : {1, 2, 3}) {
+    relay.receive(replica, Votes{kNew, {}, Slot{1}, std::vector<Digest>(1)}, {});
+  }
+  EXPECT_THAT(delivered.all, IsEmpty());
+
+  relay.receive(Results{kNew, {}, Slot{1}, 0, 1, "saved"}, {});
+  EXPECT_THAT(delivered.all, ElementsAre("saved"));
+}
+
 }  // namespace
 }  // namespace tidelock::nopaxos

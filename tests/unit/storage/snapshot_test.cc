@@ -41,6 +41,25 @@ TEST(Snapshots, ADraftBecomesTheLatestOnlyWhenItIsDurable) {
   EXPECT_EQ(all_of(*machine.snapshots().latest()), noise(20'000, 1));
 }
 
+// A header that outlived its pieces would look like a corrupt disk.
+TEST(Snapshots, APowerCutAtAnyStepOfPublishingLeavesTheOldOneOrTheNew) {
+  for (std::uint64_t steps = 0; steps < 20; ++steps) {
+    Machine machine(steps);
+    machine.append(2);
+    machine.snapshot({1}, "old");
+    machine.snapshots().begin({.mark = {.slot = {2}}});
+    machine.snapshots().append(noise(20'000, 1));
+    machine.snapshots().publish();
+    for (std::uint64_t step = 0; step < steps; ++step) machine.disk.finish_next(Lane::kSnapshot);
+    machine.storage->poll();
+    const bool published = !machine.snapshots().publishing();
+
+    ASSERT_EQ(machine.reboot(), Trust::kUnproven) << machine.doubt();
+    const Bytes found = all_of(*machine.snapshots().latest());
+    EXPECT_TRUE(found == noise(20'000, 1) || (found == "old" && !published));
+  }
+}
+
 TEST(Snapshots, ADroppedDraftLeavesNoTrace) {
   Machine machine;
   machine.snapshots().begin({.mark = {.slot = {1}}});

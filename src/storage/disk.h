@@ -50,6 +50,8 @@ class Disk {
 
   // Waits for the write, so it is for start-up only. Throws an Error if it fails.
   virtual void write_now(const DiskWrite& write) = 0;
+  // Likewise, and durable once it returns. No file may have the new name yet.
+  virtual void rename(const std::string& file, const std::string& to) = 0;
   virtual Ticket submit(Lane lane, DiskWrite write) = 0;
   // The lane's latest finished write. Throws an Error, for ever, once one of its writes has failed.
   [[nodiscard]] virtual Ticket finished(Lane lane) = 0;

@@ -12,6 +12,7 @@ namespace tidelock::storage {
 
 inline constexpr std::string_view kJournalFile = "journal-";
 inline constexpr std::string_view kSnapshotFile = "snapshot-";
+inline constexpr std::string_view kDamagedFile = "damaged-";  // Set aside by recovery.
 
 template <class Header>
 struct Found {

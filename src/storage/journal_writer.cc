@@ -21,14 +21,14 @@ JournalWriter::JournalWriter(Disk& disk, const Owner& owner, const Layout& layou
       end_(std::move(end)),
       pool_(disk, layout, std::move(files)) {}
 
-Marker JournalWriter::open(const Standing& standing, Slot last) {
+void JournalWriter::open(const Standing& standing, Slot last) {
   trust_ = standing.trust;
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = last};
   Entries none;
   disk_.write_now(next_frame(head, none));
   synced_ = end_.write;
   marked_segment_ = end_.segments.back().number;
-  return {end_.write, end_.link, trust_};
+  if (trust_ == Trust::kVerified) disk_.set_marker(Marker{end_.write, end_.link});
 }
 
 void JournalWriter::prepare(const std::vector<std::string>& unused) {
@@ -45,7 +45,8 @@ void JournalWriter::poll() {
   const Ticket finished = disk_.finished(Lane::kJournal);
   for (; !in_flight_.empty() && in_flight_.front().ticket <= finished; in_flight_.pop_front()) {
     const InFlight& done = in_flight_.front();
-    disk_.set_marker(done.marker);  // First, since a vote may follow from synced().
+    if (done.verified)
+      disk_.set_marker(done.marker);  // First, since a vote may follow from synced().
     synced_ = done.marker.write;
     marked_segment_ = done.segment;
   }
@@ -61,7 +62,8 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));
-  in_flight_.push_back({ticket, {end_.write, end_.link, trust_}, end_.segments.back().number});
+  in_flight_.push_back(
+      {ticket, {end_.write, end_.link}, end_.segments.back().number, trust_ == Trust::kVerified});
   return end_.write;
 }
 

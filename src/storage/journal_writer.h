@@ -20,8 +20,8 @@ class JournalWriter final : public nopaxos::Journal {
   JournalWriter(Disk& disk, const Owner& owner, const Layout& layout, Entropy entropy,
                 JournalEnd end, std::vector<std::string> files);
 
-  // The first write of a run, which waits for the disk. Returns what the marker should say.
-  Marker open(const nopaxos::Standing& standing, nopaxos::Slot last);
+  // The first write of a run, which waits for the disk.
+  void open(const nopaxos::Standing& standing, nopaxos::Slot last);
   // Readies the files that the journal does not use, and the unwritten rest of the one it does.
   void prepare(const std::vector<std::string>& unused);
   void poll();
@@ -38,6 +38,7 @@ class JournalWriter final : public nopaxos::Journal {
     Ticket ticket;
     Marker marker;
     SegmentNumber segment;  // Where its last frame is.
+    bool verified = false;  // Otherwise it does not move the marker.
   };
 
   // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.

@@ -28,6 +28,7 @@ void require_snapshot(Replay& replay, const nopaxos::Snapshot* snapshot) {
   }
   replay.state = {.standing = {.promised = replay.state.standing.promised}};
   replay.base = {};
+  for (const Segment& segment : replay.end.segments) replay.abandoned.push_back(segment.file);
   replay.end.segments.clear();
   replay.end.tail.reset();
 }
@@ -39,9 +40,16 @@ std::string describe_damage(const Inventory& inventory, const Files& corrupt,
   return replay.damage;
 }
 
-Files unused_files(Files files, const JournalEnd& end) {
+Files unused_files(Files files, const JournalEnd& end, const Files& unusable) {
   for (const Segment& segment : end.segments) std::erase(files, segment.file);
+  for (const std::string& file : unusable) std::erase(files, file);
   return files;
+}
+
+// A file that recovery cannot use may still hold the only copy of something, and a read error may
+// pass. So the file is renamed and never reused.
+void set_aside(Disk& disk, const std::string& file) {
+  disk.rename(file, unused_name(fmt::format("{}{}-", kDamagedFile, file), disk.files()));
 }
 
 // It stands for a log of one slot.
@@ -96,13 +104,14 @@ Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const L
   recovered_.standing.trust = verdict.trust;
 
   // The verdict is recorded before the evidence for it is cleared away.
-  if (verdict.trust == Trust::kLost) disk.set_marker(Marker{.trust = Trust::kLost});
-  const Files unused = unused_files(inventory.segments.files, replay.end);
+  const Files unusable = corrupt + replay.abandoned;
+  const Files unused = unused_files(inventory.segments.files, replay.end, unusable);
   journal_ = std::make_unique<JournalWriter>(disk, owner, layout, entropy, std::move(replay.end),
                                              inventory.segments.files);
-  disk.set_marker(journal_->open(recovered_.standing, replay.base + recovered_.entries.size()));
-  for (const std::string& file : corrupt + replay.abandoned) {
-    disk.write_now({file, 0, Bytes(kHeaderBytes, '\0'), Sync::kThisWrite});
+  journal_->open(recovered_.standing, replay.base + recovered_.entries.size());
+  for (const std::string& file : unusable) set_aside(disk, file);
+  if (!unusable.empty()) {
+    doubt_ += fmt::format("; delete the {}* files once this replica votes again", kDamagedFile);
   }
   journal_->prepare(unused);
 }

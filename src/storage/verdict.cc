@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 namespace tidelock::storage {
 
 using nopaxos::Trust;
@@ -11,16 +9,15 @@ using nopaxos::Trust;
 Verdict judge(const Evidence& evidence) {
   const auto& [damage, on_disk, marker, has_marked_write] = evidence;
   if (!damage.empty()) return {Trust::kLost, damage};
-  if (marker && marker->trust != Trust::kLost && !has_marked_write) {
+  if (on_disk == Trust::kLost) {
+    return {Trust::kLost, "the disk was found empty, corrupt or old at an earlier start"};
+  }
+  if (marker && !has_marked_write) {
     return {Trust::kLost, fmt::format("the disk lacks write {}, which this machine synced, so it "
                                       "is an old copy or the end of its journal is corrupt",
                                       marker->write.value)};
   }
-  const Trust recorded = marker ? std::min(on_disk, marker->trust) : on_disk;
-  if (recorded == Trust::kLost) {
-    return {Trust::kLost, "the disk was found empty, corrupt or old at an earlier start"};
-  }
-  if (recorded == Trust::kUnproven) {
+  if (on_disk == Trust::kUnproven) {
     return {Trust::kUnproven,
             "no view has verified the disk since it was made or the machine "
             "started"};

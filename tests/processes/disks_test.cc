@@ -72,12 +72,34 @@ TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
   EXPECT_TRUE(printer_is_held());
 }
 
+TEST_F(Disks, VolumesThatAreMountedLateLoseNothing) {
+  start();
+  hold_printer();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  const auto volume = [](const config::Replica& replica) {
+    return replica.data.string() + ".real";
+  };
+  for (const config::Replica& replica : config.replicas) fs::rename(replica.data, volume(replica));
+  EXPECT_THAT(tidelock("replica 0"), Exits(2, "does not exist; mount its volume"));
+
+  for (const config::Replica& replica : config.replicas) fs::create_directory(replica.data);
+  start_replicas();
+  stop_replicas();
+  for (const config::Replica& replica : config.replicas) {
+    fs::remove_all(replica.data);
+    fs::rename(volume(replica), replica.data);
+  }
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+}
+
 TEST_F(Disks, InitRefusesBesideAGroupThatHasBegun) {
   start();
   cluster->wipe(4);
   EXPECT_THAT(tidelock("init"), Exits(2, "this cluster has begun"));
   EXPECT_THAT(tidelock("init --replica 4"), Exits(2, "with an empty directory"));
-  EXPECT_FALSE(fs::exists(config.replicas[4].data));
+  EXPECT_TRUE(fs::is_empty(config.replicas[4].data));
 }
 
 TEST_F(Disks, InitDoesNotBeginAnOldClusterAgain) {
@@ -88,7 +110,7 @@ TEST_F(Disks, InitDoesNotBeginAnOldClusterAgain) {
   seal::write_key_file(config.cluster_key, seal::to_text(keyring));
 
   EXPECT_THAT(tidelock("init"), Exits(2, "needs new keys"));
-  EXPECT_FALSE(fs::exists(config.replicas[0].data));
+  EXPECT_TRUE(fs::is_empty(config.replicas[0].data));
 }
 
 TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {

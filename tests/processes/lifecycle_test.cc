@@ -101,6 +101,7 @@ TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   const config::Replica old_machine = config.replicas[moved];
   config.replicas[moved] = {old_machine.address.with_port(7420), folder.path() / "new",
                             old_machine.marker_directory / "new"};
+  fs::create_directory(config.replicas[moved].data);
   write_config();
   EXPECT_THAT(tidelock(replace), Exits(3, "nothing answers at"));
   Tether tether;

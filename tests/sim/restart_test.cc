@@ -160,6 +160,24 @@ TEST(Restart, AfterAPowerCutFourWaitForTheFifthAndThenNothingIsLost) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// The volumes are mounted late: every replica first runs for a while on an empty directory.
+TEST(Restart, AStartOnEmptyDirectoriesLosesNothing) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  std::vector<ReplicaHost::DiskImage> volumes;
+  for (ReplicaHost& replica : cluster.replicas()) {
+    replica.cut_power();
+    volumes.push_back(replica.copy_disk());
+    replica.wipe();
+    replica.start();
+  }
+  cluster.run_for(1s);
+
+  for (ReplicaHost& replica : cluster.replicas()) replica.roll_back(volumes[replica.index()]);
+  cluster.heal();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 TEST(Restart, AnOperatorCanVouchForDisksWhenTheOthersWillNeverReturn) {
   Cluster cluster;
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));

@@ -102,6 +102,13 @@ void SimulatedDisk::write_now(const DiskWrite& write) {
   if (!attempt(write)) report_failure();
 }
 
+void SimulatedDisk::rename(const std::string& file, const std::string& to) {
+  check(files_.contains(file) && !files_.contains(to), "a file is renamed to a name that is free");
+  if (writes_until_failure_ == 0) report_failure();
+  if (writes_until_failure_) --*writes_until_failure_;
+  files_[to] = std::move(files_.extract(file).mapped());
+}
+
 Ticket SimulatedDisk::submit(Lane lane, DiskWrite write) {
   Queue& queue = lanes_[static_cast<std::size_t>(lane)];
   queue.pending.push_back(std::move(write));

@@ -43,6 +43,7 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] std::optional<Bytes> read(const std::string& file, std::uint64_t offset,
                                           std::size_t size) override;
   void write_now(const DiskWrite& write) override;
+  void rename(const std::string& file, const std::string& to) override;
   Ticket submit(Lane lane, DiskWrite write) override;
   [[nodiscard]] Ticket finished(Lane lane) override;
   [[nodiscard]] std::optional<Marker> marker() override { return marker_; }

@@ -33,10 +33,11 @@ void Ledger::recover(std::vector<LoggedEntry> entries) {
     log_.truncate(log_.end().previous());
     break;
   }
-  if (hole || standing_.sync_point > log_.end()) standing_.trust = Trust::kLost;
-  if (standing_.trust == Trust::kLost) {
-    // What is left may be only part of a view's log, and must not win an election in its name.
-    log_.truncate(log_.trimmed());
+  // A lost disk keeps its log, which may be the only copy, until it adopts another. Storage gives
+  // back the state after some whole write, and an election may choose that like any old log.
+  if (hole || standing_.sync_point > log_.end()) {
+    // This log may be only part of a view's, and must not win an election in that view's name.
+    standing_.trust = Trust::kLost;
     standing_.last_normal = {};
     standing_.sync_point = {};
     must_write_ = true;

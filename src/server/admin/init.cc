@@ -88,6 +88,7 @@ bool create_client_key(const config::Config& config) {
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot) {
   if (holds_data(config.replicas.at(replica))) return false;
   const storage::PosixDisk::Options options = disk_options(config, replica);
+  storage::make_directory(options.directory);
   storage::PosixDisk disk(options);
   storage::format(at_home(disk, config, replica), options.owner, net::system_entropy, snapshot);
   return true;

@@ -148,6 +148,7 @@ void LocalCluster::reboot(std::uint8_t replica) {
 void LocalCluster::wipe(std::uint8_t replica) {
   kill(replica_member(replica));
   fs::remove_all(config_.replicas.at(replica).data);
+  fs::create_directory(config_.replicas[replica].data);
 }
 
 net::FaultBoard& LocalCluster::board() {

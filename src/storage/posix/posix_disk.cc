@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <cstdio>
 #include <thread>
 
 #include "base/error.h"
@@ -26,17 +27,14 @@ constexpr off_t kReadAheadFactor = 4;
 // A process that has just died keeps its lock until the kernel has finished its last write.
 constexpr Duration kLockPatience = 2s;
 
-void make_directory(const fs::path& directory) {
-  std::error_code error;
-  if (fs::exists(directory, error)) return;
-  make_directory(directory.parent_path());
-  fs::create_directory(directory, error);
-  if (error) throw Error("cannot create {}: {}", directory.string(), error.message());
-  sync_directory(directory.parent_path());
-}
-
 net::Descriptor lock_directory(const fs::path& directory) {
-  make_directory(fs::absolute(directory));
+  if (std::error_code error; !fs::exists(directory, error) && !error) {
+    throw Error(
+        "the data directory {} does not exist; mount its volume or correct `data`. Only if this "
+        "replica's disk is gone for good, create the directory, and the replica copies the state "
+        "from its peers",
+        directory.string());
+  }
   const std::string action = "open the data directory " + directory.string();
   net::Descriptor lock(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC), action);
   const Instant deadline = net::now() + kLockPatience;
@@ -56,6 +54,16 @@ net::Descriptor open_for_reading(const fs::path& path) {
 }
 
 }  // namespace
+
+void make_directory(const fs::path& directory) {
+  const fs::path absolute = fs::absolute(directory);
+  std::error_code error;
+  if (fs::exists(absolute, error)) return;
+  make_directory(absolute.parent_path());
+  fs::create_directory(absolute, error);
+  if (error) throw Error("cannot create {}: {}", absolute.string(), error.message());
+  sync_directory(absolute.parent_path());
+}
 
 struct PosixDisk::Parts {
   explicit Parts(Options given) : options(std::move(given)) {}
@@ -136,6 +144,14 @@ std::optional<Bytes> PosixDisk::read(const std::string& file, std::uint64_t offs
 
 void PosixDisk::write_now(const DiskWrite& write) {
   FileWriter(parts_->options.directory).write(write);
+}
+
+void PosixDisk::rename(const std::string& file, const std::string& to) {
+  const fs::path& directory = parts_->options.directory;
+  if (std::rename((directory / file).c_str(), (directory / to).c_str()) != 0) {
+    throw write_failure(directory / file, errno);
+  }
+  sync_directory(directory);
 }
 
 Ticket PosixDisk::submit(Lane lane, DiskWrite write) {

@@ -14,7 +14,7 @@ namespace tidelock::storage {
 class PosixDisk final : public Disk {
  public:
   struct Options {
-    std::filesystem::path directory;  // Created if it is missing.
+    std::filesystem::path directory;  // Must exist, or its volume may not be mounted yet.
     Owner owner;
     // Must be memory-backed, or there is no marker. Replicas and users may share it.
     std::filesystem::path marker_directory = "/dev/shm";
@@ -37,6 +37,7 @@ class PosixDisk final : public Disk {
   [[nodiscard]] std::optional<Bytes> read(const std::string& file, std::uint64_t offset,
                                           std::size_t size) override;
   void write_now(const DiskWrite& write) override;
+  void rename(const std::string& file, const std::string& to) override;
   Ticket submit(Lane lane, DiskWrite write) override;
   [[nodiscard]] Ticket finished(Lane lane) override;
   [[nodiscard]] std::optional<Marker> marker() override;
@@ -46,5 +47,8 @@ class PosixDisk final : public Disk {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
+
+// Creates `directory` and its parents, durably, unless they exist.
+void make_directory(const std::filesystem::path& directory);
 
 }  // namespace tidelock::storage

@@ -99,5 +99,14 @@ TEST(LedgerRecovery, ALogThatEndsBeforeItsSyncPointIsLost) {
   EXPECT_EQ(ledger.standing().promised, kView);
 }
 
+TEST(LedgerRecovery, ALostDiskKeepsItsLog) {
+  ManualJournal journal;
+  const Standing standing{kView, kView, {1}, Trust::kLost};
+  const Ledger ledger{journal, {}, {standing, entries_of({"a", "b"})}};
+  EXPECT_EQ(ledger.log().end(), Slot{2});
+  EXPECT_EQ(ledger.standing(), standing);
+  EXPECT_FALSE(ledger.may_vote());
+}
+
 }  // namespace
 }  // namespace tidelock::nopaxos

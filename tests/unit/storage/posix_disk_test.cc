@@ -22,6 +22,7 @@ class RealDisk : public testing::Test {
   }
 
   RealDisk() {
+    make_directory(options.directory);
     PosixDisk fresh(options);
     format(fresh, kOwner, entropy);
   }
@@ -86,6 +87,7 @@ TEST_F(RealDisk, IsForOneProcessAtATime) {
   restart();
   EXPECT_THAT([&] { PosixDisk{options}; }, fails_saying("another process is using"));
   options.directory = data / "copy";
+  make_directory(options.directory);
   EXPECT_THAT([&] { PosixDisk{options}; }, fails_saying("already running"));
 }
 
@@ -99,14 +101,27 @@ TEST_F(RealDisk, StartsWhileTheMemoryOfADeadPredecessorLingers) {
   ::waitpid(memory, nullptr, WUNTRACED);
   stop();
   fs::remove_all(options.directory);  // Or its lock would make the successor wait.
+  make_directory(options.directory);
   EXPECT_NO_THROW(restart());
   ::kill(memory, SIGKILL);
   ::waitpid(memory, nullptr, 0);
 }
 
-TEST_F(RealDisk, ADeletedDirectoryIsLost) {
+TEST_F(RealDisk, AMissingDirectoryIsAnErrorAndAnEmptyOneIsLost) {
   fs::remove_all(options.directory);
+  EXPECT_THAT([&] { restart(); }, fails_saying("does not exist; mount its volume"));
+  EXPECT_FALSE(fs::exists(options.directory));
+
+  make_directory(options.directory);
   EXPECT_EQ(restart(), Trust::kLost);
+}
+
+TEST_F(RealDisk, SetsADamagedFileAside) {
+  std::ofstream(options.directory / "snapshot-000") << "not a header";
+  EXPECT_EQ(restart(), Trust::kLost);
+  EXPECT_FALSE(fs::exists(options.directory / "snapshot-000"));
+  EXPECT_THAT(disk->files().front(), testing::StartsWith("damaged-snapshot-000"));
+  EXPECT_EQ(disk->read(disk->files().front(), 0, 100), "not a header");
 }
 
 TEST_F(RealDisk, IgnoresAMarkerFromAnotherBoot) {

@@ -56,16 +56,47 @@ TEST(Trust, TheMarkedWriteIsNeverTrimmedAway) {
   EXPECT_EQ(machine.restart(), Trust::kVerified);
 }
 
-TEST(Trust, ALossSticksEvenIfTheDiskCannotRecordIt) {
-  Machine machine;
-  machine.append(1);
-  const SimulatedDisk::Image current = machine.disk.copy();
-  machine.tamper([](auto& image) { image.clear(); });
-  machine.disk.fail_after(0);
-  EXPECT_THAT([&] { machine.start(); }, fails_saying("cannot write"));
+// As when its volume is mounted late, or `data` names the wrong directory.
+TEST(Trust, AStartOnAnotherDirectoryCostsTheRightOneNothing) {
+  for (const bool rebooted : {false, true}) {
+    for (const bool empty : {false, true}) {
+      Machine machine;
+      machine.append(1);
+      const SimulatedDisk::Image wrong = empty ? SimulatedDisk::Image{} : machine.disk.copy();
+      machine.append(2);
+      const SimulatedDisk::Image right = machine.disk.copy();
+      if (rebooted) machine.cut_power();
 
-  machine.tamper([&](auto& image) { image = current; });
-  EXPECT_EQ(machine.start(), Trust::kLost);
+      machine.tamper([&](auto& image) { image = wrong; });
+      machine.append(1, standing_in(2, machine.start()));
+      machine.tamper([&](auto& image) { image = right; });
+
+      EXPECT_EQ(machine.start(), rebooted ? Trust::kUnproven : Trust::kVerified) << machine.doubt();
+      EXPECT_EQ(machine.last, Slot{3});
+    }
+  }
+}
+
+TEST(Trust, FilesThatRecoveryCannotUseAreKeptAsTheyWere) {
+  for (const bool snapshot_is_damaged : {false, true}) {
+    Machine machine;
+    machine.append(20);
+    machine.snapshot(machine.last, noise(10'000, 1));
+    machine.append(20);
+    const std::string newest = machine.segments().back();
+    const std::string victim = snapshot_is_damaged ? "snapshot-000" : machine.segments().end()[-2];
+    machine.flip_bit(victim, 20);
+    const SimulatedDisk::Image found = machine.disk.copy();
+
+    ASSERT_EQ(machine.start(), Trust::kLost);
+    EXPECT_THAT(machine.doubt(), HasSubstr("damaged-*"));
+    machine.append(40, standing_in(2, Trust::kLost));
+    machine.snapshot(machine.last, noise(10'000, 2));
+    for (const std::string& file : {victim, newest}) {
+      EXPECT_THAT(machine.disk.copy(), testing::Contains(testing::Pair(
+                                           testing::StartsWith("damaged-"), found.at(file))));
+    }
+  }
 }
 
 TEST(Trust, APowerCutLeavesTheDiskUnprovenUntilItIsVerified) {

@@ -7,19 +7,35 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An Instant is a reading of CLOCK_BOOTTIME, in nanoseconds. Unlike the clock behind time.Now it
-// runs on while the machine is suspended, as leases do.
+// An Instant is CLOCK_MONOTONIC_RAW plus the time that the machine has spent suspended, in
+// nanoseconds. Unlike the clock behind time.Now it is not slewed by NTP, and it runs on through a
+// suspension, as leases do.
 type Instant int64
 
 const never = Instant(math.MaxInt64)
 
 // Now reads the clock that beliefs rest on.
-func Now() Instant {
+func Now() Instant { return nowFrom(readClock) }
+
+// CLOCK_BOOTTIME and CLOCK_MONOTONIC are slewed alike, so they differ by just the time suspended.
+// A pause between the two would be measured with the slew, so a slow reading is repeated.
+func nowFrom(read func(clock int32) time.Duration) Instant {
+	for {
+		raw := read(unix.CLOCK_MONOTONIC_RAW)
+		awake := read(unix.CLOCK_MONOTONIC)
+		suspended := read(unix.CLOCK_BOOTTIME) - awake
+		if read(unix.CLOCK_MONOTONIC_RAW)-raw <= time.Millisecond {
+			return Instant(raw + suspended)
+		}
+	}
+}
+
+func readClock(clock int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+	if err := unix.ClockGettime(clock, &now); err != nil {
 		panic(err)
 	}
-	return Instant(now.Nano())
+	return time.Duration(now.Nano())
 }
 
 // Add returns the instant that is d later.

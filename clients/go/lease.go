@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Go's timers stand still while the machine is suspended, so a lease looks at the clock this often.
+// Go's timers are slewed by NTP and stand still in a suspension, so a lease reads the clock this often.
 const longestNap = 100 * time.Millisecond
 
 // Standing says how far a lease can be relied on.

@@ -12,7 +12,8 @@ namespace tidelock {
 
 using Millis = std::chrono::milliseconds;
 
-// CLOCK_BOOTTIME. Unlike steady_clock it runs on while the machine is suspended, as leases do.
+// CLOCK_MONOTONIC_RAW plus the time that the machine has spent suspended. Unlike steady_clock it is
+// not slewed by NTP, and it runs on through a suspension, as leases do.
 struct Clock {
   using duration = std::chrono::nanoseconds;
   using rep = duration::rep;

@@ -12,6 +12,7 @@ namespace tidelock::api {
 namespace {
 
 constexpr Duration kClosingTime = 1s;
+constexpr Duration kAlarmSlack = 1ms;  // How late a slewed clock may make a timer.
 // Anyone can forge a rejection, so a real sequencer gets this long to contradict it.
 constexpr Duration kBenefitOfTheDoubt = 300ms;
 
@@ -24,8 +25,7 @@ std::vector<net::Address> client_addresses(const config::Config& config) {
 
 // Setting it also makes it unreadable again.
 void set_alarm(const net::Descriptor& alarm, Instant when) {
-  const Duration time = when == kNever ? 0ns : std::max(when.time_since_epoch(), 1ns);
-  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  const itimerspec setting = when == kNever ? itimerspec{} : net::boottime_alarm(when, kAlarmSlack);
   net::require(::timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "set a timer");
 }
 

@@ -7,7 +7,7 @@
 // It also watches those names from the first revision. It prints these lines, and any other is a
 // failure:
 //
-//   belief NAME TOKEN FROM UNTIL     in nanoseconds of CLOCK_BOOTTIME
+//   belief NAME TOKEN FROM UNTIL     in nanoseconds of tidelock::Clock
 //   change REVISION KIND NAME TOKEN
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>

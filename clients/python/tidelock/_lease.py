@@ -10,7 +10,7 @@ from . import errors
 from ._clock import believe_until, now
 from ._session import Session, at_most, expect
 
-# asyncio's timers stand still while the machine is suspended, so a lease looks at the clock often.
+# asyncio's timers are slewed by NTP and stand still in a suspension, so a lease reads `now` often.
 _LONGEST_NAP = 0.1
 
 

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "net/clock.h"
 
 namespace tidelock::cli {
 namespace {
@@ -59,8 +60,7 @@ ProcessTree::~ProcessTree() {
 }
 
 void ProcessTree::set_fuse(Clock::time_point when) {
-  const Duration time = when.time_since_epoch();
-  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  const itimerspec setting = net::boottime_alarm(Instant(when.time_since_epoch()));
   net::require(::timer_settime(fuse_, TIMER_ABSTIME, &setting, nullptr), "set a timer");
 }
 

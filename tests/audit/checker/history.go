@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// An Event is one line of a history. Times are nanoseconds on one machine's CLOCK_BOOTTIME.
+// An Event is one line of a history. Times are nanoseconds on one machine's tidelock::Clock.
 //
 // Most events are calls: acquire, redeem, renew, release, transfer, revoke, validate and get.
 // The others are

@@ -27,8 +27,8 @@ inline Failed over_quota(std::string_view things, std::uint32_t quota) {
 inline Failed quarantined(Duration left) {
   return {
       Failed::Reason::kFull,
-      fmt::format("the cluster was restored from a backup, and grants nothing for another {} s, "
-                  "while a holder from before may still believe",
+      fmt::format("the cluster was restored from a backup or lost saved writes, and grants nothing "
+                  "for another {} s, while a holder from before may still believe",
                   std::chrono::ceil<std::chrono::seconds>(left).count())};
 }
 

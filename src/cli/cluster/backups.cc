@@ -94,9 +94,8 @@ struct Restore {
         ->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
-        "tokens. It has new keys and no leases, and grants none until the old cluster's max_ttl "
-        "has\n"
-        "passed. Stop the old cluster for good first. See docs/lifecycle.md.");
+        "tokens. It has new keys and no leases, and grants none until the longer of the old and\n"
+        "the new max_ttl has passed. Stop the old cluster for good first. See docs/lifecycle.md.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {

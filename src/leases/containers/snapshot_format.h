@@ -43,6 +43,7 @@ struct SnapshotHeader {
   TableShape principals;
   Revision forgotten;  // The changes kept are those after this, and up to the newest.
   Revision newest;
+  LeaseTime grants_from;
 };
 
 }  // namespace tidelock::leases

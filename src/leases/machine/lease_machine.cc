@@ -168,8 +168,13 @@ bool LeaseMachine::finish_restore() {
   return reader && reader->finish();
 }
 
-void LeaseMachine::inherit_principals(const LeaseMachine& predecessor) {
-  state_->principals.inherit(predecessor.state_->principals);
+Bytes LeaseMachine::successor_snapshot(const Limits& limits, Keys keys) const {
+  State successor(limits);
+  keys == Keys::kNew ? successor.principals.inherit(state_->principals)
+                     : successor.principals.inherit_with_keys(state_->principals);
+  Bytes snapshot;
+  for (SnapshotWriter writer(successor); !writer.write(snapshot);) continue;
+  return snapshot;
 }
 
 Census LeaseMachine::census() const {

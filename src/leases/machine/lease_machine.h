@@ -47,9 +47,11 @@ class LeaseMachine final : public nopaxos::StateMachine {
   [[nodiscard]] bool restore(ByteView piece) override;
   [[nodiscard]] bool finish_restore() override;
 
-  // For a new machine: takes the names, rights and quotas of another's principals, and nothing
-  // else.
-  void inherit_principals(const LeaseMachine& predecessor);
+  // The snapshot that a cluster continues from once saved writes may have been lost. It has this
+  // machine's principals and nothing else, since any lease here may have passed to another holder.
+  // `limits` say where its tokens begin, and when it first grants.
+  enum class Keys : std::uint8_t { kNew, kKept };
+  [[nodiscard]] Bytes successor_snapshot(const Limits& limits, Keys keys) const;
 
   [[nodiscard]] Census census() const;
   // Equal on machines in the same state, however they came by it. Reads the whole state.

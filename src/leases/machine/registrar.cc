@@ -152,7 +152,7 @@ const Claim* Registrar::find_live(Handle handle) const {
 }
 
 std::optional<Failed> Registrar::lack_of_room(const Applicant& who, std::size_t claims) const {
-  const Duration quarantine = LeaseTime(limits_.grants_from) - now_;
+  const Duration quarantine = grants_from_ - now_;
   if (quarantine > 0s) return quarantined(quarantine);
   if (claims_.size() + claims > limits_.max_leases) return full("leases", limits_.max_leases);
   if (claims_.by_owner().of(who.caller.credential) + claims <= who.quota.leases)

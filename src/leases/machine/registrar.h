@@ -34,6 +34,9 @@ class Registrar {
 
   [[nodiscard]] Token revision() const { return revision_; }
   void restore_revision(Token revision) { revision_ = revision; }
+  // Nothing is granted before this time, since a holder from a lost history may still believe.
+  [[nodiscard]] LeaseTime grants_from() const { return grants_from_; }
+  void restore_grants_from(LeaseTime time) { grants_from_ = time; }
 
  private:
   Result acquire(const Applicant& who, const Acquire& request);
@@ -57,6 +60,7 @@ class Registrar {
   const LeaseTime& now_;
   const Limits& limits_;
   Token revision_;
+  LeaseTime grants_from_;
 };
 
 }  // namespace tidelock::leases

@@ -29,7 +29,8 @@ void save(Bytes& out, State& state) {
                                 .clients = state.clients.rows().shape(),
                                 .principals = state.principals.rows().shape(),
                                 .forgotten = state.history.forgotten(),
-                                .newest = state.history.newest()});
+                                .newest = state.history.newest(),
+                                .grants_from = state.registrar.grants_from()});
 }
 
 void save(Bytes& out, const History& history, Revision revision) {
@@ -128,13 +129,14 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   header_ = header;
   state_.clock = header.clock;
   state_.registrar.restore_revision(header.revision);
+  state_.registrar.restore_grants_from(header.grants_from);
   state_.history.start_after(header.forgotten);
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);
   return state_.claims.rows().begin_restore(header.claims, state_.limits.max_leases) &&
          state_.clients.rows().begin_restore(header.clients, state_.limits.max_clients) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
-         header.clock.now < LeaseTime(Duration(kImplausible)) &&
+         std::max(header.clock.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
          header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&
          header.last_client < ClientId{kImplausible};
 }

@@ -102,6 +102,15 @@ void PrincipalTable::inherit(const PrincipalTable& predecessor) {
   }
 }
 
+void PrincipalTable::inherit_with_keys(const PrincipalTable& predecessor) {
+  begin_restore(predecessor.last_id_);
+  for (const auto& [name, account] : predecessor.by_name_) {
+    Account copy = *account;
+    copy.grace_until = now_ + std::max(account->grace_until - predecessor.now_, Duration::zero());
+    index(rows_.add(std::move(copy)));
+  }
+}
+
 void PrincipalTable::begin_restore(PrincipalId last_id) {
   remove(*by_name_.begin()->second);
   last_id_ = last_id;

@@ -39,6 +39,8 @@ class PrincipalTable {
 
   // For a new table. The principals get new ids, and `default` keeps the first.
   void inherit(const PrincipalTable& predecessor);
+  // Likewise, but the principals keep their credentials, and so their keys.
+  void inherit_with_keys(const PrincipalTable& predecessor);
 
   // Takes out the default principal, since a snapshot says for itself whether that is still there.
   void begin_restore(PrincipalId last_id);

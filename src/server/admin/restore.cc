@@ -11,22 +11,16 @@
 #include "net/udp_socket.h"
 #include "seal/peer_channel.h"
 #include "server/admin/init.h"
+#include "server/admin/succession.h"
 
 namespace tidelock::server {
 namespace {
 
 namespace fs = std::filesystem;
 
-// No cluster issues a token as often as this ticks, so none ever catches up with it. It stays below
-// 2^53, which any JSON reader can hold, until 2053.
-using Tick = std::chrono::duration<std::int64_t, std::ratio<1, 10'000'000>>;
-constexpr std::chrono::sys_days kFirstTick = std::chrono::year(2025) / 1 / 1;
-
 constexpr Duration kTimeToMakeDisks = 1h;
 constexpr int kProbes = 5;
 constexpr Duration kProbeEvery = 100ms;
-
-std::uint64_t ticks_now() { return std::max(Tick(wall_time() - kFirstTick), Tick{}).count(); }
 
 // Any server turns away a key that it does not know, and so gives itself away.
 void require_stopped(const BackupLabel& label) {
@@ -84,15 +78,11 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   require_stopped(backup.label);
 
   config.restored_from = backup.checksum;
-  config.limits.counts_from = ticks_now();
-  if (wall_time() < backup.label.taken_at ||
-      config.limits.counts_from <= backup.state->census().revision) {
+  if (wall_time() < backup.label.taken_at) {
     throw Error("this machine's clock is behind the backup's, and tokens depend on it; set it");
   }
-  // The old cluster may itself have been waiting out an older one. The hundredth is for drift.
-  const leases::Millis belief =
-      longest_ttl > 0ms ? longest_ttl : std::max(old.max_ttl, old.grants_from);
-  config.limits.grants_from = belief + belief / 100;
+  config.limits =
+      successor_limits(config.limits, old, backup.state->census().revision, longest_ttl);
 
   if (!create_config(file, config) &&
       !(std::ofstream(file, std::ios::app) << format_restoration(config) << std::flush)) {
@@ -110,7 +100,7 @@ void restore_disks(const config::Config& config, const Backup& backup,
         "this configuration was not made from that backup; restore without --replica first, "
         "and copy the configuration and the cluster key from there");
   }
-  if (Tick(ticks_now() - config.limits.counts_from) > kTimeToMakeDisks) {
+  if (age_of(config.limits) > kTimeToMakeDisks) {
     throw Error(
         "this restore began over an hour ago, so its tokens may be in use; start the "
         "replica with an empty directory, or delete the [restored] table to begin anew");
@@ -118,11 +108,8 @@ void restore_disks(const config::Config& config, const Backup& backup,
   require_ready_for(replicas, config);
   require_no_data(config, replicas);
 
-  leases::LeaseMachine successor(config.limits);
-  successor.inherit_principals(*backup.state);
-  Bytes snapshot;
-  successor.begin_snapshot();
-  while (!successor.continue_snapshot(snapshot)) continue;
+  const Bytes snapshot =
+      backup.state->successor_snapshot(config.limits, leases::LeaseMachine::Keys::kNew);
   for (const unsigned index : replicas) create_disk(config, index, snapshot);
 }
 

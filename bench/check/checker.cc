@@ -13,10 +13,12 @@
 namespace tidelock::bench {
 namespace {
 
-void check_name(std::span<const Operation* const> operations, Clocks clocks, Findings& findings) {
+void check_name(std::span<const Operation* const> operations, Clocks clocks,
+                const ProgressClock& progress, Findings& findings) {
   const Story story(operations, clocks);
   check_beliefs(story, findings);
   check_lifetimes(story, findings);
+  check_expiry(story, progress, findings);
   check_sightings(story, findings);
   check_line(story, findings);
   check_reentry(story, findings);
@@ -24,7 +26,8 @@ void check_name(std::span<const Operation* const> operations, Clocks clocks, Fin
   measure_successions(story, findings);
 }
 
-void check_names(std::span<const Operation> shelf, Clocks clocks, Findings& findings) {
+void check_names(std::span<const Operation> shelf, Clocks clocks, const ProgressClock& progress,
+                 Findings& findings) {
   std::vector<std::tuple<NameId, Instant, const Operation*>> order;
   order.reserve(shelf.size());
   for (const Operation& each : shelf) order.emplace_back(each.name, each.sent, &each);
@@ -33,12 +36,12 @@ void check_names(std::span<const Operation> shelf, Clocks clocks, Findings& find
   std::vector<const Operation*> of_one_name;
   for (const auto& [name, sent, operation] : order) {
     if (!of_one_name.empty() && of_one_name.front()->name != name) {
-      check_name(of_one_name, clocks, findings);
+      check_name(of_one_name, clocks, progress, findings);
       of_one_name.clear();
     }
     of_one_name.push_back(operation);
   }
-  check_name(of_one_name, clocks, findings);
+  check_name(of_one_name, clocks, progress, findings);
   findings.records += shelf.size();
 }
 
@@ -87,12 +90,13 @@ Findings check_history(const Archive& archive, Clocks clocks) {
   constexpr unsigned kMaxThreads = 8;
 
   auto tokens = std::async(std::launch::async, check_tokens, std::cref(archive), clocks);
+  const ProgressClock progress(archive);
   const std::vector<Shelf> shelves = archive.shelves(Shelf::Section::kNames);
   std::atomic<std::size_t> next = 0;
   const auto check_shelves = [&] {
     Findings findings;
     for (std::size_t i = 0; (i = next++) < shelves.size();) {
-      check_names(archive.read<Operation>(shelves[i]), clocks, findings);
+      check_names(archive.read<Operation>(shelves[i]), clocks, progress, findings);
     }
     return findings;
   };

@@ -23,12 +23,15 @@ enum class Breach : std::uint8_t {
   kPhantomLease,     // An answer showed a lease, value or waiter that cannot have been there.
   kGroundlessRefusal,
   kQueueJumped,
-  kReentered,  // A client was granted, or queued for, a name that it certainly held or awaited.
+  kReentered,   // A client was granted, or queued for, a name that it certainly held or awaited.
+  kLateExpiry,  // A lease was seen held over a second after its deadline, stalls allowed for.
+  kPreloadMissing,  // After the run, the answer about a preloaded lease did not show it held.
 };
-inline constexpr std::array<std::string_view, 11> kBreachNames{
+inline constexpr std::array<std::string_view, 13> kBreachNames{
     "overlapping_beliefs", "double_grant", "token_reused", "token_out_of_order",
     "early_expiry",        "revival",      "missed_lease", "phantom_lease",
-    "groundless_refusal",  "queue_jumped", "reentered"};
+    "groundless_refusal",  "queue_jumped", "reentered",    "late_expiry",
+    "preload_missing"};
 
 struct Violation {
   Breach breach = Breach::kOverlappingBeliefs;
@@ -42,7 +45,8 @@ struct Example {
   std::vector<Operation> operations;
 };
 
-// A waiter came to know that it holds, `delay` after the name was given up or fell due.
+// A waiter came to know that it holds, or else gave up, `delay` after the name was given up or fell
+// due.
 struct Succession {
   Instant known;
   Duration delay{};

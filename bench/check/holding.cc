@@ -60,6 +60,40 @@ void check_lifetimes(const Story& story, Findings& findings) {
   check_limits(story, std::mem_fn(&Tenure::held_until), Breach::kDoubleGrant, findings);
 }
 
+// A renewal that was sent after a late sighting cannot excuse it: that renewal is late too, if it
+// succeeded. So one pass, in the order of sending, is enough.
+void check_expiry(const Story& story, const ProgressClock& progress, Findings& findings) {
+  constexpr Duration kSlack = 1s;
+  struct Deadline {
+    Duration latest{};  // On the progress clock.
+    const Operation* set_by = nullptr;
+    bool unbounded = false;
+  };
+  std::vector<Deadline> deadlines;
+  deadlines.reserve(story.tenures.size());
+  for (const Tenure& tenure : story.tenures) {
+    deadlines.push_back({progress.at(tenure.grant->answered) + tenure.grant->ttl, tenure.grant});
+  }
+  for (const Operation* each : story.operations) {
+    const bool renews = each->kind == Kind::kRenew;
+    const bool shows_held = each->outcome == Outcome::kRenewed ||
+                            each->outcome == Outcome::kReleased || each->seen.holders > 0;
+    const Tenure* tenure = renews || shows_held ? story.tenure(each->token) : nullptr;
+    if (!tenure) continue;
+    Deadline& deadline = deadlines[tenure - story.tenures.data()];
+    if (deadline.unbounded) continue;
+    if (shows_held && progress.at(story.clocks.earliest(each->sent)) > deadline.latest + kSlack) {
+      findings.add({Breach::kLateExpiry, each, deadline.set_by});
+      deadline.unbounded = true;  // Each lease is reported once.
+    } else if (renews && !each->known()) {
+      deadline.unbounded = true;  // The renewal may take effect at any time.
+    } else if (each->outcome == Outcome::kRenewed) {
+      const Duration latest = progress.at(each->answered) + each->ttl;
+      if (latest > deadline.latest) deadline = {latest, each};
+    }
+  }
+}
+
 // A lease was lost if it ended, other than by its release, although a renewal had begun in good
 // time. A renewal that was never answered counts as having come too late.
 void count_lost_leases(const Story& story, Findings& findings) {

@@ -68,6 +68,29 @@ std::vector<Vacating> vacatings(const Story& story) {
   return ends;
 }
 
+// A waiter whose wait ran out after the last holder's deadline has waited at least that long. If it
+// joined only after the deadline, a holder that no record shows may have been in its way.
+void measure_waiters_who_gave_up(const Story& story, std::span<const Vacating> ends,
+                                 Findings& findings) {
+  std::vector<Vacating> last_so_far(1);  // After each grant, in the order of their answers.
+  for (const Tenure* tenure : story.by_answer) {
+    last_so_far.push_back(std::max(last_so_far.back(), ends[tenure - story.tenures.data()]));
+  }
+  const auto answered = [](const Tenure* tenure) { return tenure->grant->answered; };
+  for (const Waiter& waiter : story.waiters) {
+    const Operation& request = *waiter.request;
+    const Instant wait_over = request.sent + request.wait;
+    const bool timed_out = waiter.gone != kNever && waiter.gone >= wait_over;
+    if (waiter.grant || (waiter.gave_up == kNever && !timed_out)) continue;
+    const Instant left = std::min(waiter.gave_up, wait_over);
+    const auto later = std::ranges::upper_bound(story.by_answer, left, {}, answered);
+    const Vacating end = last_so_far[later - story.by_answer.begin()];
+    if (end.expired && end.time < left && (request.sent < end.time || story.doubtful.empty())) {
+      findings.expiries.push_back({left, left - end.time});
+    }
+  }
+}
+
 }  // namespace
 
 void check_line(const Story& story, Findings& findings) {
@@ -119,6 +142,7 @@ void check_reentry(const Story& story, Findings& findings) {
 void measure_successions(const Story& story, Findings& findings) {
   if (story.waiters.empty()) return;
   const std::vector<Vacating> ends = vacatings(story);
+  measure_waiters_who_gave_up(story, ends, findings);
   Vacating any;  // The last among the leases so far.
   Vacating exclusive;
   for (std::size_t i = 0; i < ends.size(); ++i) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/check/checker.h"
+#include "bench/check/progress_clock.h"
 #include "bench/check/story.h"
 
 namespace tidelock::bench {
@@ -11,6 +12,9 @@ void check_beliefs(const Story& story, Findings& findings);
 
 // No lease is found ended while it is certainly held, or alive once it has certainly ended.
 void check_lifetimes(const Story& story, Findings& findings);
+
+// No lease is seen held long after the latest deadline that it can have had.
+void check_expiry(const Story& story, const ProgressClock& progress, Findings& findings);
 
 // Gets and refusals show what must, and only what can, have been there.
 void check_sightings(const Story& story, Findings& findings);

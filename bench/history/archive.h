@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/history/offer.h"
 #include "bench/history/operation.h"
 #include "bench/history/shelves.h"
 

@@ -77,11 +77,4 @@ struct Operation {
   }
 };
 
-// One operation of the offered load. It may take several requests, or never get to send one.
-struct Offer {
-  Instant due;
-  Instant began;               // Later by as much as the generator was late.
-  Instant completed = kNever;  // When its client had a saved result.
-};
-
 }  // namespace tidelock::bench

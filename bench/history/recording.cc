@@ -13,6 +13,8 @@
 namespace tidelock::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recipe, workload, seed, rate_factor, tag)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, datagrams, datagrams_by_window, beliefs_lapsed,
+                                   preloads_seen_held, preloads_missing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, index, among)
 
 namespace {
@@ -20,7 +22,7 @@ namespace {
 using nlohmann::json;
 using Path = std::filesystem::path;
 
-constexpr std::string_view kFormatLine = "tidelock recording 2";
+constexpr std::string_view kFormatLine = "tidelock recording 3";
 
 class Merger {
  public:
@@ -63,8 +65,7 @@ class Merger {
     if (!shares_.insert(machine.index).second) throw Error("an earlier file has the same share");
     facts.ended =
         std::max(facts.ended, facts.start + Duration(header.at("ran").get<std::int64_t>()));
-    facts.datagrams += header.at("datagrams").get<std::uint64_t>();
-    facts.preloads_seen_held += header.at("preloads_seen_held").get<std::uint64_t>();
+    facts.counts += header.at("counts").get<Counts>();
     for (const std::int64_t cpu : header.at("worker_cpu")) facts.worker_cpu.emplace_back(cpu);
     return facts.start - start;
   }
@@ -75,14 +76,23 @@ class Merger {
 
 }  // namespace
 
+void Counts::operator+=(const Counts& more) {
+  datagrams += more.datagrams;
+  datagrams_by_window.resize(more.datagrams_by_window.size());
+  std::ranges::transform(datagrams_by_window, more.datagrams_by_window, datagrams_by_window.begin(),
+                         std::plus());
+  beliefs_lapsed += more.beliefs_lapsed;
+  preloads_seen_held += more.preloads_seen_held;
+  preloads_missing += more.preloads_missing;
+}
+
 void save(const Recording& recording, const Path& file) {
   const Recording::Facts& facts = recording.facts;
   json header{{"recipe", facts.recipe},
               {"machine", facts.machine},
               {"start", facts.start.time_since_epoch().count()},
               {"ran", (facts.ended - facts.start).count()},
-              {"datagrams", facts.datagrams},
-              {"preloads_seen_held", facts.preloads_seen_held},
+              {"counts", facts.counts},
               {"bytes", recording.archive.first_machine().size()}};
   for (const Duration cpu : facts.worker_cpu) header["worker_cpu"].push_back(cpu.count());
   OutputFile out(file);

@@ -10,14 +10,24 @@
 
 namespace tidelock::bench {
 
+// What the workers count by themselves, since no record shows it.
+struct Counts {
+  std::uint64_t datagrams = 0;  // From the start of the measured time until the last answer.
+  std::vector<std::uint64_t> datagrams_by_window;
+  std::uint64_t beliefs_lapsed = 0;
+  std::uint64_t preloads_seen_held = 0;
+  std::uint64_t preloads_missing = 0;
+
+  void operator+=(const Counts& more);
+};
+
 struct Recording {
   struct Facts {
     Recipe recipe;
     Share machine;
     Instant start;  // Of the measured time.
     Instant ended;  // The last worker stopped waiting for answers.
-    std::uint64_t datagrams = 0;
-    std::uint64_t preloads_seen_held = 0;
+    Counts counts;
     std::vector<Duration> worker_cpu;
   };
 

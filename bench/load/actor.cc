@@ -60,13 +60,20 @@ void Actor::renew(Stub offer, Held& held, Instant now) {
 }
 
 void Actor::release(Stub offer, Held& held, Instant now) {
+  endpoint_.recorder().lapses().unwatch(held.token, now);
   held.holding->release(now, completes(offer));
   drop(held);
 }
 
+client::ReplyHandler Actor::offer_auto_renewal(const client::Holding& holding, Instant due,
+                                               Instant now) {
+  endpoint_.recorder().expect_renewal(holding.belief().token, now);
+  return completes(script_.around.offers.open(std::max(due, script_.awake_since), now));
+}
+
 client::ReplyHandler Actor::completes(Stub offer) const {
   return [&offers = script_.around.offers, offer](const client::Reply& reply) {
-    if (reply.outcome == client::Outcome::kDone) offers.complete(offer, reply.ended);
+    offers.end(offer, reply);
   };
 }
 
@@ -75,7 +82,10 @@ client::Claim Actor::claim_for(Stub offer) {
     completes(offer)(acquired.reply);
     for (auto& holding : acquired.holdings) keep(std::move(holding), acquired.reply.ended);
   };
-  return {.upkeep = {.auto_renew = script_.population.auto_renew},
+  const auto on_renewal = [this](const client::Holding& holding, Instant due, Instant now) {
+    return offer_auto_renewal(holding, due, now);
+  };
+  return {.upkeep = {.auto_renew = script_.population.auto_renew, .on_renewal = on_renewal},
           .on_end = on_end,
           .on_queued = completes(offer)};
 }
@@ -83,6 +93,9 @@ client::Claim Actor::claim_for(Stub offer) {
 void Actor::keep(std::shared_ptr<client::Holding> holding, Instant now) {
   pick_held(now);  // So that expired leases do not pile up at a client that never picks one.
   const Token token = holding->belief().token;
+  if (script_.population.auto_renew) {
+    endpoint_.recorder().lapses().watch(token, holding->belief().until, holding->ttl());
+  }
   Held& held = held_.emplace_back(Held{std::move(holding), token});
   if (!script_.population.hold) return;
 
@@ -104,6 +117,7 @@ Actor::Held* Actor::pick_held(Instant now) {
     const bool renewing =
         script_.population.auto_renew || script_.around.offers.is_open(held.last_renewal);
     if (standing == client::Standing::kLapsed && renewing) return &held;
+    endpoint_.recorder().lapses().unwatch(held.token, now);
     endpoint_.recorder().forget(held.token);
     drop(held);
   }

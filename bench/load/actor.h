@@ -14,7 +14,7 @@ struct Script {
   Surroundings& around;
   const Population& population;
   const Draws& draws;
-  Instant awake_since;  // A release that fell due while it was paused is due from here.
+  Instant awake_since;  // What fell due while it was paused is due from here.
 };
 
 // One member of a population: a client of the library, and the leases that it holds.
@@ -40,6 +40,8 @@ class Actor {
   void acquire_all(Stub offer, Instant now);
   void renew(Stub offer, Held& held, Instant now);
   void release(Stub offer, Held& held, Instant now);
+
+  client::ReplyHandler offer_auto_renewal(const client::Holding& holding, Instant due, Instant now);
 
   [[nodiscard]] client::ReplyHandler completes(Stub offer) const;
   client::Claim claim_for(Stub offer);

@@ -57,15 +57,18 @@ void Crowd::set_alarm(Household& household, Instant now) {
   if (time < household.alarm) alarms_.set(household.alarm = time, {household.index, time});
 }
 
-void Crowd::silence(Household& household, bool kill) {
+void Crowd::silence(Household& household, bool kill, Instant now) {
   ++household.silences;
   household.killed |= kill;
   household.endpoint.recorder().interrupt();
+  Lapses& lapses = household.endpoint.recorder().lapses();
+  kill ? lapses.unwatch_all(now) : lapses.pause(now);
 }
 
 void Crowd::wake(Household& household, Instant when) {
   if (--household.silences > 0) return;
   household.script.awake_since = when;
+  household.endpoint.recorder().lapses().resume(when);
   household.next_work = when;
   household.alarm = kNever;
   set_alarm(household, when);

@@ -43,7 +43,7 @@ class Crowd {
   void attend(Household& household);
 
   // These only set flags, so that thousands can die or return without holding up the others.
-  void silence(Household& household, bool kill);
+  void silence(Household& household, bool kill, Instant now);
   void wake(Household& household, Instant when);
 
   // Does what there is to do. If there is nothing, waits for it, but not beyond `limit`.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/load/ledger.h"
+#include "bench/load/open_offers.h"
 #include "bench/load/recorder.h"
 #include "bench/plan/draws.h"
 #include "client/sealed_connection.h"
@@ -15,11 +16,16 @@ struct Surroundings {
   const config::Config& config;
   seal::PrincipalKey key;
   Ledger& ledger;
-  net::Address source;
+  Share share;
   Random choices;  // For the workload.
   Random entropy;  // For the client library.
   OpenOffers offers{ledger.offers};
   std::uint64_t datagrams_sent = 0;
+  std::uint32_t sockets_opened = 0;
+
+  // Where a new socket sends from. On loopback a few sockets share each address, like the
+  // processes of one host, so that the service sees as many hosts as a real fleet has.
+  [[nodiscard]] net::Address next_source();
 };
 
 // One socket, and the client library's connection over it.

@@ -1,6 +1,5 @@
 #include "bench/load/fleet.h"
 
-#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -49,14 +48,6 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
   const double chosen = plan.workers ? *plan.workers : std::min(wanted, affordable);
   const double needed = std::max(sockets / most_sockets_per_worker(), 1.0);
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
-}
-
-// On loopback each worker has an address of its own, and so its own supply of ports.
-net::Address source_for(const net::Address& sequencer) {
-  if (!sequencer.text().starts_with("127.")) return sequencer.any();
-  const pid_t pid = ::getpid();
-  return net::Address::resolve(
-      fmt::format("127.{}.{}.{}:0", 128 + pid / 65536 % 64, pid / 256 % 256, pid % 256));
 }
 
 // A second of the load may have to wait inside the clients, and all that a burst adds.
@@ -123,7 +114,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
                           .config = config,
                           .key = key,
                           .ledger = process.ledger,
-                          .source = source_for(config.sequencers.front().client_address),
+                          .share = share,
                           .choices = random_for(plan.recipe.seed, {0, share.index}),
                           .entropy = random_for(plan.recipe.seed, {1, share.index})};
       work(around, draws, share, latest_start);
@@ -178,13 +169,18 @@ Recording Fleet::recording() {
   recording.archive.add(archivist_.finish());
   recording.facts.recipe = plan_.recipe;
   recording.facts.machine = machine_;
+  const std::size_t windows = (plan_.workload.length - 1ns) / kWindowLength + 1;
   for (const Process& worker : workers_) {
     const Ledger::Header& header = *worker.ledger.header;
     recording.facts.start = header.start;
     recording.facts.ended = std::max(recording.facts.ended, header.ended);
-    recording.facts.datagrams += header.datagrams;
+    const auto by_window = std::span(header.datagrams_by_window).first(windows);
+    recording.facts.counts += {.datagrams = header.datagrams,
+                               .datagrams_by_window = {by_window.begin(), by_window.end()},
+                               .beliefs_lapsed = header.beliefs_lapsed,
+                               .preloads_seen_held = header.preloads.held,
+                               .preloads_missing = header.preloads.missing};
     recording.facts.worker_cpu.push_back(header.cpu);
-    recording.facts.preloads_seen_held += header.preloads_seen_held;
   }
   return recording;
 }

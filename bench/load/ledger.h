@@ -4,10 +4,17 @@
 #include <atomic>
 #include <cstdint>
 
+#include "bench/history/offer.h"
 #include "bench/history/operation.h"
 #include "bench/load/ring.h"
 
 namespace tidelock::bench {
+
+// The answers about a sample of the preloaded leases. A read that got no answer is in neither.
+struct PreloadSample {
+  std::uint64_t held = 0;
+  std::uint64_t missing = 0;
+};
 
 // What a worker tells its parent, and the one thing that it is told: when to start.
 struct Ledger {
@@ -19,8 +26,16 @@ struct Ledger {
     Instant ended;
     std::uint64_t datagrams = 0;  // These two are of the measured time.
     Duration cpu{};
-    std::uint64_t preloads_seen_held = 0;
+    std::uint64_t beliefs_lapsed = 0;
+    PreloadSample preloads;
     std::array<char, 512> failure{};
+    std::array<std::uint32_t, kLongestRun / kWindowLength> datagrams_by_window{};
+
+    void count_datagram(Instant now) {
+      const Instant from = start.load(std::memory_order_relaxed);
+      if (now >= from && now - from < kLongestRun)
+        ++datagrams_by_window[(now - from) / kWindowLength];
+    }
   };
 
   std::shared_ptr<Header> header = make_shared_across_fork<Header>();

@@ -4,8 +4,9 @@
 #include <deque>
 #include <utility>
 
-#include "bench/history/operation.h"
+#include "bench/history/offer.h"
 #include "bench/load/ring.h"
+#include "client/reply.h"
 
 namespace tidelock::bench {
 
@@ -20,33 +21,13 @@ class OpenOffers {
 
   explicit OpenOffers(Ring<Offer>& filed) : filed_(filed) {}
 
-  [[nodiscard]] Stub open(Instant due, Instant began) {
-    if (free_ == entries_.size()) entries_.push_back({.next_free = free_ + 1});
-    Entry& entry = entries_[free_];
-    entry.offer = {due, began};
-    return {std::exchange(free_, entry.next_free), ++entry.generation};
-  }
-
+  [[nodiscard]] Stub open(Instant due, Instant began);
   [[nodiscard]] bool is_open(Stub stub) const {
     return stub.generation != 0 && entries_[stub.index].generation == stub.generation;
   }
-
-  // Only the first time counts.
-  void complete(Stub stub, Instant when) {
-    if (!is_open(stub)) return;
-    Entry& entry = entries_[stub.index];
-    entry.offer.completed = when;
-    filed_.push({&entry.offer, 1});
-    ++entry.generation;
-    entry.next_free = std::exchange(free_, stub.index);
-  }
-
-  void give_up() {
-    for (std::uint32_t index = 0; index < entries_.size(); ++index) {
-      if (entries_[index].generation % 2 == 1)
-        complete({index, entries_[index].generation}, kNever);
-    }
-  }
+  // Notes how the offer ended. Only the first saved result counts.
+  void end(Stub stub, const client::Reply& reply);
+  void give_up();
 
  private:
   struct Entry {
@@ -55,9 +36,13 @@ class OpenOffers {
     std::uint32_t next_free = 0;
   };
 
+  void file(std::uint32_t index);
+
   Ring<Offer>& filed_;
   std::deque<Entry> entries_;
   std::uint32_t free_ = 0;
+  // The operations that share a write get its reply one after another.
+  std::pair<leases::ClientId, leases::RequestNumber> last_write_;
 };
 
 }  // namespace tidelock::bench

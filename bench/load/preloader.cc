@@ -43,19 +43,21 @@ void Preloader::load(Duration ttl) {
   wait_until_at_most(0);
 }
 
-std::uint64_t Preloader::look_at_sample() {
-  std::uint64_t held = 0;
+PreloadSample Preloader::look_at_sample() {
+  PreloadSample sample;
   for (std::uint32_t left = std::min(share_.of(kSampleSize), count_); left > 0; --left) {
     ++in_flight_;
     const std::size_t position = draw_below(count_, household_.script.around.choices);
     client().read(leases::Get{name(position)}, net::now(), [&](const client::Reply& reply) {
       const auto* lease = reply.as<leases::Lease>();
-      held += lease && lease->holder_count > 0;
+      const bool held = lease && lease->holder_count > 0;
+      sample.held += held;
+      sample.missing += !held && reply.outcome == client::Outcome::kDone;
       --in_flight_;
     });
   }
   wait_until_at_most(0);
-  return held;
+  return sample;
 }
 
 Bytes Preloader::name(std::uint32_t position) const {

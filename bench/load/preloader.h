@@ -10,8 +10,7 @@ class Preloader {
   Preloader(Crowd& crowd, const Script& script, Share share);
 
   void load(Duration ttl);  // Throws Error if one is not granted.
-  // Returns how many it saw held. The checker judges the answers.
-  [[nodiscard]] std::uint64_t look_at_sample();
+  [[nodiscard]] PreloadSample look_at_sample();
 
  private:
   [[nodiscard]] client::Client& client() { return household_.actors.front()->client(); }

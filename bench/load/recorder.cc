@@ -117,8 +117,6 @@ Recorder::Pending Recorder::record_use(Token token, Operation operation) {
   if (operation.kind == Kind::kRenew && claim.renewals_expected > 0) {
     --claim.renewals_expected;
     pending.draft->records.front().began = std::exchange(claim.renewal_began, operation.sent);
-  } else if (operation.kind == Kind::kRenew) {
-    pending.offer = offers_.open(operation.sent, operation.sent);
   }
   return pending;
 }
@@ -143,7 +141,6 @@ void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
   if (failed && failed->reason == leases::Failed::Reason::kTooManyInFlight) postpone(pending);
   const Outcome outcome = outcome_of(result);
   if (outcome == Outcome::kUnknown) return;
-  if (outcome != Outcome::kNotExecuted) offers_.complete(pending.offer, now);
   for (Operation& operation : pending.draft->records) {
     operation.outcome = outcome;
     operation.answered = now;
@@ -192,7 +189,8 @@ void Recorder::claim(Token token, std::shared_ptr<Operation> origin) {
   claim.origin = std::move(origin);
 }
 
-void Recorder::on_belief(const client::Belief& belief, Instant /*now*/) {
+void Recorder::on_belief(const client::Belief& belief, Instant now) {
+  lapses_.on_belief(belief.token, belief.until, now);
   const auto found = claims_.find(belief.token);
   if (found != claims_.end()) found->second.believed_until = belief.until;
 }

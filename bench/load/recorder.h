@@ -6,7 +6,9 @@
 
 #include <memory>
 
-#include "bench/load/open_offers.h"
+#include "bench/history/operation.h"
+#include "bench/load/lapses.h"
+#include "bench/load/ring.h"
 #include "client/observer.h"
 
 namespace tidelock::bench {
@@ -15,8 +17,8 @@ namespace tidelock::bench {
 // library does of its own accord. A record is filed once nothing can change it any more.
 class Recorder final : public client::Observer {
  public:
-  Recorder(Ring<Operation>& filed, OpenOffers& offers, const Names& names)
-      : filed_(filed), offers_(offers), names_(names) {}
+  Recorder(Ring<Operation>& filed, std::uint64_t& beliefs_lapsed, const Names& names)
+      : filed_(filed), names_(names), lapses_(beliefs_lapsed) {}
 
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
@@ -24,12 +26,13 @@ class Recorder final : public client::Observer {
   void on_cancel(nopaxos::CallId call) override;
   void on_belief(const client::Belief& belief, Instant now) override;
 
-  // The load is about to renew this lease. Any other renewal is the library's own.
+  // A renewal of this lease begins, though it may have to wait its turn inside the client.
   void expect_renewal(Token lease, Instant now);
   void prefetch(Token lease) const { claims_.prefetch(lease); }
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.
   void file_everything();
+  [[nodiscard]] Lapses& lapses() { return lapses_; }
 
  private:
   // The records of one request. They are filed when its last owner lets go.
@@ -44,7 +47,6 @@ class Recorder final : public client::Observer {
   struct Pending {
     std::shared_ptr<Draft> draft;
     leases::RequestNumber number;
-    OpenOffers::Stub offer;  // If it is a renewal of the library's own.
   };
   // A lease, or a place in line. It has what a renewal needs, to spare that a look at `origin`.
   struct Claim {
@@ -65,8 +67,8 @@ class Recorder final : public client::Observer {
   void claim(Token token, std::shared_ptr<Operation> origin);
 
   Ring<Operation>& filed_;
-  OpenOffers& offers_;
   const Names& names_;
+  Lapses lapses_;
   absl::btree_map<nopaxos::CallId, Pending> pending_;
   absl::flat_hash_map<Token, Claim> claims_;
   // Writes that were told to come back later, or are about to be resolved. A copy that is still on

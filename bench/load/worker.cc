@@ -121,7 +121,10 @@ void Worker::run() {
   drain();
   header.datagrams = around_.datagrams_sent - datagrams_before;
   header.ended = net::now();
-  header.preloads_seen_held = preloader_.look_at_sample();
+  for (Household& household : crowd_.households()) {
+    household.endpoint.recorder().lapses().unwatch_all(header.ended);
+  }
+  header.preloads = preloader_.look_at_sample();
   around_.offers.give_up();
   for (Household& household : crowd_.households()) household.endpoint.recorder().file_everything();
   header.stage = Ledger::Stage::kFinished;
@@ -173,12 +176,13 @@ void Worker::arrive(Troupe& troupe) {
 }
 
 void Worker::apply(const Change& change) {
+  const Instant now = net::now();
   Instant when = start_ + change.at;
   for (Household* household : change.households) {
     if (change.undo) {
       crowd_.wake(*household, when += kWakeSpacing);
     } else {
-      crowd_.silence(*household, change.action == Action::kKill);
+      crowd_.silence(*household, change.action == Action::kKill, now);
     }
   }
 }

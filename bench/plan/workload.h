@@ -18,6 +18,8 @@ inline Duration from_seconds(double count) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(count));
 }
 
+inline constexpr Duration kLongestRun = 12h;
+
 // Both ends are included.
 template <class T>
 struct Range {

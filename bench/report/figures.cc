@@ -97,7 +97,6 @@ Quantiles quantiles_of(std::vector<Duration> samples) {
 
 LoadFigures measure_load(const Recording& recording, Duration length,
                          std::span<const Strike> strikes) {
-  static_assert(Archivist::kOffersShelf % Window::kLength == 0ns, "a window is on one shelf");
   const Instant start = recording.facts.start;
   const Instant end = start + length;
   const Instant ended = recording.facts.ended;
@@ -109,9 +108,16 @@ LoadFigures measure_load(const Recording& recording, Duration length,
   Histogram latencies;
   Histogram lateness;
   Stalls stalls(start, length);
+  std::map<std::int64_t, std::vector<Duration>> windows;
+  const auto close_windows_before = [&](std::int64_t limit) {
+    while (!windows.empty() && windows.begin()->first < limit) {
+      const auto window = windows.extract(windows.begin());
+      figures.timeline[window.key()].latency = quantiles_of(std::move(window.mapped()));
+    }
+  };
   for (const Shelf shelf : recording.archive.shelves(Shelf::Section::kOffers)) {
-    std::map<std::int64_t, std::vector<Duration>> windows;
-    for (const auto [due, began, completed] : recording.archive.read<Offer>(shelf)) {
+    for (const auto [due, began, completed, ending, executed] :
+         recording.archive.read<Offer>(shelf)) {
       stalls.add(completed);
       if (start <= completed && completed < end)
         ++figures.timeline[window_of(completed)].completions;
@@ -119,18 +125,43 @@ LoadFigures measure_load(const Recording& recording, Duration length,
         count += began <= start + at && start + at < completed;
       if (due < start || due >= end) continue;
       figures.completed += completed != kNever;
+      ++figures.endings[static_cast<std::size_t>(ending)];
+      figures.requests_executed += executed;
       lateness.add(began - due);
       latencies.add(
           windows[window_of(due)].emplace_back((completed != kNever ? completed : ended) - due));
     }
-    for (auto& [i, samples] : windows)
-      figures.timeline[i].latency = quantiles_of(std::move(samples));
+    // A load machine shelves by its own clock, so the next shelf may reach back into this one.
+    close_windows_before(window_of(start + Archivist::kOffersShelf * std::int64_t(shelf.number)));
   }
+  close_windows_before(std::ssize(figures.timeline));
   figures.latency = latencies.quantiles();
   figures.lateness = lateness.quantiles();
   if (figures.latency.count == 0) return figures;
   figures.longest_stall = stalls.longest(figures.completed == figures.latency.count ? end : ended);
   return figures;
+}
+
+double worst_datagrams_per_op(std::span<const Window> timeline,
+                              std::span<const std::uint64_t> datagrams) {
+  double worst = 0;
+  for (std::size_t i = 0; i < std::min(timeline.size(), datagrams.size()); ++i) {
+    const std::uint64_t due = std::max<std::uint64_t>(timeline[i].latency.count, 1);
+    worst = std::max(worst, static_cast<double>(datagrams[i]) / static_cast<double>(due));
+  }
+  return worst;
+}
+
+std::vector<SlowInterval> slow_intervals(std::span<const Window> timeline) {
+  std::vector<SlowInterval> intervals;
+  for (Duration end{}; const Window& window : timeline) {
+    const Duration begin = std::exchange(end, end + Window::kLength);
+    if (window.latency.p99 <= SlowInterval::kSlow) continue;
+    if (intervals.empty() || intervals.back().to != begin) intervals.push_back({.from = begin});
+    intervals.back().to = end;
+    intervals.back().worst_p99 = std::max(intervals.back().worst_p99, window.latency.p99);
+  }
+  return intervals;
 }
 
 std::int64_t growth_of(const Tenths& tenths) {

@@ -21,7 +21,7 @@ struct Quantiles {
 
 // A tenth of a second of the measured time.
 struct Window {
-  static constexpr Duration kLength = 100ms;
+  static constexpr Duration kLength = kWindowLength;
 
   Quantiles latency;              // Of the operations that were due in it.
   std::uint64_t completions = 0;  // That happened in it.
@@ -60,6 +60,8 @@ struct ServerFigures {
 
 struct LoadFigures {
   std::uint64_t completed = 0;
+  std::array<std::uint64_t, kEndingNames.size()> endings{};
+  std::uint64_t requests_executed = 0;
   Quantiles latency;  // Of all offered operations.
   Quantiles lateness;
   Duration longest_stall{};
@@ -69,6 +71,20 @@ struct LoadFigures {
 };
 [[nodiscard]] LoadFigures measure_load(const Recording& recording, Duration length,
                                        std::span<const Strike> strikes = {});
+
+// In the worst window: the datagrams that clients sent, over the operations that fell due.
+[[nodiscard]] double worst_datagrams_per_op(std::span<const Window> timeline,
+                                            std::span<const std::uint64_t> datagrams);
+
+// Windows in a row, each with a p99 over kSlow. Times count from the start of the measured time.
+struct SlowInterval {
+  static constexpr Duration kSlow = 50ms;
+
+  Duration from{};
+  Duration to{};
+  Duration worst_p99{};
+};
+[[nodiscard]] std::vector<SlowInterval> slow_intervals(std::span<const Window> timeline);
 
 // Until the end of the last slow window that follows `strike`, and comes before the next one.
 [[nodiscard]] Duration recovery_from(const Strike& strike, std::span<const Strike> all,

@@ -9,7 +9,6 @@
 #include <future>
 #include <numeric>
 
-#include "bench/history/json_lines.h"
 #include "bench/report/timeline_svg.h"
 
 namespace tidelock::bench {
@@ -58,7 +57,18 @@ void add_load(const Report& report, Json& out) {
   out["max_us"] = in_us(load.latency.max);
   out["longest_stall_ms"] = in_ms(load.longest_stall);
   out["client_datagrams_per_op"] =
-      per(static_cast<double>(report.recording.facts.datagrams), load.latency.count);
+      per(static_cast<double>(report.recording.facts.counts.datagrams), load.latency.count);
+  out["worst_datagrams_per_op"] = rounded(
+      worst_datagrams_per_op(load.timeline, report.recording.facts.counts.datagrams_by_window));
+  out["requests_executed"] = load.requests_executed;
+  for (std::size_t i = 0; i < kEndingNames.size(); ++i)
+    out["outcomes"][kEndingNames[i]] = load.endings[i];
+  out["slow_intervals"] = Json::array();
+  for (const SlowInterval& slow : slow_intervals(load.timeline)) {
+    out["slow_intervals"].push_back({{"from_s", rounded(in_seconds(slow.from))},
+                                     {"to_s", rounded(in_seconds(slow.to))},
+                                     {"worst_p99_ms", in_ms(slow.worst_p99)}});
+  }
 }
 
 void add_findings(const Report& report, Json& out) {
@@ -69,8 +79,9 @@ void add_findings(const Report& report, Json& out) {
     if (findings.counts[i] > 0) out["violations_by_kind"][kBreachNames[i]] = findings.counts[i];
   }
   out["live_leases_lost"] = findings.live_leases_lost;
+  out["beliefs_lapsed"] = report.recording.facts.counts.beliefs_lapsed;
   out["records_checked"] = findings.records;
-  out["preloads_seen_held"] = report.recording.facts.preloads_seen_held;
+  out["preloads_seen_held"] = report.recording.facts.counts.preloads_seen_held;
   out["handovers"] = report.handover.count;
   out["handover_p99_us"] = in_us(report.handover.p99);
   out["expiries_awaited"] = report.expiry_lag.count;
@@ -150,45 +161,6 @@ Json to_json(const Report& report) {
   return out;
 }
 
-// Replaces each {key} in `text` with that value of `values`.
-std::string fill(std::string text, const Json& values) {
-  for (std::size_t open = 0; (open = text.find('{', open)) != std::string::npos;) {
-    const std::size_t length = text.find('}', open) - open + 1;
-    const Json& value = values.at(text.substr(open + 1, length - 2));
-    const std::string shown = value.is_string()         ? value.get<std::string>()
-                              : value.is_number_float() ? fmt::format("{:.7g}", value.get<double>())
-                                                        : value.dump();
-    text.replace(open, length, shown);
-    open += shown.size();
-  }
-  return text;
-}
-
-std::string describe_footprint(const Json& values) {
-  std::string text;
-  for (const auto& [title, key] : {std::pair{"memory", "rss"}, {"disk", "disk"}}) {
-    text += fmt::format(
-        "{:12}most MiB in each tenth of the run; the last three are at most {:+} on the three "
-        "before\n",
-        title, values.at(fmt::format("{}_growth_mb", key)).get<int>());
-    for (int replica = 0; const Json& row : values.at(fmt::format("{}_mb_by_tenth", key))) {
-      text += fmt::format("  replica {} {:5}\n", replica++, fmt::join(row.get<Tenths>(), ""));
-    }
-  }
-  return text;
-}
-
-std::string describe(const Example& violation, const Report& report) {
-  std::string text =
-      fmt::format("VIOLATION   {}\n", kBreachNames[static_cast<int>(violation.breach)]);
-  for (const Operation& operation : violation.operations) {
-    text += "            ";
-    append_json({&operation, 1}, report.plan.names, report.recording.facts.start, text);
-    text += '\n';
-  }
-  return text;
-}
-
 }  // namespace
 
 Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
@@ -200,62 +172,14 @@ Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
   auto measuring = std::async(
       std::launch::async, [&] { return measure_load(recording, plan.workload.length, strikes); });
   findings = check_history(recording.archive, clocks);
+  findings.counts[static_cast<std::size_t>(Breach::kPreloadMissing)] =
+      recording.facts.counts.preloads_missing;
   load = measuring.get();
   handover = delays_since(recording.facts.start, findings.handovers);
   expiry_lag = delays_since(recording.facts.start, findings.expiries);
 }
 
 std::string Report::json() const { return to_json(*this).dump(); }
-
-std::string Report::summary() const {
-  const Json values = to_json(*this);
-  std::string text = fill(
-      "operations  {completed} of {offered} completed, {ops_per_second} a second, "
-      "{client_datagrams_per_op} datagrams each\n"
-      "latency     p50 {p50_us} us, p99 {p99_us} us, p99.9 {p999_us} us, max {max_us} us; "
-      "longest stall {longest_stall_ms} ms\n"
-      "waiters     p99 {handover_p99_us} us after {handovers} releases, "
-      "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
-      values);
-  for (const Json& fault : values["faults"]) {
-    text += fill(
-        "fault       {fault} ({victims}) at {at_s} s, with {in_flight} in flight: recovered in "
-        "{recovery_ms} ms",
-        fault);
-    if (fault.contains("catch_up_s")) {
-      text += fill(fault["caught_up"] ? ", voting {catch_up_s} s after its return"
-                                      : ", STILL NOT VOTING {catch_up_s} s after its return",
-                   fault);
-    }
-    text += '\n';
-  }
-  if (servers) {
-    text += fill(
-        "protocol    {gaps_per_second} gaps a second, {noops} no-ops, {view_changes} view changes\n"
-        "servers     {server_cpu_us_per_op} us of CPU an operation, {cluster_cpu_percent}% of a "
-        "core in all; "
-        "at most {peak_rss_mb} MiB of memory and {peak_disk_mb} MiB of disk\n",
-        values);
-  }
-  if (values.contains("rss_growth_mb")) text += describe_footprint(values);
-  if (servers && plan.workload.junk_per_second > 0) {
-    text +=
-        fill("junk        {dropped_per_second} datagrams a second dropped and counted\n", values);
-  }
-  text += fill(
-      "generator   {generator_workers} workers, the busiest {generator_busiest_percent}% busy; "
-      "late "
-      "by {generator_late_p50_us} us at p50 and {generator_late_p99_us} us at p99\n"
-      "checked     {records_checked} records: {violations} violations, {live_leases_lost} live "
-      "leases lost; {preloads_seen_held} sampled preloads still held\n",
-      values);
-  if (load.lateness.p99 > load.latency.p99 / 4) {
-    text +=
-        "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
-  }
-  for (const Example& violation : findings.examples) text += describe(violation, *this);
-  return text;
-}
 
 std::string Report::timeline_csv() const {
   std::string text = fmt::format("{}\n", kTimelineHeader);

@@ -14,7 +14,8 @@ Holding::Holding(Client& client, Belief belief, leases::Secret secret, leases::M
       secret_(secret),
       ttl_(ttl),
       upkeep_(std::move(upkeep)),
-      timer_(client.connection().schedule(), [this](Instant at) { on_timer(at); }) {
+      timer_(client.connection().schedule(), [this](Instant at) { on_timer(at); }),
+      no_renewal_before_(now) {
   believe(belief_.until, now);
   set_timer(now);
 }
@@ -91,9 +92,11 @@ void Holding::set_timer(Instant now) {
 
 void Holding::on_timer(Instant now) {
   const std::shared_ptr self = shared_from_this();  // `on_change` may drop the last other owner.
-  if (now >= renew_at()) {
+  if (const Instant due = renew_at(); now >= due) {
     no_renewal_before_ = kNever;
-    renew(now, [weak = weak_from_this()](const Reply& reply) {
+    ReplyHandler tell = upkeep_.on_renewal ? upkeep_.on_renewal(*this, due, now) : nullptr;
+    renew(now, [weak = weak_from_this(), tell = std::move(tell)](const Reply& reply) {
+      if (tell) tell(reply);
       const std::shared_ptr holding = weak.lock();
       if (!holding) return;
       // One that fails at once must not be repeated at once.

@@ -23,6 +23,9 @@ struct Upkeep {
   bool auto_renew = false;  // Whenever a third of the TTL has passed.
   // At each change of standing, except to kGivenUp.
   std::function<void(Holding&, Standing, Instant now)> on_change;
+  // As each automatic renewal begins, for a load generator. `due` is when its timer should have
+  // fired. The handler that this returns gets the renewal's reply.
+  std::function<ReplyHandler(const Holding&, Instant due, Instant now)> on_renewal;
 };
 
 // One lease. An Acquirer makes it, and it must not outlive its Client. Dropping it stops the
@@ -63,7 +66,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Upkeep upkeep_;
   Timer timer_;
 
-  Instant no_renewal_before_ = Instant::min();  // kNever while an automatic one is out.
+  Instant no_renewal_before_;  // kNever while an automatic one is out.
   bool revoked_ = false;
   std::optional<Standing> ending_;
   Standing announced_ = Standing::kHeld;

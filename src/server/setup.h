@@ -1,10 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "config/config.h"
 #include "net/faults.h"
+#include "nopaxos/state_machine.h"
 #include "seal/key_watch.h"
 #include "server/intake.h"
 #include "server/member.h"
@@ -40,6 +42,10 @@ struct Setup {
   std::optional<net::FaultBoard> board;
   log::Writer log_writer;
 };
+
+// For tests: returns the state machine that a replica runs in place of the one that it is given.
+using Decorator = std::function<nopaxos::StateMachine&(nopaxos::StateMachine&)>;
+void run_decorated_replica(const Setup& setup, const Decorator& decorate);
 
 // These serve until the process is killed, which is always safe. They throw Error if they cannot.
 // On SIGTERM the first two hand their work to another server, and return.

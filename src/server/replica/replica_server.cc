@@ -28,7 +28,7 @@ log::Fields describe(const nopaxos::ReplicaStatus& status) {
 
 class ReplicaServer final : PeerPort::Listener {
  public:
-  explicit ReplicaServer(const Setup& setup)
+  ReplicaServer(const Setup& setup, const Decorator& decorate)
       : setup_(setup),
         owner_{setup.charter, setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
@@ -37,7 +37,8 @@ class ReplicaServer final : PeerPort::Listener {
                  setup.config.layout),
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
-                 {port_, storage_.journal(), storage_.snapshots(), machine_, net::system_entropy},
+                 {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
+                  net::system_entropy},
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
@@ -121,6 +122,10 @@ class ReplicaServer final : PeerPort::Listener {
 
 }  // namespace
 
-void run_replica(const Setup& setup) { ReplicaServer(setup).run(); }
+void run_decorated_replica(const Setup& setup, const Decorator& decorate) {
+  ReplicaServer(setup, decorate).run();
+}
+
+void run_replica(const Setup& setup) { run_decorated_replica(setup, std::identity()); }
 
 }  // namespace tidelock::server

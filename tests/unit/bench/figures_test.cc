@@ -75,6 +75,24 @@ TEST_F(Figures, RecoveryLastsThroughARelapseButNotIntoTheNextFault) {
   EXPECT_EQ(recovery_from(strikes[2], strikes, timeline), 0ms);
 }
 
+TEST_F(Figures, SlowWindowsInARowAreOneInterval) {
+  stall(100, 260);
+  stall(500, 540);
+  stall(800, 860);
+  const std::vector<SlowInterval> slow = slow_intervals(measure().timeline);
+  ASSERT_EQ(slow.size(), 2);
+  EXPECT_EQ(slow[0].from, 100ms);
+  EXPECT_EQ(slow[0].to, 300ms);
+  EXPECT_EQ(slow[0].worst_p99, 159ms);
+  EXPECT_EQ(slow[1].from, 800ms);
+}
+
+TEST_F(Figures, TheWorstWindowHasTheMostDatagramsForEachOperationDue) {
+  std::vector<std::uint64_t> datagrams(10, 100);
+  datagrams[3] = 440;
+  EXPECT_DOUBLE_EQ(worst_datagrams_per_op(measure().timeline, datagrams), 4.4);
+}
+
 TEST(Footprint, GrowsOnlyIfItsLatePeakIsAboveItsMiddleOne) {
   EXPECT_EQ(growth_of({10, 20, 30, 40, 50, 30, 50, 30, 50, 30}), 0);
   EXPECT_EQ(growth_of({10, 20, 30, 40, 50, 51, 52, 53, 54, 55}), 3);

@@ -78,8 +78,18 @@ class Notebook {
     return record;
   }
 
+  // Operations on other names complete all through this time.
+  void serving(During when) {
+    for (int ms = when.sent; ms < when.answered; ++ms) offers_.push_back({at(ms), at(ms), at(ms)});
+  }
+
   [[nodiscard]] Findings check(Duration uncertainty = {}) const {
-    return check_history(archive_of(records_), {uncertainty});
+    Archivist archivist(records_.size());
+    for (const Operation& record : records_) archivist.add(record);
+    for (const Offer& offer : offers_) archivist.add(offer, at(0));
+    Archive archive;
+    archive.add(archivist.finish());
+    return check_history(archive, {uncertainty});
   }
   [[nodiscard]] std::vector<std::string_view> breaches(Duration uncertainty = {}) const {
     const Findings findings = check(uncertainty);
@@ -112,6 +122,7 @@ class Notebook {
   }
 
   std::vector<Operation> records_;
+  std::vector<Offer> offers_;
 };
 
 }  // namespace tidelock::bench

@@ -42,9 +42,8 @@ class Recorded : public testing::Test {
  private:
   const Names names_{Workload{.preload = 10}};
   Ring<Operation> operations_;
-  Ring<Offer> offers_;
-  OpenOffers open_offers_{offers_};
-  Recorder recorder_{operations_, open_offers_, names_};
+  std::uint64_t beliefs_lapsed_ = 0;
+  Recorder recorder_{operations_, beliefs_lapsed_, names_};
   nopaxos::CallId last_call_;
 };
 

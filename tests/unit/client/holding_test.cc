@@ -85,6 +85,27 @@ TEST(Upkeep, ALeaseRenewsItselfThroughLoss) {
   EXPECT_THAT(ada.changes, ElementsAre());
 }
 
+TEST(Upkeep, ARenewalWhoseTimerIsLateSaysWhenItWasDue) {
+  World world;
+  auto& ada = world.user();
+  const auto acquired = std::make_shared<std::optional<Acquired>>();
+  Claim claim = ada.claim(acquired);
+  std::vector<Instant> dues;
+  int replies = 0;
+  claim.upkeep = {.auto_renew = true, .on_renewal = [&](const Holding&, Instant due, Instant) {
+                    dues.push_back(due);
+                    return [&](const Reply&) { ++replies; };
+                  }};
+  ada.acquirer.acquire("printer", {3s}, {}, world.now, claim);
+  const auto lease = world.await(acquired).holdings.at(0);
+  const Instant due = lease->belief().until - 2s;
+
+  ada.connection.advance(due + 700ms);
+  EXPECT_THAT(dues, ElementsAre(due));
+  ada.client.abandon(due + 701ms);
+  EXPECT_EQ(replies, 1);
+}
+
 TEST(Upkeep, AHolderThatIsCutOffStopsBelievingBeforeTheNextBegins) {
   World world;
   auto& ada = world.user();

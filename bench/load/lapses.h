@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "leases/operations.h"
+
+namespace tidelock::bench {
+
+// Counts the times that an auto-renewing holder on one socket stopped being safe() before its
+// release. It compares times and sets no timer, so it also sees a lapse that a renewal has ended.
+class Lapses {
+ public:
+  explicit Lapses(std::uint64_t& count) : count_(count) {}
+
+  void watch(leases::Token lease, Instant believed_until, Duration ttl);
+  void on_belief(leases::Token lease, Instant until, Instant now);
+  void unwatch(leases::Token lease, Instant now);  // Before its release, or when it is dropped.
+  void unwatch_all(Instant now);                   // The holders are killed, or the run is over.
+
+  // A pause excuses a lapse only if it overlapped the time in which the renewal was due.
+  void pause(Instant now);
+  void resume(Instant now) { running_since_ = now; }
+
+ private:
+  struct Watched {
+    Instant until;  // kNever once its lapse has been counted.
+    Duration ttl{};
+  };
+
+  void count_if_lapsed(Watched& lease, Instant now);
+
+  std::uint64_t& count_;
+  absl::flat_hash_map<leases::Token, Watched> watched_;
+  Instant running_since_ = Instant::min();  // kNever during a pause.
+};
+
+}  // namespace tidelock::bench

@@ -1,0 +1,68 @@
+#include "bench/load/open_offers.h"
+
+#include "base/overloaded.h"
+
+namespace tidelock::bench {
+namespace {
+
+Ending ending_of(const leases::Failed& failed) {
+  using Reason = leases::Failed::Reason;
+  if (failed.reason == Reason::kGone) return Ending::kGone;
+  if (failed.reason == Reason::kInvalid) return Ending::kInvalid;
+  if (failed.reason == Reason::kRevoked) return Ending::kRevoked;
+  if (failed.reason == Reason::kFull) return Ending::kFull;
+  if (failed.reason == Reason::kDenied) return Ending::kDenied;
+  return Ending::kOtherError;
+}
+
+Ending ending_of(const client::Reply& reply) {
+  using enum Ending;
+  if (reply.outcome == client::Outcome::kUnknown) return kUnknown;
+  if (reply.outcome == client::Outcome::kNotExecuted) return kNotExecuted;
+  return std::visit(Overloaded{[](const leases::Granted&) { return kGranted; },
+                               [](const leases::GrantedAll&) { return kGranted; },
+                               [](const leases::Queued&) { return kQueued; },
+                               [](const leases::Busy&) { return kBusy; },
+                               [](const leases::Renewed&) { return kRenewed; },
+                               [](const leases::Released&) { return kReleased; },
+                               [](const leases::Lease&) { return kRead; },
+                               [](const leases::Failed& failed) { return ending_of(failed); },
+                               [](const auto&) { return kOtherError; }},
+                    *reply.result);
+}
+
+}  // namespace
+
+OpenOffers::Stub OpenOffers::open(Instant due, Instant began) {
+  if (free_ == entries_.size()) entries_.push_back({.next_free = free_ + 1});
+  Entry& entry = entries_[free_];
+  entry.offer = {due, began};
+  return {std::exchange(free_, entry.next_free), ++entry.generation};
+}
+
+void OpenOffers::end(Stub stub, const client::Reply& reply) {
+  if (!is_open(stub)) return;
+  Offer& offer = entries_[stub.index].offer;
+  offer.ending = ending_of(reply);
+  if (reply.outcome != client::Outcome::kDone) return;
+
+  if (completes(offer.ending)) offer.completed = reply.ended;
+  const std::pair write(reply.client, reply.number);
+  offer.executed = reply.client == leases::ClientId{} || std::exchange(last_write_, write) != write;
+  file(stub.index);
+}
+
+void OpenOffers::give_up() {
+  for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+    if (entries_[index].generation % 2 == 1) file(index);
+  }
+}
+
+void OpenOffers::file(std::uint32_t index) {
+  Entry& entry = entries_[index];
+  filed_.push({&entry.offer, 1});
+  ++entry.generation;
+  entry.next_free = std::exchange(free_, index);
+}
+
+}  // namespace tidelock::bench

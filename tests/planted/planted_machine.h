@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "leases/operations.h"
+#include "nopaxos/state_machine.h"
+
+namespace tidelock::planted {
+
+// What becomes of one request.
+struct Fate {
+  leases::Request request;
+  bool executed = true;
+  std::optional<leases::Result> answer;  // For a request that is not executed.
+};
+
+// A bug changes the fate of some requests. It must do the same on every replica.
+using Bug = void (*)(Fate&);
+[[nodiscard]] Bug bug_named(std::string_view name);  // Throws Error.
+
+// The real state machine, with a bug between it and its clients.
+class PlantedMachine final : public nopaxos::StateMachine {
+ public:
+  PlantedMachine(nopaxos::StateMachine& real, Bug bug) : real_(real), bug_(bug) {}
+
+  void execute(Duration clock, std::span<const nopaxos::Request> requests,
+               nopaxos::OutputSink& out) override;
+
+  void begin_session() override { real_.begin_session(); }
+  void begin_snapshot() override { real_.begin_snapshot(); }
+  bool continue_snapshot(Bytes& out) override { return real_.continue_snapshot(out); }
+  void abandon_snapshot() override { real_.abandon_snapshot(); }
+  void reset() override { real_.reset(); }
+  bool restore(ByteView piece) override { return real_.restore(piece); }
+  bool finish_restore() override { return real_.finish_restore(); }
+
+ private:
+  nopaxos::StateMachine& real_;
+  Bug bug_;
+};
+
+}  // namespace tidelock::planted

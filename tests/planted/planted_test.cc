@@ -1,0 +1,165 @@
+// The bench, run against servers that are wrong on purpose. Each bug must show in the result.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include <fstream>
+
+#include "support/shell.h"
+#include "support/temp_folder.h"
+
+namespace tidelock::planted {
+namespace {
+
+using nlohmann::json;
+
+// Half of the runners die with leases, behind which the schedulers wait.
+constexpr std::string_view kRunners = R"(
+  name = "runners"
+  seconds = 4
+  preload = { leases = 100 }
+  [[clients]]
+  name = "runners"
+  count = 40
+  ops_per_second = 800
+  mix = { renew = 80, acquire = 10, release = 10 }
+  keys = { prefix = "machine/", count = 100 }
+  ttl_ms = [500, 500]
+  [[clients]]
+  name = "schedulers"
+  count = 40
+  ops_per_second = 200
+  mix = { get = 3, acquire_wait = 1 }
+  keys = { prefix = "machine/", count = 100 }
+  ttl_ms = [500, 500]
+  wait_ms = 2000
+  hold_ms = [1, 10]
+  [[faults]]
+  at_s = 0.5
+  do = "kill"
+  target = "clients:runners:50"
+)";
+
+// Each job soon holds what it will hold, and then only its library sends anything.
+constexpr std::string_view kJobs = R"(
+  name = "jobs"
+  seconds = 4
+  [[clients]]
+  name = "jobs"
+  count = 20
+  ops_per_second = 100
+  mix = { acquire = 1 }
+  keys = { prefix = "job/", count = 1000000 }
+  ttl_ms = [1200, 1200]
+  auto_renew = true
+  [[clients]]
+  name = "readers"
+  count = 5
+  ops_per_second = 100
+  mix = { get = 1 }
+  keys = { prefix = "job/", count = 1000000 }
+  ttl_ms = [1200, 1200]
+  [[bursts]]
+  clients = "jobs"
+  at_s = 0.5
+  for_s = 4
+  factor = 0
+)";
+
+struct Planted : testing::Test {
+  void run(std::string_view bug, std::string_view workload, std::string_view more = "") {
+    const std::string file = folder.path() / "workload.toml";
+    std::ofstream(file) << workload << more;
+    support::Shell shell(
+        fmt::format("PLANTED_BUG={} '{}' bench '{}' --json 2>&1", bug, PLANTED_PROGRAM, file));
+    const std::string output = shell.rest();
+    exit_code = shell.exit_code();
+    trace.emplace(__FILE__, __LINE__, output);
+    result = json::parse(output.substr(output.rfind("\n{")));
+  }
+  [[nodiscard]] int ended(const char* how) const { return result.at("outcomes").at(how); }
+  [[nodiscard]] int violations(const char* kind) const {
+    return result.at("violations_by_kind").value(kind, 0);
+  }
+  [[nodiscard]] int not_completed() const {
+    return result.at("offered").get<int>() - result.at("completed").get<int>();
+  }
+
+  support::TempFolder folder;
+  json result;
+  int exit_code = 0;
+  std::optional<testing::ScopedTrace> trace;
+};
+
+TEST_F(Planted, WithNoBugThereIsNoViolationAndNoError) {
+  run("none", kRunners);
+  EXPECT_EQ(exit_code, 0);
+  EXPECT_EQ(not_completed(), ended("unknown") + ended("not_executed"));
+  EXPECT_GT(result.at("requests_executed"), 0);
+  EXPECT_LE(result.at("requests_executed"), result.at("completed"));
+}
+
+TEST_F(Planted, MalformedAnswersDoNotCompleteAndThePreloadsAreMissed) {
+  run("malformed", kRunners);
+  EXPECT_EQ(result.at("completed"), 0);
+  EXPECT_GT(ended("invalid"), 0);
+  EXPECT_EQ(violations("preload_missing"), 100);
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, AFullTableDoesNotComplete) {
+  run("full", kRunners);
+  EXPECT_GT(ended("full"), 0);
+  EXPECT_EQ(result.at("completed"), ended("read"));
+}
+
+TEST_F(Planted, LeasesThatLastAnExtraHourExpireLateAndKeepWaitersWaiting) {
+  run("extra-hour", kRunners);
+  EXPECT_GT(violations("late_expiry"), 0);
+  EXPECT_GT(result.at("expiry_lag_p99_ms"), 1000);
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, RevokedRenewalsDoNotCompleteAndBeliefsLapse) {
+  run("revoked", kJobs);
+  EXPECT_GT(ended("revoked"), 0);
+  EXPECT_GE(not_completed(), ended("revoked"));
+  EXPECT_EQ(result.at("beliefs_lapsed"), ended("granted"));
+}
+
+TEST_F(Planted, RenewalsThatAreNeverAnsweredLoseLiveLeases) {
+  std::string few_names(kJobs);
+  for (std::size_t at = 0; (at = few_names.find("1000000")) != std::string::npos;) {
+    few_names.replace(at, 7, "50");  // So that the readers see the leases gone.
+  }
+  run("swallowed", few_names);
+  EXPECT_EQ(ended("renewed"), 0);
+  EXPECT_GT(not_completed(), 0);
+  EXPECT_GT(result.at("live_leases_lost"), 0);
+  EXPECT_GT(result.at("worst_datagrams_per_op"), 1);
+}
+
+TEST_F(Planted, AHeldNameThatIsGrantedAgainIsAViolation) {
+  run("granted-again", kRunners);
+  EXPECT_GT(violations("overlapping_beliefs"), 0);
+  EXPECT_GT(violations("double_grant"), 0);
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, ARenewalThatIsAcknowledgedButNotAppliedIsAViolation) {
+  run("not-extended", kRunners);
+  EXPECT_GT(violations("overlapping_beliefs"), 0);
+  EXPECT_EQ(exit_code, 1);
+}
+
+// The service keeps the leases through the outage, rightly, and renewals then revive them.
+TEST_F(Planted, AnOutageLongerThanTheTtlLapsesBeliefsAndIsNoLateExpiry) {
+  run("none", kJobs, "[[faults]]\nat_s = 1\ndo = 'pause'\ntarget = 'all-replicas'\nfor_s = 2.5");
+  EXPECT_GT(result.at("beliefs_lapsed"), 0);
+  EXPECT_FALSE(result.at("slow_intervals").empty());
+  EXPECT_EQ(exit_code, 0);
+}
+
+}  // namespace
+}  // namespace tidelock::planted

@@ -1,0 +1,68 @@
+// Leases that outlast their deadlines. Every lease here has a TTL of a second.
+#include <gmock/gmock.h>
+
+#include "unit/bench/notebook.h"
+
+namespace tidelock::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Expiry : testing::Test {
+  Expiry() { notes.granted({0, 1}, 7); }
+
+  Notebook notes;
+};
+
+TEST_F(Expiry, IsLateOnceASecondHasPassedSinceTheDeadline) {
+  notes.serving({0, 5000});
+  notes.saw_held({1990, 2500}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.busy({2050, 2051}, 7);
+  notes.saw_held({3000, 3001}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+  EXPECT_THAT(notes.breaches(1s), IsEmpty());
+}
+
+TEST_F(Expiry, ARenewalMovesTheDeadlineButCannotExcuseItself) {
+  notes.serving({0, 9000});
+  notes.renewed({900, 1500}, 7);
+  notes.saw_held({3400, 3401}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.renewed({3600, 3601}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, ARenewalWithNoAnswerMayHaveMovedItAnyDistance) {
+  notes.serving({0, 9000});
+  notes.unanswered(500, Kind::kRenew, 7);
+  notes.saw_held({8000, 8001}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+}
+
+TEST_F(Expiry, StallsAreAllowedFor) {
+  notes.serving({0, 500});
+  notes.serving({4500, 9000});
+  notes.saw_held({5900, 5901}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.saw_held({6100, 6101}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, AWaiterThatGivesUpBehindADeadHolderCountsInTheLag) {
+  notes.queued({100, 101}, 8);
+  notes.released({5100, 5101}, 8);
+  ASSERT_EQ(notes.check().expiries.size(), 1);
+  EXPECT_EQ(notes.check().expiries[0].delay, 4100ms);
+}
+
+TEST_F(Expiry, ButNotBehindAHolderThatRenews) {
+  notes.queued({100, 101}, 8);
+  for (int ms = 500; ms < 6000; ms += 500) notes.renewed({ms, ms + 1}, 7);
+  notes.released({5100, 5101}, 8);
+  EXPECT_THAT(notes.check().expiries, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidelock::bench

@@ -1,0 +1,57 @@
+#include "bench/load/lapses.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/bench/notebook.h"
+
+namespace tidelock::bench {
+namespace {
+
+// One lease with a TTL of 3 s, which is due for renewal at 1 s.
+struct Lapsed : testing::Test {
+  Lapsed() { lapses.watch(kLease, at(3000), 3s); }
+
+  static constexpr Token kLease{7};
+  std::uint64_t count = 0;
+  Lapses lapses{count};
+};
+
+TEST_F(Lapsed, NotIfItIsRenewedAndReleasedInTime) {
+  lapses.on_belief(kLease, at(4000), at(2999));
+  lapses.unwatch(kLease, at(3999));
+  lapses.on_belief(kLease, at(3999), at(3999));
+  lapses.unwatch_all(at(9000));
+  EXPECT_EQ(count, 0);
+}
+
+TEST_F(Lapsed, EachTimeEvenIfARenewalRevivesIt) {
+  lapses.on_belief(kLease, at(4000), at(3001));
+  lapses.on_belief(kLease, at(7000), at(4500));
+  lapses.unwatch_all(at(5000));
+  EXPECT_EQ(count, 2);
+}
+
+TEST_F(Lapsed, WhenARenewalFindsItGone) {
+  lapses.on_belief(kLease, at(1100), at(1100));
+  lapses.unwatch(kLease, at(1200));
+  EXPECT_EQ(count, 1);
+}
+
+TEST_F(Lapsed, NotIfItsHolderWasPausedWhileTheRenewalWasDue) {
+  lapses.pause(at(500));
+  lapses.resume(at(2990));
+  lapses.on_belief(kLease, at(5990), at(3010));
+  EXPECT_EQ(count, 0);
+  lapses.unwatch_all(at(6000));
+  EXPECT_EQ(count, 1);
+}
+
+TEST_F(Lapsed, OnceIfItsHolderIsPausedOnlyAfterwards) {
+  lapses.pause(at(3500));
+  lapses.resume(at(3600));
+  lapses.unwatch_all(at(6000));
+  EXPECT_EQ(count, 1);
+}
+
+}  // namespace
+}  // namespace tidelock::bench

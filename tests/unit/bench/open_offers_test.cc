@@ -1,0 +1,43 @@
+#include "bench/load/open_offers.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/bench/notebook.h"
+
+namespace tidelock::bench {
+namespace {
+
+struct Offers : testing::Test {
+  // What is filed for an offer that gets `result`, in reply to the write with this number.
+  Offer filed_after(leases::Result result, std::uint64_t number = 1,
+                    client::Outcome outcome = client::Outcome::kDone) {
+    offers.end(offers.open(at(0), at(0)),
+               {outcome, std::move(result), {1}, {number}, at(0), at(5)});
+    offers.give_up();
+    Offer last;
+    ring.drain([&](const Offer& each) { last = each; });
+    return last;
+  }
+
+  Ring<Offer> ring;
+  OpenOffers offers{ring};
+};
+
+TEST_F(Offers, ARefusalCompletesButAnErrorDoesNot) {
+  using Reason = leases::Failed::Reason;
+  EXPECT_EQ(filed_after(leases::Busy{}).completed, at(5));
+  EXPECT_EQ(filed_after(leases::Failed{Reason::kGone}).completed, at(5));
+  EXPECT_EQ(filed_after(leases::Failed{Reason::kDenied}).completed, kNever);
+  EXPECT_EQ(filed_after(leases::Failed{Reason::kDenied}).ending, Ending::kDenied);
+  EXPECT_EQ(filed_after({}, 1, client::Outcome::kNotExecuted).ending, Ending::kNotExecuted);
+}
+
+TEST_F(Offers, ARequestThatSeveralShareIsExecutedOnce) {
+  EXPECT_TRUE(filed_after(leases::Renewed{}, 1).executed);
+  EXPECT_FALSE(filed_after(leases::Renewed{}, 1).executed);
+  EXPECT_TRUE(filed_after(leases::Renewed{}, 2).executed);
+  EXPECT_FALSE(filed_after({}, 3, client::Outcome::kUnknown).executed);
+}
+
+}  // namespace
+}  // namespace tidelock::bench

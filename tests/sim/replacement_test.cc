@@ -215,6 +215,50 @@ TEST(Replacement, IfTheSuccessorHasVotedTheGroupWaitsForItAndThenGoesOn) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// Two old copies are within the fault model, and the successor is merely down.
+TEST(Replacement, AnOldMachineThatReturnsDoesNotMakeTwoOldCopiesCount) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& witness = cluster.follower(0);
+  ReplicaHost& moved = cluster.follower(1);
+  move_to_other_machine(moved);
+  cluster.settle();
+  const std::array copies{leader.copy_disk(), witness.copy_disk()};
+  cluster.trap(stamp_of("printer") && !to(leader, witness, moved));
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+
+  for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+  leader.cut_power();
+  witness.cut_power();
+  leader.roll_back(copies[0]);
+  witness.roll_back(copies[1]);
+  move_to_other_machine(moved);
+  leader.start();
+  witness.start();
+  EXPECT_FALSE(forms_a_view(cluster));
+
+  move_to_other_machine(moved);
+  cluster.heal();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
+// What `status` advises when a replaced disk answers for a successor that is gone for good.
+TEST(Replacement, AfterAPowerCutAnEmptyDiskInTheOldMachinesPlaceEndsTheWait) {
+  Cluster cluster;
+  ReplicaHost& moved = cluster.follower(0);
+  move_to_other_machine(moved);
+  cluster.settle();
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+  moved.change_machine();
+  cluster.heal();
+  EXPECT_FALSE(forms_a_view(cluster));
+
+  moved.wipe();
+  moved.start();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 TEST(Replacement, DisksFromASecondInitDoNotPassForThoseThatTheyReplace) {
   Cluster cluster;
   const std::array knowing{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};

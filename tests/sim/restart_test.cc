@@ -193,6 +193,28 @@ TEST(Restart, AnOperatorCanVouchForDisksWhenTheOthersWillNeverReturn) {
   EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
 }
 
+// One machine of a new cluster is late, and the operator vouches for three of the other four. Those
+// three are a quorum before the fourth, which stands for the first view, has synced its own
+// promise.
+TEST(Restart, TheFirstLeaderMayHaveTheSlowestDisk) {
+  World world({});
+  std::deque<ReplicaHost> replicas;
+  std::deque<SequencerHost> sequencers;
+  for (std::uint8_t i = 0; i < 5; ++i) replicas.emplace_back(world, i);
+  for (std::uint8_t i = 0; i < 2; ++i) sequencers.emplace_back(world, i).start();
+  const auto run_for = [&](Duration duration) {
+    for (const TrueTime until = world.now() + duration; world.timeline.step(until);) continue;
+  };
+  for (const int i : {1, 2, 3, 4}) replicas[i].start();
+  replicas[1].slow_disk(2ms);
+  world.network.trap(carrying<Suspicion>() && !to(replicas[1]));
+  run_for(100ms);
+
+  for (const int i : {2, 3, 4}) replicas[i].vouch();
+  run_for(1s);
+  EXPECT_EQ(replicas[1].status().phase, Phase::kLeading);
+}
+
 TEST(CatchUp, ALaggardFinishesThoughItsDonorDiesAndTheLeaderChanges) {
   Cluster cluster({.settings = {.repair_window_slots = 8,
                                 .fetch_window = 2,

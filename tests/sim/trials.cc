@@ -41,12 +41,33 @@ std::vector<ReplicaHost*> shuffled_replicas(Cluster& cluster) {
   return replicas;
 }
 
-// Whichever disks have forgotten something, a majority of these has not.
-bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
-  const std::size_t suspects = std::ranges::count_if(replicas, [](ReplicaHost* replica) {
+std::size_t count_suspects(std::span<ReplicaHost*> replicas) {
+  return std::ranges::count_if(replicas, [](ReplicaHost* replica) {
     return replica->status().standing.trust != Trust::kVerified || replica->may_be_replaced();
   });
-  return replicas.size() >= group.majority() + std::min(suspects, group.tolerated_failures());
+}
+
+// Whichever disks have forgotten something, a majority of these has not.
+bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
+  return replicas.size() >=
+         group.majority() + std::min(count_suspects(replicas), group.tolerated_failures());
+}
+
+// Without a verified majority the group may need every place, and a place's former holder counts as
+// absent. So the operator does what `status` advises, and starts an empty disk in its stead.
+void empty_former_holders(std::span<ReplicaHost*> replicas) {
+  const auto last_normal = [](ReplicaHost* it) { return it->status().standing.last_normal; };
+  const auto present = std::ranges::max(replicas, {}, last_normal)->status().standing.generations;
+  for (ReplicaHost* replica : replicas) {
+    const nopaxos::Standing disk = replica->status().standing;
+    if (disk.trust == Trust::kLost || disk.last_normal == nopaxos::View{} ||
+        !replaces(present, replica->index(), disk.generation)) {
+      continue;
+    }
+    require(replica->has_forgotten(), "only a place that has had another disk is replaced");
+    replica->wipe();
+    replica->start();
+  }
 }
 
 void trouble(Cluster& cluster, Server& server) {
@@ -226,6 +247,10 @@ void recover_with_a_majority(Cluster& cluster) {
     replicas[living++]->start();
   }
   for (ReplicaHost* replica : std::span(replicas).subspan(living)) replica->crash();
+  if (living == replicas.size() &&
+      count_suspects(replicas) > world.plan.settings.group.tolerated_failures()) {
+    empty_former_holders(replicas);
+  }
   if (living == world.plan.settings.group.majority()) world.probes.hit("served by a bare majority");
 
   SequencerHost& survivor = world.random.pick(cluster.sequencers());

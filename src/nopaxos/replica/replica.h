@@ -44,7 +44,7 @@ class Replica {
   // An operator's word that this replica's disk has forgotten nothing.
   void vouch();
   // The same for a disk that is known to be lost or replaced.
-  void pardon() { ledger_.pardon(); }
+  void pardon() { ledger_.pardon(Generation::draw(context_.entropy)); }
   // If it leads `view`, it lets the others elect a successor now.
   void hand_over(const View& view, Instant now);
   // Lends a snapshot for a backup. Ask again until there is an offer.

@@ -61,10 +61,12 @@ void Ledger::promise(const View& view) {
 }
 
 void Ledger::install(const Generations& generations, ReplicaIndex self) {
-  if (standing_.pardoned) standing_.generation = generations[self];
+  const bool fresh = standing_.last_normal == View{};
   standing_.last_normal = standing_.promised;
   standing_.generations = generations;
   standing_.replaced = replaces(generations, self, standing_.generation);
+  // It has never held its place, so it is as good as empty, and must not pass for a former holder.
+  if (standing_.replaced && fresh) standing_.trust = Trust::kLost;
   standing_.pardoned = false;
   must_write_ = true;
 }
@@ -80,7 +82,8 @@ void Ledger::admit(ReplicaIndex self) {
   verify();
 }
 
-void Ledger::pardon() {
+void Ledger::pardon(Generation fresh) {
+  standing_.generation = fresh;
   standing_.pardoned = true;
   standing_.replaced = false;
   verify();

@@ -36,7 +36,8 @@ class Ledger {
   void verify();
   // Verifies it as the holder of its place in the installed view.
   void admit(ReplicaIndex self);
-  void pardon();
+  // Verifies it on an operator's word. The next view that counts it gives it its place as `fresh`.
+  void pardon(Generation fresh);
   void advance_sync_point(Slot slot);
 
   void append(Entry entry);

@@ -12,11 +12,14 @@ auto rank(const DoViewChange& promise) {
   return std::tuple(promise.last_normal, promise.log.last_noop, promise.log.mark.slot);
 }
 
+bool is_replaced(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
+  return replaces(present, from, promise.generation) && !promise.pardoned;
+}
+
 }  // namespace
 
 Trust trust_in(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
-  const bool replaced = replaces(present, from, promise.generation) && !promise.pardoned;
-  return replaced ? Trust::kLost : promise.trust;
+  return is_replaced(promise, from, present) ? Trust::kLost : promise.trust;
 }
 
 Candidacy::Candidacy(Context& context, const View& view, const Roster& heard, const Roster& invited)
@@ -62,7 +65,10 @@ TrustCount Candidacy::tally(const Generations& present, auto counts) const {
   TrustCount tally;
   for (ReplicaIndex from = 0; from < kMaxReplicas; ++from) {
     const std::optional<Promiser>& promiser = promisers_[from];
-    if (promiser && counts(*promiser)) tally.add(trust_in(promiser->promise, from, present));
+    if (!promiser || !counts(*promiser)) continue;
+    const DoViewChange& promise = promiser->promise;
+    is_replaced(promise, from, present) ? tally.add_replaced(promise.trust, promise.last_normal)
+                                        : tally.add(promise.trust);
   }
   return tally;
 }
@@ -124,11 +130,13 @@ void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
   const bool first_view = best.generations == Generations{};
   for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {
     const std::optional<Promiser>& promiser = promisers_[place];
-    const bool counted = promiser && confirmed(*promiser);
-    if (start_->newcomers[place] != Incarnation{} || (counted && promiser->promise.pardoned)) {
+    // The quorum may have formed before the candidate's own promise was on its disk.
+    const DoViewChange* promise = place == context_.self ? &own_log : nullptr;
+    if (promiser && confirmed(*promiser)) promise = &promiser->promise;
+    if (start_->newcomers[place] != Incarnation{}) {
       start_->generations[place] = Generation::draw(context_.entropy);
-    } else if (counted && first_view) {
-      start_->generations[place] = promiser->promise.generation;
+    } else if (promise != nullptr && (first_view || promise->pardoned)) {
+      start_->generations[place] = promise->generation;
     }
   }
 }

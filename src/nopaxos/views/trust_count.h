@@ -14,6 +14,12 @@ class TrustCount {
   void add(Trust trust) {
     ++(trust == Trust::kVerified ? verified_ : trust == Trust::kUnproven ? unproven_ : lost_);
   }
+  // A disk whose place is another's. A former holder counts as absent: its successor may be down
+  // with all its data, so the place is not known to have forgotten anything. A disk that has never
+  // been in a view is from a second `init`, and counts like an empty one.
+  void add_replaced(Trust own, const View& last_normal) {
+    if (own == Trust::kLost || last_normal == View{}) add(Trust::kLost);
+  }
 
   // A majority must remember everything. At most f disks have forgotten something, and as many of
   // those as are not known to be lost may hide among the unproven.

@@ -74,7 +74,9 @@ class Diagnosis {
     for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
       if (!status_.replicas[index]) continue;
       const nopaxos::ReplicaStatus& replica = status_.replicas[index]->status;
-      tally.add(status_.trust(index));
+      const nopaxos::Standing& disk = replica.standing;
+      status_.replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal)
+                              : tally.add(disk.trust);
       if (status_.trust(index) != nopaxos::Trust::kVerified) unverified.push_back(index);
       if (status_.replaced(index)) replaced.push_back(index);
       if (unheard.empty() ||

@@ -99,6 +99,17 @@ TEST(LedgerRecovery, ALogThatEndsBeforeItsSyncPointIsLost) {
   EXPECT_EQ(ledger.standing().promised, kView);
 }
 
+TEST(LedgerRecovery, OnlyADiskThatWasNeverInAViewIsLostOnceItFindsItsPlaceTaken) {
+  for (const View last_normal : {View{}, kView}) {
+    ManualJournal journal;
+    Ledger ledger{journal, {}, {{kView, last_normal, {}, Trust::kUnproven, Generation{1}}}};
+    ledger.promise({{2}, 1, {6}});
+    ledger.install({Generation{2}}, 0);
+    EXPECT_TRUE(ledger.standing().replaced);
+    EXPECT_EQ(ledger.standing().trust, last_normal == kView ? Trust::kUnproven : Trust::kLost);
+  }
+}
+
 TEST(LedgerRecovery, ALostDiskKeepsItsLog) {
   ManualJournal journal;
   const Standing standing{kView, kView, {1}, Trust::kLost};

@@ -53,6 +53,19 @@ TEST(TrustCount, AnyVerifiedMajorityMayStartAView) {
   EXPECT_FALSE(is_quorum(2, 0, 3));
 }
 
+TEST(TrustCount, AFormerHolderCountsAsAbsentAndAFreshDiskAsLost) {
+  const auto completes_four_unproven = [](Trust own, View last_normal) {
+    TrustCount tally;
+    for (int i = 0; i < 4; ++i) tally.add(Trust::kUnproven);
+    tally.add_replaced(own, last_normal);
+    return tally.is_quorum(kFive);
+  };
+  EXPECT_FALSE(completes_four_unproven(Trust::kVerified, kView));
+  EXPECT_FALSE(completes_four_unproven(Trust::kUnproven, kView));
+  EXPECT_TRUE(completes_four_unproven(Trust::kLost, kView));
+  EXPECT_TRUE(completes_four_unproven(Trust::kUnproven, View{}));
+}
+
 TEST(TrustCount, AfterAPowerCutAllFiveAreNeededAndTwoMayBeEmpty) {
   EXPECT_TRUE(is_quorum(0, 5, 0));
   EXPECT_FALSE(is_quorum(0, 4, 0));

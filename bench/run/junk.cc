@@ -44,7 +44,7 @@ class Forger {
         return Bytes(seal::bytes_of(seal::Hello{prefix(Kind::kHello), kEpoch, 1}));
       default:
         return with_noise(
-            seal::bytes_of(seal::FromClientHeader{prefix(Kind::kFromClient), kEpoch, 1, 1}));
+            seal::bytes_of(seal::FromClientHeader{prefix(Kind::kFromClient), kEpoch, 1, 1, random_()}));
     }
   }
 

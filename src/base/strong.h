@@ -42,4 +42,18 @@ struct Opaque {
   }
 };
 
+// Like Opaque, for an identity that an attacker must not be able to match by an offline search.
+// Either half is good for choosing a bucket. Only both together identify anything.
+template <class Tag>
+struct Opaque128 {
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+
+  friend constexpr auto operator<=>(Opaque128, Opaque128) = default;
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, Opaque128 opaque) {
+    return Hash::combine(std::move(hash), opaque.low, opaque.high);
+  }
+};
+
 }  // namespace tidelock

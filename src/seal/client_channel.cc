@@ -35,17 +35,18 @@ void ClientChannel::hello(Bytes& out) {
 void ClientChannel::seal(ByteView messages, Bytes& out) {
   check(connected() && messages.size() <= wire::kMaxMessage, "the messages can be sealed");
   const FromClientHeader header{
-      .prefix = {.kind = Kind::kFromClient, .id = current_->grant.connection.value},
+      .prefix = {.kind = Kind::kFromClient, .id = current_->grant.connection.low},
       .epoch = current_->epoch,
       .credential = static_cast<std::uint32_t>(current_->credential.value),
-      .counter = ++sent_};
+      .counter = ++sent_,
+      .id_high = current_->grant.connection.high};
   encrypt(current_->grant.key, {.counter = header.counter}, bytes_of(header), messages, out);
 }
 
 std::optional<ByteView> ClientChannel::open(ByteView datagram, Bytes& plain) {
   const auto prefix = peek_prefix(datagram);
   if (!prefix) return std::nullopt;
-  const bool our_connection = connected() && prefix->id == current_->grant.connection.value;
+  const bool our_connection = connected() && prefix->id == current_->grant.connection.low;
   if (prefix->kind == Kind::kRejection) {
     if (our_connection || awaits(prefix->id)) complaint_ = read_rejection(datagram);
     if (awaits(prefix->id) && key_is_ == KeyIs::kUntried) key_is_ = KeyIs::kRejected;

@@ -8,7 +8,7 @@ ConnectionTable::ConnectionTable() : sets_(kSets) { connections_.reserve(kSets *
 
 Connection* ConnectionTable::find(nopaxos::ConnectionId id) {
   for (const Way way : set_of(id).ways) {
-    if (way.position == 0 || way.hint != static_cast<std::uint32_t>(id.value)) continue;
+    if (way.position == 0 || way.hint != static_cast<std::uint32_t>(id.low)) continue;
     if (Connection& connection = connections_[way.position - 1]; connection.id == id) {
       return &connection;
     }
@@ -24,7 +24,7 @@ Connection& ConnectionTable::add(nopaxos::ConnectionId id) {
     connections_.emplace_back();
     way.position = connections_.size();
   }
-  way.hint = static_cast<std::uint32_t>(id.value);
+  way.hint = static_cast<std::uint32_t>(id.low);
   return connections_[way.position - 1] = {.id = id};
 }
 

@@ -63,8 +63,8 @@ class ConnectionTable {
     std::array<Way, kWays> ways;
   };
 
-  // Ids are pseudorandom and no client can choose one. The low half picks the door.
-  Set& set_of(nopaxos::ConnectionId id) { return sets_[(id.value >> 32) % kSets]; }
+  // Ids are pseudorandom and no client can choose one. The lowest 32 bits pick the door.
+  Set& set_of(nopaxos::ConnectionId id) { return sets_[(id.low >> 32) % kSets]; }
 
   std::vector<Set> sets_;
   std::vector<Connection> connections_;

@@ -64,7 +64,8 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   const auto agreed = identities_.at(cluster->epoch).agree(client);
   if (!agreed) return Dropped{Drop::kMalformed};
   // Anyone may name another's public key, but only its owner can read the welcome.
-  const nopaxos::ConnectionId id{derive(keyring_.naming, "id", {bytes_of(client)})[0].value};
+  const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
+  const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
   const Grant grant{id, connection_key(*cluster, {id, credential}, source)};
   welcome_.clear();
   seal_with(welcome_key(principal, *agreed, client),
@@ -78,7 +79,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   const ClusterKey* cluster = keyring_.find(header->epoch);
   if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
 
-  const nopaxos::Caller caller{{header->prefix.id}, {header->credential}};
+  const nopaxos::Caller caller{{header->prefix.id, header->id_high}, {header->credential}};
   Connection* connection = table_.find(caller.connection);
   if (connection && !connection->window.is_fresh(header->counter)) return Dropped{Drop::kReplayed};
   const bool cached = connection && connection->epoch == header->epoch &&
@@ -107,7 +108,7 @@ std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, 
   check(messages.size() <= wire::kMaxMessage, "the messages fit a datagram");
   const Connection* connection = table_.find(to);
   if (!connection || !keyring_.find(connection->epoch)) return std::nullopt;
-  seal_with(connection->key, {.kind = Kind::kToClient, .id = to.value}, messages, out);
+  seal_with(connection->key, {.kind = Kind::kToClient, .id = to.low}, messages, out);
   return connection->source.view();
 }
 

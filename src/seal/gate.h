@@ -24,7 +24,7 @@ namespace tidelock::seal {
 inline constexpr std::size_t kSteeringOffset = offsetof(Prefix, id);
 
 constexpr std::size_t door_of(nopaxos::ConnectionId connection, std::size_t doors) {
-  return __builtin_bswap32(static_cast<std::uint32_t>(connection.value)) % doors;
+  return __builtin_bswap32(static_cast<std::uint32_t>(connection.low)) % doors;
 }
 
 struct FromClient {

@@ -27,8 +27,8 @@ struct [[gnu::packed]] Prefix {
   std::array<char, 2> magic = kMagic;
   std::uint8_t version = kVersion;
   Kind kind = Kind::kRejection;
-  std::uint64_t id =
-      0;  // Of the connection, the hello or the peer's run. Outsiders cannot guess it.
+  // Of the hello or the peer's run, or the low half of a ConnectionId. Outsiders cannot guess it.
+  std::uint64_t id = 0;
 };
 
 // The only datagram without a tag: its receiver and we have no key in common.
@@ -42,7 +42,7 @@ struct [[gnu::packed]] Hello {
   Epoch epoch = 0;
   std::uint32_t credential = 0;
   std::array<char, sizeof(PublicKey)> client{};
-  std::array<char, 12> padding{};      // To the size of the welcome.
+  std::array<char, 20> padding{};      // To the size of the welcome.
   std::array<char, kTagSize> proof{};  // That the sender has the principal's key.
 };
 
@@ -62,6 +62,7 @@ struct [[gnu::packed]] FromClientHeader {
   Epoch epoch = 0;
   std::uint32_t credential = 0;
   std::uint64_t counter = 0;
+  std::uint64_t id_high = 0;  // The other half of the ConnectionId.
 };
 
 // A client's nonces are in lane 0, and a sequencer's have this bit set.
@@ -77,6 +78,7 @@ struct [[gnu::packed]] PeerHeader {
 };
 
 static_assert(sizeof(Hello) == sizeof(ToClientHeader) + sizeof(Grant) + kTagSize);
+static_assert(sizeof(FromClientHeader) + kTagSize <= wire::kMaxSealOverhead);
 static_assert(sizeof(PeerHeader) + kTagSize <= wire::kMaxSealOverhead);
 
 // Copies a T from the front of `bytes`, if they are long enough.

@@ -2,7 +2,7 @@
 //
 //   unsigned, bool, enum, Ordinal   varint
 //   duration, time point            varint of its count
-//   Opaque                          8 bytes, little-endian
+//   Opaque, Opaque128               8 or 16 bytes, little-endian
 //   Bytes, ByteView                 varint length, then the bytes
 //   array                           its elements
 //   vector, InlinedVector           varint count, then the elements
@@ -58,6 +58,9 @@ void put(Pen& out, const T& value) {
     out.varint(static_cast<std::uint64_t>(value));
   } else if constexpr (detail::kIs<T, Opaque>) {
     out.fixed(value.value);
+  } else if constexpr (detail::kIs<T, Opaque128>) {
+    out.fixed(value.low);
+    out.fixed(value.high);
   } else if constexpr (detail::kIs<T, std::chrono::duration>) {
     out.varint(static_cast<std::uint64_t>(value.count()));
   } else if constexpr (detail::kIs<T, std::chrono::time_point>) {
@@ -95,6 +98,8 @@ void get(Cursor& in, T& value) {
     value = static_cast<T>(detail::bounded(in, static_cast<std::uint64_t>(T::kLast)));
   } else if constexpr (detail::kIs<T, Opaque>) {
     value.value = in.fixed();
+  } else if constexpr (detail::kIs<T, Opaque128>) {
+    value = {.low = in.fixed(), .high = in.fixed()};
   } else if constexpr (detail::kIs<T, std::chrono::duration>) {
     value = T(static_cast<typename T::rep>(detail::bounded(in, T::max().count())));
   } else if constexpr (detail::kIs<T, std::chrono::time_point>) {

@@ -182,8 +182,9 @@ TEST(Protocol, ARealGateTakesPartInTheHandshake) {
     encrypt(with, nonce, bytes_of(header), text, datagram);
     return datagram;
   };
-  const Prefix ours{.kind = Kind::kFromClient, .id = grant.connection.value};
-  const Bytes call = sealed(grant.key, {.counter = 1}, FromClientHeader{ours, 2, 3, 1}, "ping");
+  const Prefix ours{.kind = Kind::kFromClient, .id = grant.connection.low};
+  const FromClientHeader first{ours, 2, 3, 1, grant.connection.high};
+  const Bytes call = sealed(grant.key, {.counter = 1}, first, "ping");
   expect("from_client", hex(call));
   EXPECT_EQ(std::get<FromClient>(gate.open(call, "here", {}, plain)).messages, "ping");
 

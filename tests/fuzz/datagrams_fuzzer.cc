@@ -19,7 +19,7 @@ struct World {
     client.seal("request", genuine.emplace_back());
     const auto from = std::get<FromClient>(gate.open(genuine.back(), "home", now, plain));
     gate.seal(from.caller.connection, "reply", genuine.emplace_back());
-    genuine.emplace_back(bytes_of(Rejection{{.id = from.caller.connection.value}, Drop::kForged}));
+    genuine.emplace_back(bytes_of(Rejection{{.id = from.caller.connection.low}, Drop::kForged}));
 
     PeerChannel sequencer(keyring, nopaxos::sequencer_node(0));
     sequencer.seal(nopaxos::replica_node(0), "gap", genuine.emplace_back());

@@ -73,7 +73,8 @@ class Key:
 @dataclass
 class _Grant:
     key: Key
-    connection: int
+    id_low: int  # The halves of the connection's id.
+    id_high: bytes
     cipher: AESGCM
 
 
@@ -117,13 +118,13 @@ class Channel:
 
     def hello(self) -> bytes:
         self._last_hello += 1
-        hello = self.key.header(_HELLO, self._last_hello) + self._public + bytes(12)
+        hello = self.key.header(_HELLO, self._last_hello) + self._public + bytes(20)
         return hello + self.key.derive(b"hello", hello)[:16]
 
     def seal(self, messages: bytes) -> bytes:
         self._sent += 1
         grant, counter = self._grants[0], self._sent.to_bytes(8, "little")
-        clear = grant.key.header(_FROM_CLIENT, grant.connection) + counter
+        clear = grant.key.header(_FROM_CLIENT, grant.id_low) + counter + grant.id_high
         return clear + grant.cipher.encrypt(bytes(4) + counter, messages, clear)
 
     def open(self, datagram: bytes) -> bytes:
@@ -132,13 +133,13 @@ class Channel:
             return b""
         _, version, kind, id = _PREFIX.unpack_from(datagram)
         awaited = self._settled_hello < id <= self._last_hello
-        ours = self.connected and id == self._grants[0].connection
+        ours = self.connected and id == self._grants[0].id_low
         if kind == _REJECTION and (awaited or ours):
             self.complaint = _explain(datagram[_PREFIX.size], version)
             self._rejected |= awaited
         elif kind == _WELCOME and awaited and (plain := _decrypt(self._welcome, datagram)):
-            connection, secret = struct.unpack("<Q32s", plain)
-            self._grants = [_Grant(self.key, connection, AESGCM(secret)), *self._grants[:1]]
+            id_low, id_high, secret = struct.unpack("<Q8s32s", plain)
+            self._grants = [_Grant(self.key, id_low, id_high, AESGCM(secret)), *self._grants[:1]]
             self._settled_hello, self._welcomed, self.complaint = self._last_hello, True, ""
         elif kind == _TO_CLIENT and ours:
             for grant in self._grants:

@@ -36,7 +36,7 @@ void Deputies::heard_from(std::uint8_t deputy, Instant now) {
 
 bool Deputies::send_away(ConnectionId connection) {
   if (may_send_away_ == 0 || shares_.belongs_at(shares_.stamping, connection)) return false;
-  if (!sent_away_.insert(connection.value).second) return false;
+  if (!sent_away_.insert(connection).second) return false;
   --may_send_away_;
   return true;
 }

@@ -46,7 +46,7 @@ class Deputies final : public Courier {
   std::array<Instant, kMaxSequencers> heard_at_{};
   Shares shares_;
 
-  absl::flat_hash_set<std::uint64_t> sent_away_;  // Connections, lately. The pace bounds them.
+  absl::flat_hash_set<ConnectionId> sent_away_;  // Lately. The pace bounds them.
   Instant forget_at_;
   unsigned may_send_away_ = 0;
 

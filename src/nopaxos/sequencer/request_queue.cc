@@ -14,7 +14,7 @@ constexpr std::size_t kBacklog = 4;  // In packs.
 void RequestQueue::push(const Request& request, bool held_up) {
   check(request.body.size() <= kMaxRequestBody, "a request fits a datagram");
   const bool backlog = held_up || packs_.size() >= kBacklog;
-  const Key key{request.caller.connection.value, request.call.value};
+  const Key key{request.caller.connection, request.call};
   if (backlog && !remembered_.insert(key).second) return;
 
   encoded_.clear();
@@ -31,7 +31,7 @@ void RequestQueue::push(const Request& request, bool held_up) {
 }
 
 bool RequestQueue::claim_reserved_place(ConnectionId connection) {
-  const Key key{connection.value, 0};
+  const Key key{connection, {}};
   if (!remembered_.insert(key).second) return false;
   packs_.back().keys.push_back(key);
   return true;

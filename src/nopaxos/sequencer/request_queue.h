@@ -34,7 +34,7 @@ class RequestQueue {
   [[nodiscard]] std::size_t count() const { return count_; }
 
  private:
-  using Key = std::pair<std::uint64_t, std::uint64_t>;  // A connection, and a call or zero.
+  using Key = std::pair<ConnectionId, CallId>;  // The call may be zero.
   struct Waiting {
     Pack pack;
     std::vector<Key> keys;  // To be forgotten when it leaves.

@@ -108,7 +108,7 @@ ByteView Door::encode(const nopaxos::ToClient& message) {
 }
 
 Door::Parcel& Door::parcel_with_room(nopaxos::ConnectionId connection, std::size_t room) {
-  Parcel& parcel = parcels_[(connection.value >> 32) % kParcels];
+  Parcel& parcel = parcels_[connection.high % kParcels];
   if (parcel.messages.empty()) begun_.push_back(&parcel);
   if (parcel.connection != connection || parcel.messages.size() + room > wire::kMaxMessage) {
     send(parcel);

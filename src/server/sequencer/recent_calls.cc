@@ -41,7 +41,7 @@ void RecentCalls::refused(Key key) {
 
 // Connection ids are random, and one connection's consecutive calls never collide.
 std::size_t RecentCalls::place_of(Key key) {
-  return ((key.connection.value >> 32) + key.call.value) % kPlaces;
+  return (key.connection.high + key.call.value) % kPlaces;
 }
 
 }  // namespace tidelock::server

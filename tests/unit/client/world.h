@@ -174,7 +174,7 @@ class World {
     });
   }
   void answer(nopaxos::ConnectionId to, SequencerIndex from, ByteView datagram) {
-    User& user = *std::next(users_.begin(), static_cast<int>(to.value));
+    User& user = *std::next(users_.begin(), static_cast<int>(to.low));
     if (user.deaf) return;
     carry(
         [this, &user, from, copy = Bytes(datagram)] { user.connection.receive(from, copy, now); });

@@ -90,6 +90,15 @@ TEST_F(Retries, NoOtherConnectionCanActForAClient) {
   EXPECT_EQ(service.machine.fingerprint(), before);
 }
 
+TEST_F(Retries, AConnectionWhoseIdIsHalfTheSameCannotPlantAResult) {
+  const auto [low, high] = ada.caller.connection;
+  for (const nopaxos::ConnectionId twin : {nopaxos::ConnectionId{low, ~high}, {~low, high}}) {
+    const Result decoy = service.send(acquire(ada, 1), {twin, ada.caller.credential});
+    EXPECT_EQ(reason(decoy), Reason::kUnknownClient);
+  }
+  EXPECT_EQ(service.machine.census().results, 0U);
+}
+
 TEST_F(Retries, AWriteBeyondTheWindowCanBeSentAgainLater) {
   EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, kMaxInFlight))));
   EXPECT_EQ(reason(ada.send(acquire(ada, kMaxInFlight + 1))), Reason::kTooManyInFlight);

@@ -146,6 +146,28 @@ TEST_F(Connections, AnotherHolderOfTheSameKeyCanNeitherListenNorPoseAsTheSequenc
   }
 }
 
+// With a retired cluster key, an offline search can match 64 bits of a client's id. The present key
+// stands in for that search here: it gives what a welcome would give for such a public key.
+TEST_F(Connections, AClientWhoseIdIsHalfTheSameIsAnotherCallerAndGetsOnlyItsOwnReplies) {
+  const nopaxos::Caller adas = caller;
+  const nopaxos::Caller twin{{adas.connection.low, ~adas.connection.high}, adas.credential};
+  const Key twins_key = derive(keyring.keys[0].secret, "connection", {bytes_of(twin), "away"});
+  const auto from_twin = [&](std::uint64_t id_high) {
+    const FromClientHeader header{
+        {.kind = Kind::kFromClient, .id = twin.connection.low}, key.epoch, 1, 1000, id_high};
+    Bytes datagram;
+    encrypt(twins_key, {.counter = header.counter}, bytes_of(header), "decoy", datagram);
+    return datagram;
+  };
+  EXPECT_EQ(knock(gate, from_twin(adas.connection.high), "away"), "forged");
+  EXPECT_EQ(knock(gate, from_twin(twin.connection.high), "away"), "decoy");
+  EXPECT_NE(caller, adas);
+  EXPECT_FALSE(ada.open(reply_from(gate), plain));
+
+  EXPECT_EQ(gate.seal(adas.connection, "reply", plain), "home");
+  EXPECT_EQ(knock(gate, request_of(ada)), "request") << "the twin's counter is not ada's";
+}
+
 TEST_F(Connections, AKeyCannotPassForAnotherPrincipals) {
   PrincipalKey doctored = key;
   ++doctored.credential;
@@ -170,7 +192,7 @@ TEST_F(Connections, AForgedRejectionCannotBreakAWorkingClient) {
   ada.open(bytes_of(Rejection{{.id = 42}, Drop::kForged}), plain);
   EXPECT_FALSE(ada.complaint());
 
-  ada.open(bytes_of(Rejection{{.id = caller.connection.value}, Drop::kForged}), plain);
+  ada.open(bytes_of(Rejection{{.id = caller.connection.low}, Drop::kForged}), plain);
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
   EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
   EXPECT_FALSE(ada.complaint());

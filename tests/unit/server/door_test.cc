@@ -215,7 +215,7 @@ TEST_F(AtTheDoor, ADatagramWithOneBadCallIsDroppedWholeAndCounted) {
 TEST_F(AtTheDoor, NobodyGetsAnAnswerThatIsMeantForAStranger) {
   call(1);
   prove(10);
-  const nopaxos::ConnectionId stranger{connection.value ^ 1};  // It has our place in each table.
+  const nopaxos::ConnectionId stranger{connection.low ^ 1, connection.high};  // It has our place in each table.
   door.from_core(nopaxos::Output{stranger, CallId{1}, "secret"}, now);
   call(1);
   EXPECT_THAT(heard(), IsEmpty());

@@ -19,7 +19,7 @@ const (
 	version    = 1
 	prefixSize = 12
 	headerSize = prefixSize + 12 // With the nonce, of a datagram for a client.
-	grantSize  = 8 + 32
+	grantSize  = 16 + 32
 )
 
 const (
@@ -34,10 +34,13 @@ var little = binary.LittleEndian
 
 // A session is what one handshake gave.
 type session struct {
-	key        Key
-	connection uint64
-	cipher     cipher.AEAD
+	key    Key
+	id     []byte // Of the connection: 16 bytes.
+	cipher cipher.AEAD
 }
+
+// prefixID is the half of the connection's id that each datagram's prefix has.
+func (s *session) prefixID() uint64 { return little.Uint64(s.id) }
 
 // A Channel works with every sequencer, from one socket. It is not safe for concurrent use.
 type Channel struct {
@@ -85,14 +88,15 @@ func (c *Channel) Complaint() string { return c.complaint }
 func (c *Channel) Hello() []byte {
 	c.lastHello++
 	hello := append(header(kindHello, c.lastHello, c.key), c.public...)
-	hello = append(hello, make([]byte, 12)...)
+	hello = append(hello, make([]byte, 20)...)
 	return append(hello, derive(c.key, "hello", hello)[:16]...)
 }
 
 // Seal makes a new datagram of messages. The channel must be Ready.
 func (c *Channel) Seal(messages []byte) []byte {
 	c.sent++
-	clear := little.AppendUint64(header(kindFromClient, c.current.connection, c.current.key), c.sent)
+	clear := little.AppendUint64(header(kindFromClient, c.current.prefixID(), c.current.key), c.sent)
+	clear = append(clear, c.current.id[8:]...)
 	nonce := little.AppendUint64(make([]byte, 4), c.sent)
 	return append(clear, c.current.cipher.Seal(nil, nonce, messages, clear)...)
 }
@@ -104,14 +108,14 @@ func (c *Channel) Open(datagram []byte) []byte {
 	}
 	kind, id := datagram[3], little.Uint64(datagram[4:])
 	awaited := c.settledHello < id && id <= c.lastHello
-	ours := c.Connected() && id == c.current.connection
+	ours := c.Connected() && id == c.current.prefixID()
 	switch {
 	case kind == kindRejection && (awaited || ours):
 		c.complaint = explain(datagram[prefixSize], datagram[2])
 		c.rejected = c.rejected || awaited
 	case kind == kindWelcome && awaited:
 		if grant := decrypt(c.welcome, datagram); len(grant) == grantSize {
-			c.previous, c.current = c.current, &session{c.key, little.Uint64(grant), newCipher(grant[8:])}
+			c.previous, c.current = c.current, &session{c.key, grant[:16], newCipher(grant[16:])}
 			c.settledHello, c.welcomed, c.complaint = c.lastHello, true, ""
 		}
 	case kind == kindToClient && ours:

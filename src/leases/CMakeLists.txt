@@ -1,1 +1,2 @@
-tidelock_library(leases tidelock_nopaxos absl::btree absl::flat_hash_map absl::inlined_vector)
+tidelock_library(leases tidelock_nopaxos absl::btree absl::flat_hash_map absl::function_ref
+                 absl::inlined_vector)

@@ -19,7 +19,7 @@ using ClientId = Ordinal<struct ClientIdTag>;            // Never reused.
 using RequestNumber = Ordinal<struct RequestNumberTag>;  // Each client counts its writes from 1.
 using Token = Ordinal<struct TokenTag>;                  // From one global, growing counter.
 using Revision = Ordinal<struct RevisionTag>;            // Numbers all Changes, from 1.
-using Secret = Opaque<struct SecretTag>;                 // Drawn by the client; in no result.
+using Secret = Opaque<struct SecretTag>;                 // Drawn by the client; see secrets.h.
 using Nonce = Opaque<struct NonceTag>;
 
 // Controls a lease, a place in line or a transfer ticket, from whichever client presents it.

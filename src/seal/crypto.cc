@@ -117,6 +117,17 @@ bool decrypt(const Key& key, Nonce nonce, std::size_t header_size, ByteView data
   return EVP_CipherFinal_ex(gcm, output(tag.data()), &written) == 1;
 }
 
+WordHash::WordHash(const Key& key) : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  must(EVP_EncryptInit_ex(aes_.get(), EVP_aes_256_ecb(), nullptr, input(&key), nullptr));
+}
+
+std::uint64_t WordHash::operator()(std::uint64_t word) const {
+  std::array<std::uint64_t, 2> block{word, 0};
+  int written = 0;
+  must(EVP_EncryptUpdate(aes_.get(), output(&block), &written, input(&block), sizeof block));
+  return block[0];
+}
+
 KeyPair::KeyPair(const Key& secret)
     : pair_(EVP_PKEY_new_raw_private_key(EVP_PKEY_X25519, nullptr, input(&secret), sizeof secret),
             EVP_PKEY_free) {

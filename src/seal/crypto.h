@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/strong.h"
 
+struct evp_cipher_ctx_st;
 struct evp_pkey_st;
 
 namespace tidelock::seal {
@@ -47,6 +48,18 @@ void encrypt(const Key& key, Nonce nonce, ByteView header, ByteView plain, Bytes
 // The reverse, for a datagram that begins with `header_size` bytes in the clear.
 [[nodiscard]] bool decrypt(const Key& key, Nonce nonce, std::size_t header_size, ByteView datagram,
                            Bytes& plain);
+
+// A keyed hash from 64 bits to 64 bits: the first half of one AES-256 block that holds the input and
+// zeros. Half of the block is dropped, so even with the key the only way back is to try all inputs.
+class WordHash {
+ public:
+  explicit WordHash(const Key& key);
+
+  [[nodiscard]] std::uint64_t operator()(std::uint64_t word) const;  // From one thread at a time.
+
+ private:
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> aes_;
+};
 
 // X25519.
 class KeyPair {

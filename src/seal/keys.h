@@ -46,7 +46,9 @@ struct Keyring {
 
   std::vector<ClusterKey> keys;  // Oldest first.
   Epoch current = 0;
-  Key naming{};  // Turns a client's public key into its ConnectionId. It outlives rotations.
+  // Hashes clients' public keys into ConnectionIds, and handles' secrets into what the log holds.
+  // Both outlive a rotation, so this key does too.
+  Key naming{};
   std::chrono::sys_seconds made_at;  // So does this.
 
   // For a new cluster.
@@ -55,6 +57,7 @@ struct Keyring {
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
   [[nodiscard]] Fingerprint fingerprint() const;
+  [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
 
   // The three changes.
   void add_key() { keys.push_back({keys.back().epoch + 1, random_key()}); }

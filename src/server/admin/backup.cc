@@ -88,7 +88,7 @@ Backup take_backup(const config::Config& config, const ClusterStatus& status,
   if (status.replicas[donor]->process.charter != charter_of(config)) {
     throw Error("replica {} runs with another configuration: {}", donor, kCharterRule);
   }
-  // It holds the secrets of all handles, so it is for its owner's eyes only.
+  // It holds every principal's names and values, so only its owner may read it.
   std::string draft = file.string() + ".draft-XXXXXX";
   const std::string action = "write " + file.string();
   const net::Descriptor out(::mkostemp(draft.data(), O_CLOEXEC), action);

@@ -4,12 +4,14 @@
 #include <functional>
 
 #include "base/overloaded.h"
+#include "leases/secrets.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
 
 Door::Door(const seal::Keyring& keyring, Throttle& throttle, Outlet& outlet)
     : gate_(keyring, std::bind_front(&Throttle::admit_hello, &throttle)),
+      secret_hash_(keyring.secret_hash()),
       throttle_(throttle),
       outlet_(outlet) {}
 
@@ -41,7 +43,7 @@ void Door::on_calls(const seal::FromClient& client, Instant now) {
   }
   for (const nopaxos::Call& call : calls_) {
     if (throttle_.admit_call(client.caller.credential, client.pace, now)) {
-      on_call({client.caller, call.id, call.body}, now);
+      on_call({client.caller, call.id, leases::hash_secrets(call.body, secret_hash_, hashed_)}, now);
     } else {
       ++counts_.calls_over_rate;
       refuse({client.caller.connection, {call.id, nopaxos::Refusal::Reason::kOverRate}});

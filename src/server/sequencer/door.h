@@ -79,6 +79,7 @@ class Door {
   void send(Parcel& parcel);
 
   seal::Gate gate_;
+  seal::WordHash secret_hash_;
   Throttle& throttle_;
   Outlet& outlet_;
   RecentCalls recent_;
@@ -92,7 +93,7 @@ class Door {
   DoorCounts counts_;
 
   std::vector<nopaxos::Call> calls_;  // These are kept for their capacity.
-  Bytes opened_, encoded_, sealed_;
+  Bytes opened_, hashed_, encoded_, sealed_;
 };
 
 }  // namespace tidelock::server

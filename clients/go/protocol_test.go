@@ -164,6 +164,13 @@ func TestHandshakeVectors(t *testing.T) {
 	equal(t, channel.Hello(), unhex(v["hello"]))
 	channel.Open(unhex(v["rejection"]))
 	equal(t, strings.Contains(channel.Complaint(), "retired"), true)
+	for i := range unhex(v["challenge"]) {
+		forged := unhex(v["challenge"])
+		forged[i] ^= 1
+		equal(t, channel.AnswerChallenge(forged), nil)
+	}
+	equal(t, channel.AnswerChallenge(unhex(v["challenge"])), unhex(v["hello_with_cookie"]))
+	equal(t, channel.AnswerChallenge(unhex(v["challenge"])), nil)
 	channel.Open(unhex(v["welcome"]))
 	equal(t, channel.Seal([]byte("ping")), unhex(v["from_client"]))
 	equal(t, string(channel.Open(unhex(v["to_client"]))), "pong")

@@ -21,6 +21,10 @@ func (c *connection) keepReceiving() {
 func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if hello := c.channel.AnswerChallenge(datagram); hello != nil {
+		_, _ = c.socket.WriteToUDPAddrPort(hello, from)
+		return
+	}
 	now := Now()
 	wantedHello := c.channel.WantsHello()
 	messages := c.channel.Open(datagram)

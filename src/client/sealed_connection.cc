@@ -10,6 +10,7 @@ SealedConnection::SealedConnection(Topology topology, const seal::PrincipalKey& 
 
 void SealedConnection::receive(SequencerIndex from, ByteView datagram, Instant now) {
   thread_local Bytes plain;  // One thread may run many thousands of connections.
+  if (Bytes hello; channel_.answer_challenge(datagram, hello)) return link_.send(from, hello);
   const bool wanted_hello = channel_.wants_hello();
   if (const std::optional messages = channel_.open(datagram, plain)) {
     rejected_by_.reset(from);

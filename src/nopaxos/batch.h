@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxBatch = 1320;
 // A hash of one client's public key. It decides who gets an answer and who owns a stored result, so
 // a second public key with the same id would allow two holders of one lease.
 using ConnectionId = Opaque128<struct ConnectionIdTag>;
-using Credential = Ordinal<struct CredentialTag>;     // The principal's key that opened it.
+using Credential = Ordinal<struct CredentialTag>;  // The principal's key that opened it.
 using CallId = Ordinal<struct CallIdTag>;  // Pairs a reply with a request. A retry repeats it.
 
 // Who sent a request, as the sequencer authenticated it.

@@ -23,11 +23,28 @@ void ClientChannel::rekey(const PrincipalKey& key) {
   key_is_ = KeyIs::kUntried;
 }
 
-void ClientChannel::hello(Bytes& out) {
-  Hello hello{.prefix = {.kind = Kind::kHello, .id = ++last_hello_},
+void ClientChannel::hello(Bytes& out) { append_hello(++last_hello_, {}, out); }
+
+// One answer for each hello, or an attacker could have us sign any number of fresh ones.
+bool ClientChannel::answer_challenge(ByteView datagram, Bytes& out) {
+  if (datagram.size() != sizeof(Challenge)) return false;
+  const auto challenge = peek<Challenge>(datagram);
+  const std::uint64_t id = challenge->prefix.id;
+  if (challenge->prefix.kind != Kind::kChallenge || !awaits(id) || id <= challenged_hello_)
+    return false;
+  const Mac expected = challenge_proof(key_.secret, *challenge);
+  if (!equal_in_constant_time(bytes_of(challenge->proof), bytes_of(expected))) return false;
+  challenged_hello_ = id;
+  append_hello(id, challenge->cookie, out);
+  return true;
+}
+
+void ClientChannel::append_hello(std::uint64_t id, const Cookie& cookie, Bytes& out) const {
+  Hello hello{.prefix = {.kind = Kind::kHello, .id = id},
               .epoch = key_.epoch,
               .credential = static_cast<std::uint32_t>(key_.credential.value),
-              .client = std::bit_cast<decltype(Hello::client)>(pair_.public_key())};
+              .client = std::bit_cast<decltype(Hello::client)>(pair_.public_key()),
+              .cookie = cookie};
   hello.proof = hello_proof(key_.secret, hello);
   out.append(bytes_of(hello));
 }

@@ -17,7 +17,7 @@ namespace tidelock::seal {
 // Use it from one thread, with one socket:
 //   - while wants_hello(), send hello() now and then;
 //   - while ready(), send what seal() makes, even if it also wants a hello;
-//   - give every datagram that arrives to open().
+//   - give every datagram that arrives to answer_challenge(), and if it is not one, to open().
 class ClientChannel {
  public:
   explicit ClientChannel(const PrincipalKey& key);
@@ -31,6 +31,10 @@ class ClientChannel {
   // These append one datagram to `out`. Make a new one for each retry: copies are dropped.
   void hello(Bytes& out);
   void seal(ByteView messages, Bytes& out);  // At most wire::kMaxMessage.
+
+  // If `datagram` is a challenge that needs an answer, appends the answer to `out` and returns
+  // true. Send the answer at once, to the challenge's source: it is valid nowhere else.
+  [[nodiscard]] bool answer_challenge(ByteView datagram, Bytes& out);
 
   // Returns the messages, which point into `plain`, if it is an authentic datagram of messages.
   // It may be a repeat: as on any network, the caller must ignore answers that it has had.
@@ -53,6 +57,7 @@ class ClientChannel {
   };
 
   [[nodiscard]] bool awaits(std::uint64_t hello) const;
+  void append_hello(std::uint64_t id, const Cookie& cookie, Bytes& out) const;
   void on_welcome(const ToClientHeader& header, ByteView datagram, Bytes& plain);
 
   KeyPair pair_;
@@ -60,7 +65,8 @@ class ClientChannel {
   Key welcome_key_{};
   KeyIs key_is_ = KeyIs::kUntried;
   std::uint64_t last_hello_;
-  std::uint64_t settled_hello_;  // Answers to this hello and earlier ones no longer count.
+  std::uint64_t settled_hello_;         // Answers to this hello and earlier ones no longer count.
+  std::uint64_t challenged_hello_ = 0;  // The newest whose challenge was answered.
   std::optional<Session> current_;
   std::optional<Session> previous_;  // Replies under its key may still be on their way.
   std::uint64_t sent_ = 0;           // Never reset: a later handshake may give the same key.

@@ -49,8 +49,9 @@ void encrypt(const Key& key, Nonce nonce, ByteView header, ByteView plain, Bytes
 [[nodiscard]] bool decrypt(const Key& key, Nonce nonce, std::size_t header_size, ByteView datagram,
                            Bytes& plain);
 
-// A keyed hash from 64 bits to 64 bits: the first half of one AES-256 block that holds the input and
-// zeros. Half of the block is dropped, so even with the key the only way back is to try all inputs.
+// A keyed hash from 64 bits to 64 bits: the first half of one AES-256 block that holds the input
+// and zeros. Half of the block is dropped, so even with the key the only way back is to try all
+// inputs.
 class WordHash {
  public:
   explicit WordHash(const Key& key);

@@ -18,8 +18,7 @@ Key connection_key(const ClusterKey& cluster, nopaxos::Caller caller, ByteView s
 Gate::Gate(Keyring keyring, HelloQuota quota)
     : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
              .counter = random_word()},
-      hello_quota_(std::move(quota)),
-      recent_hellos_(kRememberedHellos) {
+      hello_quota_(std::move(quota)) {
   rekey(std::move(keyring));
 }
 
@@ -40,7 +39,7 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
   return Dropped{Drop::kMisdirected};
 }
 
-// Leaves no state behind. The cheap checks come first.
+// Keeps nothing of the connection. The cheap checks come first.
 Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   if (datagram.size() != sizeof(Hello)) return Dropped{Drop::kMalformed};
   const Hello hello = *peek<Hello>(datagram);
@@ -52,13 +51,10 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
     return rejector_.reject(datagram, Drop::kForged, now);
   }
 
-  const std::uint64_t proof = *peek<std::uint64_t>(bytes_of(hello.proof));
-  if (std::exchange(recent_hellos_[proof % kRememberedHellos], proof) == proof) {
-    return Dropped{Drop::kReplayed};
-  }
-  if ((hello_quota_ && !hello_quota_(credential, now)) || !hello_limit_.admit(kHellos, now)) {
-    return Dropped{Drop::kTooManyHellos};
-  }
+  if (hello.cookie == Cookie{}) return challenge(hello, principal, source, now);
+  if (!cookies_.is_fresh(hello, source, now)) return Dropped{Drop::kReplayed};
+  if (!may_welcome(credential, now)) return Dropped{Drop::kTooManyHellos};
+  cookies_.spend(hello);
 
   const auto client = std::bit_cast<PublicKey>(hello.client);
   const auto agreed = identities_.at(cluster->epoch).agree(client);
@@ -67,10 +63,28 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
   const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
   const Grant grant{id, connection_key(*cluster, {id, credential}, source)};
-  welcome_.clear();
+  hello_reply_.clear();
   seal_with(welcome_key(principal, *agreed, client),
-            {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), welcome_);
-  return Welcome{welcome_};
+            {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), hello_reply_);
+  return HelloReply{hello_reply_};
+}
+
+// Challenges have no rate limit, because replayed hellos could use it up.
+HelloReply Gate::challenge(const Hello& hello, const Key& principal, ByteView source, Instant now) {
+  Challenge challenge{.prefix = {.kind = Kind::kChallenge, .id = hello.prefix.id},
+                      .cookie = cookies_.issue(hello, source, now)};
+  challenge.proof = challenge_proof(principal, challenge);
+  hello_reply_ = bytes_of(challenge);
+  return {hello_reply_};
+}
+
+// A hello that one limit refuses is charged to neither, since its cookie can be presented again.
+bool Gate::may_welcome(nopaxos::Credential credential, Instant now) {
+  RateLimit charged = hello_limit_;
+  if (!charged.admit(kHellos, now)) return false;
+  if (hello_quota_ && !hello_quota_(credential, now)) return false;
+  hello_limit_ = charged;
+  return true;
 }
 
 Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain) {

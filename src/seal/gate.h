@@ -13,6 +13,7 @@
 #include "nopaxos/batch.h"
 #include "seal/connection_table.h"
 #include "seal/drop.h"
+#include "seal/hello_cookies.h"
 #include "seal/keys.h"
 #include "seal/packet.h"
 #include "seal/rejector.h"
@@ -33,8 +34,8 @@ struct FromClient {
   RateLimit& pace;  // Kept with the connection, for the door's use.
 };
 
-// The answer to a hello, to be sent back to its source. It is no longer than the hello.
-struct Welcome {
+// A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
+struct HelloReply {
   ByteView datagram;
 };
 
@@ -45,15 +46,16 @@ struct Welcome {
 // address: a replay cannot redirect replies, and nobody can aim them at a third party.
 class Gate {
  public:
-  // Asked about each authentic hello before the costly part, so that no one key can take all turns.
+  // Asked before each welcome, so that no one key can take all turns. A replayed hello never gets
+  // this far.
   using HelloQuota = std::function<bool(nopaxos::Credential, Instant now)>;
 
   explicit Gate(Keyring keyring, HelloQuota quota = {});
   Gate(Gate&&) = default;  // A copy would repeat nonces.
 
   // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
-  std::variant<FromClient, Welcome, Dropped> open(ByteView datagram, ByteView source, Instant now,
-                                                  Bytes& plain);
+  std::variant<FromClient, HelloReply, Dropped> open(ByteView datagram, ByteView source,
+                                                     Instant now, Bytes& plain);
 
   // Appends one datagram to `out` and returns the source to send it to, valid until the next
   // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
@@ -68,13 +70,15 @@ class Gate {
   [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 
  private:
-  using Opened = std::variant<FromClient, Welcome, Dropped>;
+  using Opened = std::variant<FromClient, HelloReply, Dropped>;
 
-  // A hello costs as much as fifty requests, so hellos may take only about half of a door's time.
+  // A welcome costs as much as fifty requests, so welcomes may take only about half of a door's
+  // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
-  static constexpr std::size_t kRememberedHellos = 1 << 16;
 
   Opened on_hello(ByteView datagram, ByteView source, Instant now);
+  HelloReply challenge(const Hello& hello, const Key& principal, ByteView source, Instant now);
+  [[nodiscard]] bool may_welcome(nopaxos::Credential credential, Instant now);
   Opened on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain);
   void seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out);
 
@@ -85,8 +89,8 @@ class Gate {
   Nonce nonce_;
   HelloQuota hello_quota_;
   RateLimit hello_limit_;
-  std::vector<std::uint64_t> recent_hellos_;  // Their proofs, so that a replay costs little.
-  Bytes welcome_;
+  HelloCookies cookies_;
+  Bytes hello_reply_;
   Rejector rejector_;
   std::optional<Instant> old_key_used_at_;
 };

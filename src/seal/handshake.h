@@ -7,9 +7,14 @@
 
 namespace tidelock::seal {
 
-inline std::array<char, kTagSize> hello_proof(const Key& principal_secret, const Hello& hello) {
+inline Mac hello_proof(const Key& principal_secret, const Hello& hello) {
   const ByteView covered = bytes_of(hello).substr(0, offsetof(Hello, proof));
-  return *peek<std::array<char, kTagSize>>(bytes_of(derive(principal_secret, "hello", {covered})));
+  return *peek<Mac>(bytes_of(derive(principal_secret, "hello", {covered})));
+}
+
+inline Mac challenge_proof(const Key& principal_secret, const Challenge& challenge) {
+  const ByteView covered = bytes_of(challenge).substr(0, offsetof(Challenge, proof));
+  return *peek<Mac>(bytes_of(derive(principal_secret, "challenge", {covered})));
 }
 
 // `agreed` is known only to this one client and to the sequencers, so other holders of the

@@ -20,7 +20,15 @@ namespace tidelock::seal {
 inline constexpr std::uint8_t kVersion = 1;
 inline constexpr std::array<char, 2> kMagic{'T', 'L'};
 
-enum class Kind : std::uint8_t { kRejection, kHello, kWelcome, kFromClient, kToClient, kPeer };
+enum class Kind : std::uint8_t {
+  kRejection,
+  kHello,
+  kWelcome,
+  kFromClient,
+  kToClient,
+  kPeer,
+  kChallenge
+};
 
 // Prefix and Rejection stay the same in all versions, so that a mismatch can be reported.
 struct [[gnu::packed]] Prefix {
@@ -37,13 +45,24 @@ struct [[gnu::packed]] Rejection {
   Drop why = Drop::kMalformed;
 };
 
+using Cookie = std::array<char, 16>;  // See hello_cookies.h.
+using Mac = std::array<char, kTagSize>;
+
 struct [[gnu::packed]] Hello {
   Prefix prefix;
   Epoch epoch = 0;
   std::uint32_t credential = 0;
   std::array<char, sizeof(PublicKey)> client{};
-  std::array<char, 20> padding{};      // To the size of the welcome.
-  std::array<char, kTagSize> proof{};  // That the sender has the principal's key.
+  std::array<char, 4> padding{};  // To the size of the welcome.
+  Cookie cookie{};                // Zeros at first, and then the one from the Challenge.
+  Mac proof{};                    // That the sender has the principal's key.
+};
+
+// The answer to a hello without a cookie. The client sends that hello again, with this cookie.
+struct [[gnu::packed]] Challenge {
+  Prefix prefix;  // With the hello's id.
+  Cookie cookie{};
+  Mac proof{};  // That the sender has the principal's key.
 };
 
 // Begins a welcome, which holds a Grant, and a datagram of messages for a client.
@@ -78,6 +97,7 @@ struct [[gnu::packed]] PeerHeader {
 };
 
 static_assert(sizeof(Hello) == sizeof(ToClientHeader) + sizeof(Grant) + kTagSize);
+static_assert(sizeof(Challenge) <= sizeof(Hello));
 static_assert(sizeof(FromClientHeader) + kTagSize <= wire::kMaxSealOverhead);
 static_assert(sizeof(PeerHeader) + kTagSize <= wire::kMaxSealOverhead);
 

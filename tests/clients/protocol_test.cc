@@ -171,7 +171,16 @@ TEST(Protocol, ARealGateTakesPartInTheHandshake) {
 
   Gate gate(keyring);
   Bytes plain, granted;
-  const ByteView answer = std::get<Welcome>(gate.open(bytes_of(hello), "here", {}, plain)).datagram;
+  const auto reply_to = [&](const Hello& sent) {
+    return std::get<HelloReply>(gate.open(bytes_of(sent), "here", {}, plain)).datagram;
+  };
+  const auto hello_with = [&](const Cookie& cookie) {
+    Hello again = hello;
+    again.cookie = cookie;
+    again.proof = hello_proof(key.secret, again);
+    return again;
+  };
+  const ByteView answer = reply_to(hello_with(peek<Challenge>(reply_to(hello))->cookie));
   ASSERT_TRUE(decrypt(welcome, peek<ToClientHeader>(answer)->nonce, sizeof(ToClientHeader), answer,
                       granted));
   expect("grant", hex(granted));
@@ -188,7 +197,11 @@ TEST(Protocol, ARealGateTakesPartInTheHandshake) {
   expect("from_client", hex(call));
   EXPECT_EQ(std::get<FromClient>(gate.open(call, "here", {}, plain)).messages, "ping");
 
-  // A gate draws its nonces, so these two have chosen ones.
+  // A gate draws its cookies and nonces, so these have chosen ones.
+  Challenge challenge{{.kind = Kind::kChallenge, .id = 1000}, *peek<Cookie>(bytes_of(filled(7)))};
+  challenge.proof = challenge_proof(key.secret, challenge);
+  expect("challenge", hex(bytes_of(challenge)));
+  expect("hello_with_cookie", hex(bytes_of(hello_with(challenge.cookie))));
   ToClientHeader header{{.kind = Kind::kWelcome, .id = 1000}, {kSequencerLanes, 1}};
   expect("welcome", hex(sealed(welcome, header.nonce, header, granted)));
   header = {{.kind = Kind::kToClient, .id = ours.id}, {kSequencerLanes, 2}};

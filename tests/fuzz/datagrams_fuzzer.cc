@@ -13,8 +13,7 @@ using namespace seal;
 
 struct World {
   World() {
-    client.hello(genuine.emplace_back());
-    genuine.emplace_back(std::get<Welcome>(gate.open(genuine.back(), "home", now, plain)).datagram);
+    earn_welcome(client);
     client.open(genuine.back(), plain);
     client.seal("request", genuine.emplace_back());
     const auto from = std::get<FromClient>(gate.open(genuine.back(), "home", now, plain));
@@ -28,9 +27,24 @@ struct World {
     const auto asked = std::get<FromPeer>(replica.open(genuine.back(), now, plain));
     replica.seal_for_operator(asked.run, "fine", genuine.emplace_back());
 
-    Bytes hello;
-    newcomer.hello(hello);
-    genuine.emplace_back(std::get<Welcome>(gate.open(hello, "home", now, plain)).datagram);
+    earn_welcome(newcomer);
+    earn_challenge(newcomer);
+  }
+
+  // These leave the gate's reply as the last genuine datagram.
+  void earn_challenge(ClientChannel& channel) {
+    channel.hello(genuine.emplace_back());
+    reply_to_last();
+  }
+  void earn_welcome(ClientChannel& channel) {
+    earn_challenge(channel);
+    const Bytes challenge = genuine.back();
+    check(channel.answer_challenge(challenge, genuine.emplace_back()), "a challenge is answered");
+    reply_to_last();
+  }
+  void reply_to_last() {
+    const auto reply = std::get<HelloReply>(gate.open(genuine.back(), "home", now, plain));
+    genuine.emplace_back(reply.datagram);
   }
 
   Keyring keyring = Keyring::generate();
@@ -64,6 +78,7 @@ void run(Input& input) {
   check(!std::holds_alternative<FromPeer>(tool.open(datagram, now, plain)), "nor at an operator");
   check(!client.open(datagram, plain) && client.connected(), "nor at a client");
   check(!newcomer.open(datagram, plain) && !newcomer.connected(), "nor during a handshake");
+  check(!newcomer.answer_challenge(datagram, plain), "nor is it answered");
   check(gate.connections() == 1, "junk leaves no state");
   if (client.complaint()) check(!client.complaint()->explain().empty(), "a complaint has words");
 }

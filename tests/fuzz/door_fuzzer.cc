@@ -12,6 +12,7 @@ struct Echo final : server::Door::Outlet {
   Echo() {
     client.hello(sent);
     door.from_client({home, sent}, now);
+    door.from_client({home, hello_with_cookie}, now);
   }
 
   bool to_core(const nopaxos::Request& request) override {
@@ -25,8 +26,9 @@ struct Echo final : server::Door::Outlet {
 
   void to_client(const net::Datagram& datagram) override {
     check(datagram.peer == home && datagram.bytes.size() <= wire::kMaxDatagram, "replies go home");
+    if (client.answer_challenge(datagram.bytes, hello_with_cookie)) return;
     const std::optional messages = client.open(datagram.bytes, heard);
-    check(client.connected(), "the first reply is a welcome");
+    check(client.connected(), "the second reply is a welcome");
     check(wire::decode_each<nopaxos::ToClient>(messages.value_or(""), [](auto&) {}),
           "replies are well formed");
   }
@@ -37,7 +39,7 @@ struct Echo final : server::Door::Outlet {
   server::Throttle throttle;
   server::Door door{keyring, throttle, *this};
   Instant now;
-  Bytes sent, heard, outputs;
+  Bytes hello_with_cookie, sent, heard, outputs;
 };
 
 }  // namespace

@@ -36,8 +36,8 @@ TEST_F(Attacks, NoByteOfAClientsDatagramsCanBeChanged) {
     for (std::size_t at = 0; at < genuine.size(); ++at)
       tampered.push_back(with_bit_flipped(genuine, at));
   }
-  EXPECT_THAT(kinds, testing::IsSupersetOf(
-                         {Kind::kHello, Kind::kWelcome, Kind::kFromClient, Kind::kToClient}));
+  EXPECT_THAT(kinds, testing::IsSupersetOf({Kind::kHello, Kind::kChallenge, Kind::kWelcome,
+                                            Kind::kFromClient, Kind::kToClient}));
 
   const std::uint64_t before = drops_at(sequencer_member(0)).total();
   std::uint64_t sent = 0;

@@ -138,6 +138,12 @@ def test_the_handshake() -> None:
     assert channel.hello() == v["hello"]
     channel.open(v["rejection"])
     assert "retired" in channel.complaint
+    for i in range(len(v["challenge"])):
+        forged = bytearray(v["challenge"])
+        forged[i] ^= 1
+        assert channel.answer_challenge(bytes(forged)) == b""
+    assert channel.answer_challenge(v["challenge"]) == v["hello_with_cookie"]
+    assert channel.answer_challenge(v["challenge"]) == b""
     channel.open(v["welcome"])
     assert channel.seal(b"ping") == v["from_client"]
     assert channel.open(v["to_client"]) == b"pong"

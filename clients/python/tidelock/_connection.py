@@ -222,6 +222,10 @@ class Connection:
                 datagram, source = self._socket.recvfrom(MAX_DATAGRAM)
                 if source[:2] not in self._sequencers:
                     continue
+                if hello := self._channel.answer_challenge(datagram):
+                    with contextlib.suppress(OSError):  # Then it is like one that is lost.
+                        self._socket.sendto(hello, source)
+                    continue
                 wanted_hello = self._channel.wants_hello
                 if messages := self._channel.open(datagram):
                     self._rejected_by.discard(source[:2])

@@ -21,6 +21,8 @@ MAX_MESSAGES = MAX_DATAGRAM - 64  # The most that one `seal` takes.
 
 _VERSION = 1
 _REJECTION, _HELLO, _WELCOME, _FROM_CLIENT, _TO_CLIENT = range(5)
+_CHALLENGE = 6
+_COOKIE_SIZE = _PROOF_SIZE = 16
 _PREFIX = struct.Struct("<2sBBQ")
 _HEADER_SIZE = _PREFIX.size + 12  # With the nonce, of a datagram for a client.
 
@@ -86,6 +88,7 @@ class Channel:
         self._private = X25519PrivateKey.from_private_bytes(private)
         self._public = self._private.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
         self._last_hello = last_hello
+        self._challenged_hello = 0  # The newest whose challenge was answered.
         self._grants: list[_Grant] = []  # Newest first. Replies under the other may yet come.
         self._sent = 0  # Never reset: a later handshake may give the same key.
         # Why a sequencer says that it turned us away, if nothing authentic has come since. Anyone
@@ -118,8 +121,27 @@ class Channel:
 
     def hello(self) -> bytes:
         self._last_hello += 1
-        hello = self.key.header(_HELLO, self._last_hello) + self._public + bytes(20)
-        return hello + self.key.derive(b"hello", hello)[:16]
+        return self._hello(self._last_hello, bytes(_COOKIE_SIZE))
+
+    def answer_challenge(self, datagram: bytes) -> bytes:
+        """Takes any datagram. If it is a challenge, returns what to send at once to its source.
+
+        Each hello gets only one answer, or an attacker could have us sign any number of fresh ones.
+        """
+        if len(datagram) != _PREFIX.size + _COOKIE_SIZE + _PROOF_SIZE or datagram[3] != _CHALLENGE:
+            return b""
+        *_, id = _PREFIX.unpack_from(datagram)
+        if not max(self._settled_hello, self._challenged_hello) < id <= self._last_hello:
+            return b""
+        covered, proof = datagram[:-_PROOF_SIZE], datagram[-_PROOF_SIZE:]
+        if not hmac.compare_digest(proof, self.key.derive(b"challenge", covered)[:_PROOF_SIZE]):
+            return b""
+        self._challenged_hello = id
+        return self._hello(id, covered[_PREFIX.size :])
+
+    def _hello(self, id: int, cookie: bytes) -> bytes:
+        hello = self.key.header(_HELLO, id) + self._public + bytes(4) + cookie
+        return hello + self.key.derive(b"hello", hello)[:_PROOF_SIZE]
 
     def seal(self, messages: bytes) -> bytes:
         self._sent += 1

@@ -18,8 +18,8 @@ Door::Door(const seal::Keyring& keyring, Throttle& throttle, Outlet& outlet)
 void Door::from_client(const net::Datagram& datagram, Instant now) {
   std::visit(Overloaded{
                  [&](const seal::FromClient& client) { on_calls(client, now); },
-                 [&](const seal::Welcome& welcome) {
-                   outlet_.to_client({datagram.peer, welcome.datagram});
+                 [&](const seal::HelloReply& reply) {
+                   outlet_.to_client({datagram.peer, reply.datagram});
                  },
                  [&](const seal::Dropped& dropped) {
                    drops_.count(dropped.why);
@@ -43,7 +43,8 @@ void Door::on_calls(const seal::FromClient& client, Instant now) {
   }
   for (const nopaxos::Call& call : calls_) {
     if (throttle_.admit_call(client.caller.credential, client.pace, now)) {
-      on_call({client.caller, call.id, leases::hash_secrets(call.body, secret_hash_, hashed_)}, now);
+      on_call({client.caller, call.id, leases::hash_secrets(call.body, secret_hash_, hashed_)},
+              now);
     } else {
       ++counts_.calls_over_rate;
       refuse({client.caller.connection, {call.id, nopaxos::Refusal::Reason::kOverRate}});

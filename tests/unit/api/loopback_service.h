@@ -53,8 +53,8 @@ class LoopbackService {
     const auto opened = gate_.open(datagram.bytes, source, net::now(), plain);
     if (const auto* calls = std::get_if<seal::FromClient>(&opened)) {
       service_.execute(net::now() - began_, calls->caller, calls->messages);
-    } else if (const auto* welcome = std::get_if<seal::Welcome>(&opened)) {
-      socket_.send(datagram.peer, welcome->datagram);
+    } else if (const auto* reply = std::get_if<seal::HelloReply>(&opened)) {
+      socket_.send(datagram.peer, reply->datagram);
     } else {
       socket_.send(datagram.peer, std::get<seal::Dropped>(opened).rejection);
     }

@@ -43,7 +43,8 @@ TEST(Secrets, ARequestWithoutSecretsIsUnchanged) {
 }
 
 TEST(Secrets, AMalformedRequestLosesItsBytesAndIsStillRefused) {
-  const Bytes logged = hashed(wire::encode<Request>(Write{{7}, {3}, {2}, Release{{{3}, {1}}}}) + "x");
+  const Bytes logged =
+      hashed(wire::encode<Request>(Write{{7}, {3}, {2}, Release{{{3}, {1}}}}) + "x");
   EXPECT_THAT(logged, IsEmpty());
   EXPECT_EQ(reason(Service().send_bytes(logged)), Reason::kInvalid);
 }

@@ -1,69 +1,9 @@
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
 #include <set>
 
-#include "seal/client_channel.h"
-#include "seal/gate.h"
-#include "seal/handshake.h"
+#include "unit/seal/connections.h"
 
 namespace tidelock::seal {
 namespace {
-
-using testing::HasSubstr;
-
-Bytes hello_of(ClientChannel& client) {
-  Bytes out;
-  client.hello(out);
-  return out;
-}
-
-Bytes request_of(ClientChannel& client) {
-  Bytes out;
-  client.seal("request", out);
-  return out;
-}
-
-struct Connections : testing::Test {
-  // The messages, "welcome", or the reason for dropping it. Any answer is left in `answer`.
-  std::string knock(Gate& at, ByteView datagram, ByteView source = "home") {
-    answer.clear();
-    const auto opened = at.open(datagram, source, now, plain);
-    if (const auto* from = std::get_if<FromClient>(&opened)) {
-      caller = from->caller;
-      return std::string(from->messages);
-    }
-    const auto* dropped = std::get_if<Dropped>(&opened);
-    answer = dropped ? dropped->rejection : std::get<Welcome>(opened).datagram;
-    EXPECT_LE(answer.size(), datagram.size());
-    return std::string(dropped ? name(dropped->why) : "welcome");
-  }
-
-  void shake_hands(ClientChannel& client, ByteView source = "home") {
-    knock(gate, hello_of(client), source);
-    client.open(answer, plain);
-  }
-
-  Bytes reply_from(Gate& from) {
-    Bytes out;
-    from.seal(caller.connection, "reply", out);
-    return out;
-  }
-
-  void SetUp() override {
-    shake_hands(ada);
-    ASSERT_EQ(knock(gate, request_of(ada)), "request");
-  }
-
-  Keyring keyring = Keyring::generate();
-  const PrincipalKey key = keyring.issue(kFirstCredential);
-  Gate gate{keyring};
-  ClientChannel ada{key};
-  Instant now;
-  nopaxos::Caller caller;
-  Bytes answer;
-  Bytes plain;
-};
 
 TEST_F(Connections, ANewSequencerNeedsNoHandshakeAndRepeatsNoNonce) {
   const nopaxos::Caller before = caller;
@@ -107,9 +47,12 @@ TEST_F(Connections, AClientThatMovesShakesHandsAgainAndKeepsItsIdentity) {
 
 TEST_F(Connections, NothingCanBeReflectedOrTamperedWith) {
   ClientChannel bob(key);
-  const Bytes hello = hello_of(bob), request = request_of(ada), reply = reply_from(gate);
-  knock(gate, hello_of(bob));
+  const Bytes hello = hello_with_cookie(bob, gate);
+  const Bytes request = request_of(ada), reply = reply_from(gate);
+  ASSERT_EQ(knock(gate, hello_with_cookie(bob, gate)), "welcome");
   const Bytes welcome = answer;
+  ASSERT_EQ(knock(gate, hello_of(bob)), "challenge");
+  const Bytes challenge = answer;
   const auto each_change = [](const Bytes& datagram, auto try_it) {
     for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
       Bytes changed = datagram;
@@ -119,6 +62,7 @@ TEST_F(Connections, NothingCanBeReflectedOrTamperedWith) {
     }
   };
   each_change(hello, [&](ByteView bad) { EXPECT_NE(knock(gate, bad), "welcome"); });
+  each_change(challenge, [&](ByteView bad) { EXPECT_FALSE(bob.answer_challenge(bad, plain)); });
   each_change(request, [&](ByteView bad) { EXPECT_NE(knock(gate, bad), "request"); });
   each_change(reply, [&](ByteView bad) { EXPECT_FALSE(ada.open(bad, plain)); });
   each_change(welcome, [&](ByteView bad) { bob.open(bad, plain); });
@@ -130,10 +74,10 @@ TEST_F(Connections, NothingCanBeReflectedOrTamperedWith) {
 
 TEST_F(Connections, AnotherHolderOfTheSameKeyCanNeitherListenNorPoseAsTheSequencer) {
   ClientChannel bob(key);
-  const Hello hello = *peek<Hello>(hello_of(bob));
+  const Hello hello = *peek<Hello>(hello_with_cookie(bob, gate));
   const auto bobs = std::bit_cast<PublicKey>(hello.client);
   const KeyPair mallory(random_key());
-  knock(gate, bytes_of(hello));
+  ASSERT_EQ(knock(gate, bytes_of(hello)), "welcome");
 
   for (const PublicKey& other : {bobs, key.sequencers}) {
     const Key guess = welcome_key(key.secret, *mallory.agree(other), bobs);
@@ -196,19 +140,6 @@ TEST_F(Connections, AForgedRejectionCannotBreakAWorkingClient) {
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
   EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
   EXPECT_FALSE(ada.complaint());
-}
-
-TEST_F(Connections, HellosAreAnsweredOnceAndOnlySoFast) {
-  const Bytes hello = hello_of(ada);
-  EXPECT_EQ(knock(gate, hello), "welcome");
-  EXPECT_EQ(knock(gate, hello), "replayed");
-
-  int welcomed = 0;
-  while (welcomed < 5000 && knock(gate, hello_of(ada)) == "welcome") ++welcomed;
-  EXPECT_LT(welcomed, 5000);
-  EXPECT_EQ(knock(gate, request_of(ada)), "request");
-  now += 1ms;
-  EXPECT_EQ(knock(gate, hello_of(ada)), "welcome");
 }
 
 TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {

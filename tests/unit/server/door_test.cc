@@ -22,6 +22,7 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
     Bytes hello;
     client.hello(hello);
     door.from_client({address, hello}, now);
+    door.from_client({address, hello_with_cookie}, now);
     ASSERT_TRUE(client.connected());
   }
 
@@ -61,6 +62,7 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
   void to_client(const net::Datagram& datagram) override {
     EXPECT_EQ(datagram.peer, address);
     EXPECT_LE(datagram.bytes.size(), wire::kMaxDatagram);
+    if (client.answer_challenge(datagram.bytes, hello_with_cookie)) return;
     Bytes plain;
     const auto messages = client.open(datagram.bytes, plain);
     if (!messages) return;
@@ -82,6 +84,7 @@ class AtTheDoor : public testing::Test, public Door::Outlet {
   Throttle throttle;
   Door door{keyring, throttle, *this};
   seal::ClientChannel client{keyring.issue(seal::kFirstCredential)};
+  Bytes hello_with_cookie;
   nopaxos::ConnectionId connection;
   Instant now{1h};
   bool core_has_room = true;
@@ -215,7 +218,8 @@ TEST_F(AtTheDoor, ADatagramWithOneBadCallIsDroppedWholeAndCounted) {
 TEST_F(AtTheDoor, NobodyGetsAnAnswerThatIsMeantForAStranger) {
   call(1);
   prove(10);
-  const nopaxos::ConnectionId stranger{connection.low ^ 1, connection.high};  // It has our place in each table.
+  const nopaxos::ConnectionId stranger{connection.low ^ 1,
+                                       connection.high};  // It has our place in each table.
   door.from_core(nopaxos::Output{stranger, CallId{1}, "secret"}, now);
   call(1);
   EXPECT_THAT(heard(), IsEmpty());

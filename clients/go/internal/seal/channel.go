@@ -19,6 +19,8 @@ const (
 	version    = 1
 	prefixSize = 12
 	headerSize = prefixSize + 12 // With the nonce, of a datagram for a client.
+	cookieSize = 16
+	proofSize  = 16
 	grantSize  = 16 + 32
 )
 
@@ -28,6 +30,8 @@ const (
 	kindWelcome
 	kindFromClient
 	kindToClient
+	_ // Between servers.
+	kindChallenge
 )
 
 var little = binary.LittleEndian
@@ -52,6 +56,7 @@ type Channel struct {
 
 	lastHello         uint64
 	settledHello      uint64   // Answers to this hello and earlier ones no longer count.
+	challengedHello   uint64   // The newest whose challenge was answered.
 	current, previous *session // Replies under the previous key may still be on their way.
 	sent              uint64   // Never reset: a later handshake may give the same key.
 	complaint         string
@@ -84,13 +89,36 @@ func (c *Channel) WantsHello() bool { return !c.welcomed || c.complaint != "" }
 // Anyone could have forged it, so it may explain a silence but must not end a connection that works.
 func (c *Channel) Complaint() string { return c.complaint }
 
-// Hello makes a new hello. A sequencer drops copies.
+// Hello makes a new hello.
 func (c *Channel) Hello() []byte {
 	c.lastHello++
-	hello := append(header(kindHello, c.lastHello, c.key), c.public...)
-	hello = append(hello, make([]byte, 20)...)
-	return append(hello, derive(c.key, "hello", hello)[:16]...)
+	return c.hello(c.lastHello, make([]byte, cookieSize))
 }
+
+// AnswerChallenge takes any datagram. If it is a challenge that needs an answer, the result is the
+// answer, to be sent at once to the challenge's source. Each hello gets only one, or an attacker
+// could have us sign any number of fresh hellos.
+func (c *Channel) AnswerChallenge(datagram []byte) []byte {
+	const covered = prefixSize + cookieSize
+	if len(datagram) != covered+proofSize || datagram[3] != kindChallenge {
+		return nil
+	}
+	id := little.Uint64(datagram[4:])
+	if !c.awaits(id) || id <= c.challengedHello ||
+		!hmac.Equal(datagram[covered:], derive(c.key, "challenge", datagram[:covered])[:proofSize]) {
+		return nil
+	}
+	c.challengedHello = id
+	return c.hello(id, datagram[prefixSize:covered])
+}
+
+func (c *Channel) hello(id uint64, cookie []byte) []byte {
+	hello := append(header(kindHello, id, c.key), c.public...)
+	hello = append(append(hello, 0, 0, 0, 0), cookie...)
+	return append(hello, derive(c.key, "hello", hello)[:proofSize]...)
+}
+
+func (c *Channel) awaits(hello uint64) bool { return c.settledHello < hello && hello <= c.lastHello }
 
 // Seal makes a new datagram of messages. The channel must be Ready.
 func (c *Channel) Seal(messages []byte) []byte {
@@ -107,7 +135,7 @@ func (c *Channel) Open(datagram []byte) []byte {
 		return nil
 	}
 	kind, id := datagram[3], little.Uint64(datagram[4:])
-	awaited := c.settledHello < id && id <= c.lastHello
+	awaited := c.awaits(id)
 	ours := c.Connected() && id == c.current.prefixID()
 	switch {
 	case kind == kindRejection && (awaited || ours):

@@ -61,6 +61,9 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [choice-of-aead](choice-of-aead.md): why AES-GCM, against the first guess.
 - [connections-without-state](connections-without-state.md): keys that a new sequencer can derive.
+- [connection-ids](connection-ids.md): why a connection's id has 128 bits.
+- [hashed-secrets](hashed-secrets.md): keeping handles out of journals and backups.
+- [hello-cookies](hello-cookies.md): a second round trip, so that replayed hellos cost honest clients nothing.
 - [behind-a-nat](behind-a-nat.md): a client that each sequencer knows by another address.
 - [where-limits-are-enforced](where-limits-are-enforced.md): rights in the lease machine, rates at the doors.
 - [cost-of-sealing](cost-of-sealing.md): what encryption and junk traffic cost.

@@ -43,8 +43,8 @@ class Forger {
       case 1:
         return Bytes(seal::bytes_of(seal::Hello{prefix(Kind::kHello), kEpoch, 1}));
       default:
-        return with_noise(
-            seal::bytes_of(seal::FromClientHeader{prefix(Kind::kFromClient), kEpoch, 1, 1, random_()}));
+        return with_noise(seal::bytes_of(
+            seal::FromClientHeader{prefix(Kind::kFromClient), kEpoch, 1, 1, random_()}));
     }
   }
 

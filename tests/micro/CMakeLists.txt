@@ -1,2 +1,4 @@
 add_executable(lease_costs EXCLUDE_FROM_ALL lease_costs.cc)
 target_link_libraries(lease_costs PRIVATE tidelock_leases)
+add_executable(seal_costs EXCLUDE_FROM_ALL seal_costs.cc)
+target_link_libraries(seal_costs PRIVATE tidelock_leases tidelock_seal)

@@ -23,6 +23,13 @@ if(TIDELOCK_SANITIZE)
   # GCC's flow analysis reports false alarms in instrumented library code.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 endif()
+# Hardening: the servers parse what strangers send. tests/operators/hardening_test.py checks it.
+add_compile_options(-fstack-protector-strong -fstack-clash-protection -Wformat-security)
+add_link_options(LINKER:-z,relro,-z,now,-z,noexecstack)
+# glibc's bounds checks need the optimizer, and would hide accesses from the sanitizers.
+if(NOT TIDELOCK_SANITIZE AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
+  add_compile_options(-U_FORTIFY_SOURCE -D_FORTIFY_SOURCE=3)
+endif()
 if(TIDELOCK_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()

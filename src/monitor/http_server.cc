@@ -1,6 +1,9 @@
 #include "monitor/http_server.h"
 
-#include <algorithm>
+#include <absl/strings/match.h>
+
+#include <string>
+#include <string_view>
 
 #include "base/error.h"
 #include "net/descriptor.h"
@@ -20,10 +23,10 @@ class Connection final : public httplib::Stream {
   ~Connection() override { ::BIO_free_all(io_); }
 
   ssize_t read(char* into, std::size_t size) override {
-    if (allowance_ == 0) return -1;
-    const int count = ::BIO_read(io_, into, static_cast<int>(std::min(size, allowance_)));
-    if (count > 0) allowance_ -= count;
-    return count;
+    if (unread_.empty() && !read_needed_line()) return -1;
+    const std::size_t count = unread_.copy(into, size);
+    unread_.remove_prefix(count);
+    return static_cast<ssize_t>(count);
   }
   ssize_t write(const char* from, std::size_t size) override {
     const int count = ::BIO_write(io_, from, static_cast<int>(size));
@@ -38,9 +41,31 @@ class Connection final : public httplib::Stream {
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
 
  private:
+  // The library sees only the request line, the one header that we use, and the final empty line.
+  bool read_needed_line() {
+    const bool is_request_line = allowance_ == HttpServer::kMaxRequestBytes;
+    do {
+      if (!read_line()) return false;
+    } while (!is_request_line && line_ != "\r\n" &&
+             !absl::StartsWithIgnoreCase(line_, "Authorization:"));
+    unread_ = line_;
+    return true;
+  }
+
+  bool read_line() {
+    line_.clear();
+    for (char byte = 0; byte != '\n'; --allowance_) {
+      if (allowance_ == 0 || ::BIO_read(io_, &byte, 1) != 1) return false;
+      line_ += byte;
+    }
+    return true;
+  }
+
   net::Descriptor socket_;
   BIO* io_;
   std::size_t allowance_ = HttpServer::kMaxRequestBytes;
+  std::string line_;
+  std::string_view unread_;  // The part of line_ that the library has yet to read.
 };
 
 }  // namespace

@@ -9,6 +9,10 @@ namespace tidelock::monitor {
 
 // Answers one request on each connection, and reads only so much of it. The library alone would
 // keep as many headers as anyone cared to send, and has no setting to stop that.
+//
+// Every header but Authorization is dropped before the library parses it. The library matches Range
+// with a regular expression that can overflow the stack, sends ranges without checking their
+// bounds, and answers Accept-Encoding with Brotli at its slowest setting.
 class HttpServer final : public httplib::Server {
  public:
   static constexpr std::size_t kMaxRequestBytes = 32 << 10;

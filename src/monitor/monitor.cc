@@ -55,15 +55,7 @@ void handle(Site& site, const httplib::Request& request, httplib::Response& resp
   }
   response.status = answer.status;
   if (answer.status == 401) response.set_header("WWW-Authenticate", "Bearer");
-  // The library would send a part under the status for the whole, without checking its bounds.
-  const_cast<httplib::Request&>(request).ranges.clear();
-  // And given the body outright, it would compress it, at Brotli's slowest setting.
-  const std::size_t size = answer.body.size();
-  response.set_content_provider(
-      size, answer.type,
-      [body = std::move(answer.body)](std::size_t offset, std::size_t length, auto& sink) {
-        return sink.write(body.data() + offset, length);
-      });
+  response.set_content(answer.body, answer.type);
 }
 
 }  // namespace

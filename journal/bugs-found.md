@@ -16,6 +16,15 @@ Unless it is the audit, "found by" is one of:
 |---|---|---|---|
 | the audit | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
 
+## Attacks that a review found
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| A client was granted a lease that another held. | A second public key with its 64-bit connection id owned its identity, and planted a stored result. | The collision was a documented limit whose consequence nobody had tried. | [Ids of 128 bits](connection-ids.md). |
+| A handle from a backup released a live lease, after every key had been rotated. | The log and the state held the secrets themselves. | The tests looked for secrets in answers and output, not on disks. | [Only hashes reach the log](hashed-secrets.md). |
+| Two replayed hellos kept a principal's new clients out. | They evicted each other from a direct-mapped replay cache. | The test replayed one hello. | [Cookies](hello-cookies.md). |
+| One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
+
 ## Lease time that ran on
 
 | found by | symptom | cause | fix |

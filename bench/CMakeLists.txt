@@ -1,8 +1,9 @@
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
-# Each folder may use those before it: plan, history, check, load, report, run.
-file(GLOB sources CONFIGURE_DEPENDS plan/*.cc history/*.cc check/*.cc load/*.cc report/*.cc run/*.cc)
+# Each folder may use those before it: plan, history, check, load, report, run, merge.
+file(GLOB sources CONFIGURE_DEPENDS plan/*.cc history/*.cc check/*.cc load/*.cc report/*.cc run/*.cc
+     merge/*.cc)
 add_library(tidelock_bench STATIC ${sources})
 target_include_directories(tidelock_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(tidelock_bench

@@ -22,6 +22,29 @@ constexpr std::size_t kChunk = 32 << 10;
 constexpr double kBytesPerOperation = 56;  // With its offer, and the copy of a grant.
 constexpr double kMostInMemory = 2e9;
 
+// The time by which a record's others are stored, and those others.
+Instant& anchor_of(Operation& it) { return it.sent; }
+Instant& anchor_of(Offer& it) { return it.due; }
+std::array<Instant*, 2> times_of(Operation& it) { return {&it.began, &it.answered}; }
+std::array<Instant*, 2> times_of(Offer& it) { return {&it.began, &it.completed}; }
+
+// Leaves the bits in which the two differ: few, if they are close. Doing it again undoes it.
+void toggle(Instant& time, Instant by) {
+  time = Instant(Duration(time.time_since_epoch().count() ^ by.time_since_epoch().count()));
+}
+
+void shift(Instant& time, const ClockMap& by) {
+  if (time != kNever && time != Instant{}) time = by.to_ours(time);
+}
+
+}  // namespace
+
+// The temporary folder is often in memory, where a sync costs nothing. This one is on a disk.
+std::filesystem::path scratch_folder() {
+  const char* chosen = std::getenv("TMPDIR");
+  return chosen ? chosen : "/var/tmp";
+}
+
 // A short run stays off the disk, whose syncs it is there to time.
 net::Descriptor nameless_file(double bytes) {
   if (bytes < kMostInMemory) {
@@ -37,34 +60,11 @@ net::Descriptor nameless_file(double bytes) {
       bytes / 1e9, folder.string(), room / 1e9);
 }
 
-// The time by which a record's others are stored, and those others.
-Instant& anchor_of(Operation& it) { return it.sent; }
-Instant& anchor_of(Offer& it) { return it.due; }
-std::array<Instant*, 2> times_of(Operation& it) { return {&it.began, &it.answered}; }
-std::array<Instant*, 2> times_of(Offer& it) { return {&it.began, &it.completed}; }
-
-// Leaves the bits in which the two differ: few, if they are close. Doing it again undoes it.
-void toggle(Instant& time, Instant by) {
-  time = Instant(Duration(time.time_since_epoch().count() ^ by.time_since_epoch().count()));
-}
-
-void shift(Instant& time, Duration by) {
-  if (time != kNever && time != Instant{}) time += by;
-}
-
-}  // namespace
-
-// The temporary folder is often in memory, where a sync costs nothing. This one is on a disk.
-std::filesystem::path scratch_folder() {
-  const char* chosen = std::getenv("TMPDIR");
-  return chosen ? chosen : "/var/tmp";
-}
-
-Archivist::Archivist(double expected_operations)
+Archivist::Archivist(double expected_operations, std::uint32_t machines)
     : name_shelves_(std::max(static_cast<std::uint32_t>(expected_operations / kOperationsOnAShelf),
                              kLeastNameShelves)),
-      shelves_(std::make_shared<Shelves>(nameless_file(expected_operations * kBytesPerOperation))) {
-}
+      shelves_(std::make_shared<Shelves>(
+          nameless_file(expected_operations * kBytesPerOperation / machines))) {}
 
 void Archivist::add(const Operation& operation) {
   const std::uint32_t shelf = operation.name % name_shelves_;
@@ -99,13 +99,13 @@ std::shared_ptr<const Shelves> Archivist::finish() {
   return shelves_;
 }
 
-void Archive::add(std::shared_ptr<const Shelves> machine, Duration clock_shift) {
-  machines_.emplace_back(std::move(machine), clock_shift);
+void Archive::add(std::shared_ptr<const Shelves> machine, ClockMap clock) {
+  machines_.emplace_back(std::move(machine), std::move(clock));
 }
 
 std::vector<Shelf> Archive::shelves(Shelf::Section section) const {
   std::set<Shelf> found;
-  for (const auto& [machine, clock_shift] : machines_) {
+  for (const auto& [machine, clock] : machines_) {
     for (const Shelf shelf : machine->list()) {
       if (shelf.section == section) found.insert(shelf);
     }
@@ -116,9 +116,9 @@ std::vector<Shelf> Archive::shelves(Shelf::Section section) const {
 template <class Record>
 std::vector<Record> Archive::read(Shelf shelf) const {
   std::vector<Record> records;
-  for (const auto& [machine, clock_shift] : machines_) {
+  for (const auto& [machine, clock] : machines_) {
     Instant latest;
-    const auto restore = [&, by = clock_shift](Record& record) {
+    const auto restore = [&, &by = clock](Record& record) {
       Instant& anchor = anchor_of(record);
       toggle(anchor, latest);
       latest = anchor;

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/history/clock_map.h"
 #include "bench/history/offer.h"
 #include "bench/history/operation.h"
 #include "bench/history/shelves.h"
@@ -16,13 +17,16 @@ namespace tidelock::bench {
 // Where the bench keeps what is too big for memory, and its cluster's data.
 [[nodiscard]] std::filesystem::path scratch_folder();
 
+// A file for about this many bytes of records. Throws Error if there is no room.
+[[nodiscard]] net::Descriptor nameless_file(double bytes);
+
 // Writes the records of one machine. All methods throw Error.
 class Archivist {
  public:
   static constexpr Duration kOffersShelf = 5s;
 
-  // The load machines of one run must expect the same, so that they shelve a name alike.
-  explicit Archivist(double expected_operations);
+  // The operations are those of all the `machines`, which must shelve a name alike.
+  explicit Archivist(double expected_operations, std::uint32_t machines = 1);
 
   void add(const Operation& operation);  // The members of an acquire_all come in a row.
   void add(const Offer& offer, Instant start);
@@ -46,7 +50,7 @@ class Archivist {
 // Reads the records of all the machines of a run.
 class Archive {
  public:
-  void add(std::shared_ptr<const Shelves> machine, Duration clock_shift = {});
+  void add(std::shared_ptr<const Shelves> machine, ClockMap clock = {});
 
   [[nodiscard]] std::vector<Shelf> shelves(Shelf::Section section) const;  // In their order.
   // For an Operation or an Offer, as the section has them. From any thread. Throws Error.
@@ -56,7 +60,7 @@ class Archive {
   [[nodiscard]] const Shelves& first_machine() const { return *machines_.front().first; }
 
  private:
-  std::vector<std::pair<std::shared_ptr<const Shelves>, Duration>> machines_;
+  std::vector<std::pair<std::shared_ptr<const Shelves>, ClockMap>> machines_;
 };
 
 }  // namespace tidelock::bench

@@ -1,8 +1,6 @@
 // All that the clients of a run, or of one of its load machines, have written down.
 #pragma once
 
-#include <filesystem>
-#include <span>
 #include <vector>
 
 #include "bench/history/archive.h"
@@ -23,8 +21,6 @@ struct Counts {
 
 struct Recording {
   struct Facts {
-    Recipe recipe;
-    Share machine;
     Instant start;  // Of the measured time.
     Instant ended;  // The last worker stopped waiting for answers.
     Counts counts;
@@ -34,10 +30,5 @@ struct Recording {
   Facts facts;
   Archive archive;
 };
-
-// The file is meant only for merge() in the same build. These throw Error.
-void save(const Recording& recording, const std::filesystem::path& file);
-// Takes one file from each load machine, and moves all times to the clock of the first.
-[[nodiscard]] Recording merge(std::span<const std::filesystem::path> files);
 
 }  // namespace tidelock::bench

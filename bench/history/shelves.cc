@@ -21,8 +21,7 @@ struct Label {
 
 }  // namespace
 
-Shelves::Shelves(net::Descriptor file, std::uint64_t begin, std::uint64_t end)
-    : file_(std::move(file)), end_(begin) {
+Shelves::Shelves(net::Descriptor file, std::uint64_t end) : file_(std::move(file)) {
   while (end_ < end) {
     Bytes front;
     read_onto(front, {end_, std::min(Label::kMaxSize, end - end_)});
@@ -68,12 +67,12 @@ Bytes Shelves::read(Shelf shelf) const {
   return bytes;
 }
 
-void Shelves::copy_to(OutputFile& out) const {
+void Shelves::copy_to(absl::FunctionRef<void(ByteView)> write) const {
   constexpr std::uint64_t kStep = 1 << 20;
   for (std::uint64_t offset = 0; offset < end_; offset += kStep) {
     Bytes bytes;
     read_onto(bytes, {offset, std::min(kStep, end_ - offset)});
-    out.write(bytes);
+    write(bytes);
   }
 }
 

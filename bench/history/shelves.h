@@ -1,12 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <compare>
 #include <cstdint>
 #include <map>
 #include <vector>
 
 #include "base/bytes.h"
-#include "bench/history/output_file.h"
 #include "net/descriptor.h"
 
 namespace tidelock::bench {
@@ -31,8 +32,8 @@ struct Shelf {
 class Shelves {
  public:
   explicit Shelves(net::Descriptor file) : file_(std::move(file)) {}  // An empty one.
-  // Finds the chunks that copy_to() wrote between these offsets.
-  Shelves(net::Descriptor file, std::uint64_t begin, std::uint64_t end);
+  // Finds the chunks that copy_to() gave, which fill the file up to `end`.
+  Shelves(net::Descriptor file, std::uint64_t end);
 
   void append(Shelf shelf, ByteView bytes);
 
@@ -40,7 +41,7 @@ class Shelves {
   [[nodiscard]] Bytes read(Shelf shelf) const;  // From any thread.
 
   [[nodiscard]] std::uint64_t size() const { return end_; }
-  void copy_to(OutputFile& out) const;
+  void copy_to(absl::FunctionRef<void(ByteView)> write) const;
 
  private:
   struct Extent {

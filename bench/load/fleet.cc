@@ -9,6 +9,7 @@
 #include <cmath>
 #include <csignal>
 
+#include "base/error.h"
 #include "bench/load/worker.h"
 #include "net/clock.h"
 #include "net/cores.h"
@@ -93,8 +94,7 @@ void work(Surroundings& around, std::span<const Draws> draws, Share share, Insta
 
 Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start)
     : plan_(plan),
-      machine_(machine),
-      archivist_(plan.workload.expected_arrivals() + plan.workload.preload) {
+      archivist_(plan.workload.expected_arrivals() + plan.workload.preload, machine.among) {
   const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
   std::vector<Draws> draws;
   draws.reserve(plan.workload.populations.size());
@@ -167,8 +167,6 @@ Recording Fleet::recording() {
   archiving_.get();
   Recording recording;
   recording.archive.add(archivist_.finish());
-  recording.facts.recipe = plan_.recipe;
-  recording.facts.machine = machine_;
   const std::size_t windows = (plan_.workload.length - 1ns) / kWindowLength + 1;
   for (const Process& worker : workers_) {
     const Ledger::Header& header = *worker.ledger.header;

@@ -42,7 +42,6 @@ class Fleet {
   void archive_records();
 
   const Plan& plan_;
-  Share machine_;
   std::deque<Process> workers_;
   Archivist archivist_;
   std::atomic<bool> disbanded_ = false;

@@ -80,6 +80,7 @@ void add_findings(const Report& report, Json& out) {
   }
   out["live_leases_lost"] = findings.live_leases_lost;
   out["beliefs_lapsed"] = report.recording.facts.counts.beliefs_lapsed;
+  out["clock_uncertainty_ms"] = in_ms(report.clocks.uncertainty);
   out["records_checked"] = findings.records;
   out["preloads_seen_held"] = report.recording.facts.counts.preloads_seen_held;
   out["handovers"] = report.handover.count;
@@ -167,6 +168,7 @@ Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
                std::optional<ServerFigures> servers)
     : plan(plan),
       recording(recording),
+      clocks(clocks),
       strikes(servers ? servers->strikes : planned_strikes(plan.workload)),
       servers(std::move(servers)) {
   auto measuring = std::async(

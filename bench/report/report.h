@@ -24,6 +24,7 @@ struct Report {
 
   const Plan& plan;
   const Recording& recording;
+  Clocks clocks;
   Findings findings;
   LoadFigures load;
   Quantiles handover;

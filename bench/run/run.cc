@@ -114,19 +114,18 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   return run;
 }
 
-Run run_on_existing_cluster(const Plan& plan, const config::Config& config, Share machine,
-                            std::optional<std::chrono::system_clock::time_point> start) {
+Run run_on_existing_cluster(const Plan& plan, const config::Config& config,
+                            std::optional<Instant> start) {
   const Instant began = net::now();
   const Duration warmup = kNotice + plan.workload.warmup;
-  const Instant latest =
-      start ? began + (*start - std::chrono::system_clock::now()) : began + kLongestSetup + warmup;
+  const Instant latest = start.value_or(began + kLongestSetup + warmup);
   const Sleeper sleeper;
   const auto require_time = [&] {
     if (net::now() + warmup < latest) return;
     throw Error("there is no time to set up and warm up before the start; choose a later one");
   };
   require_time();
-  Fleet fleet(plan, config, machine, latest);
+  Fleet fleet(plan, config, {}, latest);
   sleeper.until([&] { return require_time(), fleet.ready(); });
   const Instant ready = net::now();
   fleet.start_at(start ? latest : ready + warmup);

@@ -1,7 +1,6 @@
 // The two ways to run a workload. Both throw Error, also when they are interrupted.
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <optional>
 
@@ -21,10 +20,9 @@ struct Run {
 [[nodiscard]] Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
                                      const std::filesystem::path& program = "/proc/self/exe");
 
-// Drives this machine's share of the clients, and leaves the servers and the network alone. The
+// Drives all the clients from this machine, and leaves the servers and the network alone. The
 // measured time begins at `start`; without one, as soon as it can.
-[[nodiscard]] Run run_on_existing_cluster(
-    const Plan& plan, const config::Config& config, Share machine,
-    std::optional<std::chrono::system_clock::time_point> start);
+[[nodiscard]] Run run_on_existing_cluster(const Plan& plan, const config::Config& config,
+                                          std::optional<Instant> start);
 
 }  // namespace tidelock::bench

@@ -1,4 +1,4 @@
-// `tidelock bench`, `bench-merge` and `bench-draw`.
+// `tidelock bench`, `bench-merge`, `bench-share` and `bench-draw`.
 #include <fmt/core.h>
 
 #include <fstream>
@@ -6,10 +6,13 @@
 
 #include "bench/history/json_lines.h"
 #include "bench/history/output_file.h"
+#include "bench/merge/merger.h"
+#include "bench/merge/share.h"
 #include "bench/report/report.h"
 #include "bench/report/timeline_svg.h"
 #include "bench/run/run.h"
 #include "cli/commands.h"
+#include "net/clock.h"
 #include "net/entropy.h"
 
 namespace tidelock::cli {
@@ -39,7 +42,7 @@ struct Outputs {
     }
   }
 
-  [[nodiscard]] Exit deliver(const bench::Report& report, bench::Clocks clocks, bool json) const {
+  [[nodiscard]] Exit deliver(const bench::Report& report, bool json) const {
     fmt::print("{}", report.summary());
     if (!timeline.empty()) {
       const std::string csv = report.timeline_csv();
@@ -48,11 +51,13 @@ struct Outputs {
           picture ? bench::timeline_svg(csv, report.plan.workload.name) : csv);
     }
     if (!history.empty())
-      write_json_lines(report.recording, report.plan, clocks.uncertainty, history);
+      write_json_lines(report.recording, report.plan, report.clocks.uncertainty, history);
     if (json) fmt::print("{}\n", report.json());
     return report.findings.violations() == 0 ? Exit::kDone : Exit::kRefused;
   }
 };
+
+Duration unix_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 std::string read_text(const fs::path& file) {
   const std::ifstream stream(file);
@@ -62,80 +67,79 @@ std::string read_text(const fs::path& file) {
   return text.str();
 }
 
-struct Bench {
+// What both commands make a plan of.
+struct Inputs {
   fs::path file;
   std::optional<std::uint64_t> seed;
   double rate_factor = 1;
+  std::optional<double> start_at;
+
+  // Returns the option for the start.
+  CLI::Option* declare(CLI::App& app) {
+    app.add_option("file", file, "The workload; see bench/workloads/README.md")->required();
+    app.add_option("--seed", seed, "Repeat the run that printed this seed");
+    app.add_option("--rate-factor", rate_factor, "Scale all rates")->check(CLI::Range(1e-6, 1e3));
+    return app.add_option("--start-at", start_at, "When the measured time begins")
+        ->type_name("UNIX_SECONDS")
+        ->check(CLI::Range(0.0, 9e9));
+  }
+
+  [[nodiscard]] bench::Plan plan(bool existing_cluster) const {
+    const std::string tag = fmt::format("{:06x}/", net::system_entropy() % (1 << 24));
+    bench::Plan plan({.workload = read_text(file),
+                      .seed = seed.value_or(net::system_entropy() >> 16),
+                      .rate_factor = rate_factor,
+                      .tag = existing_cluster ? tag : ""},
+                     file);
+    fmt::print("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
+    if (existing_cluster) {
+      fmt::print(
+          "cluster     not the bench's own: [cluster], [network], [junk], [flood] and faults of "
+          "servers are left to you\n");
+    }
+    std::fflush(stdout);
+    return plan;
+  }
+
+  [[nodiscard]] std::optional<Instant> start() const {
+    if (!start_at) return std::nullopt;
+    return net::now() + (bench::from_seconds(*start_at) - unix_time());
+  }
+};
+
+void declare_workers(CLI::App& app, std::optional<std::uint32_t>& workers) {
+  app.add_option("--workers", workers, "Load processes; more if the sockets need them")
+      ->check(CLI::Range(1, 256));
+}
+
+struct Bench {
+  Inputs inputs;
   std::optional<std::uint32_t> workers;
   Outputs outputs;
   fs::path folder;
   const CLI::Option* config = nullptr;
-  std::pair<std::uint32_t, std::uint32_t> share{1, 1};
-  std::optional<double> start_at;
-  fs::path save;
 
   void declare(CLI::App& app) {
-    app.add_option("file", file, "The workload; see bench/workloads/README.md")->required();
-    auto* repeat = app.add_option("--seed", seed, "Repeat the run that printed this seed");
-    app.add_option("--rate-factor", rate_factor, "Scale all rates")->check(CLI::Range(1e-6, 1e3));
-    app.add_option("--workers", workers, "Load processes; more if the sockets need them")
-        ->check(CLI::Range(1, 256));
-    outputs.declare(app);
     auto* existing = app.get_option("--config")->envname("")->default_str("");
     config = existing->description("Drive this existing cluster instead of starting one");
+    inputs.declare(app)->needs(existing);
+    declare_workers(app, workers);
+    outputs.declare(app);
     app.add_option("--folder", folder, "Keep the cluster's data and logs here")
         ->type_name("FOLDER")
         ->excludes(existing);
-    auto* start = app.add_option("--start-at", start_at, "When the measured time begins")
-                      ->type_name("UNIX_SECONDS")
-                      ->check(CLI::Range(0.0, 9e9))
-                      ->needs(existing);
-    auto* saving = app.add_option("--save", save, "Write the recording, for bench-merge")
-                       ->type_name("FILE")
-                       ->needs(existing);
-    app.add_option("--share", share, "Be load machine I of N, all with one seed and start")
-        ->type_name("I/N")
-        ->delimiter('/')
-        ->check(CLI::Range(1, 1000))
-        ->needs(repeat, start, saving);
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
     const bool existing = config->count() > 0;
-    if (share.first > share.second) throw Error("--share I/N needs I from 1 to N");
-    if (share.second > 1 && !(outputs.history.empty() && outputs.timeline.empty())) {
-      throw Error("with --share, give --history and --timeline to bench-merge");
-    }
-    const auto run_id = start_at ? static_cast<std::uint64_t>(*start_at) : net::system_entropy();
-    bench::Plan plan({.workload = read_text(file),
-                      .seed = seed.value_or(net::system_entropy() >> 16),
-                      .rate_factor = rate_factor,
-                      .tag = existing ? fmt::format("{:06x}/", run_id % (1 << 24)) : ""},
-                     file);
-    plan.workers = workers;
     outputs.try_paths();
-    if (!save.empty()) bench::OutputFile{save};
-    fmt::print("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
-    std::fflush(stdout);
-
-    const bench::Run run = existing ? drive(plan, options.load_config()) : host(plan);
+    bench::Plan plan = inputs.plan(existing);
+    plan.workers = workers;
+    const bench::Run run =
+        existing ? run_on_existing_cluster(plan, options.load_config(), inputs.start())
+                 : host(plan);
     fmt::print("setup       {:.1f} s\n", bench::in_seconds(run.setup));
-    if (!save.empty()) bench::save(run.recording, save);
-    if (share.second > 1) {
-      fmt::print("saved       one share cannot be checked alone; run `tidelock bench-merge`\n");
-      if (options.json) fmt::print("{{\"share\":{},\"of\":{}}}\n", share.first, share.second);
-      return Exit::kDone;
-    }
-    return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), {}, options.json);
-  }
-
-  [[nodiscard]] bench::Run drive(const bench::Plan& plan, const config::Config& cluster) const {
-    fmt::print(
-        "cluster     not the bench's own: [network], [junk] and faults of servers are left to "
-        "you\n");
-    std::optional<std::chrono::system_clock::time_point> start;
-    if (start_at) start.emplace(bench::from_seconds(*start_at));
-    return run_on_existing_cluster(plan, cluster, {share.first - 1, share.second}, start);
+    return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), options.json);
   }
 
   [[nodiscard]] bench::Run host(const bench::Plan& plan) const {
@@ -149,27 +153,58 @@ struct Bench {
 };
 
 struct BenchMerge {
-  std::vector<fs::path> files;
-  double uncertainty_ms = 0;
+  Inputs inputs;
+  std::string listen;
+  std::uint32_t machines = 0;
   Outputs outputs;
 
   void declare(CLI::App& app) {
-    app.add_option("files", files, "What each load machine wrote with --save")->required();
-    app.add_option("--clock-uncertainty-ms", uncertainty_ms,
-                   "The most that any two of their clocks differed during the run")
-        ->check(CLI::Range(0.0, 60e3))
+    inputs.declare(app);
+    app.add_option("--listen", listen, "Where the load machines connect, by TCP")
+        ->type_name("HOST:PORT")
+        ->required();
+    app.add_option("--machines", machines, "How many will run `tidelock bench-share`")
+        ->check(CLI::Range(1, 1000))
         ->required();
     outputs.declare(app);
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
-    const bench::Recording recording = bench::merge(files);
-    const bench::Plan plan(recording.facts.recipe, files.front());
     outputs.try_paths();
-    fmt::print("workload    {}, seed {}, from {} machines with clocks within {} ms\n",
-               plan.workload.name, plan.recipe.seed, files.size(), uncertainty_ms);
-    const bench::Clocks clocks{bench::from_seconds(uncertainty_ms / 1e3)};
-    return outputs.deliver(bench::Report(plan, recording, clocks), clocks, options.json);
+    const bench::Plan plan = inputs.plan(true);
+    const auto announce = [](Instant start) {
+      fmt::print("start       the measured time begins at {:.3f}\n",
+                 bench::in_seconds(unix_time() + (start - net::now())));
+      std::fflush(stdout);
+    };
+    const bench::Merged merged =
+        merge_shares(plan, {net::Address::resolve(listen), machines, inputs.start(), announce});
+    for (const bench::MachineClock& clock : merged.clocks) {
+      fmt::print("clock       {} gained {:.3f} ms, and was measured to within {:.3f} ms\n",
+                 clock.machine, bench::in_seconds(clock.drift) * 1e3,
+                 bench::in_seconds(clock.error) * 1e3);
+    }
+    std::fflush(stdout);
+    return outputs.deliver(bench::Report(plan, merged.recording, {merged.clock_uncertainty}),
+                           options.json);
+  }
+};
+
+struct BenchShare {
+  std::string merger;
+  std::optional<std::uint32_t> workers;
+
+  void declare(CLI::App& app) {
+    app.add_option("merger", merger, "Where `tidelock bench-merge` listens")
+        ->type_name("HOST:PORT")
+        ->required();
+    declare_workers(app, workers);
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    bench::run_share(net::Address::resolve(merger), options.load_config(), workers);
+    fmt::print("{}\n", options.json ? R"({"sent":true})" : "sent the records to the merger");
+    return Exit::kDone;
   }
 };
 
@@ -193,7 +228,9 @@ struct BenchDraw {
 
 void add_bench(Commands& commands) {
   commands.add<Bench>("bench", "Run a workload, check every answer, and report the figures");
-  commands.add<BenchMerge>("bench-merge", "Check and report a run from several load machines");
+  commands.add<BenchMerge>("bench-merge",
+                           "Run a workload from several load machines, and report it");
+  commands.add<BenchShare>("bench-share", "Be one of the load machines of a bench-merge");
   commands.add<BenchDraw>("bench-draw", "Print a saved timeline as SVG");
 }
 

@@ -89,29 +89,46 @@ TEST_F(Bench, SaysWhatIsWrongBeforeItStartsAnything) {
   EXPECT_THAT(tidelock("bench " + small_workload() + " --timeline a.png"), Exits(2, ".svg"));
   EXPECT_THAT(tidelock("bench-draw " + small_workload()), Exits(2, "a timeline is"));
   EXPECT_THAT(tidelock("bench " + path("absent.toml")), Exits(2, "cannot read"));
-  EXPECT_THAT(tidelock("bench-merge --clock-uncertainty-ms 1 " + small_workload()),
-              Exits(2, "not from `tidelock bench --save`"));
 }
 
-TEST_F(Bench, MergesTheSharesOfSeveralLoadMachines) {
-  start();
-  const std::string common = fmt::format("bench {} --config {} --seed 7 --start-at {}",
-                                         small_workload(), file.string(), std::time(nullptr) + 10);
-  const auto drive = [&](int share) {
-    return tidelock(
-        fmt::format("{} --share {}/2 --save {}", common, share, path(std::to_string(share))));
-  };
-  auto first = std::async(std::launch::async, drive, 1);
-  EXPECT_THAT(drive(2), Exits(0, "bench-merge"));
-  EXPECT_THAT(first.get(), Exits(0, "bench-merge"));
+struct Merging : Bench {
+  std::future<Ran> in_background(const std::string& arguments) {
+    return std::async(std::launch::async, [=, this] { return tidelock(arguments); });
+  }
+  std::string merge(int machines) {
+    return fmt::format("bench-merge {} --listen {} --machines {}", small_workload(), address,
+                       machines);
+  }
 
-  const std::string merge = "bench-merge --clock-uncertainty-ms 1 " + path("1") + " ";
-  const json result = figures(merge + path("2"));
+  const std::string address = config.replicas[0].address.text();  // Its TCP port is free.
+  const std::string share = "bench-share " + address;
+};
+
+TEST_F(Merging, ChecksAndReportsTheSharesOfSeveralLoadMachines) {
+  start();
+  std::array shares{in_background(share), in_background(share)};
+  const json result = figures(merge(2));
+  for (auto& each : shares) EXPECT_THAT(each.get(), Exits(0, "sent the records"));
   EXPECT_EQ(result.at("violations"), 0);
   EXPECT_EQ(result.at("preloads_seen_held"), 100);
+  EXPECT_EQ(result.at("generator_workers"), 2);
+  EXPECT_GT(result.at("completed"), 0);
+  EXPECT_GT(result.at("clock_uncertainty_ms"), 0);
   EXPECT_TRUE(result.at("peak_rss_mb").is_null());
-  EXPECT_THAT(tidelock(merge), Exits(2, "files from only 1"));
-  EXPECT_THAT(tidelock(merge + path("1")), Exits(2, "same share"));
+}
+
+TEST_F(Merging, SaysHowManyMachinesDidNotConnect) {
+  EXPECT_THAT(tidelock(fmt::format("{} --start-at {}", merge(2), std::time(nullptr))),
+              Exits(2, "only 0 of the 2 load machines connected"));
+}
+
+TEST_F(Merging, NamesAMachineThatMissesTheStartAndTellsItWhy) {
+  start();
+  for (std::uint8_t index = 0; index < 3; ++index) cluster->kill(replica_member(index));
+  auto stuck = in_background(share);
+  EXPECT_THAT(tidelock(fmt::format("{} --start-at {}", merge(1), std::time(nullptr) + 10)),
+              testing::AllOf(Exits(2, "load machine 1"), Exits(2, "had not set up in time")));
+  EXPECT_THAT(stuck.get(), Exits(2, "had not set up in time"));
 }
 
 }  // namespace

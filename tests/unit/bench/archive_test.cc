@@ -40,7 +40,7 @@ TEST(Archive, MovesAMachinesTimesToTheCommonClockButNotThoseThatNeverCame) {
   archivist.add({.began = at(1), .sent = at(2), .answered = at(3), .believed_until = at(4)});
   archivist.add({.began = at(1), .sent = at(2), .client = 1});
   Archive archive;
-  archive.add(archivist.finish(), 10ms);
+  archive.add(archivist.finish(), ClockMap(std::array{ClockSample{at(9), at(0), at(11)}}));
 
   const std::vector<Operation> moved = all_in(archive);
   EXPECT_THAT(

@@ -1,7 +1,7 @@
 # The baseline
 
-Later versions are measured against commit `0851ccc140af91ac857a7bfe3652cc3fd432aff7`, tagged
-`baseline`: the first that ran the whole service at the full rate, synced and sealed, before any
+Later versions are measured against commit `0851ccc140af91ac857a7bfe3652cc3fd432aff7` (`0851ccc`):
+the first that ran the whole service at the full rate, synced and sealed, before any
 speed work. Three runs each with fresh seeds, on 32 otherwise idle virtual cores (AMD EPYC) with one
 disk. The floor ran before each: p50 0.97 to 1.20 ms, p99 1.7 to 6.2 ms.
 

@@ -115,6 +115,12 @@ struct Fault {
   [[nodiscard]] std::string label() const;
 };
 
+struct FloodPlan {
+  double datagrams_per_second = 0;
+  std::uint32_t calls_per_datagram = 0;
+  std::uint32_t connections = 0;
+};
+
 struct Workload {
   std::string name;
   Duration length{};
@@ -124,6 +130,7 @@ struct Workload {
   std::uint32_t proxies = 0;
   net::Weather network;
   double junk_per_second = 0;
+  FloodPlan flood;
   std::vector<Fault> faults;
 
   [[nodiscard]] double peak_rate() const;

@@ -49,8 +49,9 @@ struct ServerFigures {
   std::uint64_t gaps = 0;
   std::uint64_t noops = 0;
   std::uint64_t views = 0;
-  std::uint64_t dropped = 0;  // Datagrams that were forged, malformed or replayed.
-  Duration cpu{};             // Of the sequencers and replicas.
+  std::uint64_t dropped = 0;    // Datagrams that were forged, malformed or replayed.
+  double flood_per_second = 0;  // Datagrams that the flooding runner sent, over the whole run.
+  Duration cpu{};               // Of the sequencers and replicas.
   Duration controller_cpu{};
   std::uint64_t peak_rss = 0;  // These two are in bytes, and of the whole run.
   std::uint64_t peak_disk = 0;

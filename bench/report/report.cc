@@ -127,6 +127,7 @@ void add_servers(const Report& report, Json& out) {
   const Json figures{
       {"gaps_per_second", rounded(static_cast<double>(servers.gaps) / seconds)},
       {"dropped_per_second", rounded(static_cast<double>(servers.dropped) / seconds)},
+      {"flood_datagrams_per_second", rounded(servers.flood_per_second)},
       {"noops", servers.noops},
       {"view_changes", servers.views},
       {"server_cpu_us_per_op", per(in_seconds(servers.cpu) * 1e6, report.load.completed)},

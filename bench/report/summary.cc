@@ -111,6 +111,12 @@ std::string Report::summary() const {
     text +=
         fill("junk        {dropped_per_second} datagrams a second dropped and counted\n", values);
   }
+  if (servers && plan.workload.flood.datagrams_per_second > 0) {
+    text += fill(
+        "flood       {flood_datagrams_per_second} datagrams a second; no other figure counts its "
+        "calls\n",
+        values);
+  }
   text += fill(
       "generator   {generator_workers} workers, the busiest {generator_busiest_percent}% busy; "
       "late "

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bench/load/fleet.h"
+#include "bench/run/flood.h"
 #include "bench/run/junk.h"
 #include "bench/run/meter.h"
 #include "bench/run/saboteur.h"
@@ -109,7 +110,10 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   const Instant start = ready + kNotice + plan.workload.warmup;
   fleet.start_at(start);
   const Junk junk(cluster.config(), plan.workload.junk_per_second, plan.recipe.seed);
+  const Flood flood(cluster.config(), plan.workload.flood, plan.recipe.seed);
   Run run = supervise(cluster, fleet, plan.workload, start, sleeper);
+  run.servers->flood_per_second =
+      static_cast<double>(flood.datagrams_sent()) / in_seconds(net::now() - ready);
   run.setup = ready - began;
   return run;
 }

@@ -15,10 +15,9 @@ using nlohmann::json;
 struct Bench : Running {
   [[nodiscard]] std::string path(const std::string& name) const { return folder.path() / name; }
 
-  std::string small_workload(const std::string& more = "") {
-    std::ofstream(path("small.toml")) << R"(
+  std::string small_workload(const std::string& more = "", int seconds = 1) {
+    std::ofstream(path("small.toml")) << "seconds = " << seconds << R"(
       name = "small"
-      seconds = 1
       preload = { leases = 100 }
       [[clients]]
       name = "rivals"
@@ -81,6 +80,20 @@ TEST_F(Bench, NoServerPassesMoreDatagramsThanItsBudget) {
     server_datagrams_per_second = 2000
   )"));
   EXPECT_GT(result.at("p50_us"), 100'000);
+  EXPECT_EQ(result.at("violations"), 0);
+}
+
+TEST_F(Bench, AFloodingRunnerGetsInAndIsNoPartOfTheOfferedLoad) {
+  const json result = figures("bench " + small_workload(R"(
+    [flood]
+    datagrams_per_second = 500
+    calls_per_datagram = 25
+    connections = 10
+  )",
+                                                        4));
+  EXPECT_GT(result.at("flood_datagrams_per_second"), 0);
+  EXPECT_EQ(result.at("dropped_per_second"), 0);
+  EXPECT_EQ(result.at("outcomes").at("renewed"), 0);
   EXPECT_EQ(result.at("violations"), 0);
 }
 

@@ -78,7 +78,8 @@ class Client {
   // the name is free only at their deadlines.
   Pending<Revocation> revoke(std::string name, std::optional<Token> token = {});
 
-  // As the methods of Lease, for one that was detached. release() also takes a ticket.
+  // As the methods of Lease, for one that was detached. release() also takes a ticket. renew()
+  // fails as kNotExecuted while this client has a release or a transfer of the lease unresolved.
   Pending<Clock::time_point> renew(Handle lease, Millis ttl = {});
   Pending<Released> release(Handle handle);
   Pending<Handle> transfer(Handle lease);

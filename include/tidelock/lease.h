@@ -52,7 +52,8 @@ class Lease {
   // new safe_until(). A renewal never shortens a lease, nor revives one that has expired.
   Pending<Clock::time_point> renew(Millis ttl = {});
 
-  // As soon as one of these is called the lease is no longer safe, whatever the result.
+  // As soon as one of these is called the lease is no longer safe, whatever the result. A release
+  // that ends as kUnknown is sent again until it takes effect, for as long as the Client lives.
   Pending<Released> release();
   // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
   Pending<Handle> transfer();

@@ -145,7 +145,12 @@ Pending<Clock::time_point> Client::renew(Handle lease, Millis ttl) {
     return api::to_public(client::believe_until(reply.first_sent, renewed.ttl));
   };
   return api::begin_if_valid<Clock::time_point>(
-      engine, renew, [&engine, renew, safe_until](const auto& meeting, Instant now) {
+      engine, renew, [&engine, lease, renew, safe_until](const auto& meeting, Instant now) {
+        if (engine.client().is_giving_up({lease.token})) {
+          return meeting->finish(Failure{
+              Failure::Code::kNotExecuted,
+              "nothing was done: a release or a transfer of this lease may yet take effect"});
+        }
         engine.client().write(renew, now,
                               api::expect<leases::Renewed>(engine, meeting, safe_until));
       });

@@ -82,9 +82,9 @@ Failure to_failure(const client::Reply& reply, const Engine& engine) {
                         gone->earliest.value, gone->newest.value)};
   }
   if (const auto* failed = reply.result ? std::get_if<leases::Failed>(&*reply.result) : nullptr) {
-    return {to_code(failed->reason), failed->message};
+    return {reply.still_trying ? Code::kUnknown : to_code(failed->reason), failed->message};
   }
-  const bool sent_a_write = reply.number != leases::RequestNumber{};
+  const bool sent_a_write = reply.number != leases::RequestNumber{} || reply.still_trying;
   return engine.explain_silence(sent_a_write && reply.outcome != client::Outcome::kNotExecuted);
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "client/handles.h"
 #include "leases/urgency.h"
 
@@ -30,6 +29,14 @@ const leases::Renew* renewal_in(const leases::Request& request) {
   return write == nullptr ? nullptr : std::get_if<leases::Renew>(&write->operation);
 }
 
+// The token that a Release or a Transfer gives up.
+std::optional<leases::Token> given_up_by(const leases::Operation& operation) {
+  if (const auto* release = std::get_if<leases::Release>(&operation)) return release->handle.token;
+  if (const auto* transfer = std::get_if<leases::Transfer>(&operation))
+    return transfer->lease.token;
+  return std::nullopt;
+}
+
 Outcome outcome_of(const leases::Result& result) {
   if (std::holds_alternative<leases::NotExecuted>(result)) return Outcome::kNotExecuted;
   return failed_as(result, Failed::Reason::kAcknowledged) ? Outcome::kUnknown : Outcome::kDone;
@@ -47,8 +54,6 @@ Client::~Client() {
 
 void Client::write(leases::Operation operation, Instant now, ReplyHandler on_reply) {
   if (Task* twin = waiting_twin(operation)) return twin->riders.push_back(std::move(on_reply));
-  // A write under an identity that was evicted for idleness would end as unknown.
-  if (idle() && now > last_seen_ + idle_limit_ / 2) identity_ = {};
   submit(Write{.operation = std::move(operation)}, now, std::move(on_reply));
 }
 
@@ -62,6 +67,12 @@ void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply)
   task->request = std::move(request);
   task->on_reply = std::move(on_reply);
   task->deadline = queue.size() > kMaxQueued ? now : now + settings_.retry_for;
+  if (const auto* write = std::get_if<Write>(&task->request)) {
+    task->persistent =
+        std::holds_alternative<leases::Release>(write->operation) && queue.size() <= kMaxQueued;
+    if (const auto token = given_up_by(write->operation))
+      task->gives_up.emplace(giving_up_, *token);
+  }
   task->timer.emplace(connection_.schedule(), [this, task](Instant at) { on_timer(task, at); });
   task->timer->set(task->deadline);
   start_queued(now);
@@ -96,6 +107,7 @@ void Client::start_queued(Instant now) {
     const auto task = (urgent_.empty() ? ordinary_ : urgent_).begin();
     if (auto* write = std::get_if<Write>(&task->request)) {
       if (identity_ == leases::ClientId{}) return enrol(now);
+      if (may_be_evicted(now)) return send_keepalive(now);
       if (lead(last_number_, acknowledged()) >= leases::kMaxInFlight) return;
       write->client = identity_;
       write->number = ++last_number_;
@@ -156,13 +168,16 @@ void Client::send(Tasks::iterator task, Instant now) {
     });
   };
   task->call =
-      write == nullptr || task->stage == Stage::kRetrying
+      write == nullptr || task->stage == Stage::kRetrying || task->persistent
           ? call(task->request)
           : call(Write{write->client, write->number, write->acknowledged, leases::Resolve{}});
 }
 
 void Client::on_timer(Tasks::iterator task, Instant now) {
-  if (task->stage == Stage::kQueued) return finish(task, Outcome::kNotExecuted, {}, now);
+  if (task->stage == Stage::kQueued) {
+    if (task->persistent) return report(*task, Outcome::kUnknown, {}, now);
+    return finish(task, Outcome::kNotExecuted, {}, now);
+  }
   if (now >= task->deadline) {
     if (!std::holds_alternative<Write>(task->request)) {
       return finish(task, Outcome::kUnknown, {}, now);
@@ -186,7 +201,7 @@ void Client::on_result(Tasks::iterator task, leases::Result&& result, Instant no
   if (const auto* write = std::get_if<Write>(&task->request)) {
     if (failed_as(result, Failed::Reason::kUnknownClient)) return on_evicted(result, now);
     if (failed_as(result, Failed::Reason::kTooManyInFlight)) return resume_oldest_write(now);
-    last_seen_ = std::max(last_seen_, task->first_sent);
+    note_seen(task->first_sent, result, now);
     if (task->stage == Stage::kOrphaned) give_back(write->operation, result, now);
   }
   const Outcome outcome = outcome_of(result);
@@ -222,52 +237,12 @@ void Client::report(Task& task, Outcome outcome, std::optional<leases::Result> r
   if (const auto* write = std::get_if<Write>(&task.request)) {
     reply.client = write->client;
     reply.number = write->number;
+    reply.still_trying = task.persistent && outcome == Outcome::kUnknown;
   }
   if (const ReplyHandler on_reply = std::exchange(task.on_reply, {})) on_reply(reply);
   for (const ReplyHandler& rider : std::exchange(task.riders, {})) {
     if (rider) rider(reply);
   }
-}
-
-void Client::enrol(Instant now) {
-  if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
-  registering_ = connection_.call(leases::Register{{connection_.random()}}, now,
-                                  [this, now](leases::Result&& result, Instant at) {
-                                    on_registered(std::move(result), now, at);
-                                  });
-}
-
-void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {
-  registering_ = {};
-  if (const auto* registered = std::get_if<leases::Registered>(&result)) {
-    identity_ = registered->client;
-    idle_limit_ = registered->idle_limit;
-    last_number_ = {};
-    last_seen_ = asked_at;
-    return start_queued(now);
-  }
-  Tasks refused = take_queued();
-  for (Task& task : refused) report(task, Outcome::kNotExecuted, result, now);
-}
-
-// The writes in flight may have been executed, so they are never sent under the next identity.
-void Client::on_evicted(const leases::Result& result, Instant now) {
-  identity_ = {};
-  Tasks lost;
-  for (auto next = in_flight_.begin(); next != in_flight_.end();) {
-    const auto task = next++;
-    if (!std::holds_alternative<Write>(task->request)) continue;
-    connection_.cancel(task->call);
-    lost.splice(lost.end(), in_flight_, task);
-  }
-  start_queued(now);
-  for (Task& task : lost) report(task, Outcome::kUnknown, result, now);
-}
-
-void Client::leave(Instant now) {
-  check(idle(), "a client leaves only when it is idle");
-  if (identity_ == leases::ClientId{}) return;
-  submit(leases::Goodbye{std::exchange(identity_, {})}, now, {});
 }
 
 void Client::abandon(Instant now) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <list>
+#include <set>
 #include <vector>
 
 #include "client/connection.h"
@@ -35,7 +36,8 @@ class Client {
   ~Client();
 
   // What a write wins here is not believed: for that, see Acquirer and Holding. A renewal that
-  // finds its like still waiting to be sent shares that one's request and reply.
+  // finds its like still waiting to be sent shares that one's request and reply. A release is never
+  // barred: after its timeouts it is reported as unknown, and sent until it has an answer.
   void write(leases::Operation operation, Instant now, ReplyHandler on_reply);
   void read(leases::Request request, Instant now, ReplyHandler on_reply);  // Get, List or Validate.
 
@@ -46,6 +48,9 @@ class Client {
   // Ends every request at once, as unknown or not executed.
   void abandon(Instant now);
 
+  // Whether a release or a transfer of `token` may yet take effect. Then a renewal of it is no
+  // ground for belief, since it may overtake that write.
+  [[nodiscard]] bool is_giving_up(leases::Token token) const { return giving_up_.contains(token); }
   [[nodiscard]] bool idle() const { return backlog() == 0 && in_flight_.empty(); }
   [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
   [[nodiscard]] Connection& connection() const { return connection_; }
@@ -58,6 +63,19 @@ class Client {
     kResolving,
     kOrphaned,  // Reported as unknown, but still resolving, in order to give back what it won.
   };
+  using Tokens = std::multiset<leases::Token>;
+  // Keeps a token in a set for as long as it lives.
+  class Entry {
+   public:
+    Entry(Tokens& tokens, leases::Token token) : tokens_(tokens), at_(tokens.insert(token)) {}
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() { tokens_.erase(at_); }
+
+   private:
+    Tokens& tokens_;
+    Tokens::iterator at_;
+  };
   struct Task {
     leases::Request request;
     ReplyHandler on_reply;
@@ -67,6 +85,8 @@ class Client {
     Instant first_sent = kNever;
     Instant deadline;  // Of this stage.
     std::optional<Timer> timer;
+    bool persistent = false;  // A release, which is sent until it has an answer.
+    std::optional<Entry> gives_up;
   };
   using Tasks = std::list<Task>;
 
@@ -80,6 +100,10 @@ class Client {
   void on_result(Tasks::iterator task, leases::Result&& result, Instant now);
   void on_registered(leases::Result&& result, Instant asked_at, Instant now);
   void on_evicted(const leases::Result& result, Instant now);
+  void on_identity_timer(Instant now);
+  void send_keepalive(Instant now);
+  void note_seen(Instant sent, const leases::Result& result, Instant now);
+  [[nodiscard]] bool may_be_evicted(Instant now) const;
   void finish(Tasks::iterator task, Outcome outcome, std::optional<leases::Result> result,
               Instant now);
   void report(Task& task, Outcome outcome, std::optional<leases::Result> result, Instant now);
@@ -92,6 +116,7 @@ class Client {
 
   Connection& connection_;
   Settings settings_;
+  Tokens giving_up_;
   Tasks urgent_;  // These two wait to be sent, in this order.
   Tasks ordinary_;
   absl::btree_map<leases::Token, Task*> waiting_renewals_;  // Of each lease, the last in urgent_.
@@ -99,9 +124,11 @@ class Client {
 
   leases::ClientId identity_;
   leases::RequestNumber last_number_;
-  nopaxos::CallId registering_;
+  nopaxos::CallId registering_;  // A Register or a keepalive. Writes wait for it.
   Duration idle_limit_{};
-  Instant last_seen_;  // The service has heard from this identity at this time or later.
+  Instant last_seen_;    // The service has heard from this identity at this time or later.
+  Instant holds_until_;  // The latest deadline of any lease that it was granted or renewed.
+  Timer identity_timer_{connection_.schedule(), [this](Instant now) { on_identity_timer(now); }};
 };
 
 }  // namespace tidelock::client

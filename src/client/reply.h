@@ -24,6 +24,8 @@ struct Reply {
   leases::RequestNumber number;
   Instant first_sent = kNever;  // No copy left before this.
   Instant ended;
+  bool still_trying =
+      false;  // An unknown release, even one not yet sent, goes on in the background.
 
   // The result, if the request is done and that is its type.
   template <class Result>

@@ -136,5 +136,17 @@ TEST_F(Api, SilenceIsUnknownOnlyForAWriteThatWasSent) {
   service.deaf = false;
 }
 
+TEST_F(Api, ARenewalIsRefusedWhileATransferMayYetTakeEffect) {
+  Client cyd({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
+  const Handle handle = ada.acquire("printer", {.ttl = 1h}).wait()->detach();
+  while (!cyd.acquire("scanner").wait()) continue;  // So that it has an identity.
+  service.deaf = true;
+  EXPECT_EQ(cyd.transfer(handle).wait().failure().code, Code::kUnknown);
+  const Failure refusal = cyd.renew(handle).wait().failure();
+  EXPECT_EQ(refusal.code, Code::kNotExecuted);
+  EXPECT_THAT(refusal.message, HasSubstr("transfer"));
+  service.deaf = false;
+}
+
 }  // namespace
 }  // namespace tidelock

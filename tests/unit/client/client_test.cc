@@ -139,5 +139,89 @@ TEST(Client, WithoutRoomForAnIdentityItsWritesAreNotExecuted) {
   EXPECT_EQ(world.await(bob.write(take("printer"))).outcome, Outcome::kDone);
 }
 
+leases::Release release_of(const Reply& grant) { return {{grant.as<Granted>()->token, {7}}}; }
+
+TEST(Client, AReleaseThatMeetsAnOutageLandsWhenServiceIsBack) {
+  // Past retry_for; past resolve_for; and past the identity's eviction.
+  for (const Duration outage : {6s, 20s, 400s}) {
+    World world;
+    auto& ada = world.user();
+    const leases::Release release = release_of(world.await(ada.write(take("printer"))));
+    ada.mute = true;
+    const auto reply = ada.write(release);
+    world.run_for(outage);
+    ada.mute = false;
+
+    world.run_for(2s);
+    EXPECT_EQ(world.service.census().leases, 0);
+    EXPECT_EQ(reply->value().outcome, outage == 6s ? Outcome::kDone : Outcome::kUnknown);
+    EXPECT_TRUE(ada.client.idle());
+  }
+}
+
+TEST(Client, AReleaseThatCouldNotBeSentLandsWhenItCan) {
+  World world({.max_clients = 1});
+  auto& ada = world.user();
+  const leases::Release release = release_of(world.await(ada.write(take("printer"))));
+  auto& cut_off = world.newcomer();
+  cut_off.mute = true;
+  EXPECT_EQ(world.await(cut_off.write(release)).outcome, Outcome::kUnknown);
+  cut_off.mute = false;
+  world.run_for(10s);
+  EXPECT_EQ(world.service.census().leases, 1) << "there is no room for its identity";
+
+  ada.client.leave(world.now);
+  world.run_for(2s);
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
+TEST(Client, APlaceInLineIsGivenUpAfterAnOutage) {
+  World world;
+  const auto lease = world.user().hold("printer", 1h);
+  auto& bob = world.user();
+  const auto wait = bob.acquire("printer", 1s, 1h);
+  world.run_for(50ms);
+  world.sequencers[0] = Mode::kDead;
+  bob.acquirer.stop_waiting(world.now);
+  world.run_for(20s);
+  ASSERT_EQ(world.service.census().waiters, 1);
+
+  world.sequencers[0] = Mode::kActive;
+  world.run_for(1500ms);
+  EXPECT_EQ(world.service.census().waiters, 0);
+}
+
+TEST(Client, ALeaseIsBeingGivenUpUntilItsTransferIsResolved) {
+  World world;
+  auto& ada = world.user();
+  const leases::Handle lease = release_of(world.await(ada.write(take("printer")))).handle;
+  ada.mute = true;
+  EXPECT_EQ(world.await(ada.write(leases::Transfer{lease, {8}})).outcome, Outcome::kUnknown);
+  EXPECT_TRUE(ada.client.is_giving_up(lease.token));
+
+  ada.mute = false;
+  world.run_for(2s);
+  EXPECT_FALSE(ada.client.is_giving_up(lease.token));
+}
+
+TEST(Client, ItKeepsItsIdentityWhileItHoldsALeaseAndNoLonger) {
+  World world({.client_idle = 1s});
+  auto& ada = world.user();
+  const auto ask = [&] { return world.await(ada.write(leases::Acquire{"pool", {7}, {1min, 2}})); };
+  ASSERT_NE(ask().as<Granted>(), nullptr);
+  world.run_for(30s);
+  EXPECT_NE(ask().as<leases::Busy>(), nullptr) << "one client took two places of a semaphore";
+
+  world.run_for(40s);
+  EXPECT_EQ(world.service.census().clients, 0);
+}
+
+TEST(Client, AnIdentityThatTheServiceStillHasIsNotThrownAway) {
+  World world({.client_idle = 10s, .max_clients = 1});
+  auto& ada = world.user();
+  world.run_for(6s);
+  EXPECT_NE(world.await(ada.write(take("printer"))).as<Granted>(), nullptr);
+}
+
 }  // namespace
 }  // namespace tidelock::client

@@ -1,0 +1,116 @@
+// The part of Client that gets an identity from the service, and keeps it.
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "client/client.h"
+
+namespace tidelock::client {
+namespace {
+
+using leases::Write;
+
+constexpr Duration kRegisterBackoff = 1s;
+
+Duration ttl_in(const leases::Result& result) {
+  return std::visit(
+      [](const auto& one) -> Duration {
+        if constexpr (requires { one.ttl; }) return one.ttl;
+        return {};
+      },
+      result);
+}
+
+}  // namespace
+
+void Client::enrol(Instant now) {
+  if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
+  registering_ = connection_.call(leases::Register{{connection_.random()}}, now,
+                                  [this, now](leases::Result&& result, Instant at) {
+                                    on_registered(std::move(result), now, at);
+                                  });
+}
+
+void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {
+  registering_ = {};
+  if (const auto* registered = std::get_if<leases::Registered>(&result)) {
+    identity_ = registered->client;
+    idle_limit_ = registered->idle_limit;
+    last_number_ = {};
+    last_seen_ = asked_at;
+    return start_queued(now);
+  }
+  Tasks refused = take_queued();
+  std::vector<Task*> tasks;
+  for (auto next = refused.begin(); next != refused.end();) {
+    const auto task = next++;
+    tasks.push_back(&*task);
+    if (task->persistent) urgent_.splice(urgent_.end(), refused, task);
+  }
+  identity_timer_.set(now + kRegisterBackoff);
+  for (Task* task : tasks) {
+    report(*task, task->persistent ? Outcome::kUnknown : Outcome::kNotExecuted, result, now);
+  }
+}
+
+// A write under an identity that was evicted for idleness would end as unknown.
+bool Client::may_be_evicted(Instant now) const {
+  return now >= last_seen_ + idle_limit_ / 2 && acknowledged() == last_number_;
+}
+
+// Resolving a number that no write has used changes nothing, but counts as a write.
+void Client::send_keepalive(Instant now) {
+  if (registering_ != nopaxos::CallId{}) return;
+  const leases::RequestNumber finished = last_number_;
+  registering_ =
+      connection_.call(Write{identity_, ++last_number_, finished, leases::Resolve{}}, now,
+                       [this](leases::Result&& result, Instant at) {
+                         const auto* failed = std::get_if<leases::Failed>(&result);
+                         if (failed && failed->reason == leases::Failed::Reason::kUnknownClient)
+                           identity_ = {};
+                         registering_ = {};
+                         note_seen(at, result, at);
+                         start_queued(at);
+                       });
+}
+
+// The identity must last as long as its leases: a new one could take a second place in a semaphore,
+// or be refused by the quota, and then nothing could be renewed.
+void Client::note_seen(Instant sent, const leases::Result& result, Instant now) {
+  last_seen_ = std::max(last_seen_, sent);
+  holds_until_ = std::max(holds_until_, now + ttl_in(result));
+  const Instant due = last_seen_ + idle_limit_ / 2;
+  identity_timer_.set(std::max(due, now) < holds_until_ ? due : kNever);
+}
+
+// A write that is in flight sets the timer again when it ends.
+void Client::on_identity_timer(Instant now) {
+  if (identity_ != leases::ClientId{} && may_be_evicted(now)) send_keepalive(now);
+  start_queued(now);
+}
+
+// The writes in flight may have been executed, so they are never sent under the next identity.
+// A release is the exception, since a second one does no harm.
+void Client::on_evicted(const leases::Result& result, Instant now) {
+  identity_ = {};
+  Tasks lost;
+  for (auto next = in_flight_.begin(); next != in_flight_.end();) {
+    const auto task = next++;
+    if (!std::holds_alternative<Write>(task->request)) continue;
+    connection_.cancel(task->call);
+    lost.splice(lost.end(), in_flight_, task);
+  }
+  start_queued(now);
+  for (Task& task : lost) {
+    if (task.persistent) write(std::get<Write>(task.request).operation, now, {});
+    report(task, Outcome::kUnknown, result, now);
+  }
+}
+
+void Client::leave(Instant now) {
+  check(idle(), "a client leaves only when it is idle");
+  if (identity_ == leases::ClientId{}) return;
+  submit(leases::Goodbye{std::exchange(identity_, {})}, now, {});
+}
+
+}  // namespace tidelock::client

@@ -92,8 +92,14 @@ Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const L
   snapshots_ = std::make_unique<SnapshotFiles>(disk, owner, layout, entropy, inventory.snapshots);
   Replay replay = replay_journal(disk, inventory.segments, marker);
   require_snapshot(replay, snapshots_->latest().get());
-  const Files corrupt =
-      inventory.segments.damaged + inventory.snapshots.damaged + snapshots_->corrupt();
+  const Files corrupt_snapshots = inventory.snapshots.damaged + snapshots_->corrupt();
+  const Files corrupt = inventory.segments.damaged + corrupt_snapshots;
+  if (!corrupt_snapshots.empty()) {
+    // A fetched snapshot supersedes entries that stay in the journal. Without that snapshot they
+    // would pass for saved entries of the last normal view.
+    replay.state.standing.last_normal = {};
+    replay.state.standing.sync_point = {};
+  }
 
   Verdict verdict = judge({.damage = describe_damage(inventory, corrupt, replay),
                            .on_disk = replay.state.standing.trust,

@@ -90,5 +90,19 @@ TEST(Snapshots, APieceThatRotsLaterIsNeverServed) {
   EXPECT_EQ(machine.snapshots().latest()->read(4000, 1000), std::nullopt);
 }
 
+TEST(Snapshots, EntriesThatACorruptOneSupersededAreNotTakenForSaved) {
+  Machine machine;
+  machine.append(3);
+  machine.snapshot({3}, noise(10'000, 1));
+  Standing after_fetching = standing_in(2);
+  after_fetching.sync_point = {3};
+  machine.append(1, after_fetching);
+  machine.flip_bit("snapshot-000", 9000);
+
+  EXPECT_EQ(machine.start(), Trust::kLost);
+  EXPECT_EQ(machine.recovered.standing.sync_point, Slot{});
+  EXPECT_EQ(machine.recovered.standing.last_normal, nopaxos::View{});
+}
+
 }  // namespace
 }  // namespace tidelock::storage

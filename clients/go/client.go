@@ -84,8 +84,13 @@ func (c *Client) Revoke(ctx context.Context, name string, token Token) (Revocati
 }
 
 // Renew makes a detached lease last at least ttl from now (if zero, the TTL that it was granted),
-// and says until when it is safe.
+// and says until when it is safe. It fails as ErrNotExecuted while this client has a release or a
+// transfer of the lease unresolved, since a renewal could overtake that write.
 func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (Instant, error) {
+	if c.session.givingUp.contains(lease.Token) {
+		return 0, &Error{Code: ErrNotExecuted,
+			Message: "nothing was done: a release or a transfer of this lease may yet take effect"}
+	}
 	r, firstSent, err := c.session.renew(ctx, renew{lease, ttl})
 	done, err := expect[renewed](r, err)
 	if err != nil {
@@ -95,17 +100,14 @@ func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (In
 }
 
 // Release gives up a detached lease, or a ticket. It goes ahead even if ctx has ended, which only
-// stops the wait for its result.
+// stops the wait for its result. After ErrUnknown it is sent until it takes effect, or Close.
 func (c *Client) Release(ctx context.Context, handle Handle) error {
-	done := make(chan error, 1)
-	c.session.inBackground(func() {
-		_, err := expect[released](c.session.write(context.Background(), release{handle}))
-		done <- err
-	})
+	waiting, cancel := context.WithTimeout(ctx, c.session.config.RetryFor+c.session.config.ResolveFor)
+	defer cancel()
 	select {
-	case err := <-done:
+	case err := <-c.session.release(handle):
 		return err
-	case <-ctx.Done():
+	case <-waiting.Done():
 		return c.session.silence(ctx, ErrUnknown)
 	}
 }

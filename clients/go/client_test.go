@@ -237,6 +237,6 @@ func TestAClientFollowsItsKeyFile(t *testing.T) {
 	lease := must(c.Acquire(ctx, t.Name(), long))
 	failsAs(t, errOf(c.Acquire(ctx, "other", long)), ErrDenied)
 	tidelock("rotate-principal", "go", config.KeyFile, "--grace", "0s")
-	time.Sleep(keyInterval)
+	time.Sleep(2 * keyInterval)
 	failsAs(t, lease.Renew(ctx, 0), nil)
 }

@@ -83,6 +83,7 @@ func dial(config Config) (*connection, error) {
 		waiters: map[Token]chan struct{}{}, retryAt: never,
 		rejectedBy: map[netip.AddrPort]bool{},
 	}
+	go c.followKey()
 	go c.keepSending()
 	go c.keepReceiving()
 	return c, nil

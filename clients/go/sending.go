@@ -7,12 +7,14 @@ import (
 )
 
 func (c *connection) keepSending() {
-	var keyReadAt Instant
 	for next := never; nap(next.Sub(Now()), c.wake, c.closed); next = c.advance() {
-		if Now().Sub(keyReadAt) >= keyInterval {
-			keyReadAt = Now()
-			c.reloadKey()
-		}
+	}
+}
+
+// followKey has a goroutine of its own, since a read from a hung mount must not stop renewals.
+func (c *connection) followKey() {
+	for nap(keyInterval, nil, c.closed) {
+		c.reloadKey()
 	}
 }
 

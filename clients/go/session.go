@@ -21,6 +21,7 @@ type session struct {
 	numbering  chan struct{} // Holds one while a write is registering, or waiting for room.
 	finished   chan struct{} // A signal that there may be room.
 	unfinished atomic.Int64  // Writes that close should wait for.
+	givingUp   tokenSet
 
 	identityMu sync.Mutex // Also guards the fields of every identity.
 	identity   *identity  // Nil while it has none.
@@ -31,6 +32,7 @@ type identity struct {
 	last, acknowledged uint64
 	done               map[uint64]bool // The finished writes above acknowledged.
 	lastSeen           Instant         // The service has heard from it at this time or later.
+	holdsUntil         Instant         // The latest deadline of any lease that it was granted or renewed.
 }
 
 // A numbered write belongs to its identity for good: under another it could be executed twice.
@@ -76,6 +78,11 @@ func (s *session) write(ctx context.Context, op operation) (result, error) {
 func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant, error) {
 	s.unfinished.Add(1)
 	defer s.unfinished.Add(-1)
+	resolved := func() {}
+	if op, ok := op.(transfer); ok {
+		resolved = s.givingUp.add(op.Lease.Token)
+	}
+	defer func() { resolved() }()
 	leave, deadline := s.takeTurn(ctx, write{Operation: op})
 	if op, ok := op.(renew); ok {
 		s.renewals.Delete(op) // One that is asked for from now on needs a request of its own.
@@ -101,7 +108,9 @@ func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant
 		r = s.send(resolving, w, resolve{})
 	}
 	if r == nil {
-		s.inBackground(func() { s.settle(w, op); leave() })
+		settled := resolved
+		resolved = func() {}
+		s.inBackground(func() { s.settle(w, op); settled(); leave() })
 		return nil, 0, s.silence(ctx, ErrUnknown)
 	}
 	leave()
@@ -123,13 +132,6 @@ func (s *session) settle(w *numbered, op operation) {
 	s.giveBack(handlesWon(op, r)...)
 }
 
-func (s *session) giveBack(handles ...Handle) {
-	for _, handle := range handles {
-		op := release{handle}
-		s.inBackground(func() { _, _ = s.write(context.Background(), op) })
-	}
-}
-
 func (s *session) inBackground(work func()) {
 	s.unfinished.Add(1)
 	go func() {
@@ -144,7 +146,7 @@ func (s *session) number(ctx context.Context) (*numbered, error) {
 		return nil, nil
 	}
 	defer func() { <-s.numbering }()
-	for ctx.Err() == nil && !isClosed(s.closed) {
+	for ctx.Err() == nil && !isClosed(s.closed) && s.checkIdentity(ctx) {
 		w, isRegistered := s.nextNumber()
 		if w != nil {
 			return w, nil
@@ -163,6 +165,7 @@ func (s *session) number(ctx context.Context) (*numbered, error) {
 		}
 		s.identityMu.Lock()
 		s.identity = &identity{registered: who, done: map[uint64]bool{}, lastSeen: Now()}
+		go s.keepIdentity(s.identity, who.IdleLimit/8)
 		s.identityMu.Unlock()
 	}
 	return nil, nil
@@ -172,8 +175,7 @@ func (s *session) nextNumber() (w *numbered, isRegistered bool) {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	who, now := s.identity, Now()
-	// A write under an identity that was evicted for idleness would end as unknown.
-	if who == nil || (who.last == who.acknowledged && now.Sub(who.lastSeen) > who.IdleLimit/2) {
+	if who == nil {
 		return nil, false
 	}
 	if who.last-who.acknowledged >= maxInFlight {
@@ -194,7 +196,7 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 			return nil
 		}
 		if !failedAs(r, failedTooManyInFlight) {
-			s.finish(w, failedAs(r, failedUnknownClient))
+			s.finish(w, r)
 			return r
 		}
 		if !nap(pauseWhenTooMany, nil, ctx.Done()) {
@@ -203,14 +205,15 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 	}
 }
 
-func (s *session) finish(w *numbered, evicted bool) {
+func (s *session) finish(w *numbered, r result) {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	for w.done[w.number] = true; w.done[w.acknowledged+1]; w.acknowledged++ {
 		delete(w.done, w.acknowledged+1)
 	}
 	w.lastSeen = most(w.lastSeen, w.firstSent)
-	if evicted && s.identity == w.identity {
+	w.holdsUntil = most(w.holdsUntil, Now().Add(ttlIn(r)))
+	if failedAs(r, failedUnknownClient) && s.identity == w.identity {
 		s.identity = nil
 	}
 	nudge(s.finished)

@@ -1,6 +1,9 @@
 // Package kubernetes lets client-go's leaderelection package run on Tidelock.
 //
-//	lock := kubernetes.NewLock(client, "leader/scheduler", hostname)
+//	lock, err := kubernetes.NewLock(client, "leader/scheduler", hostname)
+//	if err != nil {
+//		return err
+//	}
 //	leaderelection.RunOrDie(ctx, leaderelection.LeaderElectionConfig{
 //		Lock: lock, LeaseDuration: 15 * time.Second, RenewDeadline: 10 * time.Second, RetryPeriod: 2 * time.Second,
 //		Callbacks: leaderelection.LeaderCallbacks{OnStartedLeading: lock.Guard(schedule), OnStoppedLeading: exit},
@@ -41,8 +44,12 @@ type Lock struct {
 var _ resourcelock.Interface = (*Lock)(nil)
 
 // NewLock enters a candidate in the election with that name. It sends nothing yet.
-func NewLock(client *tidelock.Client, name, identity string) *Lock {
-	return &Lock{client: client, name: name, identity: identity}
+func NewLock(client *tidelock.Client, name, identity string) (*Lock, error) {
+	// A record without a holder means a resignation. That succeeds, so every such candidate would lead.
+	if identity == "" {
+		return nil, errors.New("tidelock: a candidate's identity must not be empty")
+	}
+	return &Lock{client: client, name: name, identity: identity}, nil
 }
 
 // Guard makes an OnStartedLeading that gives lead the fencing token, and a context that is also

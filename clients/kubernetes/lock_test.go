@@ -32,7 +32,10 @@ func enter(t *testing.T, identity string, releaseOnCancel bool) *candidate {
 	}
 	ctx, quit := context.WithCancel(context.Background())
 	c := &candidate{client, make(chan term, 100), make(chan string, 100), make(chan struct{}, 100), quit}
-	lock := NewLock(client, "election/"+t.Name(), identity)
+	lock, err := NewLock(client, "election/"+t.Name(), identity)
+	if err != nil {
+		t.Fatal(err)
+	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -135,4 +138,10 @@ func TestTwinsWithOneIdentityDoNotBothLead(t *testing.T) {
 	}
 	ada.quit()
 	expectSuccession(t, first, next(t, twin.terms))
+}
+
+func TestAnEmptyIdentityIsRefused(t *testing.T) {
+	if _, err := NewLock(nil, "election", ""); err == nil {
+		t.Fatal("every candidate without an identity would lead")
+	}
 }

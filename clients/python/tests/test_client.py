@@ -17,7 +17,7 @@ from support import Relay, eventually, patient, vectors
 import tidelock
 from tidelock import AsyncClient, ChangeKind, Client, Standing, errors
 from tidelock._clock import believe_until
-from tidelock._connection import KEY_INTERVAL
+from tidelock._key_follower import KEY_INTERVAL
 from tidelock._messages import Goodbye
 from tidelock._window import MAX_IN_FLIGHT
 
@@ -272,5 +272,5 @@ def test_a_client_follows_its_key_file(name: str, tmp_path: Path) -> None:
         with pytest.raises(errors.DeniedError):
             client.acquire("other")
         subprocess.run([program, "rotate-principal", "python", key, "--grace", "0s"], check=True)
-        time.sleep(KEY_INTERVAL)
+        time.sleep(2 * KEY_INTERVAL)
         lease.renew()

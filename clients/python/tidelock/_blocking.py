@@ -25,8 +25,12 @@ class _Loop:
         self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
         self._thread.start()
 
+    @property
+    def inherited(self) -> bool:
+        return os.getpid() != self._pid
+
     def run(self, work: Coroutine[Any, Any, T]) -> T:
-        if os.getpid() != self._pid:
+        if self.inherited:
             work.close()
             raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
         with self._lock:
@@ -91,7 +95,7 @@ class Lease:
             return False
 
         try:
-            return self._loop.run(wait())
+            return self._loop.inherited or self._loop.run(wait())
         except errors.NotExecutedError:
             return True
 
@@ -114,7 +118,10 @@ class Lease:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self._loop.run(self._lease._leave_block(finished=kind is None))
+        if self._loop.inherited:
+            self._lease._report_doubt(Standing.LOST, finished=kind is None, interrupted=False)
+        else:
+            self._loop.run(self._lease._leave_block(finished=kind is None))
 
 
 class Watch:
@@ -146,6 +153,8 @@ class Client:
             raise
 
     def close(self) -> None:
+        if self._loop.inherited:
+            return
         with contextlib.suppress(errors.NotExecutedError):  # It was closed already.
             self._loop.run(self._client.close())
         self._loop.stop()

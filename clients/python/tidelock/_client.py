@@ -137,12 +137,18 @@ class AsyncClient:
         return await self._session.write(m.Revocation, m.Revoke(name, token))
 
     async def renew(self, lease: m.Handle, ttl: float = 0) -> float:
-        """Renews a detached lease, and says until when it is safe."""
+        """Renews a detached lease, and says until when it is safe.
+
+        Raises NotExecutedError while this client has a release or a transfer of it unresolved.
+        """
         return await _lease.renew(self._session, lease, ttl)
 
     async def release(self, handle: m.Handle) -> None:
-        """Gives up a detached lease, or a ticket. It goes ahead even if its caller is cancelled."""
-        await _lease.release(self._session, handle)
+        """Gives up a detached lease, or a ticket. It goes ahead even if its caller is cancelled.
+
+        After UnknownError it is sent until it takes effect, or the client is closed.
+        """
+        await self._session.release(handle)
 
     async def transfer(self, lease: m.Handle) -> m.Handle:
         """Gives up a detached lease for a ticket."""

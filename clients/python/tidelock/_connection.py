@@ -11,11 +11,11 @@ from ._calls import Answer, Call, Certificate, Refusal, Refused, ToClient
 from ._clock import now
 from ._codec import decode, decode_each, encode
 from ._config import Address, Config, resolve
+from ._key_follower import KeyFollower
 from ._messages import Failed, Reason, Request, Result, Write, YourTurn, is_urgent
 from ._retry import RetryPolicy, jittered
-from ._seal import MAX_DATAGRAM, MAX_MESSAGES, Channel, Key
+from ._seal import MAX_DATAGRAM, MAX_MESSAGES, Channel
 
-KEY_INTERVAL = 0.25
 _MAX_REQUEST = 1200
 _DATAGRAMS_AT_ONCE = 64
 _BENEFIT_OF_THE_DOUBT = 0.3  # For a real sequencer to contradict a forged rejection.
@@ -41,8 +41,8 @@ class Connection:
         self.waiters: dict[int, asyncio.Event] = {}  # By place; set when its turn has come.
         self.closed = False
         self._config, self._sequencers = config, resolve(config)
-        key = Key.read(config.key_file)
-        self._channel = Channel(key, secrets.token_bytes(32), secrets.randbits(63))
+        self._key_file = KeyFollower(config.key_file)
+        self._channel = Channel(self._key_file.key, secrets.token_bytes(32), secrets.randbits(63))
         self._rejected_by: set[Address] = set()  # Once welcomed, only these get a hello.
         self._loop, self._pid = asyncio.get_running_loop(), os.getpid()
         self._policy = RetryPolicy()
@@ -50,7 +50,7 @@ class Connection:
         self._last_call = self._newest_slot = 0
         self._active = self._sequencers[0]  # The one that brought the newest slot.
         self._last_heard = -math.inf  # From the active sequencer, with proof.
-        self._sign_of_life = self._over_rate_at = self._key_read_at = -math.inf
+        self._sign_of_life = self._over_rate_at = -math.inf
         self._spoke_at = -math.inf  # Forgotten after news that calls for sending at once.
         self._retry_at = math.inf  # Nothing is sent again before this.
         self._alarm: asyncio.Handle | None = None
@@ -64,13 +64,19 @@ class Connection:
 
     def close(self) -> None:
         self.closed = True
+        self._key_file.stop()
         self._loop.remove_reader(self._socket)
         self._socket.close()
         for id in list(self._calls):
             self._end(id, None)
 
+    @property
+    def inherited(self) -> bool:
+        """Is this a forked child of the process that made it?"""
+        return os.getpid() != self._pid
+
     def require_same_process(self) -> None:
-        if os.getpid() != self._pid:  # A copy would repeat its parent's nonces.
+        if self.inherited:  # A copy would repeat its parent's nonces.
             raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
 
     async def call(self, request: Request) -> Result | None:
@@ -170,11 +176,8 @@ class Connection:
         self._advance_in(self._retry_at - now())
 
     def _reload_key(self) -> None:
-        if now() - self._key_read_at >= KEY_INTERVAL:
-            self._key_read_at = now()
-            with contextlib.suppress(errors.ConfigError):  # The key that we have may still work.
-                if (key := Key.read(self._config.key_file)) != self._channel.key:
-                    self._channel.rekey(key)
+        if (key := self._key_file.key) != self._channel.key:
+            self._channel.rekey(key)
 
     def _first_tries(self, at: float) -> list[_Pending]:
         due, delay = [call for call in self._calls.values() if not call.out], self._policy.first

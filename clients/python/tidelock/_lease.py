@@ -30,10 +30,6 @@ async def renew(session: Session, lease: m.Handle, ttl: float) -> float:
     return believe_until(first_sent, expect(m.Renewed, result).ttl)
 
 
-async def release(session: Session, handle: m.Handle) -> None:
-    await asyncio.shield(session.spawn(session.write(m.Released, m.Release(handle))))
-
-
 async def transfer(session: Session, lease: m.Handle) -> m.Handle:
     operation = m.Transfer(lease, m.new_secret())
     return m.Handle((await session.write(m.Transferred, operation)).ticket, operation.ticket_secret)
@@ -53,6 +49,7 @@ class AsyncLease:
         self._revoked = False
         self._ending: Standing | None = None
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
+        self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         if auto_renew:
             session.spawn(_keep_renewing(weakref.ref(self)))
 
@@ -67,14 +64,16 @@ class AsyncLease:
     @property
     def safe_until(self) -> float:
         """Until this reading of `now`, nobody else believes that they hold a conflicting lease."""
-        return self._until
+        return -math.inf if self._session.connection.inherited else self._until
 
     @property
     def safe(self) -> bool:
-        return self._until > now()
+        return self.safe_until > now()
 
     @property
     def standing(self) -> Standing:
+        if self._session.connection.inherited:  # The parent may release it at any moment.
+            return Standing.LOST
         left = self._until - now()
         if self._ending:
             return self._ending
@@ -94,7 +93,7 @@ class AsyncLease:
             until = await renew(self._session, self._handle, ttl)
         except errors.RevokedError:
             self._revoked = True
-            self._doomed.set()
+            self._doom()
             raise
         except errors.GoneError:
             self._end(self._ending or Standing.LOST)
@@ -104,7 +103,7 @@ class AsyncLease:
 
     async def release(self) -> None:
         """From the moment that this runs the lease is no longer safe, whatever the result."""
-        await release(self._session, self.detach())
+        await self._session.release(self.detach())
 
     async def transfer(self) -> m.Handle:
         """Gives it up for a one-use ticket. For one TTL the name is kept for whoever redeems it."""
@@ -112,40 +111,54 @@ class AsyncLease:
 
     def detach(self) -> m.Handle:
         """Stops believing and renewing, and leaves the lease to whoever has the handle."""
+        self._session.connection.require_same_process()
         self._end(Standing.GIVEN_UP)
         return self._handle
 
     def _end(self, how: Standing) -> None:
         self._ending, self._until = how, min(self._until, now())
+        self._doom()
+
+    def _doom(self) -> None:
         self._doomed.set()
+        if self._guard:
+            self._guard.cancel()
+            self._guard = self._task.get_loop().call_soon(self._check_block)
 
     async def _leave_block(self, *, finished: bool, interrupted: bool = False) -> None:
         standing = self.standing
-        if standing is not Standing.GIVEN_UP:
-            with contextlib.suppress(errors.Error):  # Then it expires.
+        if standing is not Standing.GIVEN_UP and not self._session.connection.inherited:
+            with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
+        self._report_doubt(standing, finished=finished, interrupted=interrupted)
+
+    def _report_doubt(self, standing: Standing, *, finished: bool, interrupted: bool) -> None:
         if interrupted or (finished and standing in (Standing.LAPSED, Standing.LOST)):
             raise errors.InDoubtError(f"the lease with token {self.token} fell into doubt")
 
     async def __aenter__(self) -> Self:
-        self._block = asyncio.timeout(None)
-        await self._block.__aenter__()
-        self._guard = asyncio.create_task(self._interrupt_block())
+        task = asyncio.current_task()
+        assert task
+        self._task, self._cancels_before, self._interrupted = task, task.cancelling(), False
+        self._guard = task.get_loop().call_soon(self._check_block)
         return self
 
-    async def _interrupt_block(self) -> None:
-        await self.wait_for_doubt()
-        if self._ending is not Standing.GIVEN_UP:
-            self._block.reschedule(-math.inf)
+    def _check_block(self) -> None:
+        """A callback, since a task would need more turns of the loop, and the block gets each."""
+        self._guard = None
+        if self.standing is Standing.HELD and not self._session.closing:
+            nap = min(self._until - self._ttl / 4 - now(), _LONGEST_NAP)
+            self._guard = self._task.get_loop().call_later(nap, self._check_block)
+        elif self._ending is not Standing.GIVEN_UP:
+            self._interrupted = self._task.cancel()
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        self._guard.cancel()
-        try:
-            await self._block.__aexit__(kind, None, None)
-        except TimeoutError:
-            await self._leave_block(finished=False, interrupted=True)
-        else:
-            await self._leave_block(finished=kind is None)
+        if self._guard:
+            self._guard.cancel()
+            self._guard = None
+        only_by_us = self._interrupted and self._task.uncancel() <= self._cancels_before
+        interrupted = only_by_us and kind is asyncio.CancelledError
+        await self._leave_block(finished=kind is None, interrupted=interrupted)
 
 
 async def _keep_renewing(weak: weakref.ref[AsyncLease]) -> None:

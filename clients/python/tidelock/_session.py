@@ -1,6 +1,8 @@
 import asyncio
+import collections
 import contextlib
 import dataclasses
+import math
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
@@ -14,6 +16,7 @@ from ._window import MAX_IN_FLIGHT, Window
 T = TypeVar("T")
 
 _PAUSE_WHEN_TOO_MANY = 0.01
+_REGISTER_BACKOFF = 1
 _CLOSING_TIME = 1
 
 _FINAL_ERRORS = {
@@ -56,6 +59,7 @@ class _Identity:
     client: int
     idle_limit: float
     last_seen: float  # The service has heard from it at about this time, or later.
+    holds_until: float = -math.inf  # The latest deadline of any lease granted or renewed.
     last: int = 0
     open: set[int] = dataclasses.field(default_factory=set)  # Its unfinished writes.
 
@@ -64,7 +68,7 @@ class _Identity:
         return min(self.open, default=self.last + 1) - 1
 
     @property
-    def stale(self) -> bool:
+    def may_be_evicted(self) -> bool:
         """A write under an identity that was evicted for idleness would end as unknown."""
         return not self.open and now() - self.last_seen > self.idle_limit / 2
 
@@ -98,6 +102,9 @@ class Session:
         self._finished = asyncio.Event()  # Set when there may be room for another write.
         self._unfinished = 0
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._keepalive: asyncio.Task[None] | None = None
+        # The tokens of the releases and transfers that may yet take effect.
+        self._giving_up = collections.Counter[int]()
 
     async def read(self, kind: type[T], request: m.Request) -> T:
         leave, time_left = await self._take_turn(None)
@@ -116,7 +123,9 @@ class Session:
     async def timed_write(self, operation: m.Operation) -> tuple[m.Result, float]:
         """Also says when it was first sent, which is what belief counts from."""
         write = result = None
-        with self.delaying_close():
+        with self.delaying_close(), contextlib.ExitStack() as unresolved:
+            if isinstance(operation, m.Transfer):
+                unresolved.callback(self._begin_giving_up(operation.lease))
             leave, time_left = await self._take_turn(operation)
             try:
                 async with at_most(time_left):
@@ -127,7 +136,11 @@ class Session:
                         result = await self._send(write, m.Resolve())
             finally:
                 if write and result is None:
-                    self.spawn(self._settle(write, operation)).add_done_callback(lambda _: leave())
+                    unresolved.callback(leave)
+                    settled = unresolved.pop_all().close
+                    self.spawn(self._settle(write, operation)).add_done_callback(
+                        lambda _: settled()
+                    )
                 else:
                     leave()
         if not write or result is None or isinstance(result, m.NotExecuted):
@@ -139,6 +152,11 @@ class Session:
 
         That is sent after both were asked for, so it does all that two would.
         """
+        self.connection.require_same_process()
+        if self._giving_up[operation.lease.token]:  # A renewal could overtake that write.
+            raise errors.NotExecutedError(
+                "nothing was done: a release or a transfer of this lease may yet take effect"
+            )
         async with at_most(self.config.retry_for):
             while twin := self._renewals.get(operation):
                 await twin.ended.wait()
@@ -153,9 +171,16 @@ class Session:
         finally:
             mine.ended.set()
 
+    async def release(self, handle: m.Handle) -> None:
+        """Waits for the outcome. The release goes on without its caller."""
+        self.connection.require_same_process()
+        async with at_most(self.config.retry_for + self.config.resolve_for):
+            return await asyncio.shield(self._begin_release(handle))
+        raise self.connection.silence(may_have_effect=True)
+
     def give_back(self, *handles: m.Handle) -> None:
         for handle in handles:
-            self.spawn(self.write(m.Released, m.Release(handle)))
+            self._begin_release(handle)
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Runs work that `close` should wait for. Nobody need hear of its Error."""
@@ -179,9 +204,11 @@ class Session:
             self._unfinished -= 1
 
     async def close(self) -> None:
-        if self.closing:
+        if self.closing or self.connection.inherited:  # A child shares its parent's poller.
             return
         self.closing = True
+        if self._keepalive:
+            self._keepalive.cancel()
         for turn in self.connection.waiters.values():
             turn.set()
         try:
@@ -196,6 +223,7 @@ class Session:
 
     async def _take_turn(self, operation: m.Operation | None) -> tuple[Callable[[], None], float]:
         """Gives the function that frees its place in the window, and the time left for retries."""
+        self.connection.require_same_process()
         began, retry_for = now(), self.config.retry_for
         try:
             async with at_most(retry_for):
@@ -206,20 +234,61 @@ class Session:
                 self._renewals.pop(operation, None)
         raise self.connection.silence(may_have_effect=False)
 
+    def _begin_giving_up(self, handle: m.Handle) -> Callable[[], None]:
+        """Gives the function to call once the write is resolved."""
+
+        def resolved() -> None:
+            self._giving_up[handle.token] -= 1
+            if not self._giving_up[handle.token]:
+                del self._giving_up[handle.token]
+
+        self._giving_up[handle.token] += 1
+        return resolved
+
+    def _begin_release(self, handle: m.Handle, backoff: float = 0) -> asyncio.Task[None]:
+        resolved = self._begin_giving_up(handle)
+        task = self.spawn(self._release(handle, backoff))
+        task.add_done_callback(lambda _: resolved())
+        return task
+
+    async def _release(self, handle: m.Handle, backoff: float) -> None:
+        """A release is never resolved, which would bar it. A second one does no harm."""
+        if backoff:
+            await asyncio.sleep(backoff)
+        leave = await self._window.enter(True)
+        try:
+            write = await self._number()
+            result = await self._send(write, m.Release(handle)) if write else None
+        except errors.Error as refusal:  # The service has no room for our identity.
+            self._begin_release(handle, _REGISTER_BACKOFF)
+            raise errors.UnknownError(str(refusal)) from None
+        finally:
+            leave()
+        if result is None:
+            raise self.connection.silence(may_have_effect=bool(write))
+        if isinstance(result, m.Failed) and result.reason is m.Reason.UNKNOWN_CLIENT:
+            self._begin_release(handle)
+        expect(m.Released, result)
+
     async def _settle(self, write: _Numbered, operation: m.Operation) -> None:
         """Nobody knows of what this write won, so that would block its name until it expired."""
         if (result := await self._send(write, m.Resolve())) is not None:
             self.give_back(*m.handles_won(operation, result))
 
     async def _number(self) -> _Numbered | None:
+        checked = False
         async with self._numbering:
             while not self.connection.closed:
                 who = self._identity
-                if not who or who.stale:
+                if not who:
                     if (result := await self.connection.call(m.Register(m.new_secret()))) is None:
                         break
                     registered = expect(m.Registered, result)
                     self._identity = _Identity(registered.client, registered.idle_limit, now())
+                    self._start_keepalives(self._identity)
+                elif who.may_be_evicted and not checked:
+                    if not (checked := await self._send_keepalive(who)):
+                        break
                 elif who.last - who.acknowledged >= MAX_IN_FLIGHT:
                     self._finished.clear()
                     await self._finished.wait()
@@ -228,6 +297,34 @@ class Session:
                     who.open.add(who.last)
                     return _Numbered(who, who.last, now())
         return None
+
+    def _start_keepalives(self, who: _Identity) -> None:
+        """Makes the identity last as long as its leases.
+
+        A new one could take a second place in a semaphore, or be refused by the quota, and then
+        nothing could be renewed.
+        """
+
+        async def keep() -> None:
+            while self._identity is who and not self.closing:
+                await asyncio.sleep(who.idle_limit / 8)
+                async with self._numbering:
+                    if who.may_be_evicted and now() < who.holds_until:
+                        await self._send_keepalive(who)
+
+        if self._keepalive:
+            self._keepalive.cancel()
+        self._keepalive = asyncio.create_task(keep())
+
+    async def _send_keepalive(self, who: _Identity) -> bool:
+        """Resolving an unused number changes nothing, but counts as a write. False if unanswered.
+
+        The caller holds `_numbering`. Until one is answered, each takes the same number.
+        """
+        if await self._send(_Numbered(who, who.last + 1, now()), m.Resolve()) is None:
+            return False
+        who.last, who.last_seen = who.last + 1, now()
+        return True
 
     async def _send(self, write: _Numbered, operation: m.Operation) -> m.Result | None:
         """Sends it under that number until it has a result, which finishes the write."""
@@ -242,7 +339,9 @@ class Session:
                     continue
                 case m.Failed(m.Reason.UNKNOWN_CLIENT) if self._identity is who:
                     self._identity = None
-            who.open.remove(write.number)
+            if isinstance(result, m.Granted | m.GrantedAll | m.Renewed):
+                who.holds_until = max(who.holds_until, now() + result.ttl)
+            who.open.discard(write.number)
             who.last_seen = max(who.last_seen, write.first_sent)
             self._finished.set()
             return result

@@ -1,0 +1,79 @@
+package tidelock
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var forAnHour = Options{TTL: time.Hour}
+
+// hastyBehindRelay gives a client that soon gives up on a call, and a lease that is detached.
+func hastyBehindRelay(t *testing.T, other *Client) (*Client, *relay, Handle) {
+	config := patient(t)
+	config.RetryFor, config.ResolveFor = 200*time.Millisecond, 200*time.Millisecond
+	c, network := behindRelay(t, config)
+	return c, network, must(other.TryAcquire(ctx, t.Name(), forAnHour)).Detach()
+}
+
+func TestAReleaseThatMeetsAnOutageLandsWhenServiceIsBack(t *testing.T) {
+	other := connect(t, patient(t))
+	c, network, handle := hastyBehindRelay(t, other)
+	network.loseRequests.Store(true)
+	failsAs(t, c.Release(ctx, handle), ErrUnknown)
+	network.loseRequests.Store(false)
+	eventually(t, func() bool { return must(other.Get(ctx, t.Name())).HolderCount == 0 })
+}
+
+func TestAReleaseOutlivesItsIdentity(t *testing.T) {
+	c := connect(t, patient(t))
+	lease := must(c.TryAcquire(ctx, t.Name(), forAnHour))
+	c.session.call(ctx, goodbye{locked(&c.session.identityMu, &c.session.identity).Client})
+	failsAs(t, lease.Release(ctx), ErrUnknown)
+	eventually(t, func() bool { return must(c.Get(ctx, t.Name())).HolderCount == 0 })
+}
+
+func TestARenewalIsRefusedWhileATransferMayYetTakeEffect(t *testing.T) {
+	c, network, handle := hastyBehindRelay(t, connect(t, patient(t)))
+	network.loseRequests.Store(true)
+	failsAs(t, errOf(c.Transfer(ctx, handle)), ErrUnknown)
+	err := errOf(c.Renew(ctx, handle, 0))
+	if failsAs(t, err, ErrNotExecuted); !strings.Contains(err.Error(), "transfer") {
+		t.Fatal(err)
+	}
+	network.loseRequests.Store(false)
+	eventually(t, func() bool { return errOf(c.Renew(ctx, handle, 0)) == nil })
+}
+
+func TestAClientKeepsItsIdentityWhileItHoldsALease(t *testing.T) {
+	c, pool := connect(t, patient(t)), Options{TTL: time.Hour, Limit: 2}
+	must(c.TryAcquire(ctx, t.Name(), pool))
+	mu := &c.session.identityMu
+	mu.Lock()
+	who := c.session.identity
+	who.IdleLimit = time.Nanosecond
+	mu.Unlock()
+	failsAs(t, errOf(c.TryAcquire(ctx, t.Name(), pool)), ErrBusy)
+
+	writes := locked(mu, &who.last)
+	go c.session.keepIdentity(who, time.Millisecond)
+	eventually(t, func() bool { return locked(mu, &who.last) > writes })
+}
+
+func TestAKeyFileThatHangsStopsNoCall(t *testing.T) {
+	config := patient(t)
+	key := must(os.ReadFile(config.KeyFile))
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	must(0, os.WriteFile(config.KeyFile, key, 0o600))
+	c := connect(t, config)
+	must(0, unix.Mkfifo(config.KeyFile+".new", 0o600))
+	must(0, os.Rename(config.KeyFile+".new", config.KeyFile))
+
+	// Opening a FIFO waits for its reader, which then hangs until the FIFO is closed.
+	defer must(os.OpenFile(config.KeyFile, os.O_WRONLY, 0)).Close()
+	must(c.TryAcquire(ctx, t.Name(), forAnHour))
+}

@@ -1,0 +1,135 @@
+"""Stories of outages, forks, hung files and blocked loops, on a real cluster."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from support import Relay, eventually, patient
+
+from tidelock import AsyncClient, Client, Config, Standing, errors
+from tidelock._messages import Goodbye
+
+LONG = 600
+
+
+@pytest.fixture
+def client() -> Iterator[Client]:
+    with Client(patient()) as client:
+        yield client
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+def hasty() -> Config:
+    return dataclasses.replace(patient(), retry_for=0.2, resolve_for=0.2)
+
+
+def test_a_release_that_meets_an_outage_lands_when_service_is_back(
+    client: Client, name: str
+) -> None:
+    handle, network = client.acquire(name, ttl=LONG).detach(), Relay()
+    with network.carrying(hasty()) as cut_off:
+        network.lose_requests = True
+        with pytest.raises(errors.UnknownError):
+            cut_off.release(handle)
+        network.lose_requests = False
+        eventually(lambda: client.get(name).holder_count == 0)
+
+
+def test_a_release_outlives_its_identity(client: Client, name: str) -> None:
+    lease, session = client.acquire(name, ttl=LONG), client._client._session
+    assert session._identity
+    client._loop.run(session.connection.call(Goodbye(session._identity.client)))
+    with pytest.raises(errors.UnknownError):
+        lease.release()
+    eventually(lambda: client.get(name).holder_count == 0)
+
+
+def test_a_renewal_is_refused_while_a_transfer_may_yet_take_effect(
+    client: Client, name: str
+) -> None:
+    handle, network = client.acquire(name, ttl=LONG).detach(), Relay()
+    with network.carrying(hasty()) as cut_off:
+        network.lose_requests = True
+        with pytest.raises(errors.UnknownError):
+            cut_off.transfer(handle)
+        with pytest.raises(errors.NotExecutedError, match="transfer"):
+            cut_off.renew(handle)
+        network.lose_requests = False
+
+        def renews() -> bool:
+            with contextlib.suppress(errors.NotExecutedError, errors.UnknownError):
+                return bool(cut_off.renew(handle))
+            return False
+
+        eventually(renews)
+
+
+def test_a_client_keeps_its_identity_while_it_holds_a_lease(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, asyncio.timeout(60):
+            await client.acquire(name, ttl=LONG, limit=2)
+            who = client._session._identity
+            assert who
+            who.idle_limit = 1e-9
+            with pytest.raises(errors.BusyError):
+                await client.acquire(name, ttl=LONG, limit=2)
+
+            writes = who.last
+            client._session._start_keepalives(who)
+            while who.last == writes:  # noqa: ASYNC110
+                await asyncio.sleep(0.001)
+
+    asyncio.run(story())
+
+
+def test_a_key_file_that_hangs_stops_no_call(name: str, tmp_path: Path) -> None:
+    key = Path(shutil.copy(patient().key_file, tmp_path / "key"))
+    with Client(dataclasses.replace(patient(), key_file=key)) as client:
+        os.mkfifo(tmp_path / "fifo", 0o600)
+        (tmp_path / "fifo").replace(key)
+        with key.open("w"):  # This waits for a reader, which then hangs until it is closed.
+            assert client.acquire(name, ttl=LONG).safe
+
+
+def test_a_forked_child_neither_believes_nor_releases(client: Client, name: str) -> None:
+    with client.acquire(name, ttl=LONG) as lease:
+        if (child := os.fork()) == 0:
+            code = 1
+            try:
+                assert not lease.safe
+                assert lease.standing is Standing.LOST
+                assert lease.wait_for_doubt()
+                for call in lease.renew, lease.release, lease.detach, lambda: client.get(name):
+                    with pytest.raises(RuntimeError, match="fork"):
+                        call()
+                with pytest.raises(errors.InDoubtError), client, lease:
+                    pass
+                code = 0
+            finally:
+                os._exit(code)
+        assert os.waitpid(child, 0)[1] == 0
+        assert lease.safe
+        assert client.validate(name, lease.token).current
+
+
+def test_a_block_whose_loop_was_blocked_past_the_ttl_does_not_resume(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=1, wait=60):
+                    await asyncio.sleep(0)
+                    time.sleep(1)  # noqa: ASYNC251
+                    await asyncio.sleep(1e-9)
+                    pytest.fail("it resumed")
+
+    asyncio.run(story())

@@ -1,0 +1,31 @@
+import contextlib
+import os
+import threading
+import weakref
+
+from . import errors
+from ._seal import Key
+
+KEY_INTERVAL = 0.25
+
+
+class KeyFollower:
+    """Rereads a key file on a thread of its own, so that a hung mount stops no renewal."""
+
+    def __init__(self, file: str | os.PathLike[str]) -> None:
+        self.key = Key.read(file)
+        self._stopped = threading.Event()
+        arguments = weakref.ref(self), file, self._stopped
+        threading.Thread(target=_follow, args=arguments, name="tidelock-key", daemon=True).start()
+
+    def stop(self) -> None:
+        self._stopped.set()
+
+
+def _follow(
+    weak: weakref.ref[KeyFollower], file: str | os.PathLike[str], stopped: threading.Event
+) -> None:
+    while not stopped.wait(KEY_INTERVAL) and (follower := weak()):
+        with contextlib.suppress(errors.ConfigError):  # The key that we have may still work.
+            follower.key = Key.read(file)
+        del follower

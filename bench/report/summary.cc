@@ -70,6 +70,23 @@ std::string describe_slow_intervals(const Json& intervals) {
          fmt::format("slow        {} more times; see --json\n", intervals.size() - kMostShown);
 }
 
+std::string describe_faults(const Json& faults) {
+  std::string text;
+  for (const Json& fault : faults) {
+    text += fill(
+        "fault       {fault} ({victims}) at {at_s} s, with {in_flight} in flight: recovered in "
+        "{recovery_ms} ms",
+        fault);
+    if (fault.contains("catch_up_s")) {
+      text += fill(fault["caught_up"] ? ", voting {catch_up_s} s after its return"
+                                      : ", STILL NOT VOTING {catch_up_s} s after its return",
+                   fault);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string Report::summary() const {
@@ -86,18 +103,7 @@ std::string Report::summary() const {
       "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
       values);
   text += describe_slow_intervals(values["slow_intervals"]);
-  for (const Json& fault : values["faults"]) {
-    text += fill(
-        "fault       {fault} ({victims}) at {at_s} s, with {in_flight} in flight: recovered in "
-        "{recovery_ms} ms",
-        fault);
-    if (fault.contains("catch_up_s")) {
-      text += fill(fault["caught_up"] ? ", voting {catch_up_s} s after its return"
-                                      : ", STILL NOT VOTING {catch_up_s} s after its return",
-                   fault);
-    }
-    text += '\n';
-  }
+  text += describe_faults(values["faults"]);
   if (servers) {
     text += fill(
         "protocol    {gaps_per_second} gaps a second, {noops} no-ops, {view_changes} view changes\n"

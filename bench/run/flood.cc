@@ -59,6 +59,7 @@ class FloodConnection {
 
  private:
   void receive(ByteView datagram) {
+    if (Bytes hello; channel_.answer_challenge(datagram, hello)) return socket_.send(to_, hello);
     Bytes plain;
     const auto messages = channel_.open(datagram, plain);
     if (!messages) return;

@@ -108,6 +108,16 @@ groups:
           summary: "The table of {{ $labels.table }} is over 80% full."
           runbook: docs/runbook.md#tidelocknearlyfull
 
+      - alert: TidelockJournalFilling
+        expr: |
+          max by (cluster_id, server) (avg_over_time(tidelock_replica_journal_bytes[5m])
+            / tidelock_replica_journal_bound_bytes) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The snapshots of {{ $labels.server }} do not keep up with its log."
+          runbook: docs/runbook.md#tidelockjournalfilling
+
       - alert: TidelockServersDisagree
         expr: max by (cluster_id, server) (tidelock_config_matches * tidelock_keys_match) == 0
         for: 15m

@@ -191,6 +191,20 @@ tests:
         eval_time: 16m
         exp_samples: [{labels: '{server="replica-2"}', value: 1}]
 
+  - name: A journal may be over half full now and then, but not on average
+    interval: 15s
+    input_series:
+      - series: 'tidelock_replica_journal_bytes{cluster_id="c",server="replica-0"}'
+        values: 30x19 60 30x19 60x60
+      - series: 'tidelock_replica_journal_bound_bytes{cluster_id="c",server="replica-0"}'
+        values: 100x101
+    promql_expr_test:
+      - expr: &TidelockJournalFilling count by (server) (ALERTS{alertname="TidelockJournalFilling",alertstate="firing"})
+        eval_time: 11m
+      - expr: *TidelockJournalFilling
+        eval_time: 20m
+        exp_samples: [{labels: '{server="replica-0"}', value: 1}]
+
   - name: Duplicates are ordinary, and forgeries are not
     interval: 15s
     input_series:

@@ -109,7 +109,7 @@ class Parser {
     if (config_.protocol.snapshot_after_bytes > room / 3) {
       table.reject(
           "snapshot_after_bytes",
-          fmt::format("at most {}, or the journal could outgrow its max_segments ({}) of "
+          fmt::format("at most {}, or the journal would often fill its max_segments ({}) of "
                       "segment_bytes ({}); lower it or raise those",
                       room / 3, config_.layout.max_segments, config_.layout.segment_bytes));
     }

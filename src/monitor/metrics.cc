@@ -98,6 +98,9 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
                "Slots that it has received and not yet synced to disk.");
   series.gauge("replica_log_slots", lead(status.end, status.trimmed),
                "Slots in its log, which snapshots keep short.");
+  series.gauge("replica_journal_bytes", status.journal.used, "What no snapshot has trimmed yet.");
+  series.gauge("replica_journal_bound_bytes", status.journal.bound,
+               "Its journal's bound. Above half of that, the service slows down.");
   series.gauge("replica_failure_timeout_seconds", seconds(status.failure_timeout),
                "How long a silence it puts up with. False alarms lengthen it.");
   if (const auto leader = cluster.leader()) {

@@ -33,9 +33,11 @@ namespace tidelock::nopaxos {
   EVENT(kSessionOpened, "sessions_opened")                           \
   EVENT(kSequencerClockDoubted, "sequencer_clocks_doubted")          \
   EVENT(kSnapshotTaken, "snapshots_taken")                           \
+  EVENT(kJournalFilled, "journals_filled")                           \
   EVENT(kSnapshotFetched, "snapshots_fetched")                       \
   EVENT(kDonorChanged, "donors_changed")                             \
   EVENT(kRequestStamped, "requests_stamped")                         \
+  EVENT(kStampSlowed, "stamps_slowed_for_journals")                  \
   EVENT(kStampedAgain, "batches_stamped_again")                      \
   EVENT(kRequestForwarded, "requests_forwarded")                     \
   EVENT(kSentToDeputy, "clients_sent_to_deputies")                   \

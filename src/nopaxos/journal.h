@@ -9,6 +9,7 @@
 #include "base/entropy.h"
 #include "base/strong.h"
 #include "nopaxos/entry.h"
+#include "nopaxos/journal_space.h"
 #include "nopaxos/view.h"
 
 namespace tidelock::nopaxos {
@@ -81,6 +82,9 @@ class Journal {
   [[nodiscard]] virtual WriteNumber synced() const = 0;
   // A published snapshot covers every slot up to `slot`, so their space may be reused.
   virtual void trim(Slot slot) = 0;
+  // The journal never refuses a write, so its caller must keep to the bound. Once a snapshot covers
+  // the whole log, and every write is synced, it is less than half used.
+  [[nodiscard]] virtual JournalSpace space() const = 0;
 };
 
 }  // namespace tidelock::nopaxos

@@ -52,6 +52,7 @@ struct Votes {
   SessionNumber session;
   Slot first;
   std::vector<Digest> digests;
+  JournalSpace journal;
 };
 
 // Leader to sequencer: one part of what a slot's execution gave, as concatenated Outputs.

@@ -32,6 +32,7 @@ struct ReplicaStatus {
   Slot executed;
   Slot durable;
   Slot end;
+  JournalSpace journal;
   std::uint8_t fetched_percent = 0;       // If catching up.
   std::vector<ReplicaIndex> waiting_for;  // If leaderless: who has not joined the call for a view.
   Events events;

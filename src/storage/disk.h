@@ -55,6 +55,8 @@ class Disk {
   virtual Ticket submit(Lane lane, DiskWrite write) = 0;
   // The lane's latest finished write. Throws an Error, for ever, once one of its writes has failed.
   [[nodiscard]] virtual Ticket finished(Lane lane) = 0;
+  // While this is on, snapshots are written as fast as can be, though that slows the journal.
+  virtual void hurry_snapshots(bool /*on*/) {}
 
   [[nodiscard]] virtual std::optional<Marker> marker() = 0;
   virtual void set_marker(const std::optional<Marker>& marker) = 0;  // Atomic, and never waits.

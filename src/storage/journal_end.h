@@ -12,7 +12,7 @@ namespace tidelock::storage {
 struct Segment {
   std::string file;
   SegmentNumber number;
-  nopaxos::Slot highest;  // Of all the entries that it holds, even those since dropped.
+  nopaxos::Slot highest;  // No entry that it holds, and that the log still has, is later.
 };
 
 // Where the next frame goes in the newest segment.

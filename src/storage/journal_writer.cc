@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/error.h"
 
 namespace tidelock::storage {
 
@@ -28,6 +27,8 @@ void JournalWriter::open(const Standing& standing, Slot last) {
   disk_.write_now(next_frame(head, none));
   synced_ = end_.write;
   marked_segment_ = end_.segments.back().number;
+  last_ = last;
+  note_synced_end();
   if (trust_ == Trust::kVerified) disk_.set_marker(Marker{end_.write, end_.link});
 }
 
@@ -37,12 +38,9 @@ void JournalWriter::prepare(const std::vector<std::string>& unused) {
 }
 
 void JournalWriter::poll() {
-  if (full_) {
-    throw Error("the journal in {} has outgrown its {} MiB, because no snapshot has trimmed it",
-                disk_.name(), (layout_.max_segments * layout_.segment_bytes) >> 20);
-  }
   pool_.poll();
   const Ticket finished = disk_.finished(Lane::kJournal);
+  if (in_flight_.empty() || in_flight_.front().ticket > finished) return;
   for (; !in_flight_.empty() && in_flight_.front().ticket <= finished; in_flight_.pop_front()) {
     const InFlight& done = in_flight_.front();
     if (done.verified)
@@ -50,6 +48,32 @@ void JournalWriter::poll() {
     synced_ = done.marker.write;
     marked_segment_ = done.segment;
   }
+  if (in_flight_.empty()) note_synced_end();
+}
+
+// Entries that a view change has dropped need no snapshot. Otherwise a journal full of them could
+// neither take the entries that replace them nor be trimmed.
+void JournalWriter::note_synced_end() {
+  for (Segment& segment : end_.segments) segment.highest = std::min(segment.highest, last_);
+  count_trimmed_segments();
+}
+
+void JournalWriter::trim(Slot slot) {
+  trimmed_ = slot;
+  count_trimmed_segments();
+}
+
+void JournalWriter::count_trimmed_segments() {
+  for (; trimmed_segments_ < end_.segments.size(); ++trimmed_segments_) {
+    const Segment& segment = end_.segments[trimmed_segments_];
+    if (segment.number >= marked_segment_ || segment.highest > trimmed_) return;
+  }
+}
+
+nopaxos::JournalSpace JournalWriter::space() const {
+  const std::size_t closed = end_.segments.size() - trimmed_segments_ - 1;
+  return {.used = closed * layout_.segment_bytes + end_.tail->offset(),
+          .bound = layout_.max_segments * layout_.segment_bytes};
 }
 
 nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, Entries entries) {
@@ -59,6 +83,7 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   if (trust_ != Trust::kLost || standing.trust == Trust::kVerified) trust_ = standing.trust;
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = keep};
   head.standing.trust = trust_;
+  last_ = keep + entries.size();
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));
@@ -95,11 +120,11 @@ void JournalWriter::start_segment() {
   std::deque<Segment>& segments = end_.segments;
   // Take a file before giving any back: those are free only once this header is on the disk.
   segments.push_back({.file = pool_.take(), .number = ++end_.segment});
-  while (segments.front().number < marked_segment_ && segments.front().highest <= trimmed_) {
+  count_trimmed_segments();
+  for (; trimmed_segments_ > 0; --trimmed_segments_) {
     pool_.give_back(std::move(segments.front().file));
     segments.pop_front();
   }
-  if (segments.size() > layout_.max_segments) full_ = true;
 
   const SegmentHeader header{.number = end_.segment,
                              .oldest = segments.front().number,

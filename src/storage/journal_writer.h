@@ -30,7 +30,8 @@ class JournalWriter final : public nopaxos::Journal {
   nopaxos::WriteNumber write(const nopaxos::Standing& standing, nopaxos::Slot keep,
                              std::span<const nopaxos::LoggedEntry* const> entries) override;
   [[nodiscard]] nopaxos::WriteNumber synced() const override { return synced_; }
-  void trim(nopaxos::Slot slot) override { trimmed_ = slot; }
+  void trim(nopaxos::Slot slot) override;
+  [[nodiscard]] nopaxos::JournalSpace space() const override;
 
  private:
   using Entries = std::span<const nopaxos::LoggedEntry* const>;
@@ -44,6 +45,8 @@ class JournalWriter final : public nopaxos::Journal {
   // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.
   DiskWrite next_frame(FrameHead& head, Entries& entries);
   void start_segment();
+  void note_synced_end();
+  void count_trimmed_segments();
   [[nodiscard]] bool has_room(std::size_t bytes) const;
 
   Disk& disk_;
@@ -59,8 +62,9 @@ class JournalWriter final : public nopaxos::Journal {
   nopaxos::WriteNumber synced_;
   SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
   nopaxos::Slot trimmed_;
-  bool full_ = false;
-  Bytes encoded_;  // Kept for its capacity.
+  nopaxos::Slot last_;                // Of the log, after the latest write.
+  std::size_t trimmed_segments_ = 0;  // At the front. The next segment's header will free them.
+  Bytes encoded_;                     // Kept for its capacity.
 };
 
 }  // namespace tidelock::storage

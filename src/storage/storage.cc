@@ -82,7 +82,8 @@ void format(Disk& disk, const Owner& owner, const Entropy& entropy, ByteView sna
   JournalWriter(disk, owner, {}, entropy, {}, {}).open(fresh, {});
 }
 
-Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout) {
+Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout)
+    : disk_(disk) {
   const Inventory inventory = take_inventory(disk, owner);
   // A crashed process may have left writes that can be read now but would not survive a power cut.
   for (const std::string& file : inventory.segments.files + inventory.snapshots.files) {
@@ -133,6 +134,7 @@ nopaxos::SnapshotStore& Storage::snapshots() { return *snapshots_; }
 void Storage::poll() {
   snapshots_->poll();  // First, so that once any write has failed, no other is reported as synced.
   journal_->poll();
+  disk_.hurry_snapshots(journal_->space().over_half());
 }
 
 }  // namespace tidelock::storage

@@ -41,6 +41,7 @@ class Storage {
   void poll();
 
  private:
+  Disk& disk_;
   nopaxos::Recovered recovered_;
   std::string doubt_;
   std::unique_ptr<SnapshotFiles> snapshots_;

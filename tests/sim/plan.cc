@@ -33,10 +33,10 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
 }
 
 storage::Layout draw_layout(Random& random) {
-  return {.segment_bytes = random.one_of<std::size_t>({16 << 10, 64 << 10}),
+  return {.segment_bytes = random.one_of<std::size_t>({4 << 10, 16 << 10, 64 << 10}),
           .spare_segments = random.one_of<std::size_t>({1, 2}),
           .usual_segments = Plan().layout.usual_segments,
-          .max_segments = Plan().layout.max_segments,
+          .max_segments = random.one_of<std::size_t>({4, 8, Plan().layout.max_segments}),
           .piece_bytes = random.one_of<std::size_t>({4 << 10, 8 << 10}),
           .max_queued_pieces = random.one_of<std::size_t>({1, 8})};
 }

@@ -22,6 +22,7 @@ class WatchedJournal final : public Journal {
   [[nodiscard]] bool ready() const override { return real_.ready(); }
   [[nodiscard]] WriteNumber synced() const override { return real_.synced(); }
   void trim(Slot slot) override { real_.trim(slot); }
+  [[nodiscard]] JournalSpace space() const override { return real_.space(); }
 
   WriteNumber write(const Standing& standing, Slot keep,
                     std::span<const LoggedEntry* const> entries) override {
@@ -150,6 +151,11 @@ void ReplicaHost::slow_disk(Duration extra) {
   keep_disk_busy();
 }
 
+void ReplicaHost::slow_snapshots(Duration extra) {
+  snapshot_slowness_ = extra;
+  slow_disk(disk_slowness_);
+}
+
 void ReplicaHost::fail_disk_after(std::size_t writes) {
   disk_failing_ = true;
   disk_.fail_after(writes);
@@ -158,6 +164,7 @@ void ReplicaHost::fail_disk_after(std::size_t writes) {
 // A disk that has begun to fail cannot be mended under a running process.
 void ReplicaHost::mend_disk() {
   if (disk_slowness_ > 0s) slow_disk(0s);
+  if (snapshot_slowness_ > 0s) slow_snapshots(0s);
   if (disk_failing_) crash();
 }
 
@@ -242,7 +249,8 @@ void ReplicaHost::keep_disk_busy() {
   for (const storage::Lane lane : disk_.busy_lanes()) {
     if (std::exchange(writing_[static_cast<std::size_t>(lane)], true)) continue;
     const Duration time = world_.random.between(world_.plan.sync_time / 4, world_.plan.sync_time);
-    world_.timeline.after(time + disk_slowness_, [this, lane, epoch = disk_epoch_] {
+    const Duration extra = lane == storage::Lane::kSnapshot ? snapshot_slowness_ : 0s;
+    world_.timeline.after(time + disk_slowness_ + extra, [this, lane, epoch = disk_epoch_] {
       if (epoch != disk_epoch_) return;
       writing_[static_cast<std::size_t>(lane)] = false;
       disk_.finish_next(lane);

@@ -35,7 +35,8 @@ class ReplicaHost final : public Server {
   [[nodiscard]] bool may_be_replaced() const { return changed_machine_ || is_contested(); }
 
   [[nodiscard]] DiskImage copy_disk() const { return disk_.copy(); }
-  void slow_disk(Duration extra);  // For each write, those under way included.
+  void slow_disk(Duration extra);       // For each write, those under way included.
+  void slow_snapshots(Duration extra);  // Likewise, but for the writes of snapshots alone.
   void fail_disk_after(std::size_t writes);
   void mend_disk();
   void vouch();
@@ -65,6 +66,7 @@ class ReplicaHost final : public Server {
   storage::SimulatedDisk disk_;
   storage::SimulatedDisk other_machine_;
   Duration disk_slowness_{};
+  Duration snapshot_slowness_{};
   // The lanes with a write that is due to finish. A new epoch calls those off.
   std::array<bool, storage::kLanes> writing_{};
   std::uint64_t disk_epoch_ = 0;

@@ -28,7 +28,7 @@ void Voter::advance(Slot saved) {
   Slot slot = std::max({saved.next(), repeat_after, log.trimmed(), log.session().opened_at.next(),
                         back_from(last, context_.settings.max_unanswered_slots)});
   while (slot <= last) {
-    Votes votes{ledger_.view(), log.session().number, slot, {}};
+    Votes votes{ledger_.view(), log.session().number, slot, {}, ledger_.journal_space()};
     for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
       votes.digests.push_back(log.prefix(slot).mark.digest);
     }

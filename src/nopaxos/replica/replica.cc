@@ -110,7 +110,10 @@ bool Replica::normal() const {
 }
 
 void Replica::extend_log() {
-  leader_ ? leader_->extend_log() : follower_->extend_log();
+  const bool full = ledger_.journal_space().full();
+  if (full && !journal_was_full_) context_.events.count(Event::kJournalFilled);
+  journal_was_full_ = full;
+  if (!full) leader_ ? leader_->extend_log() : follower_->extend_log();
   if (!fetch_) gaps_.ask(ledger_.view().leader);
 }
 
@@ -153,6 +156,7 @@ ReplicaStatus Replica::status() const {
                        .executed = executor_.executed(),
                        .durable = ledger_.durable_end(),
                        .end = log.end(),
+                       .journal = ledger_.journal_space(),
                        .fetched_percent = fetch_ ? fetch_->percent() : std::uint8_t{0},
                        .events = context_.events};
   if (status.phase == ReplicaStatus::Phase::kLeaderless) status.waiting_for = election_.absent();

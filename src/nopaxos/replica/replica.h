@@ -99,6 +99,7 @@ class Replica {
   Election election_;
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;
+  bool journal_was_full_ = false;
 
   // Its part in the promised view. Exactly one is set.
   std::optional<Follower> follower_;

@@ -33,6 +33,7 @@ bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
 void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   const Slot saved = relay_.saved();
   relay_.receive(from, votes, now);
+  backpressure_.note(from, votes, now);
   if (relay_.saved() > saved) clock_.note_save(now);
 }
 
@@ -64,13 +65,17 @@ void Stamper::answer(Node to, const GapRequest& request) {
 
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
-  const auto rest = [&] { return has_requests() ? linger() : settings_.tick_interval; };
-  if (may_stamp(now) && agenda.reached(stamped_at_ + rest())) {
+  const auto next_round_at = [&] {
+    return has_requests() ? std::max(stamped_at_ + linger(), backpressure_.next_stamp_at())
+                          : stamped_at_ + settings_.tick_interval;
+  };
+  if (may_stamp(now) && agenda.reached(next_round_at())) {
     int stamps = 0;
     do {
       stamp(now, events);
-    } while (has_requests() && ++stamps < kStampsPerRound && may_stamp(now));
-    if (agenda.reached(now + rest())) agenda.continue_at_once();
+    } while (has_requests() && ++stamps < kStampsPerRound && may_stamp(now) &&
+             backpressure_.next_stamp_at() <= now);
+    if (agenda.reached(next_round_at())) agenda.continue_at_once();
   }
   held_up_ = !may_stamp(now);
   if (agenda.reached(spoke_at_ + heartbeat_interval())) {
@@ -126,6 +131,7 @@ Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
 void Stamper::stamp(Instant now, Events& events) {
   const Recent& recent = recent_.emplace_back(take_batch(now, events));
   relay_.open(recent.requests, now);
+  if (backpressure_.charge(recent.batch.size(), now)) events.count(Event::kStampSlowed);
   network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch,
                            relay_.answered(), now - began_at_ - clock_.read(now)});
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "nopaxos/sequencer/admission.h"
+#include "nopaxos/sequencer/backpressure.h"
 #include "nopaxos/sequencer/relay.h"
 #include "nopaxos/sequencer/service_clock.h"
 
@@ -45,6 +46,7 @@ class Stamper {
   ServiceClock clock_;
   Admission queue_;
   Relay relay_;
+  Backpressure backpressure_{settings_};
   std::deque<Recent> recent_;     // The batches up to the last one stamped.
   std::deque<Recent> fruitless_;  // They go first, so there are never more than may be unanswered.
   Instant stamped_at_;

@@ -1,5 +1,7 @@
 #include "nopaxos/snapshots/snapshotter.h"
 
+#include <algorithm>
+
 namespace tidelock::nopaxos {
 
 Snapshotter::Snapshotter(Context& context, Ledger& ledger, const Executor& executor,
@@ -43,14 +45,17 @@ bool Snapshotter::can_take_one() const {
 bool Snapshotter::is_due() const {
   if (!executor_.in_step() || executor_.executed() <= ledger_.snapshot_slot()) return false;
   if (hurried_) return true;
-  // After a restart, one snapshot at the end of the replay is enough.
   const Log& log = ledger_.log();
-  if (log.bytes_after(executor_.executed()) >
-      log.bytes_after(ledger_.sync_point()) + threshold_ / 4) {
-    return false;
-  }
-  return log.bytes_after(ledger_.snapshot_slot()) > threshold_ ||
-         ledger_.bytes_written() - written_at_last_ > 2 * threshold_;
+  const std::uint64_t uncovered = log.bytes_after(ledger_.snapshot_slot());
+  const std::uint64_t unexecuted = log.bytes_after(executor_.executed());
+  const std::uint64_t lag =
+      unexecuted - std::min(unexecuted, log.bytes_after(ledger_.sync_point()));
+  // A journal that is filling up cannot wait for an executor that lags, but the snapshot must free
+  // more than it leaves for the next one.
+  if (ledger_.journal_space().over_half()) return uncovered - unexecuted >= lag;
+  // After a restart, one snapshot at the end of the replay is enough.
+  if (lag > threshold_ / 4) return false;
+  return uncovered > threshold_ || ledger_.bytes_written() - written_at_last_ > 2 * threshold_;
 }
 
 void Snapshotter::begin() {

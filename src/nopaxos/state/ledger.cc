@@ -18,6 +18,7 @@ Ledger::Ledger(Journal& journal, const Prefix& snapshot, Recovered recovered)
       standing_(recovered.standing),
       snapshot_slot_(snapshot.mark.slot) {
   recover(std::move(recovered.entries));
+  journal_.trim(snapshot_slot_);
   written_ = log_.end();
   durable_ = {journal_.synced(), standing_, written_};
   bytes_written_ = lead(log_.end(), log_.trimmed()) * kDiskBlock;
@@ -31,6 +32,7 @@ void Ledger::recover(std::vector<LoggedEntry> entries) {
     if (log_.tip().mark == found.prefix.mark) continue;
     // A fetched snapshot replaced the log that these entries belong to.
     log_.truncate(log_.end().previous());
+    must_write_ = true;  // So that the journal drops them too.
     break;
   }
   // A lost disk keeps its log, which may be the only copy, until it adopts another. Storage gives
@@ -52,6 +54,12 @@ bool Ledger::promise_is_durable() const { return durable_.standing.promised == v
 bool Ledger::may_vote() const {
   return installed() && durable_.standing.last_normal == view() &&
          durable_.standing.counts_as() == Trust::kVerified;
+}
+
+JournalSpace Ledger::journal_space() const {
+  JournalSpace space = journal_.space();
+  space.used += log_.bytes_after(written_);
+  return space;
 }
 
 void Ledger::promise(const View& view) {

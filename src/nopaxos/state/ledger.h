@@ -30,6 +30,8 @@ class Ledger {
   [[nodiscard]] Slot snapshot_slot() const { return snapshot_slot_; }
   // An upper estimate of the disk that the journal has used, which only grows.
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
+  // With the entries that are waiting to be written.
+  [[nodiscard]] JournalSpace journal_space() const;
 
   void promise(const View& view);
   void install(const Generations& generations, ReplicaIndex self);

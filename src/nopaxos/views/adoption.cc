@@ -31,6 +31,9 @@ bool Adoption::advance() {
     ledger_.truncate(std::max(target_.slot, ledger_.sync_point()));
     return true;
   }
+  // A full journal waits for a snapshot only if the whole log is saved. Otherwise the snapshot may
+  // itself be waiting, for entries that cannot be saved until this view has started.
+  if (ledger_.journal_space().full() && ledger_.sync_point() == log.end()) return false;
   const auto have = [&](std::uint64_t slot) { return early_.contains(Slot{slot}); };
   for (Asks::Request& request :
        asks_.due(tip_.mark.slot.next().value, target_.slot.value, have, context_.agenda)) {

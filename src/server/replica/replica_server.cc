@@ -23,6 +23,9 @@ log::Fields describe(const nopaxos::ReplicaStatus& status) {
           {"view", view.number.value},
           {"leader", view.leader},
           {"session", status.session.number.value},
+          {"journal", status.journal.full()        ? "full"
+                      : status.journal.over_half() ? "filling"
+                                                   : "ok"},
           {"trust", status.standing.replaced ? "replaced" : name(status.standing.trust)}};
 }
 

@@ -68,8 +68,9 @@ void make_directory(const fs::path& directory) {
 struct PosixDisk::Parts {
   explicit Parts(Options given) : options(std::move(given)) {}
 
-  WriteThread start(const char* name, bool paced) {
-    const auto pause = [this, paced](const DiskWrite& write) {
+  WriteThread start(const char* name, Lane lane) {
+    const auto pause = [this, lane](const DiskWrite& write) {
+      const bool paced = lane == Lane::kPreparation || (lane == Lane::kSnapshot && !hurrying);
       Duration total = write.sync == Sync::kNothing ? 0ns : sync_delay.load();
       if (paced && net::now() - last_journal_write.load() < kJournalIdleAfter) {
         total += Duration(1s) * write.bytes.size() / kBackgroundBytesPerSecond;
@@ -87,12 +88,13 @@ struct PosixDisk::Parts {
   net::Waker progress;
   std::atomic<Duration> sync_delay{};
   std::atomic<Instant> last_journal_write{};
+  std::atomic<bool> hurrying = false;
 
   RingWriter ring{options.directory, lock, progress};
-  WriteThread journal_thread = start("journal", /*paced=*/false);
+  WriteThread journal_thread = start("journal", Lane::kJournal);
   JournalLane journal{ring, journal_thread};
-  WriteThread preparation = start("preparation", /*paced=*/true);
-  WriteThread snapshot = start("snapshot", /*paced=*/true);
+  WriteThread preparation = start("preparation", Lane::kPreparation);
+  WriteThread snapshot = start("snapshot", Lane::kSnapshot);
 };
 
 PosixDisk::PosixDisk(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
@@ -163,6 +165,8 @@ Ticket PosixDisk::submit(Lane lane, DiskWrite write) {
 Ticket PosixDisk::finished(Lane lane) {
   return lane == Lane::kJournal ? parts_->journal.finished() : parts_->background(lane).finished();
 }
+
+void PosixDisk::hurry_snapshots(bool on) { parts_->hurrying.store(on, std::memory_order_relaxed); }
 
 std::optional<Marker> PosixDisk::marker() { return parts_->marker.get(); }
 

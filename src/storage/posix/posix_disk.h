@@ -40,6 +40,7 @@ class PosixDisk final : public Disk {
   void rename(const std::string& file, const std::string& to) override;
   Ticket submit(Lane lane, DiskWrite write) override;
   [[nodiscard]] Ticket finished(Lane lane) override;
+  void hurry_snapshots(bool on) override;
   [[nodiscard]] std::optional<Marker> marker() override;
   void set_marker(const std::optional<Marker>& marker) override;
 

@@ -80,7 +80,7 @@ TEST(Config, ABadValueIsNamedWithWhatIsAllowed) {
       {"[tuning]\nmax_clock_disagreement = nan", "must be a number from"},
       {"[tuning]\nheartbeat_interval = '1s'", "at least three times heartbeat_interval"},
       {"[tuning]\nsegment_bytes = 100000", "a multiple of 4096"},
-      {"[tuning]\nsnapshot_after_bytes = 1000000000", "could outgrow its max_segments (160)"},
+      {"[tuning]\nsnapshot_after_bytes = 1000000000", "would often fill its max_segments (160)"},
       {"[tuning]\nmax_segments = 8", "must be at most 16777216, or the journal"},
       {"[restored]\nbackup = '0123'", "restored.counts_from is missing"},
       {"[limits]\nmax_ttl = '100.5ms'", "whole number of milliseconds"},

@@ -8,13 +8,18 @@ namespace {
 class ManualJournal : public Journal {
  public:
   bool ready() const override { return true; }
-  WriteNumber write(const Standing&, Slot, std::span<const LoggedEntry* const>) override {
+  WriteNumber write(const Standing&, Slot keep, std::span<const LoggedEntry* const>) override {
+    kept = keep;
     return ++written_;
   }
   WriteNumber synced() const override { return synced_; }
-  void trim(Slot) override {}
+  void trim(Slot slot) override { trimmed = slot; }
+  JournalSpace space() const override { return {}; }
 
   void sync() { synced_ = written_; }
+
+  Slot kept;
+  Slot trimmed;
 
  private:
   WriteNumber written_;
@@ -117,6 +122,17 @@ TEST(LedgerRecovery, ALostDiskKeepsItsLog) {
   EXPECT_EQ(ledger.log().end(), Slot{2});
   EXPECT_EQ(ledger.standing(), standing);
   EXPECT_FALSE(ledger.may_vote());
+}
+
+// Otherwise a full journal could take no entry, and with no entry there is no new snapshot.
+TEST(LedgerRecovery, TheJournalLetsGoOfAllThatTheSnapshotCoversOrReplaces) {
+  ManualJournal journal;
+  const Prefix fetched = entries_of({"x", "y"}).back().prefix;
+  Ledger ledger{
+      journal, fetched, {{kView, kView, {}, Trust::kVerified}, entries_of({"a", "b", "c"})}};
+  ledger.write();
+  EXPECT_EQ(journal.trimmed, Slot{2});
+  EXPECT_EQ(journal.kept, Slot{2});
 }
 
 }  // namespace

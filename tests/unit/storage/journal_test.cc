@@ -124,11 +124,41 @@ TEST(Journal, NeverReportsAnotherWriteAfterOneHasFailed) {
   EXPECT_EQ(machine.journal().synced(), before);
 }
 
-TEST(Journal, RefusesToGrowWithoutBound) {
-  Layout small = kTiny;
-  small.max_segments = 3;
-  Machine machine(1, small);
-  EXPECT_THAT([&] { machine.append(50); }, fails_saying("no snapshot has trimmed it"));
+Layout four_segments() {
+  Layout layout = kTiny;
+  layout.max_segments = 4;
+  return layout;
+}
+
+TEST(Journal, SaysWhenItIsFullAndStillTakesWritesAndRestarts) {
+  Machine machine(1, four_segments());
+  machine.append(20);
+  EXPECT_TRUE(machine.journal().space().over_half());
+  EXPECT_FALSE(machine.journal().space().full());
+  machine.append(20);
+  EXPECT_TRUE(machine.journal().space().full());
+
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+  EXPECT_TRUE(machine.journal().space().full());
+  machine.append(10, standing_in(2));
+  machine.snapshot(machine.last, "state");
+  EXPECT_FALSE(machine.journal().space().over_half());  // With no further write.
+}
+
+TEST(Journal, NeedsNoSnapshotOfEntriesThatItHasDropped) {
+  for (const bool restarts : {false, true}) {
+    Machine machine(1, four_segments());
+    machine.append(40);
+    machine.last = Slot{2};
+    machine.append(1, standing_in(2));
+    if (restarts) machine.restart();
+    machine.snapshot(machine.last, "state");
+    EXPECT_FALSE(machine.journal().space().over_half());
+
+    machine.append(10, standing_in(2));  // Which reuses their files.
+    EXPECT_EQ(machine.restart(), Trust::kVerified);
+    EXPECT_EQ(machine.last, Slot{13});
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/ptrace.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -153,6 +154,49 @@ TEST_P(Job, DiesWhenTheWrapperAndTheReaperAreFrozen) {
     ::kill(reaper_of(wrapper), SIGSTOP);
     wrapper.signal(SIGSTOP);
   });
+}
+
+// SIGKILL cannot get a process past a tracer's stop at its exit, just as it cannot end a write to a
+// stalled filesystem.
+TEST_P(Job, DiesWhenTheWrapperCannotDieEvenIfTheReaperIsFrozen) {
+  Shell wrapper = run("--ttl 4s", kStubborn);
+  wrapper.line();
+  if (::ptrace(PTRACE_SEIZE, wrapper.pid(), nullptr, PTRACE_O_TRACEEXIT) != 0) {
+    GTEST_SKIP() << "this needs ptrace";
+  }
+  ::ptrace(PTRACE_INTERRUPT, wrapper.pid(), nullptr, nullptr);
+  ::waitpid(wrapper.pid(), nullptr, 0);
+  ::kill(reaper_of(wrapper), SIGSTOP);
+
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  EXPECT_TRUE(tree_is_dead());
+  ::waitpid(wrapper.pid(), nullptr, WNOHANG);
+  ::ptrace(PTRACE_DETACH, wrapper.pid(), nullptr, nullptr);
+}
+
+TEST_P(Job, IsKilledByTheWrapperThoughItsLogIsStalled) {
+  const fs::path fifo = home.path() / "log";
+  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
+  net::Descriptor log(::open(fifo.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open a FIFO");
+  while (::write(log.get(), "x", 1) > 0) continue;
+  Shell wrapper = run("--ttl 4s 2>log", kStubborn);
+  wrapper.line();
+
+  client->revoke("job").wait().value();
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  EXPECT_TRUE(tree_is_dead());
+  for (char byte = 0; ::read(log.get(), &byte, 1) > 0;) continue;
+  EXPECT_EQ(wrapper.exit_code(), kLeaseEnding) << "it was not left to the fuse";
+}
+
+TEST_P(Job, GoesOnWaitingAfterAHangupUnderNohup) {
+  Lease lease = client->acquire("job").wait().value();
+  become = "nohup " + become;
+  Shell wrapper = run("</dev/null", "echo ran");
+  ASSERT_TRUE(eventually([&] { return client->get("job").wait()->waiter_count == 1; }));
+  wrapper.signal(SIGHUP);
+  lease.release().wait().value();
+  EXPECT_EQ(wrapper.line(), "ran");
 }
 
 TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {

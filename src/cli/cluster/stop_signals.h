@@ -3,17 +3,14 @@
 #include <csignal>
 
 #include "base/time.h"
+#include "cli/stop_signal_set.h"
 
 namespace tidelock::cli {
 
 // Holds back Ctrl-C and its like until they are asked for. Make it before any thread.
 class StopSignals {
  public:
-  StopSignals() {
-    ::sigemptyset(&signals_);
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) ::sigaddset(&signals_, signal);
-    ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
-  }
+  StopSignals() { ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr); }
 
   [[nodiscard]] bool arrive_within(Duration wait) const {
     const timespec time{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
@@ -21,7 +18,7 @@ class StopSignals {
   }
 
  private:
-  sigset_t signals_{};
+  sigset_t signals_ = stop_signal_set({SIGINT, SIGTERM, SIGHUP});
 };
 
 }  // namespace tidelock::cli

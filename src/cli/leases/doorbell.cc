@@ -3,12 +3,12 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
+#include "cli/stop_signal_set.h"
+
 namespace tidelock::cli {
 
 Doorbell::Doorbell(std::initializer_list<int> signals) {
-  sigset_t set;
-  sigemptyset(&set);
-  for (const int signal : signals) sigaddset(&set, signal);
+  const sigset_t set = stop_signal_set(signals);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   signals_ = net::Descriptor(::signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK), "watch for signals");
   poller_.watch(signals_.get());

@@ -60,6 +60,7 @@ ProcessTree::~ProcessTree() {
 }
 
 void ProcessTree::set_fuse(Clock::time_point when) {
+  order({Order::Kind::kDeadline, static_cast<std::uint64_t>(when.time_since_epoch().count())});
   const itimerspec setting = net::boottime_alarm(Instant(when.time_since_epoch()));
   net::require(::timer_settime(fuse_, TIMER_ABSTIME, &setting, nullptr), "set a timer");
 }

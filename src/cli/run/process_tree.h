@@ -14,7 +14,9 @@ namespace tidelock::cli {
 //   fuse: a kernel timer --SIGKILL--> this process --SIGKILL at its death--> the reaper, which is
 //   the first process of a PID namespace --SIGKILL at its death--> everything else in there
 //
-// The kernel takes each of those steps, so none needs any of our processes to be running.
+// The kernel takes each of those steps, so none needs any of our processes to be running. In case
+// this process cannot die, the reaper is told each time of the fuse, and then kills the tree by
+// itself.
 class ProcessTree {
  public:
   // Gets all ready but the command. Make it in the main thread, before any other. Throws Error.
@@ -25,8 +27,10 @@ class ProcessTree {
   ~ProcessTree();
 
   void set_fuse(Clock::time_point when);  // Kills this process then, unless it is set again.
-  void start(Token token) { order(token); }
-  void signal(int number) { order(number); }  // To the command alone.
+  void start(Token token) { order({Order::Kind::kStart, token}); }
+  void signal(int number) {
+    order({Order::Kind::kSignal, static_cast<std::uint64_t>(number)});
+  }  // To the command alone.
 
   [[nodiscard]] int fd() const { return handle_.get(); }  // Readable once gone() is true.
   [[nodiscard]] bool gone(Millis wait = {}) const;

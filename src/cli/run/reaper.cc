@@ -18,7 +18,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "net/clock.h"
 #include "net/poller.h"
+#include "tidelock/types.h"
 
 namespace tidelock::cli {
 namespace {
@@ -27,6 +29,7 @@ constexpr int kCannotExecute = 126;
 constexpr int kNotFound = 127;
 constexpr int kSignalled = 128;
 constexpr int kKilled = kSignalled + SIGKILL;
+constexpr Duration kAlarmSlack = 1ms;
 
 struct Owner {
   uid_t user = ::geteuid();
@@ -58,7 +61,7 @@ void take_charge(const Job& job) {
   net::require(::prctl(PR_SET_PDEATHSIG, job.in_namespace ? SIGKILL : SIGCONT), "follow a parent");
 }
 
-[[noreturn]] void become_command(Job job, Order token) {
+[[noreturn]] void become_command(Job job, Token token) {
   ::setenv("TIDELOCK_NAME", job.lease_name.c_str(), 1);
   ::setenv("TIDELOCK_TOKEN", std::to_string(token).c_str(), 1);
   ::sigprocmask(SIG_SETMASK, &job.signal_mask, nullptr);
@@ -72,33 +75,60 @@ void take_charge(const Job& job) {
   ::_exit(error == ENOENT ? kNotFound : kCannotExecute);
 }
 
-// Until the command exits or the wrapper hangs up.
+// Its signal is SIGCONT, which wakes this process even if it has been stopped.
+timer_t create_alarm() {
+  sigevent wake{};
+  wake.sigev_notify = SIGEV_SIGNAL;
+  wake.sigev_signo = SIGCONT;
+  timer_t alarm{};
+  net::require(::timer_create(CLOCK_BOOTTIME, &wake, &alarm), "create a timer");
+  return alarm;
+}
+
+// Until the command exits, the wrapper hangs up or the deadline passes. The deadline is for a
+// wrapper that cannot die: SIGKILL ends no thread in uninterruptible sleep, or at a tracer's stop.
 int supervise(const Job& job, int wrapper) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
   const net::Descriptor signals(::signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "watch children");
+  timer_t alarm = create_alarm();
   net::Poller poller;
   poller.watch(signals.get());
   poller.watch(wrapper);
   ::send(wrapper, kReady.data(), kReady.size(), MSG_NOSIGNAL);
 
-  Order order = 0;
-  if (::recv(wrapper, &order, sizeof order, 0) <= 0) return kKilled;
-  const pid_t command = ::fork();
-  net::require(command, "start the command");
-  if (command == 0) become_command(job, order);
-
-  for (;;) {
+  pid_t command = 0;
+  for (Instant deadline = kNever;;) {
     poller.wait_until(kNever);
     for (signalfd_siginfo info{}; ::read(signals.get(), &info, sizeof info) > 0;) continue;
     int status = 0;
     for (pid_t child = 0; (child = ::waitpid(-1, &status, WNOHANG)) > 0;) {
       if (child == command) return exit_code_of(status);
     }
-    const ssize_t received = ::recv(wrapper, &order, sizeof order, MSG_DONTWAIT);
-    if (received > 0) ::kill(command, static_cast<int>(order));
+
+    std::optional<Token> start;
+    Order order;
+    ssize_t received = 0;
+    while ((received = ::recv(wrapper, &order, sizeof order, MSG_DONTWAIT)) > 0) {
+      if (order.kind == Order::Kind::kDeadline) deadline = Instant(Duration(order.value));
+      if (order.kind == Order::Kind::kSignal && command > 0)
+        ::kill(command, static_cast<int>(order.value));
+      if (order.kind != Order::Kind::kStart) continue;
+      start = order.value;
+      break;  // The signals that follow are for the command.
+    }
     if (received == 0 || (received < 0 && errno != EAGAIN)) return kKilled;
+    if (net::now_counting_suspend() >= deadline) return kKilled;
+    if (deadline != kNever) {
+      const itimerspec setting = net::boottime_alarm(deadline, kAlarmSlack);
+      net::require(::timer_settime(alarm, TIMER_ABSTIME, &setting, nullptr), "set a timer");
+    }
+    if (start) {
+      command = ::fork();
+      net::require(command, "start the command");
+      if (command == 0) become_command(job, *start);
+    }
   }
 }
 
@@ -111,6 +141,9 @@ int supervise(const Job& job, int wrapper) {
   } catch (const Error& error) {
     ::send(wrapper, error.what(), std::strlen(error.what()), MSG_NOSIGNAL);
   }
+  // The kernel would empty the namespace only after closing our files, and that can block. For its
+  // first process, -1 means all the others in there.
+  if (job.in_namespace && ::getpid() == 1) ::kill(-1, SIGKILL);
   if (!job.in_namespace) kill_descendants();
   ::_exit(code);
 }

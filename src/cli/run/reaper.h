@@ -17,9 +17,16 @@ struct Job {
   sigset_t signal_mask{};  // For the command.
 };
 
-// The wrapper sends the token, which starts the command, and then the number of each signal to
-// pass on. Hanging up means: kill them all.
-using Order = std::uint64_t;
+// What the wrapper sends. Hanging up means: kill them all.
+struct Order {
+  enum class Kind : std::uint64_t {
+    kDeadline,  // Kill them all at this time, in nanoseconds of Clock, unless another comes first.
+    kStart,     // Start the command, with this token.
+    kSignal,    // Send the command this signal.
+  };
+  Kind kind = Kind::kDeadline;
+  std::uint64_t value = 0;
+};
 
 // The reaper's one message, if it is not what went wrong.
 inline constexpr std::string_view kReady = "ready";

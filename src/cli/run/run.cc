@@ -1,9 +1,10 @@
 // `tidelock run NAME -- COMMAND`. See docs/run.md.
 #include <absl/cleanup/cleanup.h>
-#include <fmt/core.h>
 #include <sysexits.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/leases/access.h"
@@ -17,6 +18,20 @@ namespace {
 
 constexpr Millis kMinTtl = 1s;  // A sixteenth of it is the time that processes have to die in.
 
+// Writes to stderr from other threads, so that a stalled log delays neither the kill nor the
+// release. Its destructor waits for them.
+class Stderr {
+ public:
+  void say(const char* line) {
+    writers_.emplace_back([line = std::string_view(line)] {
+      std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+    });
+  }
+
+ private:
+  std::vector<std::jthread> writers_;
+};
+
 // If we have long been frozen, the fuse blows as soon as the lease is in doubt: a starved machine
 // needs the time to pass the kill along. Only by running do we earn the right to wait longer.
 Clock::time_point fuse_time(Clock::time_point safe_until, Duration ttl) {
@@ -26,7 +41,8 @@ Clock::time_point fuse_time(Clock::time_point safe_until, Duration ttl) {
 
 // With a quarter of the TTL left, the lease is in doubt and the command is told to stop. With an
 // eighth left it is killed. The fuse is in case we are not running.
-int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doorbell) {
+int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doorbell,
+              Stderr& log) {
   bool started = false;
   bool in_doubt = false;
   while (!tree.gone()) {
@@ -34,7 +50,7 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
     const Duration left = safe_until - ttl / 8 - Clock::now();
     if (left <= 0s) {
       tree.finish();
-      fmt::print(stderr, "tidelock: the lease is ending, so the command was killed\n");
+      log.say("tidelock: the lease is ending, so the command was killed\n");
       return EX_TEMPFAIL;
     }
     tree.set_fuse(fuse_time(safe_until, ttl));
@@ -42,7 +58,7 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
 
     if (lease.standing() != Standing::kHeld && !std::exchange(in_doubt, true)) {
       tree.signal(SIGTERM);
-      fmt::print(stderr, "tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
+      log.say("tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
     }
     const std::optional signal = doorbell.wait(net::now() + std::min(left, ttl / 16));
     if (signal && !signal->from_keyboard) tree.signal(signal->number);
@@ -81,13 +97,14 @@ struct Run {
     ProcessTree tree(job, Duration(terms.ttl) / 16);
     terms.on_change = [&](Token, Standing) { doorbell.ring(); };
 
+    Stderr log;
     Client client = access.connect(options);
     Result<Lease> lease = doorbell.await(client.acquire(job.lease_name, terms));
     if (!lease) return report(options, lease.failure());
     // If anything fails from here on, the lease must not be released before the tree is gone.
     const absl::Cleanup end_tree = [&] { tree.finish(); };
     doorbell.ring_when_readable(tree.fd());
-    return static_cast<Exit>(supervise(tree, lease.value(), terms.ttl, doorbell));
+    return static_cast<Exit>(supervise(tree, lease.value(), terms.ttl, doorbell, log));
   }
 };
 

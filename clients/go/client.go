@@ -55,7 +55,13 @@ func (c *Client) Close() {
 
 // Get says who holds a name. Like every read, it reflects all calls that ended before it began.
 func (c *Client) Get(ctx context.Context, name string) (NameInfo, error) {
-	return expect[NameInfo](c.session.read(ctx, get{name}))
+	return c.GetAfter(ctx, name, 0)
+}
+
+// GetAfter gives the holders whose tokens are above after, as many as fit. To see all those of a
+// shared name, pass the last token of each answer until an answer has none.
+func (c *Client) GetAfter(ctx context.Context, name string, after Token) (NameInfo, error) {
+	return expect[NameInfo](c.session.read(ctx, get{name, after}))
 }
 
 // List gives a page of the names in use that start with prefix and sort after after. Unless next

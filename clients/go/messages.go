@@ -90,7 +90,10 @@ type (
 	}
 	register struct{ Nonce opaque }
 	goodbye  struct{ Client uint64 }
-	get      struct{ Name string }
+	get      struct {
+		Name  string
+		After Token
+	}
 	list     struct{ Prefix, After string }
 	validate struct {
 		Name  string

@@ -72,7 +72,7 @@ func TestRequestVectors(t *testing.T) {
 		"resolve":      w(resolve{}),
 		"register":     register{S},
 		"goodbye":      goodbye{7},
-		"get":          get{"a"},
+		"get":          get{"a", 300},
 		"list":         list{Prefix: "a", After: "b"},
 		"validate":     validate{"a", 300},
 		"watch":        watch{"a", &after},

@@ -19,7 +19,8 @@ type Watch struct {
 }
 
 // Watch follows the changes from now on. To keep a copy of some names, start the watch, then list
-// them, and then apply every change; those that the list had already do no harm.
+// them, and then apply every change; those that the list had already do no harm. A list shows one
+// holder of each name, so read the rest with GetAfter before you apply the changes.
 func (c *Client) Watch(ctx context.Context, prefix string) (*Watch, error) {
 	newest, err := expect[changes](c.session.read(ctx, watch{Prefix: prefix}))
 	if err != nil {

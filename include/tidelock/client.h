@@ -38,8 +38,12 @@ struct ClientOptions {
 // A connection to a cluster. One is enough for a process: any thread may use it, and many calls may
 // be in flight. Calls that overlap may take effect in any order.
 //
-// It runs two threads: one talks to the cluster, and one runs callbacks, in order. A slow callback
-// delays other callbacks but no renewal. A callback must not throw, or destroy the client.
+// It runs three threads: one talks to the cluster, one rereads the key file, and one runs
+// callbacks, in order. A slow callback delays other callbacks but no renewal. A callback must not
+// throw, or destroy the client.
+//
+// It does not survive fork(). In the child its leases are kLost, its calls fail at once as
+// kInvalid, and destroying it or them does nothing. Make a new Client there.
 class Client {
  public:
   // Sends nothing yet. Throws std::runtime_error if the configuration or the key is unusable.
@@ -61,12 +65,15 @@ class Client {
   Pending<Lease> redeem(Handle ticket, LeaseOptions options = {});
 
   // Each read reflects every call that had ended before it began.
-  Pending<NameInfo> get(std::string name);
+  // get() gives the holders whose tokens are above `after`, as many as fit. To see all those of a
+  // shared name, pass the last token of each answer until an answer has none.
+  Pending<NameInfo> get(std::string name, Token after = 0);
   Pending<Page> list(std::string prefix, std::string after = {});  // The names in use.
   Pending<Validity> validate(std::string name, Token token);       // Does that token hold the name?
 
   // Follows the changes to the names that start with `prefix`. To keep a copy of them, start the
   // watch, then list them, and then apply every change; those that the list had already do no harm.
+  // A list shows one holder of each name, so get() the rest before you apply the changes.
   Pending<Watch> watch(std::string prefix, WatchOptions options = {});
 
   // An election is an exclusive lease on `name`, and its candidates are those who wait for it.

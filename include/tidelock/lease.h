@@ -30,7 +30,8 @@ struct LeaseOptions {
 };
 
 // A lease that was granted. Destroying it releases it. Its methods may be called from any thread.
-// If it outlives its Client it stays truthful, but is no longer renewed and cannot be released.
+// If it outlives its Client it becomes kInDoubt, which is the last that `on_change` hears. It stays
+// truthful, but is no longer renewed and cannot be released. In a forked child it is kLost.
 class Lease {
  public:
   explicit Lease(std::unique_ptr<detail::LeaseState> state);
@@ -45,7 +46,10 @@ class Lease {
   // Until then nobody else believes that they hold a conflicting lease, as long as this machine's
   // clock keeps within 1% of the service's rate. Renewals move it on.
   [[nodiscard]] Clock::time_point safe_until() const;
-  [[nodiscard]] bool safe() const { return Clock::now() < safe_until(); }
+  [[nodiscard]] bool safe() const {
+    const Clock::time_point until = safe_until();  // First, since it may wait for a mutex.
+    return Clock::now() < until;
+  }
   [[nodiscard]] Standing standing() const;
 
   // Makes it last at least `ttl` from now (by default, the TTL that it was granted), and gives the
@@ -57,7 +61,8 @@ class Lease {
   Pending<Released> release();
   // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
   Pending<Handle> transfer();
-  // Leaves the lease as it is, for the calls of Client that take a handle.
+  // Leaves the lease as it is, for the calls of Client that take a handle. A forked child gets
+  // an empty handle, since its parent still believes in the lease.
   [[nodiscard]] Handle detach();
 
  private:

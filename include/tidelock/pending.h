@@ -16,7 +16,16 @@ class Executor {
  public:
   virtual ~Executor() = default;
   virtual void run(std::function<void()> task) = 0;
+  // True in a forked child of the process that made it. There its thread is gone, and any mutex may
+  // be locked for good.
+  [[nodiscard]] virtual bool inherited() const = 0;
 };
+
+inline Failure forked() {
+  return {.code = Failure::Code::kInvalid,
+          .message = "a Tidelock client does not survive a fork; make a new one",
+          .busy = {}};
+}
 
 // Where a result meets whoever wants it, whichever of them comes first.
 template <class T>
@@ -25,8 +34,12 @@ class Meeting : public std::enable_shared_from_this<Meeting<T>> {
   explicit Meeting(std::shared_ptr<Executor> executor) : executor_(std::move(executor)) {}
 
   void finish(Result<T> result) { arrive(result_, std::move(result)); }
-  void then(std::function<void(Result<T>)> callback) { arrive(callback_, std::move(callback)); }
+  void then(std::function<void(Result<T>)> callback) {
+    if (executor_->inherited()) return callback(forked());
+    arrive(callback_, std::move(callback));
+  }
   Result<T> wait() {
+    if (executor_->inherited()) return forked();
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, [this] { return result_.has_value(); });
     return std::move(*result_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -16,12 +18,14 @@ class CallbackThread final : public detail::Executor {
   ~CallbackThread() override { stop(); }
 
   void run(std::function<void()> task) override;
+  [[nodiscard]] bool inherited() const override { return ::getpid() != owner_; }
   // Waits for the tasks that it has. Later ones run in their caller's thread.
   void stop();
 
  private:
   void serve();
 
+  const pid_t owner_ = ::getpid();
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> tasks_;  // At most one for each call and change of standing.

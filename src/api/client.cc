@@ -118,8 +118,9 @@ Pending<Lease> Client::redeem(Handle ticket, LeaseOptions options) {
       });
 }
 
-Pending<NameInfo> Client::get(std::string name) {
-  return api::plain_call<leases::Lease>(*engine_, leases::Request(leases::Get{std::move(name)}));
+Pending<NameInfo> Client::get(std::string name, Token after) {
+  const leases::Request get = leases::Get{std::move(name), {after}};
+  return api::plain_call<leases::Lease>(*engine_, get);
 }
 
 Pending<Page> Client::list(std::string prefix, std::string after) {

@@ -36,16 +36,21 @@ Engine::Engine(const config::Config& config, const client::Settings& settings,
     : sequencers_(client_addresses(config)),
       socket_(sequencers_.front().any()),
       alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
-      key_file_(std::move(file)),
       connection_({config.protocol.group, static_cast<std::uint8_t>(sequencers_.size())}, key,
                   *this, net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
+  if (file) key_file_.emplace(std::move(*file));
   for (const int fd : {socket_.fd(), waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
 }
 
+void leak(std::shared_ptr<void> object) {
+  std::ignore = std::make_unique<std::shared_ptr<void>>(std::move(object)).release();
+}
+
 void Engine::post(Job job) {
+  if (inherited()) return;
   if (const std::scoped_lock lock(jobs_mutex_); !closed_) {
     if (jobs_.empty()) waker_.wake();
     return jobs_.push_back(std::move(job));
@@ -58,12 +63,14 @@ void Engine::post(Job job) {
 }
 
 void Engine::close() {
+  if (inherited()) return leak(shared_from_this());
   post([this](Instant now) {
     close_by_ = now + kClosingTime;
     acquirer_.stop_waiting(now);
     watcher_.stop_waiting(now);
   });
   thread_.join();
+  key_file_.reset();
   callbacks_->stop();
 }
 
@@ -85,6 +92,7 @@ void Engine::serve() {
     acquirer_.stop_waiting(now);
     watcher_.stop_waiting(now);
     client_.abandon(now);
+    for (client::Holding* holding : holdings_) holding->stop_renewing(now);
     connection_.advance(now);
     client_.abandon(now);
   });
@@ -98,7 +106,8 @@ Instant Engine::step() {
       if (from == sequencers_.end()) continue;
       connection_.receive(from - sequencers_.begin(), datagram.bytes, now);
     }
-    if (key_file_ && key_file_->poll(now)) connection_.rekey(key_file_->key());
+    if (const auto key = key_file_ ? key_file_->take_new_key() : std::nullopt)
+      connection_.rekey(*key);
     run_jobs(now);
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);

@@ -4,10 +4,12 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
 #include "api/callback_thread.h"
+#include "api/key_follower.h"
 #include "client/acquirer.h"
 #include "client/sealed_connection.h"
 #include "client/watcher.h"
@@ -15,7 +17,6 @@
 #include "net/clock.h"
 #include "net/inbox.h"
 #include "net/poller.h"
-#include "seal/key_watch.h"
 #include "tidelock/client.h"
 
 namespace tidelock::api {
@@ -28,9 +29,13 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   Engine(const config::Config& config, const client::Settings& settings,
          const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file = {});
 
+  // True in a forked child. The core may have been copied in the middle of a change, so there it is
+  // never touched again, not even to destroy it.
+  [[nodiscard]] bool inherited() const { return callbacks_->inherited(); }
+
   // For any thread. A job runs, and is destroyed, with the core to itself.
   void post(Job job);
-  // For any thread: a look at the core, or a change that sends nothing.
+  // For any thread: a look at the core, or a change that sends nothing. Not if inherited().
   auto inspect(auto look) {
     const std::scoped_lock lock(core_mutex_);
     return look(net::now_counting_suspend());
@@ -50,6 +55,8 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   [[nodiscard]] client::Acquirer& acquirer() { return acquirer_; }
   [[nodiscard]] client::Watcher& watcher() { return watcher_; }
   [[nodiscard]] detail::Executor& callbacks() { return *callbacks_; }
+  // Those in here are told when the client closes.
+  [[nodiscard]] std::set<client::Holding*>& holdings() { return holdings_; }
   // Why a write, or a read, that is not done got no result.
   [[nodiscard]] Failure explain_silence(bool may_have_effect) const;
 
@@ -71,11 +78,12 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
   std::recursive_mutex core_mutex_;
-  std::optional<seal::PrincipalKeyWatch> key_file_;
+  std::optional<KeyFollower> key_file_;
   client::SealedConnection connection_;
   client::Client client_;
   client::Acquirer acquirer_;
   client::Watcher watcher_{client_};
+  std::set<client::Holding*> holdings_;
   Instant give_up_at_ = kNever;
   Instant close_by_ = kNever;
   bool finished_ = false;
@@ -87,5 +95,8 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   std::shared_ptr<CallbackThread> callbacks_ = std::make_shared<CallbackThread>();
   std::thread thread_;
 };
+
+// Keeps `object` alive for the rest of a forked child's life.
+void leak(std::shared_ptr<void> object);
 
 }  // namespace tidelock::api

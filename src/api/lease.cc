@@ -6,7 +6,12 @@
 namespace tidelock {
 
 detail::LeaseState::~LeaseState() {
-  engine->post([last_owner = std::move(holding)](Instant now) {
+  if (engine->inherited()) {
+    api::leak(std::move(holding));
+    return;
+  }
+  engine->post([&holdings = engine->holdings(), last_owner = std::move(holding)](Instant now) {
+    holdings.erase(last_owner.get());
     if (last_owner->standing(now) < Standing::kLost) last_owner->release(now, {});
   });
 }
@@ -19,11 +24,13 @@ Lease::~Lease() = default;
 Token Lease::token() const { return state_->handle.token.value; }
 
 Clock::time_point Lease::safe_until() const {
+  if (state_->engine->inherited()) return {};  // The parent may release it at any moment.
   return state_->engine->inspect(
       [this](Instant) { return api::to_public(state_->holding->belief().until); });
 }
 
 Standing Lease::standing() const {
+  if (state_->engine->inherited()) return Standing::kLost;
   return state_->engine->inspect([this](Instant now) { return state_->holding->standing(now); });
 }
 
@@ -47,6 +54,7 @@ Pending<Released> Lease::release() { return api::release(*state_->engine, api::t
 Pending<Handle> Lease::transfer() { return api::transfer(*state_->engine, api::to_wire(detach())); }
 
 Handle Lease::detach() {
+  if (state_->engine->inherited()) return {};
   state_->engine->inspect([this](Instant now) { state_->holding->detach(now); });
   return api::to_public(state_->handle);
 }

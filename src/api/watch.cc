@@ -84,11 +84,12 @@ Pending<Watch> Client::watch(std::string prefix, WatchOptions options) {
 Pending<Changes> Watch::next(Millis wait) { return await_news(state_, wait, to_changes); }
 
 Revision Watch::revision() const {
-  return state_->engine->inspect([this](Instant) {
+  const auto read = [this](Instant) {
     return std::get<leases::Watch>(state_->bookmark.request)
         .after.value_or(leases::Revision{})
         .value;
-  });
+  };
+  return state_->engine->inherited() ? read({}) : state_->engine->inspect(read);
 }
 
 Pending<Observation> Client::observe(std::string name, Millis interval) {

@@ -23,7 +23,7 @@ Holding::Holding(Client& client, Belief belief, leases::Secret secret, leases::M
 Standing Holding::standing(Instant now) const {
   if (ending_) return *ending_;
   if (!believes(now)) return revoked_ ? Standing::kLost : Standing::kLapsed;
-  return revoked_ || now >= doubt_at() ? Standing::kInDoubt : Standing::kHeld;
+  return revoked_ || stopped_ || now >= doubt_at() ? Standing::kInDoubt : Standing::kHeld;
 }
 
 void Holding::renew(Instant now, ReplyHandler on_reply, leases::Millis ttl) {
@@ -64,6 +64,11 @@ void Holding::detach(Instant now) {
   timer_.set(kNever);
 }
 
+void Holding::stop_renewing(Instant now) {
+  stopped_ = true;
+  set_timer(now);
+}
+
 void Holding::end(Standing how, Instant now) {
   ending_ = how;
   if (believes(now)) believe(now, now);
@@ -75,7 +80,7 @@ void Holding::believe(Instant until, Instant now) {
 }
 
 Instant Holding::renew_at() const {
-  if (!upkeep_.auto_renew || revoked_ || ending_) return kNever;
+  if (!upkeep_.auto_renew || revoked_ || stopped_ || ending_) return kNever;
   return std::max(belief_.until - ttl_ * 2 / 3, no_renewal_before_);
 }
 

@@ -50,6 +50,9 @@ class Holding : public std::enable_shared_from_this<Holding> {
   void transfer(leases::Secret ticket_secret, Instant now, ReplyHandler on_reply);
   void detach(Instant now);  // Leaves the lease to whoever has its handle.
 
+  // For a client that is closing. The belief runs out by itself, and is in doubt until then.
+  void stop_renewing(Instant now);
+
  private:
   void on_renewed(const Reply& reply);
   void on_timer(Instant now);
@@ -68,6 +71,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
 
   Instant no_renewal_before_;  // kNever while an automatic one is out.
   bool revoked_ = false;
+  bool stopped_ = false;
   std::optional<Standing> ending_;
   Standing announced_ = Standing::kHeld;
 };

@@ -146,6 +146,7 @@ struct Goodbye {
 
 struct Get {  // Lease, with no holders if the name is free.
   Bytes name;
+  Token after;  // Only the holders with higher tokens are listed. All are counted.
 };
 
 struct List {  // Page, of the names in use that start with `prefix` and sort after `after`.

@@ -67,7 +67,7 @@ TEST(Protocol, Requests) {
                              {"resolve", write(Resolve{})},
                              {"register", Register{{kS.value}}},
                              {"goodbye", Goodbye{{7}}},
-                             {"get", Get{"a"}},
+                             {"get", Get{"a", {300}}},
                              {"list", List{"a", "b"}},
                              {"validate", Validate{"a", {300}}},
                              {"watch", Watch{"a", Revision{5}}},

@@ -45,7 +45,7 @@ def test_requests() -> None:
         resolve=write(m.Resolve()),
         register=m.Register(S),
         goodbye=m.Goodbye(7),
-        get=m.Get("a"),
+        get=m.Get("a", 300),
         list=m.List(prefix="a", after="b"),
         validate=m.Validate("a", 300),
         watch=m.Watch("a", 5),

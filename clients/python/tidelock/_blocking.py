@@ -200,8 +200,8 @@ class Client:
         call = self._client.redeem(ticket, ttl=ttl, value=value, auto_renew=auto_renew)
         return Lease(self._loop, self._loop.run(call))
 
-    def get(self, name: str) -> NameInfo:
-        return self._loop.run(self._client.get(name))
+    def get(self, name: str, after: int = 0) -> NameInfo:
+        return self._loop.run(self._client.get(name, after))
 
     def list(self, prefix: str = "", after: str = "") -> Page:
         return self._loop.run(self._client.list(prefix, after))

@@ -108,9 +108,13 @@ class AsyncClient:
         answer = await self._session.timed_write(operation)
         return believe(self._session, operation, *answer, auto_renew)[0]
 
-    async def get(self, name: str) -> m.NameInfo:
-        """Who holds it. Like every read, this reflects all the calls that ended before it began."""
-        return await self._session.read(m.NameInfo, m.Get(name))
+    async def get(self, name: str, after: int = 0) -> m.NameInfo:
+        """Who holds it. Like every read, this reflects all the calls that ended before it began.
+
+        It gives the holders whose tokens are above `after`, as many as fit. To see all those of a
+        shared name, pass the last token of each answer until an answer has none.
+        """
+        return await self._session.read(m.NameInfo, m.Get(name, after))
 
     async def list(self, prefix: str = "", after: str = "") -> m.Page:
         """Some of the names in use that start with `prefix` and sort after `after`."""
@@ -126,7 +130,8 @@ class AsyncClient:
         """Follows the changes under a prefix after a revision: by default, the newest.
 
         Once it has caught up it costs the service one read in each `interval`. To keep a copy of
-        some names, start the watch, then list them, and then apply every change.
+        some names, start the watch, then list them, and then apply every change. A list shows one
+        holder of each name, so `get` the rest before you apply the changes.
         """
         if after is None:
             after = (await self._session.read(m.Changes, m.Watch(prefix, None))).through

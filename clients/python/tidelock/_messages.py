@@ -186,6 +186,7 @@ class Goodbye:
 @message(3)
 class Get:
     name: str
+    after: int = 0
 
 
 @message(4)

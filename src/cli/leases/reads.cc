@@ -7,14 +7,16 @@ namespace {
 
 struct Get {
   std::string name;
+  Token after = 0;
   Access access;
 
   void declare(CLI::App& app) {
     app.add_option("name", name, "A free name has no holders")->required();
+    app.add_option("--after", after, "A token: show the holders after it, if not all fit");
     access.declare(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    return conclude(options, access.connect(options).get(name), std::identity{});
+    return conclude(options, access.connect(options).get(name, after), std::identity{});
   }
 };
 

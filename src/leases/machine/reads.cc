@@ -15,8 +15,8 @@ constexpr std::size_t kHolderFraming = 24;
 
 constexpr std::size_t kMaxClaimsPerPage = 256;  // Looked at, whether or not they are listed.
 
-// Lists the oldest holder, and the next ones while they fit in `room` bytes.
-Lease describe(const Name& name, LeaseTime now, std::size_t room) {
+// Lists the oldest holder above `after`, and the next ones while they fit in `room` bytes.
+Lease describe(const Name& name, LeaseTime now, std::size_t room, Token after = {}) {
   Lease lease{.name = name.text};
   if (name.line) lease.waiter_count = static_cast<std::uint32_t>(name.line->size());
   std::size_t used = 0;
@@ -27,6 +27,7 @@ Lease describe(const Name& name, LeaseTime now, std::size_t room) {
       continue;
     }
     ++lease.holder_count;
+    if (claim->token <= after) continue;
     used += kHolderFraming + claim->value.size();
     if (used > room && !lease.holders.empty()) continue;
     lease.holders.push_back({.token = claim->token,
@@ -50,7 +51,7 @@ Lease summarize(const Name& name, LeaseTime now) { return describe(name, now, 0)
 Lease read(const Get& get, const ClaimTable& claims, LeaseTime now) {
   const Name* name = claims.names().find(get.name);
   if (name == nullptr) return {.name = get.name};
-  return describe(*name, now, nopaxos::kMaxOutputBody - kFraming - get.name.size());
+  return describe(*name, now, nopaxos::kMaxOutputBody - kFraming - get.name.size(), get.after);
 }
 
 Page read(const List& list, const ClaimTable& claims, LeaseTime now) {

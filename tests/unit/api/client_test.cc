@@ -1,9 +1,12 @@
 #include "tidelock/client.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <future>
 #include <latch>
+#include <list>
 
 #include "unit/api/loopback_service.h"
 
@@ -146,6 +149,78 @@ TEST_F(Api, ARenewalIsRefusedWhileATransferMayYetTakeEffect) {
   EXPECT_EQ(refusal.code, Code::kNotExecuted);
   EXPECT_THAT(refusal.message, HasSubstr("transfer"));
   service.deaf = false;
+}
+
+TEST_F(Api, ALeaseThatOutlivesItsClientIsToldToWindDown) {
+  std::vector<Standing> changes;
+  const auto note = [&](Token, Standing standing) { changes.push_back(standing); };
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
+  const Lease lease = cyd->acquire("printer", {.ttl = 1h, .on_change = note}).wait().value();
+  cyd.reset();
+  EXPECT_THAT(changes, ::testing::ElementsAre(Standing::kInDoubt));
+  EXPECT_EQ(lease.standing(), Standing::kInDoubt);
+}
+
+TEST_F(Api, AForkedChildNeitherBelievesNorReleasesNorHangs) {
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
+  std::optional lease = cyd->acquire("printer", {.ttl = 1h}).wait().value();
+  std::optional waiting = cyd->acquire("printer", {.wait = 1h});
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::alarm(60);
+    EXPECT_FALSE(lease->safe());
+    EXPECT_EQ(lease->standing(), Standing::kLost);
+    EXPECT_THAT(waiting->wait().failure().message, HasSubstr("fork"));
+    EXPECT_THAT(lease->renew().wait().failure().message, HasSubstr("fork"));
+    EXPECT_THAT(lease->release().wait().failure().message, HasSubstr("fork"));
+    EXPECT_EQ(lease->detach().secret, 0U);
+    std::optional<Code> code;
+    cyd->get("printer").then([&](const Result<NameInfo>& info) { code = info.failure().code; });
+    EXPECT_EQ(code, Code::kInvalid);
+    cyd.reset();
+    lease.reset();
+    waiting.reset();
+    ::_exit(HasFailure() ? 1 : 0);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_TRUE(lease->safe());
+  EXPECT_TRUE(lease->renew().wait());
+}
+
+TEST_F(Api, AKeyFileThatHangsStopsNeitherCallsNorClosing) {
+  const config::Path key = service.folder / "own.key";
+  const config::Path fifo = service.folder / "fifo";
+  std::filesystem::copy(config::load(service.config_file).client_key, key);
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file, key});
+  Lease lease = cyd->acquire("printer", {.ttl = 1h}).wait().value();
+  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
+  std::filesystem::rename(fifo, key);
+
+  // This waits for a reader, which then hangs until the FIFO is closed.
+  const net::Descriptor writer(::open(key.c_str(), O_WRONLY | O_CLOEXEC), "open a FIFO");
+  EXPECT_TRUE(lease.renew().wait());
+  cyd.reset();
+  EXPECT_TRUE(lease.safe());
+}
+
+TEST_F(Api, EveryHolderOfASharedNameCanBeRead) {
+  std::list<Client> clients;
+  std::vector<Token> granted;
+  const LeaseOptions options{.ttl = 1h, .limit = 8, .value = std::string(256, 'v')};
+  while (granted.size() < 8) {
+    Client& client = clients.emplace_back(ClientOptions{service.config_file});
+    granted.push_back(client.acquire("pool", options).wait()->detach().token);
+  }
+  std::vector<Token> seen;
+  for (NameInfo info = ada.get("pool").wait().value(); !info.holders.empty();
+       info = ada.get("pool", seen.back()).wait().value()) {
+    EXPECT_EQ(info.holder_count, 8U);
+    EXPECT_LT(info.holders.size(), 8U);
+    for (const Holder& holder : info.holders) seen.push_back(holder.token);
+  }
+  EXPECT_EQ(seen, granted);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ int main(int argc, char** argv) {
   commands.begin_family("Running a cluster");
   add_up(commands);
   add_operations(commands);
+  add_vouch(commands);
   add_servers(commands);
   add_monitoring(commands);
   commands.begin_family("Maintenance");

@@ -54,6 +54,9 @@ struct Prefix {
   Mark mark;
   Slot last_noop;
   Session session;
+  // Zero, or the slot at which this history began when an operator accepted the loss of saved
+  // writes. Every slot, session and view of any earlier history is numbered below it.
+  Slot origin;
 
   [[nodiscard]] Prefix extended_by(const Entry& entry) const;
   friend bool operator==(const Prefix&, const Prefix&) = default;

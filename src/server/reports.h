@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "leases/limits.h"
 #include "nopaxos/messages.h"
 #include "nopaxos/status.h"
 #include "seal/drop.h"
@@ -42,6 +43,7 @@ struct ReplicaReport {
   std::uint64_t leases = 0;
   std::uint64_t waiters = 0;
   std::uint64_t clients = 0;
+  std::uint64_t last_token = 0;
 };
 
 // A controller answers nobody. It tells the sequencers that it is there, and they pass that on.
@@ -84,7 +86,13 @@ struct TakeOver {
 };
 struct Vouch {
   nopaxos::Incarnation incarnation;
-  bool despite_loss = false;
+  bool successor_never_voted = false;
+  std::optional<nopaxos::Slot> origin;  // Of the StartOver that accepted the loss of saved writes.
+};
+struct StartOver {
+  nopaxos::Incarnation incarnation;
+  std::uint64_t counts_from = 0;  // See leases::Limits. It is the new history's origin too.
+  leases::Millis grants_from{};
 };
 struct HandOver {
   nopaxos::View view;
@@ -97,8 +105,8 @@ struct ReadBackup {
   nopaxos::SnapshotId snapshot;
   std::uint64_t chunk = 0;
 };
-using Order =
-    std::variant<Inquire, TakeOver, Vouch, HandOver, ReadAddresses, BeginBackup, ReadBackup>;
+using Order = std::variant<Inquire, TakeOver, Vouch, HandOver, ReadAddresses, BeginBackup,
+                           ReadBackup, StartOver>;
 
 // Every order is answered with a report, under the same number.
 using OrderNumber = Ordinal<struct OrderNumberTag>;

@@ -161,7 +161,7 @@ TEST_F(Disks, StatusNamesAReplacedDiskAndVouchTakesItBack) {
   const std::string vouch =
       "vouch 4 --incarnation " + old_machine["incarnation"].get<std::string>();
   EXPECT_THAT(tidelock(vouch), Exits(1, "ONLY IF that one has never voted"));
-  EXPECT_THAT(tidelock(vouch + " --saved-writes-may-be-lost"), Exits(0, "verified"));
+  EXPECT_THAT(tidelock(vouch + " --successor-never-voted"), Exits(0, "verified"));
   await_health();
   EXPECT_TRUE(printer_is_held());
 }

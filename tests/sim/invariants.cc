@@ -19,6 +19,7 @@ bool Invariants::only_leader_since(View view) const {
 
 void Invariants::on_recovery(ReplicaIndex replica, const Recovered& recovered,
                              const Snapshot* snapshot) {
+  if (history_excused_) return;
   const Log* log = &logs_.saved(Slot{});
   if (snapshot != nullptr) {
     log = logs_.find(snapshot->prefix().mark);
@@ -34,6 +35,7 @@ void Invariants::on_recovery(ReplicaIndex replica, const Recovered& recovered,
 
 void Invariants::on_write(ReplicaIndex replica, WriteNumber number, const Standing& standing,
                           Slot keep, std::span<const LoggedEntry* const> entries, Slot snapshot) {
+  if (history_excused_) return;
   const DiskState& before = replicas_[replica].disk.back();
   require(standing.promised >= before.standing.promised, "a promise is never taken back", replica);
   require(keep <= std::max(before.log->end(), snapshot), "a log has no holes", replica);
@@ -61,6 +63,7 @@ void Invariants::on_synced(ReplicaIndex replica, WriteNumber number) {
 // ---- P1: what is saved stays saved
 
 void Invariants::on_send(ReplicaIndex sender, const Message& message) {
+  if (history_excused_) return;
   if (const auto* votes = std::get_if<Votes>(&message)) {
     Slot slot = votes->first;
     for (const Digest digest : votes->digests) {
@@ -131,6 +134,7 @@ void Invariants::on_installed(View view, const Log& log) {
 // ---- Sessions and lease time
 
 void Invariants::on_stamp(SequencerId sequencer, const Stamp& stamp) {
+  if (history_excused_) return;
   const Log* log = &logs_.saved();
   while (log->prefix.session.number > stamp.session) {
     log = &logs_.saved(log->prefix.session.opened_at.previous());
@@ -169,6 +173,7 @@ void Invariants::check_origin(const Log& log, Duration lease_time) {
 
 void Invariants::after_turn(ReplicaIndex index, const Replica& replica,
                             const leases::LeaseMachine& machine) {
+  if (history_excused_) return;
   const ReplicaStatus status = replica.status();
   check_sync_point(index, replica, status);
 
@@ -202,6 +207,7 @@ void Invariants::on_call(ConnectionId connection, CallId call) {
 
 void Invariants::on_answer(ConnectionId connection, CallId call, const leases::Result& result,
                            Slot slot) {
+  if (history_excused_) return;
   require(slot <= logs_.saved().end(), "a client accepts only what is saved", slot, result);
   const Bytes accepted = wire::encode(result);
   const auto gave_it = [&](const Reference::Execution& execution) {
@@ -245,6 +251,7 @@ void Invariants::check_execution(const Reference::Execution& execution) {
 }
 
 void Invariants::on_reply(const client::Reply& reply) {
+  if (history_excused_) return;
   if (reply.outcome == client::Outcome::kUnknown) return probes_.hit("outcome unknown");
   if (reply.number == leases::RequestNumber{}) return;  // A read, or never sent.
 

@@ -48,6 +48,10 @@ class Invariants {
   // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
   void excuse_time() { time_excused_ = true; }
 
+  // An operator has accepted the loss of saved writes, so logs and answers promise nothing more.
+  // Beliefs are still checked.
+  void excuse_history() { history_excused_ = true; }
+
   [[nodiscard]] const LogTree& logs() const { return logs_; }
   // Of the views that some replica has installed.
   [[nodiscard]] nopaxos::View newest_view() const { return views_.rbegin()->first; }
@@ -105,6 +109,7 @@ class Invariants {
   PairMap<nopaxos::SessionNumber, nopaxos::Slot, Stamping> stamps_;
   Duration least_lead_ = Duration::max();  // Of lease time over true time, at any saved stamp.
   bool time_excused_ = false;
+  bool history_excused_ = false;
 
   nopaxos::Slot newest_answered_;
   PairMap<nopaxos::ConnectionId, nopaxos::CallId, nopaxos::Slot> answered_before_;

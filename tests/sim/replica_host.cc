@@ -182,6 +182,20 @@ void ReplicaHost::pardon() {
   wake();
 }
 
+void ReplicaHost::start_over(const leases::Limits& limits) {
+  world_.trace("told to start over", address());
+  world_.invariants.excuse_history();
+  running_->replica.start_over(
+      {limits.counts_from},
+      running_->machine.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
+  wake();
+}
+
+void ReplicaHost::pardon_from(Slot origin) {
+  running_->replica.pardon_from(origin, now());
+  wake();
+}
+
 void ReplicaHost::hand_over() {
   if (!up() || paused()) return;
   world_.trace("told to hand over", address());

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "leases/limits.h"
 #include "nopaxos/replica/replica.h"
 #include "sim/process.h"
 #include "support/simulated_disk.h"
@@ -41,6 +42,9 @@ class ReplicaHost final : public Server {
   void mend_disk();
   void vouch();
   void pardon();
+  // The two orders of an operator who accepts the loss of saved writes. Each may need repeating.
+  void start_over(const leases::Limits& limits);
+  void pardon_from(nopaxos::Slot origin);
   void hand_over();
 
   [[nodiscard]] bool up() const override { return running_ != nullptr; }

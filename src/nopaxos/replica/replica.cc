@@ -43,6 +43,7 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
   heard_[self] = context_.incarnation;
   follower_.emplace(context_, ledger_, gaps_, sequencer_);
   if (ledger_.view() == View{} || ledger_.view().leader == self) follower_->watch().resigned();
+  leave_earlier_histories();
 }
 
 void Replica::unreachable(Node node, Instant now) {
@@ -69,13 +70,10 @@ Instant Replica::advance(Instant now) {
   if (normal()) voter_.advance(sequencer_.saved());
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
+  leave_earlier_histories();
   executor_.advance(leader_.has_value());
 
   return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
-}
-
-void Replica::vouch() {
-  if (ledger_.standing().counts_as() == Trust::kUnproven) ledger_.verify();
 }
 
 void Replica::hand_over(const View& view, Instant now) {

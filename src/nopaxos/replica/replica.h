@@ -43,8 +43,15 @@ class Replica {
 
   // An operator's word that this replica's disk has forgotten nothing.
   void vouch();
-  // The same for a disk that is known to be lost or replaced.
-  void pardon() { ledger_.pardon(Generation::draw(context_.entropy)); }
+  // The same for a replaced disk: an operator's word that its successor has never voted.
+  void pardon();
+  // An operator accepts the loss of saved writes. This replica's log is replaced by a new history,
+  // which begins at `origin` with the snapshot `state`, and which every other replica adopts. Call
+  // it until the log is trimmed up to `origin`.
+  void start_over(Slot origin, ByteView state);
+  // Lets this replica vote in the history that began at `origin`, whatever its disk has forgotten.
+  // Call it until the replica is verified, since it must first fetch that history from a peer.
+  void pardon_from(Slot origin, Instant now);
   // If it leads `view`, it lets the others elect a successor now.
   void hand_over(const View& view, Instant now);
   // Lends a snapshot for a backup. Ask again until there is an offer.
@@ -71,6 +78,9 @@ class Replica {
   void on_sync(ReplicaIndex from, const Sync& sync);
   void announce_session(std::uint8_t sequencer_index, SessionNumber known_there);
   void fetch_snapshot(Slot at_least, Slot newest);
+
+  // replica_vouching.cc: what an operator may overrule.
+  void leave_earlier_histories();
 
   // replica_views.cc: from one view to the next.
   void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);

@@ -51,6 +51,11 @@ void Replica::on_start_view(const StartView& start) {
   if (start.view > ledger_.view()) promise(start.view);
   // A repeated StartView must not cut back a log that has grown since.
   if (ledger_.installed() || adoption_) return;
+  // That view was decided without the new history. A higher promise makes its leader renew it.
+  if (start.log.slot < ledger_.log().tip().origin) {
+    promise({start.view.number.next(), context_.self, context_.incarnation});
+    return resign();
+  }
   follower_->watch().heard();
   adoption_.emplace(context_, ledger_, start.view.leader, start.log);
   adopted_ = start;

@@ -37,6 +37,16 @@ void Snapshotter::advance(bool yield) {
   ledger_.trim(executor_.mark().slot, context_.settings.log_tail_bytes);
 }
 
+void Snapshotter::publish_instead(const Prefix& prefix, ByteView state) {
+  if (stage_ == Stage::kPublishing) return;
+  machine_.abandon_snapshot();
+  draft_ = prefix;
+  snapshots_.begin(draft_);
+  snapshots_.append(state);
+  snapshots_.publish();
+  stage_ = Stage::kPublishing;
+}
+
 bool Snapshotter::can_take_one() const {
   return !yielding_ && executor_.in_step() && executor_.executed() > ledger_.snapshot_slot() &&
          executor_.executed() <= ledger_.sync_point();

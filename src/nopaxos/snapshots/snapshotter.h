@@ -18,6 +18,9 @@ class Snapshotter {
   // Takes one soon, however short the log is, unless one is under way.
   void hurry() { hurried_ = hurried_ || stage_ == Stage::kIdle; }
 
+  // Publishes `state` as the snapshot of `prefix`, unless another is being published.
+  void publish_instead(const Prefix& prefix, ByteView state);
+
   // Whether a new snapshot could be published at once, without waiting for a quorum or a fetch.
   [[nodiscard]] bool can_take_one() const;
 

@@ -9,7 +9,8 @@ namespace {
 // Followers learn a view's no-ops in order. So a log with a later no-op equals the leader's up to
 // that no-op, and a log that lacks it cannot have helped to save anything beyond.
 auto rank(const DoViewChange& promise) {
-  return std::tuple(promise.last_normal, promise.log.last_noop, promise.log.mark.slot);
+  return std::tuple(promise.log.origin, promise.last_normal, promise.log.last_noop,
+                    promise.log.mark.slot);
 }
 
 bool is_replaced(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {

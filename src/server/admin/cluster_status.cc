@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "nopaxos/views/trust_count.h"
 #include "server/words.h"
 
 namespace tidelock::server {
@@ -66,6 +67,24 @@ nopaxos::Trust ClusterStatus::trust(std::uint8_t replica) const {
 
 std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
   return replaced(replica) ? "replaced" : name(trust(replica));
+}
+
+bool ClusterStatus::has_quorum() const {
+  nopaxos::TrustCount tally;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    if (!replicas[index]) continue;
+    const nopaxos::Standing& disk = replicas[index]->status.standing;
+    replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal) : tally.add(disk.trust);
+  }
+  return tally.is_quorum({static_cast<std::uint8_t>(replicas.size())});
+}
+
+bool ClusterStatus::empty_disks_would_make_a_quorum() const {
+  nopaxos::TrustCount tally;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    tally.add(replicas[index] ? trust(index) : nopaxos::Trust::kLost);
+  }
+  return tally.is_quorum({static_cast<std::uint8_t>(replicas.size())});
 }
 
 bool ClusterStatus::could_lead(std::uint8_t replica) const {

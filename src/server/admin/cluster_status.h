@@ -35,6 +35,11 @@ struct ClusterStatus {
   [[nodiscard]] nopaxos::Trust trust(std::uint8_t replica) const;  // What it counts as.
   [[nodiscard]] std::string_view trust_word(std::uint8_t replica) const;
 
+  // Whether the replicas that answered can be trusted to start a view.
+  [[nodiscard]] bool has_quorum() const;
+  // Whether they could be, with an empty disk for each replica that is silent or replaced.
+  [[nodiscard]] bool empty_disks_would_make_a_quorum() const;
+
   [[nodiscard]] bool silent() const;  // No server answered.
   // There is a leader, a majority votes in its view, and its session's sequencer is active.
   [[nodiscard]] bool serving() const;

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "nopaxos/views/trust_count.h"
-
 namespace tidelock::server {
 namespace {
 
@@ -60,6 +58,10 @@ class Diagnosis {
       explain_lack_of_view(down);
     } else if (absent(kSequencer).size() == status_.sequencers.size()) {
       add("no sequencer answers", "start a controller, which runs them");
+    } else if (sequencer_knows_a_lost_session()) {
+      add("a sequencer remembers a saved session that the replicas' log lacks",
+          "if this lasts, a disk that was vouched for had forgotten saved writes, and tokens could "
+          "repeat; take a backup, stop the cluster, and `tidelock restore`");
     } else {
       add("no sequencer has the group's session",
           "a standby takes over within a second, unless it cannot reach the replicas");
@@ -67,16 +69,12 @@ class Diagnosis {
   }
 
   void explain_lack_of_view(const Indexes& down) {
-    nopaxos::TrustCount tally;
     Indexes unverified;
     Indexes replaced;
     Indexes unheard;
     for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
       if (!status_.replicas[index]) continue;
       const nopaxos::ReplicaStatus& replica = status_.replicas[index]->status;
-      const nopaxos::Standing& disk = replica.standing;
-      status_.replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal)
-                              : tally.add(disk.trust);
       if (status_.trust(index) != nopaxos::Trust::kVerified) unverified.push_back(index);
       if (status_.replaced(index)) replaced.push_back(index);
       if (unheard.empty() ||
@@ -84,24 +82,37 @@ class Diagnosis {
         unheard = replica.waiting_for;
       }
     }
-    if (tally.is_quorum(config_.protocol.group)) {
+    if (status_.has_quorum()) {
       return add(unheard.empty()
                      ? "the replicas are changing view or catching up"
                      : "there is no leader, and an election waits for " + list(kReplica, unheard),
                  "if this lasts, check that the replicas can reach each other, and their disks");
     }
+    const std::string otherwise =
+        status_.empty_disks_would_make_a_quorum()
+            ? "start an empty replica in the place of each, which loses nothing"
+            : "see `tidelock vouch --help`, since saved writes may be lost";
     if (!replaced.empty()) {
       add(fmt::format("the group waits for another disk than the one that answers as {}, which "
                       "has been replaced or was made by a second `init`",
                       list(kReplica, replaced)),
-          "run the disk that had the place last; if that one has never voted, stop it and vouch "
-          "for the one before it, which loses nothing");
+          "run the disk that had the place last; if that disk is gone for good, " + otherwise);
     }
-    const std::string vouching = "see `tidelock vouch --help`, since saved writes may be lost";
     add(fmt::format("{} may have forgotten saved writes, so the group waits for {}",
                     list(kReplica, unverified),
                     down.empty() ? "an operator" : list(kReplica, down)),
-        down.empty() ? vouching : "bring them back; only if they are gone for good, " + vouching);
+        fmt::format("{}; only if a disk is gone for good, {}",
+                    down.empty() ? "see that each replica runs on its own latest disk"
+                                 : "bring back " + list(kReplica, down),
+                    otherwise));
+  }
+
+  [[nodiscard]] bool sequencer_knows_a_lost_session() const {
+    const nopaxos::SessionNumber logged =
+        status_.replicas[*status_.leader()]->status.session.number;
+    return std::ranges::any_of(status_.sequencers, [&](const auto& report) {
+      return report && report->status.session.number > logged;
+    });
   }
 
   void note_absences() {

@@ -100,14 +100,30 @@ class ReplicaServer final : PeerPort::Listener {
       return BackupReport{.chunk = replica_.read_backup(read->snapshot, read->chunk)};
     }
     if (const auto* hand = std::get_if<HandOver>(&order)) replica_.hand_over(hand->view, now);
-    const auto* vouch = std::get_if<Vouch>(&order);
-    if (vouch && vouch->incarnation == replica_.status().incarnation) {
-      log::warn("disk vouched for by an operator");
-      vouch->despite_loss ? replica_.pardon() : replica_.vouch();
-    }
+    if (const auto* vouch = std::get_if<Vouch>(&order)) obey(*vouch, now);
+    if (const auto* start_over = std::get_if<StartOver>(&order)) obey(*start_over);
     const leases::Census census = machine_.census();
-    return ReplicaReport{port_.report(), replica_.status(), census.leases, census.waiters,
-                         census.clients};
+    return ReplicaReport{port_.report(), replica_.status(), census.leases,
+                         census.waiters, census.clients,    census.revision};
+  }
+
+  void obey(const Vouch& vouch, Instant now) {
+    if (vouch.incarnation != replica_.status().incarnation) return;
+    log::warn("disk vouched for by an operator");
+    if (vouch.origin) return replica_.pardon_from(*vouch.origin, now);
+    vouch.successor_never_voted ? replica_.pardon() : replica_.vouch();
+  }
+
+  void obey(const StartOver& order) {
+    if (order.incarnation != replica_.status().incarnation) return;
+    log::warn(
+        "loss of saved writes accepted by an operator",
+        {{"tokens_above", order.counts_from}, {"grants_after_ms", order.grants_from.count()}});
+    leases::Limits limits = setup_.config.limits;
+    limits.counts_from = order.counts_from;
+    limits.grants_from = order.grants_from;
+    replica_.start_over({order.counts_from},
+                        machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
   }
 
   const Setup& setup_;

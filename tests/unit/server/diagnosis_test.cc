@@ -52,7 +52,22 @@ TEST_F(Diagnosing, AfterAPowerCutTheGroupWaitsForTheLastReplica) {
   restart_all(Trust::kUnproven);
   status.replicas[2].reset();
   EXPECT_THAT(first().problem, HasSubstr("waits for replica 2"));
-  EXPECT_THAT(first().advice, HasSubstr("vouch"));
+  EXPECT_THAT(first().advice, HasSubstr("bring back replica 2"));
+}
+
+TEST_F(Diagnosing, VouchingIsAdvisedOnlyWhereAnEmptyReplicaWouldNotEndTheWait) {
+  restart_all(Trust::kUnproven);
+  status.replicas[2].reset();
+  status.replicas[3]->status.standing.trust = Trust::kLost;
+  EXPECT_THAT(first().advice, AllOf(HasSubstr("start an empty replica"), Not(HasSubstr("vouch"))));
+
+  status.replicas[4].reset();
+  EXPECT_THAT(first().advice, AllOf(HasSubstr("vouch"), Not(HasSubstr("empty replica"))));
+}
+
+TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {
+  status.sequencers[0]->status.session.number = {2};
+  EXPECT_THAT(first().problem, HasSubstr("session that the replicas' log lacks"));
 }
 
 TEST_F(Diagnosing, AnElectionNamesThoseItCannotHear) {

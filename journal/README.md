@@ -50,6 +50,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Leases and clients
 
+- [dead-waiters](dead-waiters.md): skipping any number of them at no cost, while live ones keep their places.
+- [bounded-work](bounded-work.md): the costliest legal requests and ticks, before and after.
 - [lease-rules](lease-rules.md): one limit instead of modes, tokens for waiters, and asking twice.
 - [watch](watch.md): watches as reads of a bounded history, and prompt expiries.
 - [clocks](clocks.md): clocks that NTP does not slew, shown with the real chronyd.

@@ -42,6 +42,30 @@ Instant in_line_until(const Waiter& waiter) {
   return std::min(waiter.request->sent + kept, waiter.gave_up);
 }
 
+// The grants before which the name may have been vacant for a whole turn, by token.
+std::vector<const Operation*> grants_after_a_pause(const Story& story) {
+  std::vector<const Operation*> grants;
+  Instant held_until;
+  for (const Tenure& tenure : story.tenures) {
+    const Instant turn_over = held_until + leases::Limits{}.confirm_within;
+    if (!story.clocks.before(tenure.grant->answered, turn_over)) grants.push_back(tenure.grant);
+    held_until = std::max(held_until, tenure.held_until());
+  }
+  return grants;
+}
+
+// A waiter that falls silent, or misses its turn, is skipped and may yet be served later. Nobody
+// holds the name during an exclusive waiter's turn, so a missed one leaves a pause.
+bool may_have_been_skipped(const Waiter& waiter, const Operation& rival,
+                           const std::vector<const Operation*>& after_a_pause) {
+  if (waiter.longest_silence >= leases::kWaiterSilence) return true;
+  if (waiter.longest_silence < leases::Limits{}.confirm_within) return false;
+  const auto next =
+      std::ranges::upper_bound(after_a_pause, waiter.request->place, {}, &Operation::token);
+  return waiter.request->limit != leases::kExclusive ||
+         (next != after_a_pause.end() && (*next)->token <= rival.token);
+}
+
 // When each lease left the name to others: at its release, or else at its deadline.
 struct Vacating {
   Instant time;
@@ -97,13 +121,15 @@ void check_line(const Story& story, Findings& findings) {
   if (story.waiters.empty()) return;
   const Latecomers all(story, false);
   const Latecomers exclusive(story, true);
+  const std::vector<const Operation*> after_a_pause = grants_after_a_pause(story);
   for (const Waiter& waiter : story.waiters) {
     const Operation& request = *waiter.request;
     if (request.outcome != Outcome::kQueued) continue;
     const Latecomers& rivals = request.limit == leases::kExclusive ? all : exclusive;
     const Operation* rival = rivals.first_after(request.answered, story.clocks);
     if (!rival) continue;
-    if (waiter.grant ? rival->token < waiter.grant->token
+    if (waiter.grant ? rival->token < waiter.grant->token &&
+                           !may_have_been_skipped(waiter, *rival, after_a_pause)
                      : story.clocks.before(rival->answered, in_line_until(waiter))) {
       findings.add({Breach::kQueueJumped, rival, &request});
     }

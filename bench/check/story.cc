@@ -26,7 +26,7 @@ const Tenure* Story::tenure(Token token) const {
 Instant Story::follow_waiter(const Operation& operation) {
   if (operation.wait > 0ms && (operation.outcome == Outcome::kQueued || !operation.known())) {
     places_[operation.place] = waiters.size();
-    waiters.push_back({.request = &operation});
+    waiters.push_back({.request = &operation, .heard = operation.sent});
   }
   const bool releases = operation.kind == Kind::kRelease;
   if (!releases && operation.kind != Kind::kConfirm) return operation.sent;
@@ -36,6 +36,10 @@ Instant Story::follow_waiter(const Operation& operation) {
   using enum Outcome;
   Waiter& waiter = waiters[found->second];
   if (releases) waiter.gave_up = std::min(waiter.gave_up, operation.sent);
+  if (operation.outcome == kQueued || operation.outcome == kGranted) {
+    waiter.longest_silence = std::max(waiter.longest_silence, operation.answered - waiter.heard);
+    waiter.heard = operation.sent;
+  }
   if (operation.outcome == kGranted) waiter.grant = &operation;
   if (operation.outcome == kGranted || operation.outcome == kReleased ||
       operation.outcome == kGone) {

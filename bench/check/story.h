@@ -42,8 +42,10 @@ struct Tenure {
 struct Waiter {
   const Operation* request = nullptr;  // It was queued, or may have been.
   const Operation* grant = nullptr;
-  Instant gave_up = kNever;  // It first sent a release of its place.
-  Instant gone = kNever;     // It had left the line by this.
+  Instant gave_up = kNever;    // It first sent a release of its place.
+  Instant gone = kNever;       // It had left the line by this.
+  Instant heard;               // The service last heard from it no sooner than this.
+  Duration longest_silence{};  // The service cannot have gone longer without hearing from it.
 };
 
 class Story {

@@ -12,7 +12,7 @@ target_compile_features(tidelock_archive INTERFACE cxx_std_20)
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 # The other libraries that the archive needs, by their pkg-config names.
-set(needs "absl_btree absl_flat_hash_map absl_strings absl_time fmt libcrypto libxxhash tomlplusplus")
+set(needs "absl_btree absl_flat_hash_map absl_strings absl_time fmt libcrypto libsodium libxxhash tomlplusplus")
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/tidelock)
 file(RELATIVE_PATH pkgconfig_to_headers ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})

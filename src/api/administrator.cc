@@ -4,10 +4,9 @@
 
 namespace tidelock::api {
 
-Administrator::Administrator(const config::Config& config, const seal::Keyring& keyring,
+Administrator::Administrator(const config::Config& config, const seal::PrincipalKey& key,
                              Millis timeout)
-    : engine_(std::make_shared<Engine>(config, client::Settings{timeout, timeout},
-                                       keyring.issue(leases::kOperator))) {}
+    : engine_(std::make_shared<Engine>(config, client::Settings{timeout, timeout}, key)) {}
 
 Result<leases::Principal> Administrator::change(const leases::Administer& request) {
   return plain_call<leases::Principal>(*engine_, leases::Operation(request)).wait();
@@ -23,6 +22,25 @@ Result<std::vector<leases::Principal>> Administrator::list() {
     more = page->more;
   }
   return all;
+}
+
+Result<Revocation> Administrator::revoke(const std::string& name, std::optional<Token> token) {
+  leases::Revoke revoke{name};
+  if (token) revoke.token = leases::Token{*token};
+  return plain_call<leases::Revoked>(*engine_, leases::Operation(std::move(revoke))).wait();
+}
+
+// Live waiters join again at once, so the line need never be empty.
+Result<std::uint32_t> Administrator::clear_line(const std::string& name) {
+  const leases::Operation clear = leases::ClearLine{name};
+  std::uint32_t removed = 0;
+  for (std::uint32_t left = leases::kUnlimited; left > 0;) {
+    Result<leases::LineCleared> step = plain_call<leases::LineCleared>(*engine_, clear).wait();
+    if (!step) return step.failure();
+    removed += step->removed;
+    left = std::min(left - std::min(left, step->removed), step->left);
+  }
+  return removed;
 }
 
 }  // namespace tidelock::api

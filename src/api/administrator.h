@@ -9,16 +9,23 @@
 
 namespace tidelock::api {
 
-// Manages principals, as the holder of the cluster key. Its calls block.
+// Makes an operator's calls. They block. Only the cluster key may manage principals, but a key with
+// the admin right may also revoke and clear lines.
 class Administrator {
  public:
-  Administrator(const config::Config& config, const seal::Keyring& keyring, Millis timeout);
+  Administrator(const config::Config& config, const seal::PrincipalKey& key, Millis timeout);
+  Administrator(const config::Config& config, const seal::Keyring& keyring, Millis timeout)
+      : Administrator(config, keyring.issue(leases::kOperator), timeout) {}
   Administrator(const Administrator&) = delete;
   Administrator& operator=(const Administrator&) = delete;
   ~Administrator() { engine_->close(); }
 
   Result<leases::Principal> change(const leases::Administer& request);
   Result<std::vector<leases::Principal>> list();
+
+  Result<Revocation> revoke(const std::string& name, std::optional<Token> token);
+  // Ends as many places in the line as it had at first, and returns how many that was.
+  Result<std::uint32_t> clear_line(const std::string& name);
 
  private:
   std::shared_ptr<Engine> engine_;

@@ -13,6 +13,8 @@ using Ending = Acquired::Ending;
 constexpr Duration kLongestPause = 100ms;
 // About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
 constexpr Duration kTimePerWaiter = 2ms;
+static_assert(2 * leases::kMaxCountedAhead * kTimePerWaiter <= leases::kWaiterSilence,
+              "a live waiter polls well before the line would skip it");
 
 Acquirer::~Acquirer() {
   for (Attempt& attempt : attempts_) forget_place(attempt);

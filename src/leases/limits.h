@@ -21,6 +21,12 @@ inline constexpr Millis kMinTtl = 100ms;
 inline constexpr Millis kMaxGrace = 30 * 24h;       // For a key that has been rotated out.
 inline constexpr std::uint64_t kMaxInFlight = 256;  // One client's unacknowledged writes.
 
+// A waiter shows that it is alive by sending a Confirm at least once a second. After kWaiterSilence
+// without one (and up to a second more) the line skips it, but keeps its place for its next
+// Confirm.
+inline constexpr Millis kWaiterSilence = 2s;
+inline constexpr Millis kSkippedPlaceLasts = 30s;
+
 // The extremes of Terms::limit.
 inline constexpr std::uint16_t kExclusive = 1;
 inline constexpr std::uint16_t kShared = 1000;

@@ -40,8 +40,8 @@ struct Terms {
 
 // Operations. Each names its results; any may also end in Failed.
 
-// Granted, or else Busy if `wait` is zero and Queued if it is not. It never passes a waiter.
-// Always Busy if this client holds or awaits the name already.
+// Granted, or else Busy if `wait` is zero and Queued if it is not. It passes no active
+// waiter. Always Busy if this client holds or awaits the name already.
 struct Acquire {
   Bytes name;
   Secret secret;
@@ -61,6 +61,7 @@ struct AcquireAll {
 
 // A waiter asks whether its turn has come: Queued if not, or Granted for a full TTL from now, with
 // a new token and the same secret. That uses up the place, so keep just one Confirm in flight.
+// It also shows that the waiter is alive: see kWaiterSilence.
 struct Confirm {
   Handle place;
 };
@@ -98,6 +99,12 @@ struct Revoke {
   std::optional<Token> token;
 };
 
+// LineCleared: some places in the name's line have ended, those of the longest silent waiters
+// first.
+struct ClearLine {
+  Bytes name;
+};
+
 // Sent under the number of the write in doubt. Returns that write's result if it was executed, and
 // otherwise NotExecuted, which is from then on the answer to every copy of it.
 struct Resolve {};
@@ -120,7 +127,7 @@ struct Administer {
 };
 
 using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
-                               Revoke, Resolve, Administer>;
+                               Revoke, Resolve, Administer, ClearLine>;
 
 // Requests.
 
@@ -195,7 +202,7 @@ inline constexpr std::uint16_t kMaxCountedAhead = 500;
 
 struct Queued {
   Token place;  // With the Acquire's secret, the handle for Confirm and Release. It fences nothing.
-  std::uint16_t ahead = 0;  // Waiters before this one, up to kMaxCountedAhead.
+  std::uint16_t ahead = 0;  // Active waiters before this one, up to kMaxCountedAhead.
 };
 
 struct Renewed {
@@ -213,6 +220,11 @@ struct Revoked {
   Millis remaining{};  // Until the last of them has expired.
 };
 
+struct LineCleared {
+  std::uint32_t removed = 0;
+  std::uint32_t left = 0;
+};
+
 struct NotExecuted {};
 
 struct Holder {
@@ -227,8 +239,7 @@ struct Holder {
 struct Lease {
   Bytes name;
   std::uint32_t holder_count = 0;
-  std::uint32_t waiter_count =
-      0;                        // Including those whose turn has come but who have not confirmed.
+  std::uint32_t waiter_count = 0;  // Including those that have been called, or are being skipped.
   std::vector<Holder> holders;  // Oldest first. Get gives as many as fit; Busy and Page give one.
 };
 
@@ -312,7 +323,7 @@ struct Failed {
 
 using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
                             Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
-                            Failed, Principal, Principals, Changes, HistoryGone>;
+                            Failed, Principal, Principals, Changes, HistoryGone, LineCleared>;
 
 // Notices.
 

@@ -20,6 +20,7 @@ std::size_t work_of(const Operation& operation) {
                           return 2 * std::clamp<std::size_t>(all.members.size(), 1, kMaxMembers);
                         },
                         [](const Revoke&) -> std::size_t { return 32; },
+                        [](const ClearLine&) -> std::size_t { return 16; },
                         [](const Administer&) -> std::size_t { return 8; },
                         [](const auto&) -> std::size_t { return 1; },
                     },

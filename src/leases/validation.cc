@@ -109,6 +109,7 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
                                            in_size("value", redeem.value, kMaxValue)});
                         },
                         [](const Revoke& revoke) { return in_name(revoke.name); },
+                        [](const ClearLine& clear) { return in_name(clear.name); },
                         [](const Administer& request) {
                           return first_of({in_size("name", request.principal, kMaxPrincipalName),
                                            in_name(request.principal), in_change(request)});

@@ -117,6 +117,16 @@ TEST_F(LeaseCommands, AHolderExitsWhenItsLeaseIsNoLongerSafe) {
   EXPECT_EQ(ada.exit_code(), 1);
 }
 
+TEST_F(LeaseCommands, ALiveWaiterJoinsAgainWhenItsLineIsCleared) {
+  const std::string handle = run("acquire printer --ttl 1h").at("handle");
+  Command bob = start("acquire printer --wait 1h");
+  await_waiters("printer", 1);
+  EXPECT_EQ(run("revoke printer --waiters")["cleared"], 1);
+  await_waiters("printer", 1);
+  run("release " + handle);
+  EXPECT_TRUE(bob.next_line().contains("token"));
+}
+
 TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
   run("acquire printer --ttl 1h");
   Command bob = start("acquire printer --wait 1h");

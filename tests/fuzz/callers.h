@@ -120,7 +120,7 @@ class Callers : private nopaxos::OutputSink {
       case 6:
         return Redeem{handle(), secret(), time()};
       case 7:
-        return Revoke{name()};
+        return below(2) == 0 ? Operation(Revoke{name()}) : ClearLine{name()};
       case 8:
         return Resolve{};
       case 9:

@@ -55,7 +55,8 @@ void Workload::act(ClientHost& client) {
 
   const Bytes name = any_name();
   if (roll < 62) {
-    client.write(leases::Revoke{name});
+    client.write(random_.chance(0.8) ? leases::Operation(leases::Revoke{name})
+                                     : leases::ClearLine{name});
   } else if (roll < 65) {
     campaign(client);
   } else if (roll < 72) {

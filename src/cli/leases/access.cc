@@ -1,5 +1,9 @@
 #include "cli/leases/access.h"
 
+#include <unistd.h>
+
+#include "seal/key_file.h"
+
 namespace tidelock::cli {
 
 CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const std::string& help) {
@@ -37,6 +41,15 @@ void Access::declare(CLI::App& app) {
 
 Client Access::connect(const Options& options) const {
   return Client({options.config_file, key_file, timeout, timeout});
+}
+
+api::Administrator Access::connect_as_admin(const Options& options) const {
+  const config::Config config = options.load_config();
+  if (key_file.empty() && ::access(config.cluster_key.c_str(), R_OK) == 0) {
+    return {config, seal::read_keyring(config.cluster_key), timeout};
+  }
+  const config::Path file = key_file.empty() ? config.client_key : config::Path(key_file);
+  return {config, seal::read_principal_key(file), timeout};
 }
 
 }  // namespace tidelock::cli

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "api/administrator.h"
 #include "cli/flags.h"
 #include "tidelock/client.h"
 
@@ -19,6 +20,8 @@ struct Access {
 
   void declare(CLI::App& app);
   [[nodiscard]] Client connect(const Options& options) const;
+  // With --key, or else the cluster key if this user can read it, or else the client key.
+  [[nodiscard]] api::Administrator connect_as_admin(const Options& options) const;
 };
 
 }  // namespace tidelock::cli

@@ -48,18 +48,30 @@ struct Transfer : WithHandle {
 struct Revoke {
   std::string name;
   std::optional<Token> token;
+  bool waiters = false;
   Access access;
 
   void declare(CLI::App& app) {
     app.add_option("name", name, "Its holders keep it until their deadlines")->required();
-    app.add_option("--token", token, "Revoke only this holder");
+    CLI::Option* one = app.add_option("--token", token, "Revoke only this holder");
+    app.add_flag("--waiters", waiters, "Clear its line instead; live waiters join it again")
+        ->excludes(one);
     access.declare(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    return conclude(options, access.connect(options).revoke(name, token), [&](Revocation revoked) {
-      return Json{
-          {"name", name}, {"revoked", revoked.holders}, {"free_in_ms", revoked.remaining.count()}};
-    });
+    api::Administrator admin = access.connect_as_admin(options);
+    if (waiters) {
+      Result<std::uint32_t> cleared = admin.clear_line(name);
+      if (!cleared) return report(options, cleared.failure());
+      print(options, {{"name", name}, {"cleared", cleared.value()}});
+      return Exit::kDone;
+    }
+    Result<Revocation> revoked = admin.revoke(name, token);
+    if (!revoked) return report(options, revoked.failure());
+    print(options, {{"name", name},
+                    {"revoked", revoked->holders},
+                    {"free_in_ms", revoked->remaining.count()}});
+    return Exit::kDone;
   }
 };
 
@@ -69,7 +81,7 @@ void add_lease_changes(Commands& commands) {
   commands.add<Renew>("renew", "Extend a lease");
   commands.add<Release>("release", "Give up a lease or a ticket");
   commands.add<Transfer>("transfer", "Give up a lease for a ticket that another can redeem");
-  commands.add<Revoke>("revoke", "Stop the holders of a name from renewing");
+  commands.add<Revoke>("revoke", "Stop the holders of a name from renewing, or clear its line");
 }
 
 }  // namespace tidelock::cli

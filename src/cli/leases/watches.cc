@@ -110,7 +110,7 @@ struct Resign {
       }
       if (!leader) return report(options, {Failure::Code::kGone, "nobody leads " + name});
       deposed = leader->token;
-      const Result<Revocation> revocation = client.revoke(name, deposed).wait();
+      const Result<Revocation> revocation = access.connect_as_admin(options).revoke(name, deposed);
       if (!revocation) return report(options, revocation.failure());
     }
   }

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/hash/hash.h>
-#include <absl/strings/string_view.h>
-
 #include <algorithm>
 #include <array>
 #include <cstddef>
@@ -11,18 +8,12 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
+#include "leases/containers/hash.h"
 #include "leases/containers/prefetch.h"
 
 namespace tidelock::leases {
 
-// Seeded afresh in each process, so that no client can choose keys that collide.
-std::uint64_t hash_of(const auto& key) { return absl::HashOf(key); }
-inline std::uint64_t hash_of(ByteView key) {
-  return absl::HashOf(absl::string_view(key.data(), key.size()));
-}
-
-// Finds rows by the key that `kKeyOf` gives. It is 256 hash tables that each grow on their
+// Finds rows by the key that `kKeyOf` gives. It is 1024 hash tables that each grow on their
 // own, because rehashing one table of a million keys would stop the machine for many milliseconds.
 // They probe linearly, so where a key will be found is known, and can be prefetched, from its hash.
 template <class Key, class Row, auto kKeyOf>
@@ -63,7 +54,7 @@ class HashIndex {
 
  private:
   static constexpr std::size_t kSlotsPerStep = 4096;
-  static constexpr int kShardBits = 8;
+  static constexpr int kShardBits = 10;
 
   struct Entry {
     std::uint64_t hash = 0;  // Kept here, so that neither growing nor probing reads another row.

@@ -5,6 +5,7 @@
 //   kClient   a Position and a Client
 //   kAccount  a Position and an Account
 //   kChange   a Change; in the order of their revisions
+//   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -22,7 +23,8 @@ enum class RecordKind : std::uint8_t {
   kClient,
   kAccount,
   kChange,
-  kLast = kChange
+  kBound,
+  kLast = kBound
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

@@ -17,11 +17,12 @@ namespace {
 
 // Upkeep is paced by lease time. So it comes in small pieces while batches are frequent and someone
 // is waiting for each, and in larger ones when there are only ticks.
-constexpr Duration kAlarmBeat = 6us;    // Enough to call 12,000 waiters in four ticks.
-constexpr Duration kPatrolBeat = 32us;  // Round a million clients in half a minute.
+constexpr Duration kAlarmBeat = 3200ns;  // Two steps for each of 12,000 waiters, in four ticks.
+constexpr Duration kPatrolBeat = 32us;   // Round a million clients in half a minute.
 constexpr Duration kExpiryBeat = 50us;
+constexpr Duration kSearchBeat = 25us;  // Through a million leases that were renewed in 1.6 s.
 constexpr Duration kLongestCatchUp = 20ms;
-constexpr std::size_t kAlarmsPerBatch = 16;
+constexpr std::size_t kAlarmStepsPerBatch = 8;
 constexpr std::size_t kPatrolPerRow = 16;     // For each row added, so dead rows cannot pile up.
 constexpr std::size_t kExpiriesPerToken = 2;  // Likewise.
 constexpr std::size_t kRestoredPerDismantling = 4 << 10;  // In bytes: at most 128 rows.
@@ -50,19 +51,25 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
   State& state = *state_;
   const LeaseTime before = state.clock.now;
   state.clock.advance(clock);
-  state.lines.answer_alarms(kAlarmsPerBatch + beats(kAlarmBeat, before, state.clock.now));
+  const auto paced = [&](Duration beat) { return beats(beat, before, state.clock.now); };
+  const bool time_left = state.lines.answer_alarms(kAlarmStepsPerBatch + paced(kAlarmBeat));
+  // Each request can leave one more run of rows to be searched in vain.
+  state.lines.sweep(kExpiriesPerToken + (time_left ? paced(kExpiryBeat) : 0),
+                    1 + requests.size() + paced(kSearchBeat));
 
   const Token revision = state.registrar.revision();
   const ClientId last_client = state.clients.last_id();
   answer_all(requests, out);
 
-  state.lines.sweep(beats(kExpiryBeat, before, state.clock.now) +
-                    kExpiriesPerToken * (1 + lead(state.registrar.revision(), revision)));
-  state.clients.patrol(beats(kPatrolBeat, before, state.clock.now) +
+  const std::size_t tokens = lead(state.registrar.revision(), revision);
+  state.lines.sweep(kExpiriesPerToken * tokens, tokens);
+  state.clients.patrol(paced(kPatrolBeat) +
                        kPatrolPerRow * lead(state.clients.last_id(), last_client));
 
   for (const auto& [connection, place] : state.lines.wakeups()) {
-    out.emit({connection, nopaxos::CallId{}, wire::encode<Notice>(YourTurn{place})});
+    reply_.clear();
+    wire::put<Notice>(reply_, YourTurn{place});
+    out.emit({connection, nopaxos::CallId{}, reply_});
   }
   state.lines.wakeups().clear();
   if (writer_) writer_->set_aside();

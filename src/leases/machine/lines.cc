@@ -7,40 +7,40 @@ namespace tidelock::leases {
 namespace {
 
 constexpr Duration kFirstReminder = 5ms;
-constexpr int kMaxStepsAlongLine = 32;          // In one go. An alarm brings the rest.
-constexpr std::size_t kOccupantsPerAlarm = 32;  // Reading this many costs about one alarm.
 
 }  // namespace
-
-// What a name's live occupants add up to.
-struct Lines::Occupancy {
-  std::uint16_t count = 0;
-  std::uint16_t lowest_limit = kShared;
-  LeaseTime first_deadline = LeaseTime::max();
-
-  void include(const Claim& occupant) {
-    ++count;
-    lowest_limit = std::min(lowest_limit, occupant.limit);
-    first_deadline = std::min(first_deadline, occupant.deadline);
-  }
-  [[nodiscard]] bool admits(std::uint16_t limit) const {
-    return count < std::min(limit, lowest_limit);
-  }
-};
 
 Lines::Obstacle Lines::obstacle(ByteView name, ClientId client, std::uint16_t limit) {
   Name* found = claims_.names().find(name);
   if (found == nullptr) return {};
-  const auto own_place = [&] {
-    return found->line ? claims_.find_waiter(*found, client) : nullptr;
-  };
-  if (const Claim* place = own_place(); place && place->expired(now_)) claims_.remove(*place);
-  const Occupancy occupancy = advance(*found);
-  const bool own =
-      own_place() != nullptr || std::ranges::count(found->occupants, client, &Claim::client) > 0;
-  if (own || found->line || !occupancy.admits(limit)) return {found, own};
+  // A client that never learned of its place, or lost the handle, must not be kept out by it.
+  const Claim* place = found->line ? claims_.find_place(*found, client) : nullptr;
+  if (place != nullptr && (place->expired(now_) || place->active_until <= now_)) {
+    claims_.remove(*std::exchange(place, nullptr));
+  }
+  advance(*found);
+  const bool own = place != nullptr || found->is_held_by(client);
+  if (own || found->first_waiter(now_) != nullptr || !found->admits(limit)) return {found, own};
   claims_.forget_if_unused(*found);
   return {};
+}
+
+void Lines::hear_from(const Claim& place) {
+  if (place.stage == Stage::kCalled && place.active_until > now_) return;
+  claims_.move_in_line(place, Stage::kWaiting, Line::active_until(now_));
+  advance(*place.name);
+}
+
+void Lines::revoke(const Claim& holder) {
+  claims_.revoke(holder);
+  if (take_step(*holder.name)) return history_.record(Change::Kind::kRevoked, holder);
+  claims_.set_unrecorded(holder, true);
+}
+
+std::size_t Lines::clear(Name& name) {
+  std::size_t removed = 0;
+  for (; name.line && take_step(name); ++removed) claims_.remove(*name.line->longest_silent());
+  return removed;
 }
 
 void Lines::settle(Name& name) {
@@ -48,30 +48,47 @@ void Lines::settle(Name& name) {
   claims_.forget_if_unused(name);
 }
 
-void Lines::answer_alarms(std::size_t budget) {
-  for (work_ = 0; work_ < budget; ++work_) {
+bool Lines::answer_alarms(std::size_t steps) {
+  for (std::size_t taken = 0, answered = 0; taken < steps; taken += steps_taken(), ++answered) {
     const Claim* place = claims_.ringing(now_);
-    if (place == nullptr) return;
-    Name& name = *place->name;
-    if (place->expired(now_)) {
-      claims_.remove(*place);
-      settle(name);
-    } else if (place->stage == Stage::kCalled) {
+    if (place == nullptr) return true;
+    if (answered % ClaimTable::kAlarmsPrefetched == 0) claims_.prefetch_ringing(now_);
+    begin_request();
+    if (place->stage == Stage::kCalled && place->active_until > now_) {
       remind(*place);
     } else {
-      settle(name);  // It is first in line, so this calls it or sets its alarm anew.
+      claims_.set_alarm(*place, kNoAlarm);
+      settle(*place->name);
+    }
+  }
+  return false;
+}
+
+void Lines::sweep(std::size_t steps, std::size_t misses) {
+  for (std::size_t taken = 0; taken < steps; taken += steps_taken()) {
+    const Claim* claim = claims_.first_to_sweep(now_, misses);
+    if (claim == nullptr) return;
+    begin_request();
+    Name& name = *claim->name;
+    take_step(name);
+    if (claim->expired(now_)) {
+      expire(*claim);
+      settle(name);
+    } else {
+      history_.record(Change::Kind::kRevoked, *claim);
+      claims_.set_unrecorded(*claim, false);
     }
   }
 }
 
-void Lines::sweep(std::size_t budget) {
-  for (; budget > 0; --budget) {
-    const Claim* claim = claims_.first_expired(now_);
-    if (claim == nullptr) return;
-    Name& name = *claim->name;
-    expire(*claim);
-    settle(name);
-  }
+bool Lines::take_step(const Name& name) {
+  if (steps_left_ == 0) return false;
+  steps_left_ -= std::min(steps_left_, 1 + name.holders.size() / 128 + name.text.size() / 96);
+  return true;
+}
+
+std::size_t Lines::steps_taken() const {
+  return std::max<std::size_t>(kStepsAtOnce - steps_left_, 1);
 }
 
 void Lines::expire(const Claim& claim) {
@@ -79,57 +96,49 @@ void Lines::expire(const Claim& claim) {
   claims_.remove(claim);
 }
 
-Lines::Occupancy Lines::drop_expired_occupants(Name& name) {
-  Occupancy occupancy;
-  work_ += name.occupants.size() / kOccupantsPerAlarm;
-  for (std::size_t i = name.occupants.size(); i-- > 0;) {
-    const Claim& occupant = *name.occupants[i];
-    if (occupant.expired(now_)) {
-      expire(occupant);
-    } else {
-      occupancy.include(occupant);
-    }
+// Takes out the holders that have expired, and the called waiters whose turn has ended. Such a
+// waiter goes back to its place, but is not active until it is heard from.
+void Lines::make_room(Name& name) {
+  while (const Claim* holder = name.first_to_expire()) {
+    if (!holder->expired(now_) || !take_step(name)) break;
+    expire(*holder);
   }
-  return occupancy;
+  while (const Claim* late = name.line ? name.line->missed_turn(now_) : nullptr) {
+    if (!take_step(name)) return claims_.set_alarm(*late, now_);
+    claims_.set_alarm(*late, kNoAlarm);
+    claims_.move_in_line(*late, Stage::kWaiting, late->active_until);
+  }
 }
 
-// Calls as many waiters as there is room for, and leaves the next one watching.
-Lines::Occupancy Lines::advance(Name& name) {
-  Occupancy occupancy = drop_expired_occupants(name);
-  for (int steps = 0; const Claim* first = name.first_waiter(); ++steps) {
-    if (steps > 0) ++work_;
-    if (steps == kMaxStepsAlongLine) {
-      claims_.set_alarm(*first, std::min(first->deadline, now_));
-      break;
+// Calls as many waiters as there is room for, and sets the alarm of the next one.
+void Lines::advance(Name& name) {
+  make_room(name);
+  while (const Claim* first = name.first_waiter(now_)) {
+    const bool expired = first->expired(now_);
+    if (!expired && !name.admits(first->limit)) {
+      // When this waiter gives up or falls silent, there may be room for the one behind it.
+      LeaseTime alarm = std::min(first->deadline, first->active_until);
+      if (const Claim* holder = name.first_to_expire()) alarm = std::min(alarm, holder->deadline);
+      return claims_.set_alarm(*first, std::max(alarm, now_));
     }
-    if (first->expired(now_)) {
-      claims_.remove(*first);
-    } else if (occupancy.admits(first->limit)) {
-      occupancy.include(call(*first));
-    } else {
-      claims_.set_alarm(*first, std::min(first->deadline, occupancy.first_deadline));
-      break;
-    }
+    if (!take_step(name)) return claims_.set_alarm(*first, now_);
+    expired ? claims_.remove(*first) : call(*first);
   }
-  return occupancy;
 }
 
-const Claim& Lines::call(const Claim& waiter) {
-  Name& name = *waiter.name;
-  ClaimState called = waiter;
-  called.stage = Stage::kCalled;
-  called.deadline = now_ + confirm_within_;
-  called.alarm = std::min(called.deadline, now_ + kFirstReminder);
-  wakeups_.push_back({called.caller.connection, called.token});
-  claims_.remove(waiter);
-  return claims_.add(name, std::move(called));
+void Lines::call(const Claim& waiter) {
+  const LeaseTime turn_ends = now_ + confirm_within_;
+  claims_.extend(waiter, turn_ends);  // Even if its wait runs out meanwhile.
+  claims_.move_in_line(waiter, Stage::kCalled, turn_ends);
+  remind(waiter);
 }
 
 // A lost notice would leave the name idle until the waiter polls, so repeat it at doubling gaps.
 void Lines::remind(const Claim& called) {
-  wakeups_.push_back({called.caller.connection, called.token});
-  const Duration since_call = confirm_within_ - (called.deadline - now_);
-  claims_.set_alarm(called, std::min(called.deadline, now_ + std::max(since_call, kFirstReminder)));
+  wakeups_.push_back({called.connection, called.token});
+  const Duration since_call = confirm_within_ - (called.active_until - now_);
+  claims_.set_alarm(called,
+                    std::min(called.active_until, now_ + std::max(since_call, kFirstReminder)));
 }
 
 }  // namespace tidelock::leases

@@ -16,12 +16,21 @@ struct Wakeup {
 
 // Decides whose turn it is, and clears away what has expired.
 //
-// The first waiter in each line watches the name: its alarm is no later than any occupant's
-// deadline. Nothing waits for the sweep, since every rule compares deadlines for itself.
+// The first active waiter in each line has an alarm, which is no later than any holder's deadline.
+// So no waiter depends on the sweep.
+//
+// All work is counted in steps: one step removes, calls or skips one claim, and counts several
+// times on a name that is long or has many holders. A request or an alarm
+// takes at most kStepsAtOnce, and leaves the rest to a later alarm or to the sweep.
 class Lines {
  public:
+  static constexpr std::size_t kStepsAtOnce = 32;
+
   Lines(ClaimTable& claims, History& history, const LeaseTime& now, Millis confirm_within)
       : claims_(claims), history_(history), now_(now), confirm_within_(confirm_within) {}
+
+  // Must precede each request that uses the next five functions.
+  void begin_request() { steps_left_ = kStepsAtOnce; }
 
   struct Obstacle {
     Name* name = nullptr;  // Null if there is none.
@@ -30,24 +39,34 @@ class Lines {
   // What keeps this client, with this limit, from having the name now.
   [[nodiscard]] Obstacle obstacle(ByteView name, ClientId client, std::uint16_t limit);
 
+  // Notes that the waiter is alive. Afterwards `place` is called if, and only if, it is its turn.
+  void hear_from(const Claim& place);
+
+  // Takes effect at once. The watchers of a name with many holders are told a little later.
+  void revoke(const Claim& holder);
+
+  // Removes some of the places in the line of `name`, and returns how many. settle() must follow.
+  std::size_t clear(Name& name);
+
   // Must follow whatever removes a claim, queues one or brings a deadline forward. If no claim is
   // left, that is the end of `name`.
   void settle(Name& name);
 
-  // Answers about `budget` alarms, the earliest first.
-  void answer_alarms(std::size_t budget);
-  // Clears away up to `budget` expired leases and tickets.
-  void sweep(std::size_t budget);
+  // Answers alarms, the earliest first, for about `steps` steps. Returns true if none is left.
+  bool answer_alarms(std::size_t steps);
+  // Clears away expired claims for about `steps` steps, and gives up the search for them after
+  // `misses` runs of rows that turn out to have none.
+  void sweep(std::size_t steps, std::size_t misses);
 
   [[nodiscard]] std::vector<Wakeup>& wakeups() { return wakeups_; }
 
  private:
-  struct Occupancy;
-
+  bool take_step(const Name& name);
+  [[nodiscard]] std::size_t steps_taken() const;
   void expire(const Claim& claim);
-  Occupancy drop_expired_occupants(Name& name);
-  Occupancy advance(Name& name);
-  const Claim& call(const Claim& waiter);
+  void make_room(Name& name);
+  void advance(Name& name);
+  void call(const Claim& waiter);
   void remind(const Claim& called);
 
   ClaimTable& claims_;
@@ -55,7 +74,7 @@ class Lines {
   const LeaseTime& now_;
   Millis confirm_within_;
   std::vector<Wakeup> wakeups_;
-  std::size_t work_ = 0;  // In alarms' worth, since answer_alarms() began.
+  std::size_t steps_left_ = 0;  // For the present request or alarm.
 };
 
 }  // namespace tidelock::leases

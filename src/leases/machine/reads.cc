@@ -1,6 +1,7 @@
 #include "leases/machine/reads.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "wire/codec.h"
@@ -13,23 +14,22 @@ namespace {
 constexpr std::size_t kFraming = 16;
 constexpr std::size_t kHolderFraming = 24;
 
-constexpr std::size_t kMaxClaimsPerPage = 256;  // Looked at, whether or not they are listed.
+constexpr std::size_t kMaxClaimsPerPage = 64;  // Looked at, whether or not they are listed.
 
 // Lists the oldest holder above `after`, and the next ones while they fit in `room` bytes.
 Lease describe(const Name& name, LeaseTime now, std::size_t room, Token after = {}) {
   Lease lease{.name = name.text};
+  lease.holder_count = static_cast<std::uint32_t>(name.live_holders(now));
   if (name.line) lease.waiter_count = static_cast<std::uint32_t>(name.line->size());
   std::size_t used = 0;
-  for (const Claim* claim : name.occupants) {
+  const auto* first = after == Token{}
+                          ? name.holders.begin()
+                          : std::ranges::upper_bound(name.holders, after, {}, &Claim::token);
+  for (const Claim* claim : std::span(first, name.holders.end())) {
+    if (lease.holders.size() == lease.holder_count) break;
     if (claim->expired(now)) continue;
-    if (!claim->granted()) {
-      ++lease.waiter_count;
-      continue;
-    }
-    ++lease.holder_count;
-    if (claim->token <= after) continue;
     used += kHolderFraming + claim->value.size();
-    if (used > room && !lease.holders.empty()) continue;
+    if (used > room && !lease.holders.empty()) break;
     lease.holders.push_back({.token = claim->token,
                              .remaining = remaining(*claim, now),
                              .limit = claim->limit,
@@ -72,8 +72,8 @@ Page read(const List& list, const ClaimTable& claims, LeaseTime now) {
       page.after = last_seen;
       return false;
     }
+    claims_seen += 1 + name.holders.size() - lease.holder_count;
     if (in_use) page.leases.push_back(std::move(lease));
-    claims_seen += name.occupants.size();
     last_seen = name.text;
     return true;
   });

@@ -13,8 +13,9 @@ namespace {
 ClaimState draft(const Applicant& who, Secret secret, const Terms& terms) {
   return {.secret = secret,
           .limit = terms.limit,
+          .owner = who.principal(),
           .ttl = terms.ttl,
-          .caller = who.caller,
+          .connection = who.caller.connection,
           .client = who.client,
           .value = terms.value};
 }
@@ -22,6 +23,7 @@ ClaimState draft(const Applicant& who, Secret secret, const Terms& terms) {
 }  // namespace
 
 Result Registrar::apply(const Applicant& who, const Operation& operation) {
+  lines_.begin_request();
   return std::visit(Overloaded{
                         [&](const Acquire& request) { return acquire(who, request); },
                         [&](const AcquireAll& request) { return acquire_all(who, request); },
@@ -31,6 +33,7 @@ Result Registrar::apply(const Applicant& who, const Operation& operation) {
                         [&](const Transfer& request) { return transfer(request); },
                         [&](const Redeem& request) { return redeem(who, request); },
                         [&](const Revoke& request) { return revoke(request); },
+                        [&](const ClearLine& request) { return clear_line(request); },
                         // It has taken the doubtful write's number, so that one can never run.
                         [](Resolve) { return Result(NotExecuted{}); },
                         [&](const Administer& request) { return principals_.apply(request); },
@@ -50,11 +53,11 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
     return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
   }
   if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
-  if (claims_.waiters_by_owner().of(who.caller.credential) >= who.quota.waiters) {
+  if (claims_.waiters_by_owner().of(who.principal()) >= who.quota.waiters) {
     return over_quota("waiters", who.quota.waiters);
   }
   const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
-  const Queued queued{place, taken->waiters_before(place)};
+  const Queued queued{place, taken->line->ahead_of(place, now_)};
   lines_.settle(*taken);
   return queued;
 }
@@ -78,8 +81,10 @@ Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
 Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   const Claim* place = find_live(request.place);
   if (place == nullptr || place->granted()) return gone();
-  if (place->stage == Stage::kWaiting)
-    return Queued{place->token, place->name->waiters_before(place->token)};
+  lines_.hear_from(*place);
+  if (place->stage == Stage::kWaiting) {
+    return Queued{place->token, place->name->line->ahead_of(place->token, now_)};
+  }
   // The waiter will believe from the moment that it sent this, so the TTL starts now.
   const Millis ttl = place->ttl;
   ClaimState lease = *place;
@@ -120,9 +125,8 @@ Result Registrar::redeem(const Applicant& who, const Redeem& request) {
   const Claim* ticket = find_live(request.ticket);
   if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
   if (ticket->revoked) return revoked();
-  const bool changes_owner =
-      principal_of(ticket->caller.credential) != principal_of(who.caller.credential);
-  if (changes_owner && claims_.by_owner().of(who.caller.credential) >= who.quota.leases) {
+  const bool changes_owner = ticket->owner != who.principal();
+  if (changes_owner && claims_.by_owner().of(who.principal()) >= who.quota.leases) {
     return over_quota("leases", who.quota.leases);
   }
   ClaimState lease = draft(who, request.secret, {request.ttl, ticket->limit, request.value});
@@ -134,29 +138,45 @@ Result Registrar::revoke(const Revoke& request) {
   Revoked result;
   const Name* name = claims_.names().find(request.name);
   if (name == nullptr) return result;
-  for (const Claim* claim : name->occupants) {
-    if (!claim->granted() || claim->expired(now_)) continue;
+  for (const Claim* claim : name->holders) prefetch_line(claim);
+  for (const Claim* claim : name->holders) {
+    if (claim->expired(now_)) continue;
     if (request.token && *request.token != claim->token) continue;
-    if (!claim->revoked) history_.record(Change::Kind::kRevoked, *claim);
-    claims_.revoke(*claim);
+    if (!claim->revoked) lines_.revoke(*claim);
     ++result.holders;
     result.remaining = std::max(result.remaining, remaining(*claim, now_));
   }
   return result;
 }
 
-const Claim* Registrar::find_live(Handle handle) const {
+// A waiter believes nothing, so its place can end at once.
+Result Registrar::clear_line(const ClearLine& request) {
+  Name* name = claims_.names().find(request.name);
+  if (name == nullptr) return LineCleared{};
+  const auto removed = static_cast<std::uint32_t>(lines_.clear(*name));
+  const auto left = static_cast<std::uint32_t>(name->line ? name->line->size() : 0);
+  lines_.settle(*name);
+  return LineCleared{removed, left};
+}
+
+const Claim* Registrar::find_live(Handle handle) {
   const Claim* claim = claims_.find(handle.token);
-  if (claim == nullptr || claim->secret != handle.secret || claim->expired(now_)) return nullptr;
-  return claim;
+  if (claim == nullptr || claim->secret != handle.secret) return nullptr;
+  if (!claim->expired(now_)) return claim;
+  // Reads count a place until it is removed, and must not once its waiter is told that it is gone.
+  if (!claim->granted()) {
+    Name& name = *claim->name;
+    claims_.remove(*claim);
+    lines_.settle(name);
+  }
+  return nullptr;
 }
 
 std::optional<Failed> Registrar::lack_of_room(const Applicant& who, std::size_t claims) const {
   const Duration quarantine = grants_from_ - now_;
   if (quarantine > 0s) return quarantined(quarantine);
   if (claims_.size() + claims > limits_.max_leases) return full("leases", limits_.max_leases);
-  if (claims_.by_owner().of(who.caller.credential) + claims <= who.quota.leases)
-    return std::nullopt;
+  if (claims_.by_owner().of(who.principal()) + claims <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);
 }
 
@@ -165,7 +185,8 @@ Token Registrar::issue(Name& name, ClaimState state, Stage stage, Duration lifet
   state.token = ++revision_;
   state.stage = stage;
   state.deadline = now_ + lifetime;
-  state.alarm = state.granted() ? LeaseTime{} : state.deadline;
+  state.active_until = state.granted() ? LeaseTime{} : Line::active_until(now_);
+  state.alarm = state.granted() ? LeaseTime{} : kNoAlarm;
   const Claim& claim = claims_.add(name, std::move(state));
   const auto kind = stage == Stage::kHeld ? Change::Kind::kGranted : Change::Kind::kTransferred;
   history_.record(kind, claim, replaces);

@@ -15,6 +15,8 @@ struct Applicant {
   nopaxos::Caller caller;
   ClientId client;
   const Quota& quota;
+
+  [[nodiscard]] PrincipalId principal() const { return principal_of(caller.credential); }
 };
 
 // The rules of the operations that change leases, and the source of all tokens.
@@ -47,8 +49,9 @@ class Registrar {
   Result transfer(const Transfer& request);
   Result redeem(const Applicant& who, const Redeem& request);
   Result revoke(const Revoke& request);
+  Result clear_line(const ClearLine& request);
 
-  [[nodiscard]] const Claim* find_live(Handle handle) const;
+  [[nodiscard]] const Claim* find_live(Handle handle);
   [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;
   Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime, Token replaces = {});
   Token reissue(const Claim& old, ClaimState state, Stage stage);

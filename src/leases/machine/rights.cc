@@ -55,6 +55,7 @@ struct Guard {
   Denial operator()(const Transfer& transfer) const { return need_to_use(transfer.lease); }
   Denial operator()(const Redeem& redeem) const { return need_to_use(redeem.ticket); }
   Denial operator()(const Revoke& revoke) const { return need(Right::kAdmin, revoke.name); }
+  Denial operator()(const ClearLine& clear) const { return need(Right::kAdmin, clear.name); }
   Denial operator()(const Resolve&) const { return {}; }
   Denial operator()(const Administer&) const { return need_cluster_key(); }
 };

@@ -38,10 +38,29 @@ void save(Bytes& out, const History& history, Revision revision) {
   out.append(history.encoded(revision));
 }
 
+void save(Bytes& out, std::size_t run, LeaseTime bound) {
+  wire::put(out, RecordKind::kBound);
+  wire::put(out, run);
+  wire::put(out, bound);
+}
+
+std::size_t runs_of(TableShape claims) {
+  return (claims.end + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun;
+}
+
+std::vector<LeaseTime> bounds_of(State& state) {
+  const auto& bounds = state.claims.expiries().run_bounds();
+  const auto runs = static_cast<std::ptrdiff_t>(runs_of(state.claims.rows().shape()));
+  return {bounds.begin(), bounds.begin() + runs};
+}
+
 }  // namespace
 
 SnapshotWriter::SnapshotWriter(State& state)
-    : state_(state), history_(state.history), history_saved_(history_.forgotten()) {
+    : state_(state),
+      history_(state.history),
+      history_saved_(history_.forgotten()),
+      bounds_(bounds_of(state)) {
   save(saved_, state_);
   state_.claims.rows().begin_snapshot(saved_);
   state_.clients.rows().begin_snapshot(saved_);
@@ -71,9 +90,9 @@ bool SnapshotWriter::write(Bytes& out) {
     saved_.clear();
   };
   hand_over();  // First what changes have saved, so that the scan always has room to go on.
-  const bool done = state_.claims.rows().continue_snapshot() &&
-                    state_.clients.rows().continue_snapshot() &&
-                    state_.principals.rows().continue_snapshot() && continue_history();
+  const bool done =
+      state_.claims.rows().continue_snapshot() && state_.clients.rows().continue_snapshot() &&
+      state_.principals.rows().continue_snapshot() && continue_history() && continue_bounds();
   hand_over();
   return done;
 }
@@ -83,6 +102,13 @@ bool SnapshotWriter::continue_history() {
     save(saved_, history_, ++history_saved_);
   }
   return history_saved_ == history_.newest();
+}
+
+bool SnapshotWriter::continue_bounds() {
+  for (; bounds_saved_ < bounds_.size() && saved_.size() < kPiece; ++bounds_saved_) {
+    save(saved_, bounds_saved_, bounds_[bounds_saved_]);
+  }
+  return bounds_saved_ == bounds_.size();
 }
 
 // A record that is cut short looks like a malformed one, until too much has come for that.
@@ -106,8 +132,8 @@ bool SnapshotReader::read(ByteView piece) {
 
 bool SnapshotReader::finish() {
   return !malformed_ && unread_.empty() && header_ && state_.history.newest() == header_->newest &&
-         state_.claims.rows().finish_restore() && state_.clients.rows().finish_restore() &&
-         state_.principals.rows().finish_restore();
+         bounds_read_ == runs_of(header_->claims) && state_.claims.rows().finish_restore() &&
+         state_.clients.rows().finish_restore() && state_.principals.rows().finish_restore();
 }
 
 bool SnapshotReader::read_record(wire::Cursor& in) {
@@ -118,6 +144,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kChange) return read_change(in);
   Position position = 0;
   wire::get(in, position);
+  if (kind == RecordKind::kBound) return read_bound(position, in);
   if (kind == RecordKind::kAccount) return read_account(position, in);
   return kind == RecordKind::kClaim ? read_claim(position, in) : read_client(position, in);
 }
@@ -147,13 +174,21 @@ bool SnapshotReader::read_change(wire::Cursor& in) {
   return in.ok() && state_.history.restore(change);
 }
 
+bool SnapshotReader::read_bound(Position run, wire::Cursor& in) {
+  LeaseTime bound;
+  wire::get(in, bound);
+  if (!in.ok() || run != bounds_read_ || ++bounds_read_ > runs_of(header_->claims)) return false;
+  state_.claims.expiries().note(run * ExpiryIndex::kRun, bound);
+  return true;
+}
+
 bool SnapshotReader::read_claim(Position position, wire::Cursor& in) {
   ByteView name;
   ClaimState claim;
   wire::get(in, name);
   wire::get(in, claim);
   if (!in.ok() || claim.token > header_->revision ||
-      claim.deadline >= LeaseTime(Duration(kImplausible))) {
+      std::max(claim.deadline, claim.active_until) >= LeaseTime(Duration(kImplausible))) {
     return false;
   }
   state_.claims.by_token().prefetch(claim.token);
@@ -186,7 +221,7 @@ bool SnapshotReader::read_account(Position position, wire::Cursor& in) {
 std::uint64_t fingerprint_of(State& state) {
   std::uint64_t sum = 0;
   Bytes record;
-  const auto include = [&](auto&... parts) {
+  const auto include = [&](auto&&... parts) {
     record.clear();
     save(record, parts...);
     sum += XXH3_64bits(record.data(), record.size());
@@ -199,6 +234,8 @@ std::uint64_t fingerprint_of(State& state) {
        revision = revision.previous()) {
     include(state.history, revision);
   }
+  const std::vector<LeaseTime> bounds = bounds_of(state);
+  for (std::size_t run = 0; run < bounds.size(); ++run) include(run, bounds[run]);
   return sum;
 }
 

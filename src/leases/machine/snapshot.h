@@ -28,10 +28,13 @@ class SnapshotWriter {
 
  private:
   bool continue_history();
+  bool continue_bounds();
 
   State& state_;
   const History history_;
   Revision history_saved_;
+  const std::vector<LeaseTime> bounds_;  // A 256th of the size of the claims, so simply copied.
+  std::size_t bounds_saved_ = 0;
   // What is yet to be handed over. Changes can outrun the disk, but save each row at most once.
   std::deque<Bytes> waiting_;
   Bytes saved_;  // After those.
@@ -57,6 +60,7 @@ class SnapshotReader {
   bool read_record(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
   bool read_change(wire::Cursor& in);
+  bool read_bound(Position run, wire::Cursor& in);
   bool read_claim(Position position, wire::Cursor& in);
   bool read_client(Position position, wire::Cursor& in);
   bool read_account(Position position, wire::Cursor& in);
@@ -65,6 +69,7 @@ class SnapshotReader {
   std::optional<SnapshotHeader> header_;
   Bytes unread_;  // The start of a record that the next piece goes on with.
   std::vector<ReadClaim> claims_;
+  std::size_t bounds_read_ = 0;
   bool malformed_ = false;
 };
 

@@ -1,17 +1,14 @@
 // A claim is one party's stake in one name:
 //
-//   Acquire --> waiting --> called --Confirm--> held --Transfer--> in transfer
-//      |                                        ^  ^                    |
-//      +----------------------------------------+  +-------Redeem-------+
+//   Acquire --> waiting <--> called --Confirm--> held --Transfer--> in transfer
+//      |                                         ^  ^                    |
+//      +-----------------------------------------+  +-------Redeem-------+
 //
 // In any stage it ends at its deadline or on Release. Each labelled arrow issues a new token.
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
-
+#include <algorithm>
 #include <cstdint>
-#include <memory>
 
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
@@ -21,11 +18,13 @@ namespace tidelock::leases {
 
 enum class Stage : std::uint8_t {
   kWaiting,
-  kCalled,  // Its turn has come, and the name is kept for it until it confirms.
+  kCalled,  // Its turn has come, and the name is kept for it until it confirms or the turn ends.
   kHeld,
   kInTransfer,
   kLast = kInTransfer
 };
+
+inline constexpr LeaseTime kNoAlarm = LeaseTime::max();
 
 // All that a snapshot holds of a claim, apart from its name. A renewal touches only the fields up
 // to the deadline, which share a cache line.
@@ -35,43 +34,30 @@ struct ClaimState {
   Stage stage = Stage::kHeld;
   bool revoked = false;
   std::uint16_t limit = kExclusive;
+  PrincipalId owner = 0;
+  bool unrecorded = false;  // It is revoked, and the sweep has yet to tell the watchers.
   Millis ttl{};
-  LeaseTime deadline;
-  LeaseTime alarm;  // When to look at a place in line again: at its deadline, or sooner.
-  nopaxos::Caller caller;
-  ClientId client;  // Whose request made it. A ticket is nobody's.
+  LeaseTime deadline;  // For a place in line, the end of its wait.
+  // The next three are only for a place in line. From `active_until` on the line skips the place,
+  // until its waiter sends a Confirm. For a called waiter that moment is the end of its turn.
+  LeaseTime active_until;
+  LeaseTime alarm;  // When to remind a called waiter, or to try the first waiter again.
+  nopaxos::ConnectionId connection;  // For its notices.
+  ClientId client;                   // Whose request made it. A ticket is nobody's.
   Bytes value;
 
-  [[nodiscard]] bool expired(LeaseTime now) const { return deadline <= now; }
   // Whether it is a lease or a ticket, and not a place in line.
   [[nodiscard]] bool granted() const { return stage >= Stage::kHeld; }
+  [[nodiscard]] LeaseTime end() const {
+    return granted() ? deadline : std::min(deadline, active_until + kSkippedPlaceLasts);
+  }
+  [[nodiscard]] bool expired(LeaseTime now) const { return end() <= now; }
 };
 
 struct Name;
-struct NameBucket;
 
 struct Claim : ClaimState {
   Name* name = nullptr;
-};
-
-// A name that has claims, each kind in token order.
-struct Name {
-  using Line = absl::btree_map<Token, const Claim*>;
-
-  Bytes text;
-  absl::InlinedVector<const Claim*, 1> occupants;  // Those past waiting: at most kShared.
-  std::unique_ptr<Line> line;                      // Null if nobody waits.
-  NameBucket* bucket = nullptr;
-  std::size_t place = 0;  // In its bucket.
-
-  [[nodiscard]] const Claim* first_waiter() const { return line ? line->begin()->second : nullptr; }
-  // Of a place that is in line.
-  [[nodiscard]] std::uint16_t waiters_before(Token place) const {
-    std::uint16_t count = 0;
-    for (auto next = line->begin(); next->first < place && count < kMaxCountedAhead; ++next)
-      ++count;
-    return count;
-  }
 };
 
 }  // namespace tidelock::leases

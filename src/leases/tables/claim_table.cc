@@ -10,9 +10,7 @@
 namespace tidelock::leases {
 namespace {
 
-auto position_of(Token token, Name& name) {
-  return std::ranges::lower_bound(name.occupants, token, {}, &Claim::token);
-}
+LeaseTime sweep_time(const Claim& claim) { return claim.unrecorded ? LeaseTime{} : claim.end(); }
 
 }  // namespace
 
@@ -36,49 +34,72 @@ const Claim& ClaimTable::add(Name& name, ClaimState state) {
 const Claim& ClaimTable::index(const Claim& claim) {
   Name& name = *claim.name;
   by_token_.insert(claim);
-  if (claim.granted()) expiries_.note(Table<Claim>::position_of(claim), claim.deadline);
-  if (!claim.granted()) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
-  by_owner_.add(claim.caller.credential);
-  if (!claim.granted()) waiters_by_owner_.add(claim.caller.credential);
-  if (claim.stage == Stage::kWaiting) {
-    if (!name.line) name.line = std::make_unique<Name::Line>();
-    name.line->emplace(claim.token, &claim);
-    waiting_.insert(claim);
-  } else {
-    name.occupants.insert(position_of(claim.token, name), &claim);
+  expiries_.note(Table<Claim>::position_of(claim), sweep_time(claim));
+  by_owner_.add(claim.owner);
+  if (claim.granted()) {
+    name.add_holder(claim);
+    return claim;
   }
+  if (claim.alarm != kNoAlarm) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
+  waiters_by_owner_.add(claim.owner);
+  if (!name.line) name.line = std::make_unique<Line>();
+  name.line->insert(claim);
+  places_.insert(claim);
   return claim;
 }
 
 void ClaimTable::remove(const Claim& claim) {
   Name& name = *claim.name;
-  if (claim.stage == Stage::kWaiting) {
-    waiting_.erase(claim);
-    name.line->erase(claim.token);
-    if (name.line->empty()) name.line.reset();
+  if (claim.granted()) {
+    name.remove_holder(claim);
   } else {
-    name.occupants.erase(position_of(claim.token, name));
+    places_.erase(claim);
+    name.line->erase(claim);
+    if (name.line->size() == 0) name.line.reset();
+    waiters_by_owner_.remove(claim.owner);
+    if (claim.alarm != kNoAlarm) alarms_.erase({claim.alarm, claim.token});
   }
-  by_owner_.remove(claim.caller.credential);
-  if (!claim.granted()) waiters_by_owner_.remove(claim.caller.credential);
-  if (!claim.granted()) alarms_.erase({claim.alarm, claim.token});
+  by_owner_.remove(claim.owner);
   by_token_.erase(claim);
   rows_.remove(claim);
 }
 
 void ClaimTable::forget_if_unused(Name& name) {
-  if (name.occupants.empty() && !name.line) names_.erase(name);
+  if (name.holders.empty() && !name.line) names_.erase(name);
 }
 
 void ClaimTable::extend(const Claim& claim, LeaseTime deadline) {
-  if (deadline > claim.deadline) rows_.edit(claim).deadline = deadline;
+  if (deadline <= claim.deadline) return;
+  // The limit is tested first so that renewing an exclusive lease does not read its name.
+  if (claim.limit > kExclusive && claim.granted() && claim.name->sharers) {
+    auto& by_deadline = claim.name->sharers->by_deadline;
+    by_deadline.erase({claim.deadline, claim.token});
+    by_deadline.emplace(std::pair(deadline, claim.token), &claim);
+  }
+  rows_.edit(claim).deadline = deadline;
+}
+
+void ClaimTable::set_unrecorded(const Claim& claim, bool unrecorded) {
+  rows_.edit(claim).unrecorded = unrecorded;
+  expiries_.note(Table<Claim>::position_of(claim), sweep_time(claim));
 }
 
 void ClaimTable::set_alarm(const Claim& place, LeaseTime alarm) {
   if (alarm == place.alarm) return;
-  alarms_.erase({place.alarm, place.token});
+  if (place.alarm != kNoAlarm) alarms_.erase({place.alarm, place.token});
   rows_.edit(place).alarm = alarm;
-  alarms_.emplace(std::pair(place.alarm, place.token), &place);
+  if (place.alarm != kNoAlarm) alarms_.emplace(std::pair(place.alarm, place.token), &place);
+}
+
+void ClaimTable::move_in_line(const Claim& place, Stage stage, LeaseTime active_until) {
+  if (stage == place.stage && active_until == place.active_until) return;
+  const LeaseTime old_end = place.end();
+  place.name->line->erase(place);
+  Claim& moved = rows_.edit(place);
+  moved.stage = stage;
+  moved.active_until = active_until;
+  place.name->line->insert(place);
+  if (place.end() < old_end) expiries_.note(Table<Claim>::position_of(place), place.end());
 }
 
 const Claim* ClaimTable::ringing(LeaseTime now) const {
@@ -86,10 +107,29 @@ const Claim* ClaimTable::ringing(LeaseTime now) const {
   return first != nullptr && first->alarm <= now ? first : nullptr;
 }
 
-const Claim* ClaimTable::first_expired(LeaseTime now) {
-  const std::optional position = expiries_.first_due(now, [this](Position at) {
+// As in Lookahead, each link of the chain is fetched for all the alarms before the next link.
+void ClaimTable::prefetch_ringing(LeaseTime now) const {
+  absl::InlinedVector<const Claim*, kAlarmsPrefetched> places;
+  for (const auto& [key, place] : alarms_) {
+    if (key.first > now || places.size() == kAlarmsPrefetched) break;
+    prefetch_row(places.emplace_back(place));
+  }
+  for (const Claim* place : places) prefetch_row(place->name);
+  for (const Claim* place : places) {
+    prefetch_row(place->name->line.get());
+    prefetch_line(place->name->text.data());
+    if (!place->name->holders.empty()) prefetch_row(place->name->holders.front());
+  }
+  for (const Claim* place : places) {
+    place->name->line->prefetch();
+    if (!place->name->holders.empty()) by_token_.prefetch(place->name->holders.front()->token);
+  }
+}
+
+const Claim* ClaimTable::first_to_sweep(LeaseTime now, std::size_t& misses) {
+  const std::optional position = expiries_.first_due(now, misses, [this](Position at) {
     const Claim* claim = rows_.at(at);
-    return claim != nullptr && claim->granted() ? claim->deadline : LeaseTime::max();
+    return claim != nullptr ? sweep_time(*claim) : LeaseTime::max();
   });
   return position ? rows_.at(*position) : nullptr;
 }
@@ -97,12 +137,15 @@ const Claim* ClaimTable::first_expired(LeaseTime now) {
 bool ClaimTable::restore(Position position, ByteView name, ClaimState state) {
   const bool fits = name.size() <= kMaxName && state.value.size() <= kMaxValue &&
                     state.limit >= kExclusive && state.limit <= kShared &&
-                    state.ttl <= kWidestLimits.max_ttl && state.alarm <= state.deadline;
+                    state.ttl <= kWidestLimits.max_ttl &&
+                    (state.stage != Stage::kCalled || state.active_until <= state.deadline);
   if (!fits || find(state.token) != nullptr) return false;
   Name& named = names_.find_or_add(name);
-  if (state.stage == Stage::kWaiting && find_waiter(named, state.client) != nullptr) return false;
+  if (!state.granted() && find_place(named, state.client) != nullptr) return false;
+  if (state.stage != Stage::kWaiting && !named.admits(state.limit)) return false;
   const Claim* claim = rows_.restore(position, {std::move(state), &named});
-  return claim != nullptr && index(*claim).name->occupants.size() <= kShared;
+  if (claim != nullptr) index(*claim);
+  return claim != nullptr;
 }
 
 }  // namespace tidelock::leases

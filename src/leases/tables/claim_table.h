@@ -7,8 +7,8 @@
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
-#include "leases/tables/claim.h"
 #include "leases/tables/expiry_index.h"
+#include "leases/tables/name.h"
 #include "leases/tables/name_index.h"
 #include "leases/tables/usage.h"
 
@@ -27,18 +27,24 @@ class ClaimTable {
 
   void extend(const Claim& claim, LeaseTime deadline);
   void revoke(const Claim& claim) { rows_.edit(claim).revoked = true; }
+  void set_unrecorded(const Claim& claim, bool unrecorded);
   void set_alarm(const Claim& place, LeaseTime alarm);
+  void move_in_line(const Claim& place, Stage stage, LeaseTime active_until);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
-  [[nodiscard]] const Claim* find_waiter(const Name& name, ClientId client) const {
-    return waiting_.find({&name, client});
+  [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
+    return places_.find({&name, client});
   }
   [[nodiscard]] const auto& by_token() const { return by_token_; }  // For prefetching.
 
   // The place in line with the earliest alarm, if that is due.
   [[nodiscard]] const Claim* ringing(LeaseTime now) const;
-  // The expired lease or ticket in the lowest row, if there is one.
-  [[nodiscard]] const Claim* first_expired(LeaseTime now);
+  // Starts to load what the next kAlarmsPrefetched alarms will need, if they are due.
+  static constexpr std::size_t kAlarmsPrefetched = 16;
+  void prefetch_ringing(LeaseTime now) const;
+  // The expired or unrecorded claim in the lowest row, if one is found. See ExpiryIndex for
+  // `misses`.
+  [[nodiscard]] const Claim* first_to_sweep(LeaseTime now, std::size_t& misses);
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
@@ -47,7 +53,8 @@ class ClaimTable {
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
   [[nodiscard]] bool in_snapshot() const { return rows_.in_snapshot(); }
-  [[nodiscard]] Table<Claim>& rows() { return rows_; }  // For snapshots.
+  [[nodiscard]] Table<Claim>& rows() { return rows_; }         // For snapshots.
+  [[nodiscard]] ExpiryIndex& expiries() { return expiries_; }  // Likewise.
 
   // Adds a claim from a snapshot, unless no machine could have saved it.
   [[nodiscard]] bool restore(Position position, ByteView name, ClaimState state);
@@ -56,7 +63,7 @@ class ClaimTable {
     // Rows and names go side by side, as a restore will want memory for both.
     const bool rows_gone = rows_.dismantle();
     const bool names_gone = names_.dismantle();
-    return by_token_.dismantle() && waiting_.dismantle() && dismantle_tree(alarms_) && rows_gone &&
+    return by_token_.dismantle() && places_.dismantle() && dismantle_tree(alarms_) && rows_gone &&
            names_gone;
   }
 
@@ -68,7 +75,7 @@ class ClaimTable {
 
   Table<Claim> rows_;
   HashIndex<Token, const Claim, &Claim::token> by_token_;
-  HashIndex<Party, const Claim, &party_of> waiting_;
+  HashIndex<Party, const Claim, &party_of> places_;
   NameIndex names_;
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;

@@ -20,7 +20,7 @@ Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quo
   if (client == nullptr) {
     // Making room by evicting would let one runaway program cost everyone else their results.
     if (size() >= limits_.max_clients) return full("clients", limits_.max_clients);
-    if (by_owner_.of(caller.credential) >= quota.clients) {
+    if (by_owner_.of(principal_of(caller.credential)) >= quota.clients) {
       return over_quota("clients", quota.clients);
     }
     client = &index(rows_.add({++last_id_, caller, nonce, now_ + limits_.client_idle}));
@@ -104,14 +104,14 @@ void ClientTable::acknowledge(Client& client, RequestNumber number) {
 const Client& ClientTable::index(const Client& client) {
   by_id_.insert(client);
   by_origin_.insert(client);
-  by_owner_.add(client.caller.credential);
+  by_owner_.add(principal_of(client.caller.credential));
   results_ += client.results.size();
   return client;
 }
 
 void ClientTable::remove(const Client& client) {
   results_ -= client.results.size();
-  by_owner_.remove(client.caller.credential);
+  by_owner_.remove(principal_of(client.caller.credential));
   by_origin_.erase(client);
   by_id_.erase(client);
   rows_.remove(client);

@@ -4,7 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
-#include <tuple>
+#include <cstdint>
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
@@ -12,6 +12,7 @@
 #include "leases/operations.h"
 #include "leases/tables/usage.h"
 #include "nopaxos/batch.h"
+#include "wire/codec.h"
 
 namespace tidelock::leases {
 
@@ -63,7 +64,14 @@ class ClientTable {
 
  private:
   // By principal and not by credential, so that a client outlives the rotation of its key.
-  using Origin = std::tuple<nopaxos::ConnectionId, PrincipalId, Nonce>;
+  struct Origin {
+    nopaxos::ConnectionId connection;
+    PrincipalId principal = 0;
+    Nonce nonce;
+
+    friend bool operator==(const Origin&, const Origin&) = default;
+    friend std::uint64_t hash_of(const Origin& origin) { return hash_of(wire::encode(origin)); }
+  };
   static Origin origin(const nopaxos::Caller& caller, Nonce nonce);
   static Origin origin_of(const Client& client) { return origin(client.caller, client.nonce); }
 

@@ -15,41 +15,58 @@ namespace tidelock::leases {
 
 // Finds expired rows at once, yet costs a renewal nothing. For each run of rows, each run of runs
 // and so on, it keeps a time before which none of them is due. A renewal leaves that true, if too
-// early; it is put right when that time comes. What is found never depends on how early the bounds
-// were, so they are no part of the replicated state. See journal/watch.md.
+// early; it is put right when that time comes. See journal/watch.md.
+//
+// A million bounds can be too early at one moment, so a search may correct only so many. What it
+// finds then depends on the bounds of the lowest level, which are therefore replicated state.
 class ExpiryIndex {
  public:
-  // For a new row. Later its deadline may move on, but not back.
+  // For a new row, and for one whose deadline moves back.
   void note(Position position, LeaseTime deadline) {
     fresh_.push_back({position, deadline});
     fresh_bound_ = std::min(fresh_bound_, deadline);
     if (fresh_.size() == kMostFresh) take_in_fresh();
   }
 
-  // The lowest position for which `deadline_at` gives `now` or earlier.
-  [[nodiscard]] std::optional<Position> first_due(LeaseTime now, auto deadline_at) {
-    if (fresh_bound_ <= now) take_in_fresh();
+  // The lowest position for which `deadline_at` gives `now` or earlier. Each run of rows that is
+  // read in vain takes one of the `misses`, and the search fails when there are none left.
+  [[nodiscard]] std::optional<Position> first_due(LeaseTime now, std::size_t& misses,
+                                                  auto deadline_at) {
+    const auto due = [&](LeaseTime bound) { return bound <= now; };
+    if (!due(fresh_bound_) && std::ranges::none_of(bounds_.back(), due)) return std::nullopt;
+    take_in_fresh();
     for (std::size_t run = 0; run < bounds_.back().size(); ++run) {
-      if (const auto found = search<kLevels - 1>(run, now, deadline_at)) return found;
+      if (const auto found = search<kLevels - 1>(run, now, misses, deadline_at)) return found;
     }
     return std::nullopt;
   }
 
- private:
+  // For snapshots: the bound of each run of rows, or LeaseTime::max(). To restore a bound, note()
+  // it for the first row of its run.
   static constexpr std::size_t kRun = 16;
+  [[nodiscard]] const std::deque<LeaseTime>& run_bounds() {
+    take_in_fresh();
+    return bounds_.front();
+  }
+
+ private:
   static constexpr std::size_t kLevels = 5;  // So a run at the top has a million rows.
   static constexpr std::size_t kMostFresh = 32;
 
-  // Many rows at once, so that their misses of the cache overlap.
+  // Many rows at once, so that their misses of the cache overlap. A row that does not lower the
+  // bound of one level cannot lower those above it.
   void take_in_fresh() {
-    std::size_t rows_per_run = 1;
     for (std::deque<LeaseTime>& level : bounds_) {
-      rows_per_run *= kRun;
-      for (const auto& [position, deadline] : fresh_) {
-        const std::size_t run = position / rows_per_run;
+      std::size_t lowered = 0;
+      for (const auto& noted : fresh_) {
+        const Position run = noted.first / kRun;
+        const LeaseTime deadline = noted.second;
         if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
-        level[run] = std::min(level[run], deadline);
+        if (deadline >= level[run]) continue;
+        level[run] = deadline;
+        fresh_[lowered++] = {run, deadline};
       }
+      fresh_.resize(lowered);
     }
     fresh_.clear();
     fresh_bound_ = LeaseTime::max();
@@ -57,18 +74,20 @@ class ExpiryIndex {
 
   // If nothing in the run is due, this brings its bound up to date.
   template <std::size_t kLevel>
-  std::optional<Position> search(std::size_t run, LeaseTime now, auto& deadline_at) {
-    if (bounds_[kLevel][run] > now) return std::nullopt;
+  std::optional<Position> search(std::size_t run, LeaseTime now, std::size_t& misses,
+                                 auto& deadline_at) {
+    if (bounds_[kLevel][run] > now || misses == 0) return std::nullopt;
     LeaseTime earliest = LeaseTime::max();
     for (std::size_t part = run * kRun; part < (run + 1) * kRun; ++part) {
       if constexpr (kLevel == 0) {
         earliest = std::min(earliest, deadline_at(static_cast<Position>(part)));
         if (earliest <= now) return static_cast<Position>(part);
       } else {
-        if (const auto found = search<kLevel - 1>(part, now, deadline_at)) return found;
+        if (const auto found = search<kLevel - 1>(part, now, misses, deadline_at)) return found;
         earliest = std::min(earliest, bounds_[kLevel - 1][part]);
       }
     }
+    if constexpr (kLevel == 0) --misses;
     bounds_[kLevel][run] = earliest;
     return std::nullopt;
   }

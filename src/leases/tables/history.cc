@@ -10,7 +10,9 @@ namespace tidelock::leases {
 namespace {
 
 constexpr std::size_t kChangesPerChunk = 256;
-constexpr std::size_t kMaxScanned = 4096;  // For one Watch, whether or not they match.
+// For one Watch, whether or not they match: this many changes, and this many bytes of their names.
+constexpr std::size_t kMaxScanned = 1024;
+constexpr std::size_t kMaxScannedBytes = 32 << 10;
 constexpr std::size_t kRoom = nopaxos::kMaxOutputBody - 16;
 
 }  // namespace
@@ -71,10 +73,12 @@ Result History::read(const Watch& watch) const {
   Changes page{.through = after};
   const Revision last = std::min(newest_, Revision{after.value + kMaxScanned});
   const Chunk* chunk = nullptr;
-  for (std::size_t used = 0; page.through < last; ++page.through) {
+  std::size_t scanned = 0;
+  for (std::size_t used = 0; page.through < last && scanned < kMaxScannedBytes; ++page.through) {
     const std::size_t offset = lead(page.through, chunks_after_);
     const std::size_t row = offset % kChangesPerChunk;
     if (chunk == nullptr || row == 0) chunk = chunks_[offset / kChangesPerChunk].get();
+    scanned += std::min(chunk->names[row].size(), watch.prefix.size());
     if (!chunk->names[row].starts_with(watch.prefix)) continue;
     const ByteView change = chunk->changes[row];
     used += change.size();

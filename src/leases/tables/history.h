@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "leases/operations.h"
-#include "leases/tables/claim.h"
+#include "leases/tables/name.h"
 
 namespace tidelock::leases {
 

@@ -87,7 +87,7 @@ void Lookahead::fetch_third_links() {
   }
   for (const Name* name : rows_.names) {
     prefetch_line(name->text.data());
-    if (!name->occupants.empty()) prefetch_row(name->occupants.front());
+    if (!name->holders.empty()) prefetch_row(name->holders.front());
   }
   for (const Client* client : rows_.clients) {
     if (client->results.empty()) continue;
@@ -105,7 +105,7 @@ void Lookahead::fetch_fourth_links() {
     prefetch_line(claim->name->bucket);
   }
   for (const Name* name : rows_.names) {
-    if (!name->occupants.empty()) prefetch_line(name->occupants.front()->value.data());
+    if (!name->holders.empty()) prefetch_line(name->holders.front()->value.data());
   }
 }
 

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "leases/containers/chunked_array.h"
 #include "leases/containers/hash_index.h"
-#include "leases/tables/claim.h"
+#include "leases/tables/name.h"
 #include "leases/tables/name_order.h"
 
 namespace tidelock::leases {

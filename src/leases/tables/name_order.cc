@@ -12,7 +12,7 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kMaxPlaces = 256;
+constexpr std::size_t kMaxPlaces = 128;
 constexpr std::size_t kWorthSplitting = kMaxPlaces * 5 / 8;
 
 void refill(NameBucket& bucket, std::span<Name* const> names) {
@@ -36,7 +36,10 @@ std::vector<Name*> NameBucket::names() const {
   present.reserve(size);
   for (std::size_t place = 0; place < places.size(); ++place) {
     Name* name = places[place];
-    if (name->bucket == this && name->place == place) present.push_back(name);
+    if (name->bucket != this || name->place != place) continue;
+    prefetch_line(name->text.data());
+    prefetch_line(name->text.data() + name->text.size());
+    present.push_back(name);
   }
   return present;
 }

@@ -11,7 +11,7 @@
 #include "base/bytes.h"
 #include "leases/containers/dismantle.h"
 #include "leases/containers/prefetch.h"
-#include "leases/tables/claim.h"
+#include "leases/tables/name.h"
 
 namespace tidelock::leases {
 

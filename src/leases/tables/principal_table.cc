@@ -143,13 +143,14 @@ Result PrincipalTable::remove(const Account& account) {
 }
 
 Principal PrincipalTable::describe(const Account& account) const {
+  const PrincipalId id = principal_of(account.credential);
   return {.name = account.name,
           .credential = account.credential,
           .grace = std::chrono::ceil<Millis>(std::max(account.grace_until, now_) - now_),
           .policy = account.policy,
-          .clients = clients_.by_owner().of(account.credential),
-          .leases = claims_.by_owner().of(account.credential),
-          .waiters = claims_.waiters_by_owner().of(account.credential)};
+          .clients = clients_.by_owner().of(id),
+          .leases = claims_.by_owner().of(id),
+          .waiters = claims_.waiters_by_owner().of(id)};
 }
 
 }  // namespace tidelock::leases

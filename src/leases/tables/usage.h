@@ -11,18 +11,18 @@ namespace tidelock::leases {
 // How much of something each principal has.
 class Usage {
  public:
-  void add(nopaxos::Credential owner) {
-    if (principal_of(owner) >= counts_.size()) counts_.resize(principal_of(owner) + 1);
-    ++counts_[principal_of(owner)];
-    ++total_;
+  void add(PrincipalId owner, std::size_t count = 1) {
+    if (owner >= counts_.size()) counts_.resize(owner + 1);
+    counts_[owner] += static_cast<std::uint32_t>(count);
+    total_ += count;
   }
-  void remove(nopaxos::Credential owner) {
-    --counts_[principal_of(owner)];
-    --total_;
+  void remove(PrincipalId owner, std::size_t count = 1) {
+    counts_[owner] -= static_cast<std::uint32_t>(count);
+    total_ -= count;
   }
 
-  [[nodiscard]] std::uint32_t of(nopaxos::Credential owner) const {
-    return principal_of(owner) < counts_.size() ? counts_[principal_of(owner)] : 0;
+  [[nodiscard]] std::uint32_t of(PrincipalId owner) const {
+    return owner < counts_.size() ? counts_[owner] : 0;
   }
   [[nodiscard]] std::size_t total() const { return total_; }
 

@@ -184,6 +184,18 @@ TEST_F(Checker, LetsASilentWaiterBePassedOnlyOnceItsTurnCanHaveEnded) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(Checker, LetsAWaiterBeServedAfterANewcomerOnlyIfItCanHaveMissedItsTurn) {
+  granted({0, 1}, 1);
+  queued({2, 3}, 2);
+  released({10, 11}, 1);
+  Operation& newcomer = granted({20, 21}, 3);
+  released({700, 701}, 3);
+  confirmed({900, 901}, 2, 4);
+  EXPECT_THAT(breaches(), ElementsAre("queue_jumped"));
+  newcomer.answered = at(600);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(Checker, ExcusesOnlyWhatTheClocksCanExplain) {
   granted({0, 1}, 1);
   released({10, 11}, 1);

@@ -12,7 +12,12 @@ class Model {
  public:
   void pass(Millis time) {
     now_ += time;
-    std::erase_if(stakes_, [&](const Stake& stake) { return stake.deadline <= now_; });
+    std::erase_if(stakes_, [&](const Stake& stake) {
+      return stake.deadline <= now_ || (stake.kind < kHeld && stake.active_until + 30s <= now_);
+    });
+    for (Stake& stake : stakes_) {
+      if (stake.kind == kCalled && stake.active_until <= now_) stake.kind = kWaiting;
+    }
     call_waiters();
   }
 
@@ -54,15 +59,22 @@ class Model {
     Kind kind;
     Millis deadline;
     ClientId client;
+    Millis active_until;
     bool revoked = false;
   };
+
+  // Each sign of life counts until the first whole second that is at least two away.
+  Millis active_until() const { return std::chrono::ceil<std::chrono::seconds>(now_ + 2s); }
+  bool in_line(const Stake& stake) const {
+    return stake.kind == kWaiting && stake.active_until > now_;
+  }
 
   // Whether there is room, and nobody waiting ahead of `me` (or of a newcomer).
   bool may_enter(const Bytes& name, int limit, Token me = {~0ULL}) const {
     int inside = 0;
     for (const Stake& other : stakes_) {
       if (other.name != name) continue;
-      if (other.kind == kWaiting && other.handle.token < me) return false;
+      if (in_line(other) && other.handle.token < me) return false;
       if (other.kind == kWaiting) continue;
       ++inside;
       limit = std::min<int>(limit, other.terms.limit);
@@ -70,7 +82,10 @@ class Model {
     return inside < limit;
   }
 
-  bool asks_twice(const Bytes& name) const {
+  bool asks_twice(const Bytes& name) {
+    std::erase_if(stakes_, [&](const Stake& own) {
+      return own.name == name && own.client == asker_ && own.kind == kWaiting && !in_line(own);
+    });
     return std::ranges::any_of(stakes_, [&](const Stake& stake) {
       return stake.name == name && stake.client == asker_ && stake.kind != kTicket;
     });
@@ -78,16 +93,18 @@ class Model {
 
   void call_waiters() {
     for (Stake& stake : stakes_) {
-      if (stake.kind != kWaiting) continue;
+      if (!in_line(stake)) continue;
       if (!may_enter(stake.name, stake.terms.limit, stake.handle.token)) continue;
       stake.kind = kCalled;
-      stake.deadline = now_ + Limits{}.confirm_within;
+      stake.active_until = now_ + Limits{}.confirm_within;
+      stake.deadline = std::max(stake.deadline, stake.active_until);
       ever_called.insert(stake.handle.token);
     }
   }
 
   Token add(const Bytes& name, Secret secret, const Terms& terms, Kind kind, Millis lifetime) {
-    stakes_.push_back({name, {++revision_, secret}, terms, kind, now_ + lifetime, asker_});
+    stakes_.push_back(
+        {name, {++revision_, secret}, terms, kind, now_ + lifetime, asker_, active_until()});
     return revision_;
   }
   Token replace(Stake* old, Secret secret, const Terms& terms, Kind kind) {
@@ -101,7 +118,7 @@ class Model {
   }
   Queued queued(const Bytes& name, Token place) const {
     const auto ahead = std::ranges::count_if(stakes_, [&](const Stake& other) {
-      return other.name == name && other.kind == kWaiting && other.handle.token < place;
+      return other.name == name && in_line(other) && other.handle.token < place;
     });
     return {place, static_cast<std::uint16_t>(ahead)};
   }
@@ -129,6 +146,8 @@ class Model {
     return granted;
   }
   Result apply(const Confirm& request) {
+    if (Stake* own = find(request.place, kWaiting)) own->active_until = active_until();
+    call_waiters();
     if (const Stake* own = find(request.place, kWaiting))
       return queued(own->name, own->handle.token);
     Stake* place = find(request.place, kCalled);
@@ -168,6 +187,10 @@ class Model {
     }
     return revoked;
   }
+  Result apply(const ClearLine& request) {
+    const auto waits = [&](const Stake& it) { return it.name == request.name && it.kind < kHeld; };
+    return LineCleared{static_cast<std::uint32_t>(std::erase_if(stakes_, waits))};
+  }
   Result apply(Resolve) { return NotExecuted{}; }
   static Result apply(const Administer&) { throw std::logic_error("the model has no principals"); }
 
@@ -184,7 +207,7 @@ Bytes without_message(Result result) {
 
 TEST(Model, AgreesWithTheMachineOnRandomHistories) {
   std::set<std::size_t> kinds_of_result;
-  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     RandomOperations random(seed, 1 + seed % 6);
     Service service;
@@ -194,6 +217,12 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
     std::set<Token> ever_called;
     for (int step = 0; step < 3000; ++step) {
       const Millis time(random.below(3) == 0 ? random.below(40) : 0);
+      // Now and then everyone falls silent, for long enough to be skipped or even forgotten.
+      const bool silence = seed > 30 && random.below(100) == 0;
+      for (auto ticks = silence ? random.below(random.below(8) == 0 ? 400 : 40) : 0; ticks-- > 0;) {
+        service.tick_at(service.clock + kMaxTimeStep);
+        model.pass(100ms);
+      }
       service.clock += time;
       model.pass(time);
 
@@ -214,7 +243,7 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
     }
     EXPECT_EQ(ever_called, model.ever_called);
   }
-  EXPECT_EQ(kinds_of_result.size(), 9U) << "every result of a write, except NotExecuted";
+  EXPECT_EQ(kinds_of_result.size(), 10U) << "every result of a write, except NotExecuted";
 }
 
 }  // namespace

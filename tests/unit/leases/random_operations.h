@@ -24,13 +24,14 @@ class RandomOperations {
     const Handle handle{token_near(revision), below(20) == 0 ? Secret{} : kSecret};
     const std::uint64_t kind = below(100);
     if (kind < 10) return Acquire{name(), kSecret, terms()};
-    if (kind < 25) return Acquire{name(), kSecret, terms(), time()};
+    if (kind < 25) return Acquire{name(), kSecret, terms(), time() * (kind < 20 ? 1 : 50)};
     if (kind < 28) return AcquireAll{{{name(), kSecret}, {name() + "0x", kSecret}}, terms()};
     if (kind < 55) return Confirm{handle};
     if (kind < 70) return Renew{handle, below(2) == 0 ? 0ms : time()};
     if (kind < 82) return Release{handle};
     if (kind < 88) return Transfer{handle, kSecret};
     if (kind < 98) return Redeem{handle, kSecret, time(), value()};
+    if (below(4) == 0) return ClearLine{name()};
     return Revoke{name(), below(2) == 0 ? std::optional(handle.token) : std::nullopt};
   }
 
@@ -41,7 +42,7 @@ class RandomOperations {
   Bytes value() { return Bytes(below(30), static_cast<char>(below(256))); }
   Terms terms() {
     constexpr std::uint16_t kLimits[] = {kExclusive, kExclusive, 2, 3, kShared};
-    return {time(), kLimits[below(std::size(kLimits))], value()};
+    return {time() * (below(10) == 0 ? 10 : 1), kLimits[below(std::size(kLimits))], value()};
   }
 
   std::mt19937_64 random_;

@@ -58,7 +58,7 @@ TEST_F(Waiting, ALateConfirmationStillGetsAWholeTtl) {
   EXPECT_TRUE(service.validate("printer", lease.token));
 }
 
-TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurn) {
+TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurnButNotItsPlace) {
   const Handle lease = ada.hold("printer");
   const Handle bobs = bob.queue("printer");
   const Handle cats = cat.queue("printer");
@@ -69,7 +69,11 @@ TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurn) {
 
   service.pass(1ms);
   EXPECT_THAT(service.take_called(), ElementsAre(cats.token));
-  EXPECT_EQ(reason(bob.write(Confirm{bobs})), Reason::kGone);
+  const Handle adas = ada.queue("printer");
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{bobs})));
+  cat.release(cat.confirm(cats));
+  EXPECT_TRUE(is<Queued>(ada.write(Confirm{adas})));
+  bob.confirm(bobs);
 }
 
 TEST_F(Waiting, ExpiryCallsAWaiterAtTheRenewedDeadline) {

@@ -54,9 +54,10 @@ TEST_F(Watching, StartsFromNowUnlessToldOtherwise) {
 }
 
 TEST_F(Watching, ReportsAnExpiryThatTheNextAcquirerFindsBeforeTheSweep) {
+  for (int i = 0; i < 100; ++i) ada.hold("other/" + std::to_string(i), {1s});
   const Handle first = ada.hold("job/1", {1s});
   service.pass(999ms);
-  service.clock += 1ms;  // The next batch moves time, and runs its request before its sweep.
+  service.clock += 1ms;  // In so little time the sweep clears only some of the others.
   const Handle second = bob.hold("job/1");
   EXPECT_THAT(news(), ElementsAre(is_change(Kind::kGranted, first.token),
                                   is_change(Kind::kExpired, first.token),

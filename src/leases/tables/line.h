@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "leases/containers/prefetch.h"
+#include "leases/containers/sorted_bag.h"
+#include "leases/tables/claim.h"
+
+namespace tidelock::leases {
+
+// The places in one name's line. Waiters are served in token order, but only those that are active.
+//
+// Places are sorted by `active_until` first. That is a whole second, so the active places form at
+// most three runs at the end, each in token order, and any number of dead waiters are skipped with
+// no work at all. See journal/dead-waiters.md.
+class Line {
+ public:
+  // The `active_until` of a waiter that was heard from at `now`.
+  static LeaseTime active_until(LeaseTime now) {
+    return std::chrono::ceil<std::chrono::seconds>(now + kWaiterSilence);
+  }
+
+  // Neither its stage nor its `active_until` may change while a place is here.
+  void insert(const Claim& place);
+  void erase(const Claim& place);
+
+  [[nodiscard]] std::size_t size() const { return waiting_.size() + called_.size(); }
+  [[nodiscard]] std::size_t called() const { return called_.size(); }
+  [[nodiscard]] std::uint16_t lowest_called_limit() const { return limits_.lowest_or(kShared); }
+
+  // Each of these gives null if there is no such place.
+  [[nodiscard]] const Claim* first_active(LeaseTime now) const;  // Of those yet to be called.
+  [[nodiscard]] const Claim* missed_turn(LeaseTime now) const;
+  [[nodiscard]] const Claim* longest_silent() const;  // The called ones come last.
+
+  // How many active waiters are yet to be called before `place`, up to kMaxCountedAhead.
+  [[nodiscard]] std::uint16_t ahead_of(Token place, LeaseTime now) const;
+
+  void prefetch() const { prefetch_line(waiting_.empty() ? nullptr : &*waiting_.begin()); }
+
+ private:
+  using Places = absl::btree_map<std::pair<LeaseTime, Token>, const Claim*>;
+
+  [[nodiscard]] Places::const_iterator run_after(LeaseTime time) const {
+    return waiting_.lower_bound({time + 1ns, Token{}});
+  }
+
+  Places waiting_;
+  Places called_;
+  SortedBag<std::uint16_t> limits_;  // Of the called.
+};
+
+}  // namespace tidelock::leases

@@ -1,0 +1,157 @@
+// Times the costliest legal requests and ticks that we know of. The aims are 50 us for a request
+// and 2 ms for a tick. It asserts nothing. usage: ninja -C build worst_cases && build/worst_cases
+// [RUNS [SCENARIO]]
+#include <malloc.h>
+
+#include <random>
+
+#include "rig.h"
+
+namespace tidelock::leases {
+namespace {
+
+Bytes long_name(std::size_t number, std::size_t size = kMaxName) {
+  return fmt::format("{:n>{}}", number, size);
+}
+Handle handle_of(const Result& result) {
+  const auto* queued = std::get_if<Queued>(&result);
+  return {queued != nullptr ? queued->place : std::get<Granted>(result).token};
+}
+
+void full_table(Stopwatch& stopwatch) {
+  Rig rig(stopwatch, 1000);
+  std::mt19937_64 random;
+  std::vector<Handle> leases;
+  while (leases.size() < Limits{}.max_leases) {
+    const Acquire acquire{fmt::format("machine/{}", random()), {}, {1s}};
+    leases.push_back(handle_of(rig.write(random() % 1000, acquire, "acquire, up to 3M leases")));
+  }
+  for (int i = 0; i < 2000; ++i) {
+    rig.write(0, Renew{leases[random() % leases.size()], 3s}, "renew");
+    rig.send(List{"machine/", fmt::format("machine/{}", random())}, "list a page");
+    rig.send(Watch{"machine/x", Revision{2'760'000 + random() % 200'000}}, "watch, far behind");
+  }
+  for (const Handle lease : leases) rig.write(0, Renew{lease, 3s});
+  rig.pass(2900ms, "the old deadline of 3M renewed leases passes");
+  rig.pass(5s, "3M leases expire together");
+}
+
+void long_names(Stopwatch& stopwatch) {
+  Rig rig(stopwatch, 1);
+  std::mt19937_64 random;
+  const Terms terms{1s, kExclusive, Bytes(kMaxValue, 'v')};
+  for (int i = 0; i < 100'000; ++i) {
+    rig.write(0, Acquire{long_name(random()), {}, terms}, "acquire, longest names and values");
+  }
+  for (int i = 0; i < 10'000; ++i) {
+    AcquireAll all{.terms = terms};
+    while (all.members.size() < kMaxMembers) all.members.push_back({long_name(random(), 43)});
+    rig.write(0, all, "acquire_all of 16 new names");
+  }
+  for (int i = 0; i < 2000; ++i) {
+    rig.send(List{"", long_name(random())}, "list a page of the longest names");
+    rig.send(Watch{Bytes(230, 'n') + "x", Revision{20'000 + random() % 70'000}},
+             "watch, far behind, a long prefix that nearly matches");
+  }
+  rig.pass(1s - 1ns);
+  rig.clock += 1ns;
+  for (int i = 0; i < 2000; ++i) {
+    rig.send(List{"", long_name(random())}, "list a page of expired names");
+  }
+}
+
+void crowded_names(Stopwatch& stopwatch) {
+  constexpr std::size_t kNames = 500;
+  constexpr std::size_t kOutsider = kShared;
+  Rig rig(stopwatch, kShared + 1);
+  const auto name = [](std::size_t n) { return long_name(n, n < kNames / 2 ? 43 : kMaxName); };
+  const Terms terms{1s, kShared, "address"};
+  for (std::size_t client = 0; client < kShared; ++client) {
+    for (std::size_t n = 0; n < kNames; ++n) {
+      if (client == 0 && n < kMaxMembers - 1) continue;
+      rig.write(client, Acquire{name(n), {}, terms}, "acquire, joining up to 1000 holders");
+    }
+  }
+  AcquireAll all{.terms = terms};
+  while (all.members.size() < kMaxMembers) all.members.push_back({name(all.members.size())});
+  rig.write(kOutsider, all, "acquire_all of 16 names with 1000 holders, the last full");
+  for (std::size_t n = 0; n < kNames; ++n) {
+    rig.send(Get{name(n)}, "get, 1000 holders");
+    if (n % 10 == 9) rig.write(kOutsider, Revoke{name(n), Token{1}}, "revoke one of 1000 holders");
+    if (n % 10 == 8) rig.write(kOutsider, Revoke{name(n)}, "revoke 1000 holders");
+    if (n >= kMaxMembers) rig.write(kOutsider, Acquire{name(n), {}, {1s}, 1h});
+  }
+  rig.pass(1s - 1ns);
+  rig.clock += 1ns;
+  rig.write(kOutsider, all, "acquire_all of 16 names with 1000 expired holders");
+  rig.pass(3s, "500 names of 1000 holders expire together, each with a waiter");
+}
+
+void long_line(Stopwatch& stopwatch) {
+  const std::size_t waiters = Limits{}.max_waiters;
+  Rig rig(stopwatch, waiters + 1);
+  const Handle lease = handle_of(rig.write(waiters, Acquire{"hot", {}, {1h}}));
+  Handle last;
+  for (std::size_t i = 0; i < waiters; ++i) {
+    const Acquire acquire{"hot", {}, {1s, kShared}, i % 2 == 0 ? 1s : 1h};
+    last = handle_of(rig.write(i, acquire, "acquire, joining a line of up to 200,000"));
+  }
+  for (int i = 0; i < 100; ++i) {
+    rig.write(0, Confirm{last}, "confirm at the back of that line");
+    rig.write(0, ClearLine{"hot"}, "clear some of that line");
+  }
+  rig.write(0, Release{lease}, "release, with 1000 sharers to call");
+  rig.pass(45s, "those 200,000 miss their turns, time out or are forgotten");
+}
+
+void dying_fleet(Stopwatch& stopwatch) {
+  Rig rig(stopwatch, 2);
+  std::mt19937_64 random;
+  for (int i = 0; i < 1'000'000; ++i) {
+    const Bytes name = fmt::format("machine/{}", random());
+    rig.write(0, Acquire{name, {}, {i % 80 == 0 ? 1s : 1h}});
+    if (i % 80 == 0) rig.write(1, Acquire{name, {}, {1s}, 1h});
+  }
+  rig.pass(2s, "12,500 leases among a million expire together, each with a waiter");
+}
+
+void many_clients(Stopwatch& stopwatch) {
+  Rig rig(stopwatch, 0);
+  for (std::uint64_t i = 1; i <= Limits{}.max_clients; ++i) {
+    rig.send(Register{{i}}, "register, up to a million clients");
+  }
+  const Bytes name = long_name(0);
+  rig.send(Write{{1}, {1}, {}, Acquire{name, {}, {1h, kExclusive, Bytes(kMaxValue, 'v')}}});
+  for (std::uint64_t client = 2; client < 2000; ++client) {
+    for (std::uint64_t number = kMaxInFlight; number > 0; --number) {
+      rig.send(Write{{client}, {number}, {}, Acquire{name, {}, {1s}}},
+               "store one of 256 long results, in reverse order");
+    }
+    if (client % 2 == 0) rig.send(Goodbye{{client}}, "goodbye, with 256 long results");
+  }
+  rig.pass(Limits{}.client_idle + 1min, "a million clients are evicted, some with 256 results");
+}
+
+}  // namespace
+}  // namespace tidelock::leases
+
+int main(int argc, char** argv) {
+  using namespace tidelock::leases;
+  // As in a replica, memory that is freed stays mapped. So only the first run has page faults.
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, -1);
+  const std::string only = argc > 2 ? argv[2] : "";
+  const int runs = argc > 1 ? std::stoi(argv[1]) : 4;
+  fmt::print("{:66} {:>8} {:>8} {:>5}\n", "us", "median", "worst", "cost");
+  for (const auto& [name, scenario] : {std::pair{"full_table", &full_table},
+                                       {"long_names", long_names},
+                                       {"crowded_names", crowded_names},
+                                       {"long_line", long_line},
+                                       {"dying_fleet", dying_fleet},
+                                       {"many_clients", many_clients}}) {
+    if (!only.empty() && only != name) continue;
+    Stopwatch stopwatch;
+    for (int run = 0; run < runs; ++run, stopwatch.next_run()) scenario(stopwatch);
+    stopwatch.report();
+  }
+}

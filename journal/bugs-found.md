@@ -16,6 +16,25 @@ Unless it is the audit, "found by" is one of:
 |---|---|---|---|
 | the audit | A wait ended as busy or not executed, though others had seen it hold the lease, once even after the call had ended. That broke P4. See [audit.md](audit.md#the-finding). | A waiter that won its turn too late, or never heard whether it had, rejoined the line and forgot that. | It remembers, and ends as too late or unknown (0667674). |
 
+## Client bugs that a review found
+
+The first six gave one lease two believers.
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| Beliefs overlapped while chronyd corrected the date. | NTP slews the clocks that leases used by 8.33%. | They made the date jump, and kept every rate within 1%. | [Raw clocks](clocks.md). |
+| A forked child stayed safe after its parent had released. In C++ its calls hung. | `safe` did not check the process id. | None forked while holding a lease. | In a child a lease is lost, and calls fail at once. |
+| The command of `tidelock run` outlived its lease. | The kill needed the wrapper to exit, and a stalled stderr or a tracer prevented that. | They stopped and killed processes, and SIGKILL always worked. | [The reaper has the deadline too](run.md#a-wrapper-that-cannot-die). |
+| A renewal said "safe", and then an earlier transfer landed. | Calls that take a handle knew nothing of each other. | The simulator believes only through a `Holding`, which ends its belief first. | The renewal is refused until the transfer is resolved. |
+| Built with Clang, `safe()` was true seconds late. | It read the clock, and then waited for a mutex that was held while reading the key file. | They were built with GCC, which reads in the other order, and no file hung. | The clock is read last. All three clients read the key on a thread of its own. |
+| With an empty identity, every Kubernetes candidate led. | An empty holder means a resignation, which succeeds. | Every candidate had a name. | `NewLock` refuses it. |
+| One client took two places of a semaphore. At its quota, a holder could not renew. | After half the idle limit, the library replaced an identity that the service still had. | No test held a lease through a silence that long. | [Keepalives](client-belief.md#releases-and-identities). |
+| After a 6 s outage, a released lease stayed for its TTL. | The client resolved the release, which barred it. | "Not executed" was a true answer, and no check asked for more. | [A release is sent until it lands](client-belief.md#releases-and-identities). |
+| `nohup` did not protect a command. | A blocked signal is delivered even if it is ignored. | None ran under `nohup`. | An ignored SIGHUP is not blocked. |
+| An `async with` block resumed three times after its loop had been blocked for a TTL. | The guard was a task, which took three turns of the loop to cancel it. | No test blocked the loop. | The guard is a callback. A step that is already due, as after `sleep(0)`, still runs first. |
+| A C++ lease that outlived its client lapsed in silence. | No thread was left to call `on_change`. | The test asked only `safe()`. | Closing puts it in doubt. |
+| Not all the holders of a shared name could be read. | `get` gave what fitted one datagram. | The tests' values were short. | `get` takes a token to go on after. |
+
 ## Attacks that a review found
 
 | symptom | cause | why the tests missed it | fix |
@@ -24,6 +43,12 @@ Unless it is the audit, "found by" is one of:
 | A handle from a backup released a live lease, after every key had been rotated. | The log and the state held the secrets themselves. | The tests looked for secrets in answers and output, not on disks. | [Only hashes reach the log](hashed-secrets.md). |
 | Two replayed hellos kept a principal's new clients out. | They evicted each other from a direct-mapped replay cache. | The test replayed one hello. | [Cookies](hello-cookies.md). |
 | One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
+
+## A log that was not the saved one
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| 1289 | After a restart, a replica's log differed from the saved log below its sync point. | It had fetched a snapshot over a log that had diverged, and those entries stayed in its journal. The snapshot was then corrupted, and recovery fell back on an older one and those entries. This came with keeping a lost disk's log, a few commits before. | With a corrupt snapshot, the entries are kept but the sync point and the last normal view are not. |
 
 ## Lease time that ran on
 

@@ -27,3 +27,16 @@ figures leave out sealing and sockets, and were taken on a busy machine.
 **The library** hands each call to one I/O thread, rather than having the caller send under a lock.
 That costs a wake-up, but a `Lease` can then be destroyed anywhere, even in a callback, and calls
 made together share datagrams. Callbacks get a second thread, so that a slow one stops no renewal.
+
+## Releases and identities
+
+**A release is never barred.** Other writes are resolved after `retry_for`, and that left a released
+lease in place for its whole TTL after a 6 s outage. A second release behind a barred one would have
+made "not executed" a lie (P4). So a release keeps its number, is reported as unknown, and is sent until
+it has an answer. If its identity is evicted meanwhile, it is sent under the next.
+
+**An identity is checked, not replaced.** The library used to register anew after half the idle limit.
+Now it sends a keepalive: a `Resolve` of an unused number, which needs no new request type and costs the
+same round trip as registering. It also sends one unprompted until the latest deadline of any lease that
+it was granted or renewed. Counting live `Lease` objects would have missed detached leases. The price is
+a write every 150 s or so after a long lease is released early.

@@ -45,3 +45,14 @@ would be enough. No margin is, at every load, so `--no-namespace` remains the we
 A run with 20 clusters on those two cores, which were otherwise useless, showed a second fault. The wrapper put
 the timer out as soon as it had *told* the reaper to kill. If both were stopped just then, the command ran on for
 good. Now the timer burns until the reaper has exited.
+
+## A wrapper that cannot die
+
+The chain of kills began with the wrapper's exit, and SIGKILL does not end a thread that is in
+uninterruptible sleep or at a tracer's stop. With stderr on a frozen filesystem, the command was still
+running 6 s into the next holder's lease. Now the reaper is sent each deadline and has its own timer. That
+timer's signal is SIGCONT, so it also wakes a reaper that was stopped, which a `timerfd` would not. The
+reaper kills the namespace before it exits, since closing its files can block too.
+
+With a TTL of 2 s, the command is now dead 0.3 s before the next grant when the network is cut and stderr
+is stalled, and 1.8 s before it under a stalled `strace` (one run each, with a namespace and without).

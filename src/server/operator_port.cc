@@ -14,7 +14,8 @@ OperatorPort::OperatorPort(const config::Config& config, seal::KeyringWatch keys
       keys_(std::move(keys)),
       channel_(keys_.key(), std::nullopt) {}
 
-void OperatorPort::send(nopaxos::Node to, const Numbered<Order>& order) {
+void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
+  order.challenge = challenges_[to];
   if (keys_.poll(net::now())) channel_.rekey(keys_.key());
   Bytes datagram;
   channel_.seal(to, wire::encode(order), datagram);
@@ -30,6 +31,7 @@ void OperatorPort::drain(Handler handle) {
             (peer.from->role == nopaxos::Role::kSequencer)) {
       return drops_.count(seal::Drop::kMalformed);
     }
+    challenges_[*peer.from] = report->challenge;
     handle(peer.from->index, *report);
   };
   outbox_.flush();

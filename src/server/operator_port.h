@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 
 #include "net/outbox.h"
@@ -21,7 +22,9 @@ class OperatorPort {
   OperatorPort(const config::Config& config, seal::KeyringWatch keys, const net::Address& local,
                Intake intake);
 
-  void send(nopaxos::Node to, const Numbered<Order>& order);
+  // Adds that server's latest challenge. Without a fresh one the order only fetches a report, so
+  // repeat it until the reports show its effect.
+  void send(nopaxos::Node to, Numbered<Order> order);
   // The index is that of a configured server, of the role that the report implies.
   void drain(Handler handle);
   [[nodiscard]] Instant deadline() const {
@@ -42,6 +45,7 @@ class OperatorPort {
   net::Outbox outbox_{socket_, intake_.faults()};
   seal::KeyringWatch keys_;
   seal::PeerChannel channel_;
+  std::map<nopaxos::Node, Challenge> challenges_;
   Drops drops_;
   std::optional<seal::Complaint> complaint_;
 };

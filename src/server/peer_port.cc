@@ -89,8 +89,11 @@ void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, I
                         Listener& listener) {
   const auto numbered = wire::decode<Numbered<Order>>(order.message);
   if (!numbered) return drops_.count(seal::Drop::kMalformed);
-  if (std::holds_alternative<ReadAddresses>(numbered->body)) addresses_.read_again();
-  const Numbered<Report> report{numbered->number, listener.on_order(numbered->body, now)};
+  // A stale order gets only a report. Its challenge lets a live operator repeat the order.
+  const Order body = replay_guard_.admit(*numbered, now) ? numbered->body : Order(Inquire{});
+  if (std::holds_alternative<ReadAddresses>(body)) addresses_.read_again();
+  const Numbered<Report> report{numbered->number, listener.on_order(body, now),
+                                replay_guard_.challenge(now)};
   sealed_.clear();
   channel_.seal_for_operator(order.run, wire::encode(report), sealed_);
   outbox_.add(from, sealed_);

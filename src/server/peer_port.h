@@ -4,11 +4,13 @@
 #include <vector>
 
 #include "base/rate_limit.h"
+#include "net/entropy.h"
 #include "net/outbox.h"
 #include "net/poller.h"
 #include "nopaxos/network.h"
 #include "seal/peer_channel.h"
 #include "server/intake.h"
+#include "server/replay_guard.h"
 #include "server/setup.h"
 
 namespace tidelock::server {
@@ -63,6 +65,7 @@ class PeerPort final : public nopaxos::Network {
   net::Outbox outbox_;
   seal::KeyringWatch keys_;
   seal::PeerChannel channel_;
+  ReplayGuard replay_guard_{net::system_entropy};
   Drops drops_;
   RateLimit warnings_;
 

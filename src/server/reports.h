@@ -77,7 +77,7 @@ struct BackupReport {
 
 using Report = std::variant<ReplicaReport, SequencerReport, BackupReport>;
 
-// A replay of an order does no harm, since those that change anything name what they are meant for.
+// A server obeys an order only if it repeats a recent Challenge, so a replay changes nothing.
 struct Inquire {
   std::optional<ControllerReport> from;
 };
@@ -108,12 +108,19 @@ struct ReadBackup {
 using Order = std::variant<Inquire, TakeOver, Vouch, HandOver, ReadAddresses, BeginBackup,
                            ReadBackup, StartOver>;
 
+// Names a server's process at one moment between two orders. See replay_guard.h.
+struct Challenge {
+  std::uint64_t nonce = 0;
+  Instant issued_at;  // By that server's clock.
+};
+
 // Every order is answered with a report, under the same number.
 using OrderNumber = Ordinal<struct OrderNumberTag>;
 template <class Body>
 struct Numbered {
   OrderNumber number;
   Body body;
+  Challenge challenge;  // A report brings one, and the next order to that server repeats it.
 };
 
 }  // namespace tidelock::server

@@ -84,17 +84,41 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
       60s);
 }
 
+// To the seal, a replayed order comes from a sender that it has never heard of, or has forgotten.
+TEST_F(Attacks, AnOrderWithoutTheServersChallengeOnlyFetchesAReport) {
+  const Member replica = replica_member(0);
+  seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
+  Bytes order, plain;
+  tool.seal(node_of(replica), wire::encode(Numbered<Order>{{}, BeginBackup{}}), order);
+  stranger.send(address_of(replica, config), order);
+
+  std::vector<Bytes> reports;
+  ASSERT_TRUE(eventually([&] { return !(reports = receive_all(stranger)).empty(); }));
+  const auto opened = std::get<seal::FromPeer>(tool.open(reports.back(), net::now(), plain));
+  const Report report = wire::decode<Numbered<Report>>(opened.message)->body;
+  EXPECT_TRUE(std::holds_alternative<ReplicaReport>(report));
+}
+
 TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
   const ClusterStatus before = await_health();
   const std::uint8_t active = *before.active_sequencer();
   const Member standby = sequencer_member(1 - active);
   const nopaxos::SessionNumber session = before.sequencers[active]->status.session.number;
-  Bytes order;
-  seal::PeerChannel(seal::read_keyring(config.cluster_key), std::nullopt)
-      .seal(node_of(standby), wire::encode(Numbered<Order>{{}, TakeOver{session}}), order);
-  stranger.send(address_of(standby, config), order);
-  cluster->await(
-      [&](const ClusterStatus& status) { return status.active_sequencer() == standby.index; }, 60s);
+  seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
+  Bytes order, plain;
+  Challenge challenge;
+  ASSERT_TRUE(eventually([&] {
+    order.clear();
+    tool.seal(node_of(standby), wire::encode(Numbered<Order>{{}, TakeOver{session}, challenge}),
+              order);
+    stranger.send(address_of(standby, config), order);
+    std::vector<Bytes> reports;
+    EXPECT_TRUE(eventually([&] { return !(reports = receive_all(stranger)).empty(); }));
+    EXPECT_LE(reports.back().size(), order.size());
+    const auto opened = std::get<seal::FromPeer>(tool.open(reports.back(), net::now(), plain));
+    challenge = wire::decode<Numbered<Report>>(opened.message)->challenge;
+    return cluster->status(10s).active_sequencer() == standby.index;
+  }));
   EXPECT_EQ(dropped_as(Drop::kReplayed, standby, address_of(standby, config), {order}), 1);
   for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
 }

@@ -2,7 +2,8 @@
  * that are upheld.
  *
  * Bounds: REPLICAS, VIEWS, and FAULTS: how many power cuts, wipes and inits there are, at any
- * machines. Besides, one place has a second machine, which is empty at first. Both run for ever.
+ * machines. Besides, one place has a second machine, which is empty at first. Both run for ever. With
+ * OLD_COPIES, a fault may be an old copy too, and then at most F places have forgotten at any time.
  *
  * There is one write, which any one view may make. If that view saves it, every later view must
  * start with it. restart.pml shows that the promises which count all stood at one moment, so here a
@@ -10,15 +11,19 @@
 
 mtype = { /* Flaws */
   NoNewGeneration, AdmittedBeforeUpheld, FormerMachineCounts, FormerMachineVotes,
-  GenerationsNotInherited, FreshDiskCounts, CopyRunsElsewhere
+  GenerationsNotInherited, FreshDiskCounts, CopyRunsElsewhere, FormerMachineCountsAsLost
 };
 mtype = { /* Goals */
-  NewMachineVotes, FailedAdmissionIsForgotten, FormerMachineIsReadmitted, FreshDiskIsAdmitted
+  NewMachineVotes, FailedAdmissionIsForgotten, FormerMachineIsReadmitted, FreshDiskIsAdmitted,
+  OldCopyFollowsReplacement
 };
 mtype = { Verified, Unproven, Lost };
 
 #define MACHINES (REPLICAS + 1)
 #define NONE     0
+#ifndef OLD_COPIES
+#define OLD_COPIES 0
+#endif
 
 typedef Replica {
   bool twin;                  /* One of the two that share a place. */
@@ -27,6 +32,7 @@ typedef Replica {
   bool has_write;
   bool voted;                 /* For the write, in the view that made it. That counts for ever. */
   mtype trust = Verified;
+  bool forgot;                /* The truth, which the protocol cannot see. Only with OLD_COPIES. */
   byte generation = 1;        /* This disk's. */
   byte holder[VIEWS + 1] = 1; /* The generation that each view gives this place to. */
 
@@ -108,6 +114,9 @@ inline append() {
 #define counts_as(r) (FLAW == FormerMachineCounts || FLAW == FreshDiskCounts && is_fresh(r) -> \
                         replica[r].trust : trust_in(r, present))
 
+#define is_absent(r) (replica[r].trust != Lost && replica[r].last_normal != NONE && \
+                      FLAW != FormerMachineCountsAsLost)  /* If it is replaced: a former holder. */
+
 inline tally() {
   rank = 0;
   each_replica(r) {
@@ -115,7 +124,7 @@ inline tally() {
   }
   count_replicas(has(answering, r) && counts_as(r) == Verified); verified = count;
   count_replicas(has(answering, r) && counts_as(r) == Unproven); unproven = count;
-  count_replicas(has(answering, r) && counts_as(r) == Lost);     lost = count
+  count_replicas(has(answering, r) && counts_as(r) == Lost && !is_absent(r)); lost = count
 }
 
 /* A candidate hears one machine in each place. */
@@ -181,19 +190,28 @@ inline try_to_start_view() {
 inline install() {
   printf("%c installs view %d\n", NAME(R), V);
   probe(FailedAdmissionIsForgotten, me.trust == Verified && my_trust == Lost && !replaced(R, V));
+  me.trust = (me.last_normal == NONE && replaced(R, V) -> Lost : me.trust);
   me.promised = V;
   me.last_normal = V;
   me.has_write = view[V].has_write;
-  me.trust = (my_trust == Unproven && has(me.listed, V) -> Verified : me.trust);
+  if
+  :: my_trust == Unproven && has(me.listed, V) ->
+     probe(OldCopyFollowsReplacement, me.forgot && me.holder[V] == 1 && saved &&
+                                      replica[MACHINES - 1].holder[V] > 1);
+     me.trust = Verified;
+     me.forgot = false
+  :: else
+  fi;
   vote()
 }
 
 inline admit() {
   printf("%c is admitted\n", NAME(R));
   probe(FormerMachineIsReadmitted, me.generation == 1 && me.trust == Verified);
-  probe(FreshDiskIsAdmitted, me.generation == NONE && me.trust == Unproven);
+  probe(FreshDiskIsAdmitted, me.generation == NONE && !me.twin);
   me.generation = me.holder[V];
   me.trust = Verified;
+  me.forgot = false;
   me.named = 0;
   vote()
 }
@@ -221,11 +239,26 @@ inline empty_disk(disk) {
 
 inline lose_disk(looks) {
   empty_disk(me);
+  me.forgot = OLD_COPIES;
   restart(looks);
   printf("%c gets a new disk (", NAME(R)); printm(me.trust); printf(")\n")
 }
 
-#define may_fail (V == 1 && faults < FAULTS)
+/* The oldest copy with the same generation. The rules can take it on to any later state. */
+inline roll_back() {
+  me.promised = me.generation;
+  me.last_normal = me.generation;
+  me.has_write = view[me.generation].has_write;
+  me.forgot = true;
+  restart(Unproven);
+  printf("%c is put back to an old copy\n", NAME(R))
+}
+
+#define twins_forgot  (replica[MACHINES - 2].forgot || replica[MACHINES - 1].forgot)
+#define places_forgot (replica[0].forgot + replica[1].forgot + twins_forgot + \
+                       (REPLICAS == 5) * (replica[2].forgot + replica[3].forgot))
+#define may_fail      (V == 1 && faults < FAULTS)
+#define may_forget    (may_fail && ((me.twin -> twins_forgot : me.forgot) || places_forgot < F))
 
 /* Clears what no rule will read again, so that states which differ only there are one. */
 inline tidy() {
@@ -249,8 +282,9 @@ active [VIEWS * MACHINES] proctype ReplicaInView() provided (begun) {
   :: step(normal && has(me.named, V) && (view[V].upheld || FLAW == AdmittedBeforeUpheld), admit())
 
   :: step(may_fail && me.trust == Verified, lose_power())
-  :: step(may_fail,                         lose_disk(Lost))
-  :: step(may_fail,                         lose_disk(Unproven))
+  :: step(may_forget,                       lose_disk(Lost))
+  :: step(may_forget,                       lose_disk(Unproven))
+  :: step(may_forget && OLD_COPIES && me.trust == Verified, roll_back())
   od
 }
 
@@ -264,7 +298,7 @@ init {
     new_machine.twin = true;
     if
     :: FLAW == CopyRunsElsewhere -> new_machine.trust = Unproven
-    :: else -> new_machine.trust = Lost; empty_disk(new_machine)
+    :: else -> new_machine.trust = Lost; new_machine.forgot = OLD_COPIES; empty_disk(new_machine)
     fi;
     view[1].started = true;
     view[1].upheld = true;

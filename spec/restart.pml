@@ -14,7 +14,8 @@ mtype = { /* Flaws */
   UnprovenAsVerified, LostAsTruthful, OneDiskTooMany
 };
 mtype = { /* Goals */
-  WipedVoterReturns, ResumesAfterPowerCut, ResumesWithLostAndUnproven, OldCopyIsVerified
+  WipedVoterReturns, ResumesAfterPowerCut, ResumesWithLostAndUnproven, OldCopyIsVerified,
+  SavesAfterPowerCut, SavesBeforeAllHaveCaughtUp
 };
 mtype = { Verified, Unproven, Lost };
 
@@ -39,6 +40,7 @@ mtype = { Gathering, Confirming, Started, Abandoned };
 typedef View {
   mtype phase = Gathering;
   byte verified, unproven, lost;  /* How many answers of each kind. */
+  bool none_verified;             /* When it started. Only for the goals that read it. */
   byte rank;                      /* Of the best log so far, */
   byte start                      /* which is this. */
 };
@@ -60,6 +62,9 @@ inline tell_trust() { printf(" ("); printm(me.trust); printf(")\n") }
 
 inline save() {
   printf("    View %d has saved write %d\n", V, me.log);
+  probe(SavesAfterPowerCut, view[V].none_verified);
+  count_replicas(replica[r].last_normal >= V);
+  probe(SavesBeforeAllHaveCaughtUp, view[V].none_verified && count < REPLICAS);
   saved_write_changed = saved != EMPTY && saved != me.log;
   assert(!saved_write_changed);
   saved = me.log
@@ -164,6 +169,8 @@ inline start_view() {
   :: FLAW == RosterAfterRoundBegan -> take_roster()
   :: else
   fi;
+  count_replicas(replica[r].trust == Verified);
+  view[V].none_verified = count == 0 && (GOAL == SavesAfterPowerCut || GOAL == SavesBeforeAllHaveCaughtUp);
   view[V].phase = Started;
   install()
 }

@@ -34,3 +34,10 @@ deliberate bugs were also run through `tests/processes/every-fault.toml`, once e
 |---|---|
 | `belief-after-release` | 1,813 overlapping beliefs, exit code 1 |
 | `confirm-keeps-deadline` | **not caught**. A real waiter confirms within milliseconds, so its lease is only that much short, and a request would have to fall into that gap. This one is for the simulator |
+
+## Several clocks
+
+The load machines' clocks drifted 60 ms apart in an afternoon, and the operator had to guess a bound. Tokens could
+give the offsets, but then the service under test would set the checker's clock. One measurement at the start would
+miss the drift. So the merger samples each share's clock all through the run, over the TCP connection that later carries
+the records. Saving shares to files went, since files have no such samples.

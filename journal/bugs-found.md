@@ -35,6 +35,19 @@ The first six gave one lease two believers.
 | A C++ lease that outlived its client lapsed in silence. | No thread was left to call `on_change`. | The test asked only `safe()`. | Closing puts it in doubt. |
 | Not all the holders of a shared name could be read. | `get` gave what fitted one datagram. | The tests' values were short. | `get` takes a token to go on after. |
 
+## What the bench could not see
+
+A review found these by planting bugs in the servers. The bench's tests had only ever run it against a correct
+server, or on histories written for the rules that it had. `tests/planted` now runs it against seven bugs.
+
+| symptom | cause | fix |
+|---|---|---|
+| A server that rejected every acquire scored 100% completed, and exited with 0. | Any saved result counted, and the sample of preloads was printed but not judged. | Errors do not complete; `outcomes`; `preload_missing`. |
+| Leases that lasted an extra hour gave no violation, and a better expiry lag. | Nothing bounded a lease's life, and only waiters that were granted counted. | `late_expiry`; waiters that give up count. |
+| 512 holders stopped being `safe()` in an outage, and none was reported. | Only leases that the service had ended counted. | `beliefs_lapsed`. |
+| With the generator stopped for 1 s, automatic renewals had a p99 of 9 ms. | They were due when they were sent. No standard workload had any. | They are due when their timer should have fired. |
+| `bench-merge` printed thousands of false violations. | It took the clocks' uncertainty on trust, and they had drifted 60 ms apart. Its test ran on one clock. | It [measures the clocks](bench-checker.md#several-clocks). |
+
 ## Attacks that a review found
 
 | symptom | cause | why the tests missed it | fix |

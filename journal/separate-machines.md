@@ -125,8 +125,8 @@ if one load machine had paused; the floor shows such pauses too, but never retri
 late are sent again, and at about 30 ms they go to every sequencer. That fills the queue before a client
 with eight calls a second can learn of it. Then the tunnel drops stamps and answers, clients change
 sequencers and send everything again, and the copies double the stamps. Renewals go first at the client
-and at the sequencer, but not in that queue, so we suppose that the leases lost were the schedulers', with
-TTLs of 3 to 5 s. **Have enough sequencer machines that each is under half full after one is lost.**
+and at the sequencer, but not in that queue, so holders lost their leases. Those were runners' leases, with
+TTLs of 10 to 30 s: the count needs a renewal, and the schedulers never renew. **Have enough sequencer machines that each is under half full after one is lost.**
 
 **One violation was reported**, `reentered`, in the last run at 250,000. It was the checker's: the client
 had released the lease, and the only witness that it still held it was on another machine, whose clock

@@ -15,7 +15,7 @@ mtype = { /* Flaws */
 };
 mtype = { /* Goals */
   WipedVoterReturns, ResumesAfterPowerCut, ResumesWithLostAndUnproven, OldCopyIsVerified,
-  SavesAfterPowerCut, SavesBeforeAllHaveCaughtUp
+  SavesBeforeAllHaveCaughtUp
 };
 mtype = { Verified, Unproven, Lost };
 
@@ -40,7 +40,7 @@ mtype = { Gathering, Confirming, Started, Abandoned };
 typedef View {
   mtype phase = Gathering;
   byte verified, unproven, lost;  /* How many answers of each kind. */
-  bool none_verified;             /* When it started. Only for the goals that read it. */
+  bool none_verified;             /* When it started. Only for the goal that reads it. */
   byte rank;                      /* Of the best log so far, */
   byte start                      /* which is this. */
 };
@@ -62,7 +62,6 @@ inline tell_trust() { printf(" ("); printm(me.trust); printf(")\n") }
 
 inline save() {
   printf("    View %d has saved write %d\n", V, me.log);
-  probe(SavesAfterPowerCut, view[V].none_verified);
   count_replicas(replica[r].last_normal >= V);
   probe(SavesBeforeAllHaveCaughtUp, view[V].none_verified && count < REPLICAS);
   saved_write_changed = saved != EMPTY && saved != me.log;
@@ -170,7 +169,7 @@ inline start_view() {
   :: else
   fi;
   count_replicas(replica[r].trust == Verified);
-  view[V].none_verified = count == 0 && (GOAL == SavesAfterPowerCut || GOAL == SavesBeforeAllHaveCaughtUp);
+  view[V].none_verified = count == 0 && GOAL == SavesBeforeAllHaveCaughtUp;
   view[V].phase = Started;
   install()
 }

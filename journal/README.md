@@ -47,6 +47,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [restart-speed](restart-speed.md): rebuilding a million leases without going deaf.
 - [maintenance-under-load](maintenance-under-load.md): what handovers, backups and replacements cost.
 - [restore](restore.md): why a restore brings back no lease, and where its tokens begin.
+- [host-names](host-names.md): why a name that does not resolve is only a silent server.
 - [monitor](monitor.md): metrics and a status page from a process apart.
 
 ## Leases and clients

@@ -48,7 +48,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | With the generator stopped for 1 s, automatic renewals had a p99 of 9 ms. | They were due when they were sent. No standard workload had any. | They are due when their timer should have fired. |
 | `bench-merge` printed thousands of false violations. | It took the clocks' uncertainty on trust, and they had drifted 60 ms apart. Its test ran on one clock. | It [measures the clocks](bench-checker.md#several-clocks). |
 
-## Attacks that a review found
+## Attacks and outside faults that a review found
 
 | symptom | cause | why the tests missed it | fix |
 |---|---|---|---|
@@ -56,6 +56,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | A handle from a backup released a live lease, after every key had been rotated. | The log and the state held the secrets themselves. | The tests looked for secrets in answers and output, not on disks. | [Only hashes reach the log](hashed-secrets.md). |
 | Two replayed hellos kept a principal's new clients out. | They evicted each other from a direct-mapped replay cache. | The test replayed one hello. | [Cookies](hello-cookies.md). |
 | One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
+| One missing DNS record stopped every command and every restart. | Parsing the configuration resolved every name. | Every test used IP addresses or `localhost`. | [Names are followed in the background](host-names.md). |
 
 ## A log that was not the saved one
 

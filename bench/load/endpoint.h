@@ -14,6 +14,7 @@ namespace tidelock::bench {
 struct Surroundings {
   const Plan& plan;
   const config::Config& config;
+  std::vector<net::Address> sequencers;  // Their client addresses, resolved before the run.
   seal::PrincipalKey key;
   Ledger& ledger;
   Share share;

@@ -51,6 +51,16 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
 }
 
+std::vector<net::Address> resolve_sequencers(const config::Config& config) {
+  std::vector<net::Address> all;
+  for (const config::Sequencer& sequencer : config.sequencers) {
+    const std::vector<net::Address> found = sequencer.client_address.try_resolve_all();
+    all.insert(all.end(), found.begin(), found.end());
+  }
+  // If none resolves, this says why.
+  return all.empty() ? config.sequencers.front().client_address.resolve_all() : all;
+}
+
 // A second of the load may have to wait inside the clients, and all that a burst adds.
 std::size_t expected_heap(const Workload& workload, Share share) {
   std::size_t heap = kBaseHeap;
@@ -96,6 +106,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     : plan_(plan),
       archivist_(plan.workload.expected_arrivals() + plan.workload.preload, machine.among) {
   const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
+  const std::vector<net::Address> sequencers = resolve_sequencers(config);
   std::vector<Draws> draws;
   draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
@@ -112,6 +123,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     const auto as_worker = [&] {
       Surroundings around{.plan = plan,
                           .config = config,
+                          .sequencers = sequencers,
                           .key = key,
                           .ledger = process.ledger,
                           .share = share,

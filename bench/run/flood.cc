@@ -134,7 +134,7 @@ Flood::Flood(const config::Config& cluster, const FloodPlan& plan, std::uint64_t
     while (connections.size() < Share{index, threads}.of(plan.connections)) {
       const auto& target =
           cluster.sequencers[(index + connections.size()) % cluster.sequencers.size()];
-      connections.emplace_back(key, target.client_address, random());
+      connections.emplace_back(key, target.client_address.resolve(), random());
     }
     FloodPlan part = plan;
     part.datagrams_per_second /= threads;

@@ -29,10 +29,10 @@ class Forger {
   void add_one(net::Outbox& outbox) {
     if (below(2) == 0) {
       const auto& sequencer = cluster_.sequencers[below(cluster_.sequencers.size())];
-      return outbox.add(sequencer.client_address, for_a_door());
+      return outbox.add(sequencer.client_address.resolve(), for_a_door());
     }
     const nopaxos::Node node = nodes_[below(nodes_.size())];
-    outbox.add(address_of(server::member_at(node), cluster_), for_a_peer(node));
+    outbox.add(address_of(server::member_at(node), cluster_).resolve(), for_a_peer(node));
   }
 
  private:
@@ -70,7 +70,7 @@ class Forger {
 
 void flood(const std::stop_token& stop, const config::Config& cluster, double per_second,
            std::uint64_t seed) {
-  const net::UdpSocket socket(cluster.replicas[0].address.with_port(0));
+  const net::UdpSocket socket(cluster.replicas[0].address.resolve().with_port(0));
   net::Outbox outbox(socket);
   Forger forger(cluster, seed);
   std::uint64_t sent = 0;

@@ -2,7 +2,6 @@ package tidelock
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -12,7 +11,7 @@ import (
 
 // Config describes a cluster, and how patient to be with it. LoadConfig fills in all of it.
 type Config struct {
-	Sequencers []string      // Their client addresses, as host:port.
+	Sequencers []string      // Their client addresses, as host:port. A name may have several addresses.
 	Replicas   int           // Answers are believed only with the votes of a majority of these.
 	MaxWait    time.Duration // The cluster's limit on one wait in line.
 	// When the file is replaced, the client moves to the new key and keeps its leases.
@@ -52,8 +51,8 @@ func LoadConfig(file string) (Config, error) {
 	return config, nil
 }
 
-// resolve checks the configuration, and looks up the sequencers.
-func (c Config) resolve() (sequencers []netip.AddrPort, err error) {
+// check validates the configuration and parses the sequencers' addresses. It resolves no name.
+func (c Config) check() (sequencers []hostPort, err error) {
 	if (c.Replicas != 3 && c.Replicas != 5 && c.Replicas != 7) || len(c.Sequencers) == 0 {
 		return nil, fmt.Errorf("the configuration has %d replicas and %d sequencers; "+
 			"a cluster has 3, 5 or 7, and at least 1", c.Replicas, len(c.Sequencers))
@@ -63,11 +62,11 @@ func (c Config) resolve() (sequencers []netip.AddrPort, err error) {
 			c.MaxWait, c.RetryFor, c.ResolveFor)
 	}
 	for _, text := range c.Sequencers {
-		address, err := net.ResolveUDPAddr("udp", text)
-		if err != nil || address.Port == 0 {
-			return nil, fmt.Errorf("the sequencer %q is not a known host and a port, such as 10.0.0.20:7405", text)
+		address, err := parseHostPort(text)
+		if err != nil {
+			return nil, err
 		}
-		sequencers = append(sequencers, unmapped(address.AddrPort()))
+		sequencers = append(sequencers, address)
 	}
 	return sequencers, nil
 }

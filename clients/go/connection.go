@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,11 +21,11 @@ const (
 // A connection sends each call until it has an answer that is proven saved, and finds the active
 // sequencer. One goroutine sends (sending.go) and one receives (receiving.go).
 type connection struct {
-	config     Config
-	sequencers []netip.AddrPort
-	socket     *net.UDPConn
-	wake       chan struct{} // For the sender.
-	closed     chan struct{}
+	config   Config
+	resolver *resolver
+	socket   *net.UDPConn
+	wake     chan struct{} // For the sender.
+	closed   chan struct{}
 
 	mu       sync.Mutex
 	channel  *seal.Channel
@@ -35,7 +34,8 @@ type connection struct {
 	lastCall uint64
 	waiters  map[Token]chan struct{}
 
-	active     netip.AddrPort // The sequencer that brought the newest slot.
+	sequencers []netip.AddrPort // Every address that their names have now.
+	active     netip.AddrPort   // The sequencer that brought the newest slot.
 	newestSlot uint64
 	lastHeard  Instant // From the active sequencer, with proof.
 	signOfLife Instant // The last, from any.
@@ -63,7 +63,7 @@ type pending struct {
 }
 
 func dial(config Config) (*connection, error) {
-	sequencers, err := config.resolve()
+	sequencers, err := config.check()
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func dial(config Config) (*connection, error) {
 		return nil, err
 	}
 	c := &connection{
-		config: config, sequencers: sequencers, socket: socket, active: sequencers[0],
+		config: config, resolver: newResolver(sequencers), socket: socket,
 		wake: make(chan struct{}, 1), closed: make(chan struct{}),
 		channel: seal.NewChannel(key, randomBytes(), uint64(randomOpaque()/2)),
 		policy:  newRetryPolicy(),
@@ -84,9 +84,19 @@ func dial(config Config) (*connection, error) {
 		rejectedBy: map[netip.AddrPort]bool{},
 	}
 	go c.followKey()
+	c.resolver.start(c.closed, c.setSequencers)
 	go c.keepSending()
 	go c.keepReceiving()
 	return c, nil
+}
+
+func (c *connection) setSequencers(addresses []netip.AddrPort) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sequencers = addresses
+	if len(addresses) > 0 && !hasAddress(addresses, c.active) {
+		c.startOver(addresses[0])
+	}
 }
 
 func (c *connection) close() {
@@ -168,7 +178,7 @@ func (c *connection) awaitTurn(place Token) (signal <-chan struct{}, forget func
 func (c *connection) silence(ctx context.Context, code Code) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cause := "no answer in time from " + strings.Join(c.config.Sequencers, " or ") + "; see `tidelock status`"
+	cause := "no answer in time from " + c.resolver.describe() + "; see `tidelock status`"
 	switch {
 	case c.rejectedAt != 0:
 		return &Error{Code: ErrRejected, Message: c.channel.Complaint(), cause: ctx.Err()}

@@ -9,11 +9,8 @@ import (
 func (c *connection) keepReceiving() {
 	buffer := make([]byte, seal.MaxDatagram)
 	for !isClosed(c.closed) {
-		size, from, err := c.socket.ReadFromUDPAddrPort(buffer)
-		for _, sequencer := range c.sequencers {
-			if err == nil && unmapped(from) == sequencer {
-				c.receive(sequencer, buffer[:size])
-			}
+		if size, from, err := c.socket.ReadFromUDPAddrPort(buffer); err == nil {
+			c.receive(unmapped(from), buffer[:size])
 		}
 	}
 }
@@ -21,6 +18,9 @@ func (c *connection) keepReceiving() {
 func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !hasAddress(c.sequencers, from) {
+		return
+	}
 	if hello := c.channel.AnswerChallenge(datagram); hello != nil {
 		_, _ = c.socket.WriteToUDPAddrPort(hello, from)
 		return

@@ -40,7 +40,7 @@ type relay struct {
 // behindRelay gives a client that has registered.
 func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 	r := &relay{}
-	sequencers := must(config.resolve())
+	sequencers := config.Sequencers
 	listen := func() *net.UDPConn {
 		socket := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		t.Cleanup(func() { socket.Close() })
@@ -50,7 +50,7 @@ func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 	back, fronts := listen(), map[netip.AddrPort]*net.UDPConn{}
 	config.Sequencers = nil
 	for _, sequencer := range sequencers {
-		sequencer, front := sequencer, listen()
+		sequencer, front := netip.MustParseAddrPort(sequencer), listen()
 		fronts[sequencer], config.Sequencers = front, append(config.Sequencers, front.LocalAddr().String())
 		go eachDatagram(front, func(datagram []byte, from netip.AddrPort) {
 			client.Store(from)

@@ -1,10 +1,10 @@
 #include "api/engine.h"
 
-#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "net/entropy.h"
 
@@ -16,8 +16,8 @@ constexpr Duration kAlarmSlack = 1ms;  // How late a slewed clock may make a tim
 // Anyone can forge a rejection, so a real sequencer gets this long to contradict it.
 constexpr Duration kBenefitOfTheDoubt = 300ms;
 
-std::vector<net::Address> client_addresses(const config::Config& config) {
-  std::vector<net::Address> addresses;
+std::vector<net::HostPort> client_addresses(const config::Config& config) {
+  std::vector<net::HostPort> addresses;
   addresses.reserve(config.sequencers.size());
   for (const auto& sequencer : config.sequencers) addresses.push_back(sequencer.client_address);
   return addresses;
@@ -33,15 +33,13 @@ void set_alarm(const net::Descriptor& alarm, Instant when) {
 
 Engine::Engine(const config::Config& config, const client::Settings& settings,
                const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file)
-    : sequencers_(client_addresses(config)),
-      socket_(sequencers_.front().any()),
-      alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
-      connection_({config.protocol.group, static_cast<std::uint8_t>(sequencers_.size())}, key,
-                  *this, net::system_entropy),
+    : alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
+      socket_(client_addresses(config), poller_, waker_),
+      connection_({config.protocol.group, sequencers()}, key, *this, net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
   if (file) key_file_.emplace(std::move(*file));
-  for (const int fd : {socket_.fd(), waker_.fd(), alarm_.get()}) poller_.watch(fd);
+  for (const int fd : {waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
 }
 
@@ -75,7 +73,12 @@ void Engine::close() {
 }
 
 void Engine::send(client::SequencerIndex to, ByteView datagram) {
-  socket_.send(sequencers_[to], datagram);
+  if (to < sequencers()) socket_.socket().send(socket_.destinations()[to], datagram);
+}
+
+std::uint8_t Engine::sequencers() const {
+  return std::min<std::size_t>(socket_.destinations().size(),
+                               std::numeric_limits<client::SequencerIndex>::max());
 }
 
 void Engine::serve() {
@@ -99,16 +102,20 @@ void Engine::serve() {
 }
 
 Instant Engine::step() {
-  const std::span datagrams = inbox_.receive(socket_);
+  const std::span datagrams = inbox_.receive(socket_.socket());
   return inspect([&](Instant now) {
     for (const net::Datagram& datagram : datagrams) {
-      const auto from = std::ranges::find(sequencers_, datagram.peer);
-      if (from == sequencers_.end()) continue;
-      connection_.receive(from - sequencers_.begin(), datagram.bytes, now);
+      const std::vector<net::Address>& known = socket_.destinations();
+      const auto from = std::ranges::find(known, datagram.peer) - known.begin();
+      if (from < sequencers()) connection_.receive(from, datagram.bytes, now);
     }
     if (const auto key = key_file_ ? key_file_->take_new_key() : std::nullopt)
       connection_.rekey(*key);
-    run_jobs(now);
+    run_jobs(now);  // It clears the waker, so news of names is looked for after it.
+    if (socket_.poll()) {
+      connection_.connection().set_sequencers(sequencers());
+      connection_.connection().start_over(0);
+    }
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
     return std::min({give_up_at, advance_at, wind_down(now)});
@@ -148,9 +155,8 @@ Failure Engine::explain_silence(bool may_have_effect) const {
   const std::optional<seal::Complaint>& complaint = connection_.channel().complaint();
   if (rejected()) return {Failure::Code::kRejected, complaint->explain()};
 
-  const std::string addresses =
-      absl::StrJoin(sequencers_, " or ", [](std::string* out, auto& at) { *out += at.text(); });
-  std::string cause = fmt::format("no answer in time from {}; see `tidelock status`", addresses);
+  std::string cause =
+      fmt::format("no answer in time from {}; see `tidelock status`", socket_.describe());
   if (connection_.connection().over_rate_at() >
       net::now_counting_suspend() - client_.settings().retry_for) {
     cause = "this client, or its principal, is over its rate of calls; see `tidelock principals`";

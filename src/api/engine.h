@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "api/callback_thread.h"
+#include "api/client_socket.h"
 #include "api/key_follower.h"
 #include "client/acquirer.h"
 #include "client/sealed_connection.h"
@@ -64,17 +65,17 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   void send(client::SequencerIndex to, ByteView datagram) override;
   void serve();
   [[nodiscard]] Instant step();
+  [[nodiscard]] std::uint8_t sequencers() const;
   void run_jobs(Instant now);
   [[nodiscard]] Instant give_up_if_rejected(Instant now);
   [[nodiscard]] Instant wind_down(Instant now);
   [[nodiscard]] bool rejected() const;
 
-  std::vector<net::Address> sequencers_;
-  net::UdpSocket socket_;
   net::Inbox inbox_;
   net::Waker waker_;
   net::Descriptor alarm_;  // Unlike a poller's timeout, it counts the time spent suspended.
   net::Poller poller_;
+  ClientSocket socket_;
 
   // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
   std::recursive_mutex core_mutex_;

@@ -57,6 +57,8 @@ class Connection {
   // Sends every call afresh to `sequencer`, when there is a reason to think that it has none.
   void start_over(SequencerIndex sequencer);
 
+  void set_sequencers(std::uint8_t count) { topology_.sequencers = count; }  // As DNS changes.
+
   // For the clients. `request` must fit kMaxRequestBody, as every valid one does.
   nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer);
   void cancel(nopaxos::CallId id);  // A copy may still arrive.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <limits>
 
 #include "client/connection.h"
 #include "seal/client_channel.h"
@@ -33,7 +34,7 @@ class SealedConnection : private Link {
   Connection connection_;
   // Once welcomed, only these get a hello. Behind a NAT each sequencer may know us by another
   // address, and a key is for one address, so a standby's welcome would undo the one that we need.
-  std::bitset<nopaxos::kMaxSequencers> rejected_by_;
+  std::bitset<std::numeric_limits<SequencerIndex>::max() + 1> rejected_by_;
 };
 
 }  // namespace tidelock::client

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "leases/limits.h"
-#include "net/address.h"
+#include "net/host_port.h"
 #include "nopaxos/settings.h"
 #include "storage/layout.h"
 
@@ -21,18 +21,18 @@ inline constexpr std::size_t kMaxControllers = nopaxos::kMaxSequencers;
 inline constexpr std::size_t kMaxDoors = 32;
 
 struct Replica {
-  net::Address address;
+  net::HostPort address;
   Path data;
   Path marker_directory = "/dev/shm";  // Memory-backed, so that a reboot empties it.
 };
 
 struct Sequencer {
-  net::Address client_address;
-  net::Address peer_address;
+  net::HostPort client_address;
+  net::HostPort peer_address;
 };
 
 struct Controller {
-  net::Address address;
+  net::HostPort address;
   std::vector<std::uint8_t> sequencers;  // Those that it runs, on its own machine.
 };
 
@@ -54,7 +54,7 @@ struct Config {
   std::size_t doors = 0;       // A sequencer's threads for clients; zero to suit the machine.
 };
 
-// These throw an Error that names the file, the key and what is allowed.
+// These throw an Error that names the file, the key and what is allowed. They resolve no name.
 [[nodiscard]] Config load(const Path& file);
 [[nodiscard]] Config parse(std::string_view text, const Path& file);
 

@@ -14,7 +14,7 @@ std::string value_text(const std::string& text) {
   out << toml::toml_formatter(toml::value(text), toml::format_flags::none);
   return out.str();
 }
-std::string value_text(const net::Address& address) { return value_text(address.text()); }
+std::string value_text(const net::HostPort& address) { return value_text(address.text()); }
 std::string value_text(Duration duration) { return value_text(duration_text(duration)); }
 std::string value_text(const std::vector<std::uint8_t>& indexes) {
   return fmt::format("[{}]", fmt::join(indexes, ", "));

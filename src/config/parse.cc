@@ -57,8 +57,8 @@ class Parser {
     for (Table& table : root.tables("sequencers", 1, nopaxos::kMaxSequencers)) {
       config_.sequencers.push_back(
           {own_address(table, "client_address"), peer_address(table, "peer_address")});
-      if (config_.sequencers.back().client_address.is_ipv6() !=
-          config_.sequencers.front().client_address.is_ipv6()) {
+      if (families_differ(config_.sequencers.back().client_address,
+                          config_.sequencers.front().client_address)) {
         table.reject("client_address", "of the same family, IPv4 or IPv6, as the first one");
       }
       table.reject_unknown_keys();
@@ -82,9 +82,9 @@ class Parser {
   }
 
   void read_multicast(Table& root) {
-    config_.multicast = root.address("multicast");
-    if (!config_.multicast->is_multicast() || config_.multicast->is_ipv6() ||
-        config_.replicas.front().address.is_ipv6()) {
+    config_.multicast = root.address("multicast").literal();
+    if (!config_.multicast || !config_.multicast->is_multicast() || config_.multicast->is_ipv6() ||
+        families_differ(*config_.multicast, config_.replicas.front().address)) {
       root.reject("multicast", "an IPv4 group such as \"239.1.1.1:7400\", for replicas on IPv4");
     }
   }
@@ -124,25 +124,28 @@ class Parser {
     table.reject_unknown_keys();
   }
 
-  net::Address own_address(Table& table, std::string_view key) {
-    const net::Address address = table.address(key);
-    if (address.is_multicast() || std::ranges::count(taken_, address) > 0) {
+  net::HostPort own_address(Table& table, std::string_view key) {
+    const net::HostPort address = table.address(key);
+    const bool is_multicast = address.literal() && address.literal()->is_multicast();
+    if (is_multicast || std::ranges::count(taken_, address) > 0) {
       table.reject(key, "one machine's address, and not used elsewhere in this file");
     }
     return taken_.emplace_back(address);
   }
 
-  net::Address peer_address(Table& table, std::string_view key) {
-    const net::Address address = own_address(table, key);
-    if (address.is_ipv6() != taken_.front().is_ipv6()) {
-      table.reject(key, "of the same family, IPv4 or IPv6, as the first replica's address");
+  net::HostPort peer_address(Table& table, std::string_view key) {
+    net::HostPort address = own_address(table, key);
+    if (!first_peer_ip_) first_peer_ip_ = address.literal();
+    if (first_peer_ip_ && families_differ(address, *first_peer_ip_)) {
+      table.reject(key, "of the same family, IPv4 or IPv6, as the other servers' addresses");
     }
     return address;
   }
 
   Path folder_;
   Config config_;
-  std::vector<net::Address> taken_;
+  std::vector<net::HostPort> taken_;
+  std::optional<net::Address> first_peer_ip_;
 };
 
 }  // namespace

@@ -16,16 +16,17 @@ std::string Table::text(std::string_view key) {
   return value;
 }
 
-net::Address Table::address(std::string_view key) {
+net::HostPort Table::address(std::string_view key) {
   const toml::node* node = find(key);
   if (!node || !node->is_string()) reject(key, "an address such as \"10.0.0.1:7400\"");
-  net::Address address;
+  net::HostPort address;
   try {
-    address = net::Address::resolve(text(key));
+    address = net::HostPort::parse(text(key));
   } catch (const Error& error) {
     throw Error("{}{}: {}", path_, key, error.what());
   }
-  if (address.port() == 0 || address.with_port(0) == address.any()) {
+  const std::optional<net::Address>& literal = address.literal();
+  if (address.port() == 0 || (literal && literal->with_port(0) == literal->any())) {
     reject(key, "an address that others can send to, with a port from 1 to 65535");
   }
   return address;

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "net/address.h"
+#include "net/host_port.h"
 
 namespace tidelock::config {
 
@@ -23,7 +23,7 @@ class Table {
 
   // Keys that must be there.
   std::string text(std::string_view key);
-  net::Address address(std::string_view key);
+  net::HostPort address(std::string_view key);
   std::vector<std::uint8_t> indexes(std::string_view key, std::size_t limit);
   std::pair<double, double> range(std::string_view key, double least, double most);
   std::vector<Table> tables(std::string_view key, std::size_t least, std::size_t most);

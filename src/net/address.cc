@@ -1,43 +1,17 @@
 #include "net/address.h"
 
-#include <absl/strings/numbers.h>
 #include <arpa/inet.h>
-#include <netdb.h>
 
 #include <array>
 #include <cerrno>
-#include <cstring>
-#include <limits>
 
 #include "base/error.h"
 #include "net/descriptor.h"
+#include "net/host_port.h"
 
 namespace tidelock::net {
 
-Address Address::resolve(std::string_view text) {
-  const std::size_t colon = text.rfind(':');
-  unsigned port = 0;
-  if (colon == 0 || colon == std::string_view::npos ||
-      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) ||
-      port > std::numeric_limits<std::uint16_t>::max()) {
-    throw Error("\"{}\" is not an address: use HOST:PORT, with a port up to 65535", text);
-  }
-  std::string host(text.substr(0, colon));
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  if (const int failure = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
-    throw Error("cannot resolve the host \"{}\": {}", host, ::gai_strerror(failure));
-  }
-  // Machines differ in which family they list first, and must all choose alike: IPv4.
-  const addrinfo* chosen = found;
-  while (chosen->ai_family != AF_INET && chosen->ai_next) chosen = chosen->ai_next;
-  Address address;
-  std::memcpy(&address.storage_, chosen->ai_addr, chosen->ai_addrlen);
-  ::freeaddrinfo(found);
-  return address.with_port(port);
-}
+Address Address::resolve(std::string_view text) { return HostPort::parse(text).resolve(); }
 
 Address Address::from_bytes(ByteView bytes) {
   Address address;

@@ -1,38 +1,97 @@
 #include "server/address_book.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/error.h"
 #include "server/charter.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
 
 namespace tidelock::server {
+namespace {
+
+std::vector<net::HostPort> names_of(const std::vector<Member>& members,
+                                    const config::Config& config) {
+  std::vector<net::HostPort> names;
+  names.reserve(members.size());
+  for (const Member member : members) names.push_back(address_of(member, config));
+  return names;
+}
+
+}  // namespace
 
 AddressesDigest digest_addresses(const config::Config& config) {
   AddressesDigest digest;
   for (const config::Replica& replica : config.replicas) {
-    digest = {storage::checksum(replica.address.bytes(), digest.value)};
+    digest = {storage::checksum(replica.address.text(), digest.value)};
   }
   return digest;
 }
 
-void AddressBook::read_again() {
-  if (!reading_.valid()) reading_ = std::async(std::launch::async, config::load, file_);
-  if (reading_.wait_for(0s) != std::future_status::ready) return;
+AddressBook::AddressBook(config::Config config)
+    : config_(std::move(config)),
+      members_(members_of(config_)),
+      resolver_(names_of(members_, config_), {.interval = kLookupInterval}) {}
+
+void AddressBook::poll() {
+  if (reading_.valid() && reading_.wait_for(0s) == std::future_status::ready) adopt_file();
+  const bool is_first = !std::exchange(polled_, true);
+  if (resolver_.poll() || is_first) log_changes();
+}
+
+void AddressBook::read_again(const config::Path& file) {
+  if (!reading_.valid()) reading_ = std::async(std::launch::async, config::load, file);
+}
+
+void AddressBook::adopt_file() {
   try {
-    adopt(reading_.get());
-    problem_.clear();
+    const config::Config latest = reading_.get();
+    if (charter_of(latest) != charter_of(config_)) throw Error("{}", kCharterRule);
+    std::vector<net::HostPort> names = resolver_.names();
+    for (std::size_t i = 0; i < members_.size(); ++i) {
+      if (!exists(members_[i], latest) || names[i] == address_of(members_[i], latest)) continue;
+      names[i] = address_of(members_[i], latest);
+      log::info("server moved", {{"server", members_[i].label()}, {"address", names[i].text()}});
+    }
+    resolver_.set_names(std::move(names));
+    config_.replicas = latest.replicas;
+    file_problem_.clear();
   } catch (const Error& error) {
-    if (std::exchange(problem_, error.what()) == error.what()) return;
-    log::error("configuration ignored", {{"why", problem_}});
+    if (std::exchange(file_problem_, error.what()) == error.what()) return;
+    log::error("configuration ignored", {{"why", file_problem_}});
   }
 }
 
-void AddressBook::adopt(const config::Config& latest) {
-  if (charter_of(latest) != charter_of(config_)) throw Error("{}", kCharterRule);
-  for (std::size_t index = 0; index < latest.replicas.size(); ++index) {
-    const net::Address& address = latest.replicas[index].address;
-    if (std::exchange(config_.replicas[index].address, address) == address) continue;
-    log::info("replica moved", {{"replica", index}, {"address", address.text()}});
+const net::Address* AddressBook::find(Member member) const {
+  const auto place = std::ranges::find(members_, member);
+  if (place == members_.end()) return nullptr;
+  const std::vector<net::Address>& addresses = resolver_.addresses(place - members_.begin());
+  return addresses.empty() ? nullptr : &addresses.front();
+}
+
+std::optional<Member> AddressBook::member_with(const net::Address& address) const {
+  for (const Member member : members_) {
+    if (const net::Address* its = find(member); its && *its == address) return member;
+  }
+  return std::nullopt;
+}
+
+net::Address AddressBook::wildcard() const { return net::wildcard_for(resolver_.all_addresses()); }
+
+AddressesDigest AddressBook::digest() const { return digest_addresses(config_); }
+
+void AddressBook::log_changes() {
+  for (std::size_t i = 0; i < members_.size(); ++i) {
+    const net::HostPort& name = resolver_.names()[i];
+    const net::Address* address = find(members_[i]);
+    if (name.literal() || !address) continue;
+    if (std::exchange(logged_addresses_[members_[i]], *address) == *address) continue;
+    log::info("name resolved", {{"name", name.text()}, {"address", address->text()}});
+  }
+  const std::vector<std::string> before = std::exchange(logged_failures_, resolver_.failures());
+  for (const std::string& failure : logged_failures_) {
+    if (std::ranges::count(before, failure) == 0) log::warn("name unresolved", {{"why", failure}});
   }
 }
 

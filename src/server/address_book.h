@@ -1,34 +1,61 @@
 #pragma once
 
 #include <future>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "base/strong.h"
 #include "config/config.h"
+#include "net/resolver.h"
+#include "server/member.h"
 
 namespace tidelock::server {
 
+// Of the replicas' addresses, as the configuration spells them.
 using AddressesDigest = Opaque<struct AddressesDigestTag>;
-[[nodiscard]] AddressesDigest digest_addresses(const config::Config& config);  // The replicas'.
+[[nodiscard]] AddressesDigest digest_addresses(const config::Config& config);
 
-// Where a server sends to. Replicas can move while it runs. No promise depends on this: servers
-// that disagree about an address only keep a replica from voting.
+// Where a server or an operator's command sends to. It follows DNS, and can be told to read the
+// configuration again. A server whose name has never resolved has no address, and so is silent.
+//
+// No promise depends on this: servers that disagree about an address only keep a replica from
+// voting.
 class AddressBook {
  public:
-  AddressBook(config::Config config, config::Path file)
-      : config_(std::move(config)), file_(std::move(file)) {}
+  explicit AddressBook(config::Config config);
 
-  [[nodiscard]] const config::Config& config() const { return config_; }
-  // Reads the file on another thread, since a name server may be slow. A later call takes the
-  // replicas' addresses from it, and nothing else.
-  void read_again();
+  // Takes in new addresses, without waiting, and logs the changes.
+  void poll();
+  // For a command, which would otherwise take every server with a name for silent at first.
+  void await_first_lookups() { resolver_.await_first_lookups(kFirstLookupsTimeout); }
+  // Reads the file on another thread. A later poll() takes the servers' addresses from it, and
+  // nothing else.
+  void read_again(const config::Path& file);
+
+  // Null if it has none. Of a name's several addresses, the one that its server listens on.
+  [[nodiscard]] const net::Address* find(Member member) const;
+  [[nodiscard]] std::optional<Member> member_with(const net::Address& address) const;
+  [[nodiscard]] net::Address wildcard() const;  // Of the servers' family: a place to send from.
+  [[nodiscard]] AddressesDigest digest() const;
+  [[nodiscard]] std::vector<std::string> problems() const { return resolver_.problems(); }
 
  private:
-  void adopt(const config::Config& latest);
+  static constexpr Duration kLookupInterval = 2s;
+  static constexpr Duration kFirstLookupsTimeout = 2s;
+
+  void adopt_file();
+  void log_changes();
 
   config::Config config_;
-  config::Path file_;
+  std::vector<Member> members_;  // In the order of the resolver's names.
+  net::Resolver resolver_;
   std::future<config::Config> reading_;
-  std::string problem_;  // Logged already.
+  bool polled_ = false;
+  std::string file_problem_;  // Logged already, as are these two.
+  std::vector<std::string> logged_failures_;
+  std::map<Member, net::Address> logged_addresses_;
 };
 
 }  // namespace tidelock::server

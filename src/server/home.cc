@@ -21,7 +21,7 @@ bool names_a_home(const std::string& file) { return file.starts_with(kHomeFile);
 std::string home_file(const config::Replica& replica) {
   std::string machine;  // Containers may have none, and then the address must do.
   std::ifstream("/etc/machine-id") >> machine;
-  return fmt::format("{}{}-machine-{:016x}", kHomeFile, replica.address.text(),
+  return fmt::format("{}{}-machine-{:016x}", kHomeFile, replica.address.resolve().text(),
                      storage::checksum(machine, 0));
 }
 

@@ -64,7 +64,7 @@ std::vector<nopaxos::Node> nodes_of(const config::Config& config) {
   return nodes;
 }
 
-const net::Address& address_of(Member member, const config::Config& config) {
+const net::HostPort& address_of(Member member, const config::Config& config) {
   require_member(member, config);
   if (member.role == kReplica) return config.replicas[member.index].address;
   if (member.role == kController) return config.controllers[member.index].address;
@@ -74,7 +74,7 @@ const net::Address& address_of(Member member, const config::Config& config) {
 std::optional<Member> member_with(const net::Address& address, const config::Config& config) {
   std::optional<Member> found;
   each_member(config, [&](Member member) {
-    if (address_of(member, config) == address) found = member;
+    if (address_of(member, config).literal() == address) found = member;
   });
   return found;
 }

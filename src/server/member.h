@@ -55,8 +55,9 @@ void require_member(Member member, const config::Config& config);  // Throws Err
 [[nodiscard]] std::vector<nopaxos::Node> nodes_of(const config::Config& config);
 
 // Where `member` hears from other servers and from operators. Throws Error if there is no such one.
-[[nodiscard]] const net::Address& address_of(Member member, const config::Config& config);
+[[nodiscard]] const net::HostPort& address_of(Member member, const config::Config& config);
 
+// Finds only a member whose address is written as an IP address. AddressBook knows the others.
 [[nodiscard]] std::optional<Member> member_with(const net::Address& address,
                                                 const config::Config& config);
 

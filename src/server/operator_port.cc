@@ -5,11 +5,20 @@
 #include "wire/codec.h"
 
 namespace tidelock::server {
+namespace {
+
+net::Address local_address(const std::optional<net::Address>& chosen, AddressBook& servers) {
+  servers.await_first_lookups();
+  return chosen ? *chosen : servers.wildcard();
+}
+
+}  // namespace
 
 OperatorPort::OperatorPort(const config::Config& config, seal::KeyringWatch keys,
-                           const net::Address& local, Intake intake)
+                           const std::optional<net::Address>& local, Intake intake)
     : config_(config),
-      socket_(local),
+      addresses_(config),
+      socket_(local_address(local, addresses_)),
       intake_(std::move(intake)),
       keys_(std::move(keys)),
       channel_(keys_.key(), std::nullopt) {}
@@ -17,9 +26,12 @@ OperatorPort::OperatorPort(const config::Config& config, seal::KeyringWatch keys
 void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
   order.challenge = challenges_[to];
   if (keys_.poll(net::now())) channel_.rekey(keys_.key());
+  addresses_.poll();
+  const net::Address* address = addresses_.find(member_at(to));
+  if (address == nullptr) return;
   Bytes datagram;
   channel_.seal(to, wire::encode(order), datagram);
-  outbox_.add(address_of(member_at(to), config_), datagram);
+  outbox_.add(*address, datagram);
   outbox_.flush();
 }
 

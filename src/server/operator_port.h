@@ -8,6 +8,7 @@
 #include "net/outbox.h"
 #include "seal/key_watch.h"
 #include "seal/peer_channel.h"
+#include "server/address_book.h"
 #include "server/intake.h"
 #include "server/member.h"
 #include "server/reports.h"
@@ -19,8 +20,9 @@ class OperatorPort {
  public:
   using Handler = absl::FunctionRef<void(std::uint8_t index, const Numbered<Report>& report)>;
 
-  OperatorPort(const config::Config& config, seal::KeyringWatch keys, const net::Address& local,
-               Intake intake);
+  // Without `local` it takes any port. It waits briefly for the servers' names to resolve.
+  OperatorPort(const config::Config& config, seal::KeyringWatch keys,
+               const std::optional<net::Address>& local = {}, Intake intake = {});
 
   // Adds that server's latest challenge. Without a fresh one the order only fetches a report, so
   // repeat it until the reports show its effect.
@@ -32,6 +34,7 @@ class OperatorPort {
   }
 
   [[nodiscard]] net::UdpSocket& socket() { return socket_; }
+  [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] const seal::Keyring& keyring() const { return keys_.key(); }
   [[nodiscard]] std::optional<seal::Complaint> take_complaint();
@@ -40,6 +43,7 @@ class OperatorPort {
   static constexpr std::size_t kMaxDrained = 1024;
 
   const config::Config& config_;
+  AddressBook addresses_;
   net::UdpSocket socket_;
   Intake intake_;
   net::Outbox outbox_{socket_, intake_.faults()};

@@ -11,7 +11,7 @@ static_assert(sizeof(Charter) + wire::kMaxMessage <= seal::PeerChannel::kFullPla
 
 PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, std::uint64_t token)
     : setup_(setup),
-      addresses_(setup.config, setup.invocation.config_file),
+      addresses_(setup.config),
       socket_(setup.address),
       intake_(setup.peer_intake()),
       outbox_(socket_, setup.faults()),
@@ -47,6 +47,7 @@ void PeerPort::follow_key_file() {
 
 void PeerPort::drain(Listener& listener) {
   follow_key_file();
+  addresses_.poll();
   const auto handle = [&](const net::Datagram& datagram, Instant now) {
     on_datagram(datagram, now, listener);
   };
@@ -91,7 +92,8 @@ void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, I
   if (!numbered) return drops_.count(seal::Drop::kMalformed);
   // A stale order gets only a report. Its challenge lets a live operator repeat the order.
   const Order body = replay_guard_.admit(*numbered, now) ? numbered->body : Order(Inquire{});
-  if (std::holds_alternative<ReadAddresses>(body)) addresses_.read_again();
+  if (std::holds_alternative<ReadAddresses>(body))
+    addresses_.read_again(setup_.invocation.config_file);
   const Numbered<Report> report{numbered->number, listener.on_order(body, now),
                                 replay_guard_.challenge(now)};
   sealed_.clear();
@@ -101,7 +103,7 @@ void PeerPort::on_order(const net::Address& from, const seal::FromPeer& order, I
 
 std::optional<nopaxos::Node> PeerPort::take_unreachable() {
   while (const auto address = socket_.take_unreachable()) {
-    const auto member = member_with(*address, addresses_.config());
+    const auto member = addresses_.member_with(*address);
     if (!member || member->role == Member::Role::kController) continue;
     // No such news could cross a link that a fault has cut.
     const net::Station ours = station_of(setup_.self());
@@ -115,7 +117,7 @@ std::optional<nopaxos::Node> PeerPort::take_unreachable() {
 
 ProcessReport PeerPort::report() const {
   ProcessReport report = setup_.report(drops_, keys_.key());
-  report.replica_addresses = digest_addresses(addresses_.config());
+  report.replica_addresses = addresses_.digest();
   return report;
 }
 
@@ -129,10 +131,11 @@ ByteView PeerPort::frame(const nopaxos::Message& message) {
 }
 
 void PeerPort::send(nopaxos::Node to, const nopaxos::Message& message) {
-  if (!exists(member_at(to), setup_.config)) return;
+  const net::Address* address = addresses_.find(member_at(to));
+  if (address == nullptr) return;
   sealed_.clear();
   channel_.seal(to, frame(message), sealed_);
-  outbox_.add(address_of(member_at(to), addresses_.config()), sealed_);
+  outbox_.add(*address, sealed_);
 }
 
 void PeerPort::multicast(const nopaxos::Message& message) {
@@ -144,8 +147,10 @@ void PeerPort::multicast(const nopaxos::Message& message) {
 }
 
 void PeerPort::send_copies() {
-  for (const config::Replica& replica : addresses_.config().replicas) {
-    for (std::size_t i = 0; i < waiting_copies_; ++i) outbox_.add(replica.address, copies_[i]);
+  for (std::size_t index = 0; index < setup_.config.replicas.size(); ++index) {
+    const net::Address* address = addresses_.find(replica_member(index));
+    if (address == nullptr) continue;
+    for (std::size_t i = 0; i < waiting_copies_; ++i) outbox_.add(*address, copies_[i]);
   }
   waiting_copies_ = 0;
 }

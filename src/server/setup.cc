@@ -17,7 +17,7 @@ Launch Invocation::launch() const {
 Setup::Setup(const Invocation& given)
     : invocation(given),
       config(config::load(given.config_file)),
-      address(address_of(given.member, config)),
+      address(address_of(given.member, config).resolve()),
       charter(charter_of(config)),
       keys(config.cluster_key),
       log_writer(given.member.label()) {

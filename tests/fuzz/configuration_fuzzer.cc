@@ -5,13 +5,12 @@
 #include "config/config.h"
 #include "fuzz/input.h"
 
-// The linker sends look-ups here, so that no invented name reaches a name server.
+// The linker sends look-ups here, to check that parsing never asks a name server.
 extern "C" int __real_getaddrinfo(const char*, const char*, const addrinfo*, addrinfo**);
 extern "C" int __wrap_getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                                   addrinfo** found) {
-  addrinfo numeric = *hints;
-  numeric.ai_flags |= AI_NUMERICHOST;
-  return __real_getaddrinfo(host, port, &numeric, found);
+  tidelock::check((hints->ai_flags & AI_NUMERICHOST) != 0, "parsing resolves no name");
+  return __real_getaddrinfo(host, port, hints, found);
 }
 
 namespace tidelock::fuzz {

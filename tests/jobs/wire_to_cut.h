@@ -15,7 +15,7 @@ class WireToCut {
   // Changes `config` into the one that the client must use.
   explicit WireToCut(config::Config& config) {
     for (config::Sequencer& sequencer : config.sequencers) {
-      const Strand& strand = strands_.emplace_back(sequencer.client_address);
+      const Strand& strand = strands_.emplace_back(sequencer.client_address.resolve());
       sequencer.client_address = strand.socket.address();
       poller_.watch(strand.socket.fd());
     }

@@ -156,7 +156,7 @@ TEST_F(Access, ARunawayIsSlowedAndToldWhyWhileItsPrincipalsOtherClientsWork) {
 
 class AccessThroughADeputy : public Access {
   void SetUp() override {
-    net::Address& address = config.sequencers[1].client_address;
+    net::HostPort& address = config.sequencers[1].client_address;
     address = net::Address::resolve(fmt::format("127.0.0.2:{}", address.port()));
     config.protocol.deputies_above = 0;
     start();

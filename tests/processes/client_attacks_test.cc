@@ -75,7 +75,7 @@ TEST_F(Attacks, AReplayFromElsewhereDrawsNoMoreBytesThanItSends) {
 
   const std::uint8_t active = *await_health().active_sequencer();
   EXPECT_EQ(dropped_as(Drop::kForged, sequencer_member(active),
-                       config.sequencers[active].client_address, requests),
+                       config.sequencers[active].client_address.resolve(), requests),
             requests.size());
   for (const Bytes& answer : receive_all(stranger)) EXPECT_LT(answer.size(), requests[0].size());
 }

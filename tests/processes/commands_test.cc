@@ -29,7 +29,7 @@ class Commands : public Running {
   bool all_are_gone() {
     return eventually([&] {
       return std::ranges::all_of(members_of(config), [&](Member member) {
-        return net::UdpSocket::is_free(address_of(member, config));
+        return net::UdpSocket::is_free(address_of(member, config).resolve());
       });
     });
   }

@@ -37,8 +37,8 @@ TEST_F(Attacks, NoMessageOrOrderPassesUnderAnotherKeyOrTamperedWith) {
       datagram = with_bit_flipped(datagram, sizeof(seal::PeerHeader) + 1);
 
     for (const auto& forgeries : {tampered, every_kind(another_clusters), every_kind(a_clients)}) {
-      EXPECT_EQ(dropped_as(Drop::kForged, member_at(victim), address_of(member_at(victim), config),
-                           forgeries),
+      EXPECT_EQ(dropped_as(Drop::kForged, member_at(victim),
+                           address_of(member_at(victim), config).resolve(), forgeries),
                 forgeries.size());
     }
   }
@@ -50,7 +50,7 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
   cluster->kill(dead);
   std::vector<Bytes> stamps, unicasts;
   {
-    const net::UdpSocket ear(address_of(dead, config));
+    const net::UdpSocket ear(address_of(dead, config).resolve());
     ASSERT_TRUE(eventually([&] {
       EXPECT_TRUE(works());
       for (Bytes& datagram : receive_all(ear)) {
@@ -62,11 +62,13 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
     }));
   }
   const Member sequencer = sequencer_member(0);
-  EXPECT_EQ(dropped_as(Drop::kMisdirected, other, address_of(other, config), unicasts),
+  EXPECT_EQ(dropped_as(Drop::kMisdirected, other, address_of(other, config).resolve(), unicasts),
             unicasts.size());
-  EXPECT_EQ(dropped_as(Drop::kMisdirected, sequencer, address_of(sequencer, config), stamps),
+  EXPECT_EQ(
+      dropped_as(Drop::kMisdirected, sequencer, address_of(sequencer, config).resolve(), stamps),
+      stamps.size());
+  EXPECT_EQ(dropped_as(Drop::kReplayed, other, address_of(other, config).resolve(), stamps),
             stamps.size());
-  EXPECT_EQ(dropped_as(Drop::kReplayed, other, address_of(other, config), stamps), stamps.size());
   EXPECT_THAT(receive_all(stranger), testing::IsEmpty());
 
   // A restarted replica has forgotten what it heard, so there the protocol is the defence.
@@ -77,7 +79,8 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
   cluster->await(
       [&](const ClusterStatus& status) {
         for (const auto& old : {stamps, unicasts}) {
-          for (const Bytes& datagram : old) stranger.send(address_of(dead, config), datagram);
+          for (const Bytes& datagram : old)
+            stranger.send(address_of(dead, config).resolve(), datagram);
         }
         return status.healthy();
       },
@@ -90,7 +93,7 @@ TEST_F(Attacks, AnOrderWithoutTheServersChallengeOnlyFetchesAReport) {
   seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
   Bytes order, plain;
   tool.seal(node_of(replica), wire::encode(Numbered<Order>{{}, BeginBackup{}}), order);
-  stranger.send(address_of(replica, config), order);
+  stranger.send(address_of(replica, config).resolve(), order);
 
   std::vector<Bytes> reports;
   ASSERT_TRUE(eventually([&] { return !(reports = receive_all(stranger)).empty(); }));
@@ -111,7 +114,7 @@ TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
     order.clear();
     tool.seal(node_of(standby), wire::encode(Numbered<Order>{{}, TakeOver{session}, challenge}),
               order);
-    stranger.send(address_of(standby, config), order);
+    stranger.send(address_of(standby, config).resolve(), order);
     std::vector<Bytes> reports;
     EXPECT_TRUE(eventually([&] { return !(reports = receive_all(stranger)).empty(); }));
     EXPECT_LE(reports.back().size(), order.size());
@@ -119,7 +122,8 @@ TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
     challenge = wire::decode<Numbered<Report>>(opened.message)->challenge;
     return cluster->status(10s).active_sequencer() == standby.index;
   }));
-  EXPECT_EQ(dropped_as(Drop::kReplayed, standby, address_of(standby, config), {order}), 1);
+  EXPECT_EQ(dropped_as(Drop::kReplayed, standby, address_of(standby, config).resolve(), {order}),
+            1);
   for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
 }
 

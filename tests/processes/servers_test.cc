@@ -57,8 +57,9 @@ TEST_F(Servers, DropAndCountJunkAtEveryPort) {
   const net::UdpSocket vandal(net::Address::resolve("127.0.0.1:0"));
   for (const Bytes& datagram : junk) {
     for (const Member member : members_of(config))
-      vandal.send(address_of(member, config), datagram);
-    for (const auto& sequencer : config.sequencers) vandal.send(sequencer.client_address, datagram);
+      vandal.send(address_of(member, config).resolve(), datagram);
+    for (const auto& sequencer : config.sequencers)
+      vandal.send(sequencer.client_address.resolve(), datagram);
   }
 
   cluster->await([&](const ClusterStatus& status) {

@@ -28,7 +28,8 @@ class Wiretap {
       : file(std::move(file)), cluster_(cluster), meddler_(std::move(meddler)) {
     config::Config tapped = cluster;
     for (config::Sequencer& sequencer : tapped.sequencers) {
-      const net::UdpSocket& front = fronts_.emplace_back(sequencer.client_address.with_port(0));
+      const net::UdpSocket& front =
+          fronts_.emplace_back(sequencer.client_address.resolve().with_port(0));
       sequencer.client_address = front.address();
       poller_.watch(front.fd());
     }
@@ -47,7 +48,7 @@ class Wiretap {
   // To every sequencer, from the very address that the client's datagrams came from.
   void spoof(ByteView datagram) const {
     for (const auto& sequencer : cluster_.sequencers)
-      back_.send(sequencer.client_address, datagram);
+      back_.send(sequencer.client_address.resolve(), datagram);
   }
 
   const config::Path file;
@@ -58,12 +59,12 @@ class Wiretap {
     for (std::size_t i = 0; i < fronts_.size(); ++i) {
       for (const net::Datagram& datagram : inbox_.receive(fronts_[i])) {
         client_ = datagram.peer;
-        pass(Bytes(datagram.bytes), back_, cluster_.sequencers[i].client_address);
+        pass(Bytes(datagram.bytes), back_, cluster_.sequencers[i].client_address.resolve());
       }
     }
     for (const net::Datagram& datagram : inbox_.receive(back_)) {
       for (std::size_t i = 0; i < fronts_.size(); ++i) {
-        if (datagram.peer != cluster_.sequencers[i].client_address) continue;
+        if (datagram.peer != cluster_.sequencers[i].client_address.resolve()) continue;
         pass(Bytes(datagram.bytes), fronts_[i], client_);
       }
     }
@@ -79,7 +80,7 @@ class Wiretap {
   const config::Config cluster_;
   Meddler meddler_;
   std::vector<net::UdpSocket> fronts_;  // One that stands in for each sequencer.
-  net::UdpSocket back_{cluster_.sequencers[0].client_address.with_port(0)};
+  net::UdpSocket back_{cluster_.sequencers[0].client_address.resolve().with_port(0)};
   net::Address client_;
   net::Poller poller_;
   net::Inbox inbox_;

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import tidelock
-from tidelock._config import resolve
+from tidelock._config import check
 
 PROTOCOL = (Path(__file__).parents[3] / "docs/protocol.md").read_text()
 
@@ -44,7 +44,7 @@ class Relay:
     @contextlib.contextmanager
     def carrying(self, config: tidelock.Config) -> Iterator[tidelock.Client]:
         """Gives a client that has registered."""
-        sequencers = resolve(config)
+        sequencers = check(config)
         back, *fronts = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(1 + len(sequencers)))
         for front in fronts:
             front.bind(("127.0.0.1", 0))

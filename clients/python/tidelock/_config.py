@@ -1,14 +1,12 @@
 import os
 import re
-import socket
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
+from ._resolver import Address, parse_address
 from .errors import ConfigError
-
-Address = tuple[str, int]
 
 _UNITS = {"h": 3600, "ms": 1e-3, "m": 60, "s": 1, "us": 1e-6, "ns": 1e-9}
 
@@ -17,7 +15,7 @@ _UNITS = {"h": 3600, "ms": 1e-3, "m": 60, "s": 1, "us": 1e-6, "ns": 1e-9}
 class Config:
     """A cluster, and how patient to be with it."""
 
-    sequencers: list[str]  # Their client addresses, as host:port.
+    sequencers: list[str]  # Their client addresses, as host:port. A name may have several.
     replicas: int  # Answers are believed only with the votes of a majority of these.
     # When the file is replaced, the client moves to the new key and keeps its leases.
     key_file: str | os.PathLike[str]
@@ -45,8 +43,8 @@ class Config:
             raise ConfigError(f"cannot use the configuration {file}: {error}") from None
 
 
-def resolve(config: Config) -> list[Address]:
-    """Checks the configuration, and looks up the sequencers."""
+def check(config: Config) -> list[Address]:
+    """Validates the configuration and parses the sequencers' addresses. It resolves no name."""
     if config.replicas not in (3, 5, 7) or not config.sequencers:
         raise ConfigError(
             f"the configuration has {config.replicas} replicas and {len(config.sequencers)} "
@@ -54,18 +52,7 @@ def resolve(config: Config) -> list[Address]:
         )
     if min(config.max_wait, config.retry_for, config.resolve_for) <= 0:
         raise ConfigError("max_wait, retry_for and resolve_for must all be above zero")
-    return [_address(text) for text in config.sequencers]
-
-
-def _address(text: str) -> Address:
-    host, _, port = text.rpartition(":")
-    try:
-        found = socket.getaddrinfo(host.strip("[]"), int(port), type=socket.SOCK_DGRAM)
-    except (OSError, ValueError):
-        raise ConfigError(
-            f"the sequencer {text!r} is not a known host and a port, such as 10.0.0.20:7405"
-        ) from None
-    return min(found, key=lambda entry: entry[0])[4][:2]  # IPv4, if it has both.
+    return [parse_address(text) for text in config.sequencers]
 
 
 def _seconds(text: str) -> float:

@@ -10,9 +10,10 @@ from . import errors
 from ._calls import Answer, Call, Certificate, Refusal, Refused, ToClient
 from ._clock import now
 from ._codec import decode, decode_each, encode
-from ._config import Address, Config, resolve
+from ._config import Config, check
 from ._key_follower import KeyFollower
 from ._messages import Failed, Reason, Request, Result, Write, YourTurn, is_urgent
+from ._resolver import Address, Resolver, family_of
 from ._retry import RetryPolicy, jittered
 from ._seal import MAX_DATAGRAM, MAX_MESSAGES, Channel
 
@@ -40,7 +41,7 @@ class Connection:
     def __init__(self, config: Config) -> None:
         self.waiters: dict[int, asyncio.Event] = {}  # By place; set when its turn has come.
         self.closed = False
-        self._config, self._sequencers = config, resolve(config)
+        self._config, names = config, check(config)
         self._key_file = KeyFollower(config.key_file)
         self._channel = Channel(self._key_file.key, secrets.token_bytes(32), secrets.randbits(63))
         self._rejected_by: set[Address] = set()  # Once welcomed, only these get a hello.
@@ -48,7 +49,7 @@ class Connection:
         self._policy = RetryPolicy()
         self._calls: dict[int, _Pending] = {}  # Oldest first.
         self._last_call = self._newest_slot = 0
-        self._active = self._sequencers[0]  # The one that brought the newest slot.
+        self._active: Address = ("", 0)  # The one that brought the newest slot.
         self._last_heard = -math.inf  # From the active sequencer, with proof.
         self._sign_of_life = self._over_rate_at = -math.inf
         self._spoke_at = -math.inf  # Forgotten after news that calls for sending at once.
@@ -58,13 +59,30 @@ class Connection:
         # So an outage costs the same however many calls pile up.
         self._probing = False
 
-        family = socket.AF_INET6 if ":" in self._active[0] else socket.AF_INET
-        self._socket = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self._loop.add_reader(self._socket, self._on_readable)
+        self._socket = self._open_socket(socket.AF_INET)
+        self._sequencers: list[Address] = []  # Every address that their names have now.
+        self._resolver = Resolver(names, self._follow_addresses)
+        self._follow_addresses()
+
+    def _open_socket(self, family: socket.AddressFamily) -> socket.socket:
+        opened = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._loop.add_reader(opened, self._on_readable)
+        return opened
+
+    def _follow_addresses(self) -> None:
+        self._sequencers = self._resolver.addresses
+        if not self._sequencers or self._active in self._sequencers:
+            return
+        if self._socket.family not in map(family_of, self._sequencers):
+            old, self._socket = self._socket, self._open_socket(family_of(self._sequencers[0]))
+            self._loop.remove_reader(old)
+            old.close()
+        self._start_over(self._sequencers[0])
 
     def close(self) -> None:
         self.closed = True
         self._key_file.stop()
+        self._resolver.stop()
         self._loop.remove_reader(self._socket)
         self._socket.close()
         for id in list(self._calls):
@@ -112,7 +130,7 @@ class Connection:
 
     def silence(self, *, may_have_effect: bool) -> errors.Error:
         """Explains a call that had no result."""
-        cause = f"no answer in time from {' or '.join(self._config.sequencers)}"
+        cause = f"no answer in time from {self._resolver.describe()}"
         cause += "; see `tidelock status`"
         if self._rejected:
             return errors.RejectedError(self._channel.complaint)
@@ -207,8 +225,9 @@ class Connection:
 
     def _send(self, messages: bytes, at: float) -> None:
         self._spoke_at = at
-        for sequencer in self._sequencers if self._probing else [self._active]:
-            self._send_to(sequencer, messages)
+        for sequencer in self._sequencers:
+            if self._probing or sequencer == self._active:
+                self._send_to(sequencer, messages)
 
     def _send_to(self, to: Address, messages: bytes) -> None:
         with contextlib.suppress(OSError):  # Then it is like one that is lost.

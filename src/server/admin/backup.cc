@@ -103,7 +103,9 @@ Backup take_backup(const config::Config& config, const ClusterStatus& status,
                     .taken_at = wall_time(),
                     .slot = download.await_snapshot(on_progress)};
   for (const config::Replica& replica : config.replicas) {
-    label.replica_addresses.push_back(replica.address.text());
+    // The name may belong to the new cluster by the time that a restore looks for the old one.
+    const std::vector<net::Address> found = replica.address.try_resolve_all();
+    label.replica_addresses.push_back(found.empty() ? replica.address.text() : found[0].text());
   }
   Bytes contents = Bytes(kFormat) + wire::encode(label);
   download.append_to(contents, bytes_per_second, on_progress);

@@ -18,6 +18,7 @@ struct ClusterStatus {
   std::vector<std::optional<SequencerReport>> sequencers;
   std::vector<std::optional<ControllerReport>> controllers;
   std::optional<seal::Complaint> complaint;  // Why some server would not answer us.
+  std::vector<std::string> unresolved;       // Why names in the configuration do not resolve here.
 
   [[nodiscard]] const ProcessReport* process(Member member) const;
 

@@ -23,6 +23,7 @@ class Diagnosis {
   std::vector<Finding> findings() && {
     if (status_.complaint) add("a server turned us away", status_.complaint->explain());
     if (status_.silent()) {
+      note_unresolved_names();
       if (!status_.complaint) {
         add(fmt::format("no server answers, at {} or the other addresses",
                         config_.replicas.front().address.text()),
@@ -33,6 +34,7 @@ class Diagnosis {
     check_charters();
     if (!status_.serving()) explain_outage();
     note_absences();
+    note_unresolved_names();
     if (status_.serving()) note_laggards();
     return std::move(findings_);
   }
@@ -124,6 +126,12 @@ class Diagnosis {
                 ? "its controller restarts it; if not, see that controller's log"
                 : fmt::format("if it is not running, start it there: tidelock {}", member.name()));
       }
+    }
+  }
+
+  void note_unresolved_names() {
+    for (const std::string& problem : status_.unresolved) {
+      add(problem, "check its DNS record; running servers and clients find it once it is back");
     }
   }
 

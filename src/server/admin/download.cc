@@ -23,7 +23,7 @@ Download::Download(const config::Config& config, std::uint8_t donor, nopaxos::Sl
     : donor_(nopaxos::replica_node(donor)),
       at_least_(at_least),
       settings_(config.protocol),
-      port_(config, seal::KeyringWatch(config.cluster_key), config.replicas[0].address.any(), {}),
+      port_(config, seal::KeyringWatch(config.cluster_key)),
       heard_at_(net::now()) {
   port_.socket().enlarge_buffers();
   poller_.watch(port_.socket().fd());

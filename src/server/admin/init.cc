@@ -28,9 +28,9 @@ constexpr Duration kSurveyPatience = 200ms;
 
 bool has_free_ports(const config::Config& config) {
   return std::ranges::all_of(members_of(config), [&](Member member) {
-    return net::UdpSocket::is_free(address_of(member, config)) &&
+    return net::UdpSocket::is_free(address_of(member, config).resolve()) &&
            (member.role != Member::Role::kSequencer ||
-            net::UdpSocket::is_free(config.sequencers[member.index].client_address));
+            net::UdpSocket::is_free(config.sequencers[member.index].client_address.resolve()));
   });
 }
 
@@ -116,8 +116,8 @@ void require_unborn(const config::Config& config) {
 std::vector<unsigned> local_replicas(const config::Config& config) {
   std::vector<unsigned> local;
   for (unsigned index = 0; index < config.replicas.size(); ++index) {
-    const net::Address any_port = config.replicas[index].address.with_port(0);
-    if (net::UdpSocket::is_free(any_port)) local.push_back(index);
+    const std::vector any_port = config.replicas[index].address.with_port(0).try_resolve_all();
+    if (!any_port.empty() && net::UdpSocket::is_free(any_port.front())) local.push_back(index);
   }
   return local;
 }

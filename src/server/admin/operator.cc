@@ -24,8 +24,7 @@ void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const BackupRepor
 }  // namespace
 
 Operator::Operator(const config::Config& config)
-    : config_(config),
-      port_(config, seal::KeyringWatch(config.cluster_key), config.replicas[0].address.any(), {}) {
+    : config_(config), port_(config, seal::KeyringWatch(config.cluster_key)) {
   port_.socket().report_unreachable();
   poller_.watch(port_.socket().fd());
 }
@@ -45,17 +44,19 @@ ClusterStatus Operator::survey(Duration patience) {
       for (const nopaxos::Node node : awaited) port_.send(node, {number_, Inquire{}});
       ask_at = net::now() + kAskAgainAfter;
     }
-    poller_.wait_until(std::min(ask_at, give_up_at));
+    std::erase_if(awaited, [&](auto node) { return !port_.addresses().find(member_at(node)); });
+    if (!awaited.empty()) poller_.wait_until(std::min(ask_at, give_up_at));
     port_.drain([&](std::uint8_t index, const Numbered<Report>& report) {
       if (report.number != number_) return;
       std::visit([&](const auto& body) { record(status, index, body); }, report.body);
     });
     std::erase_if(awaited, [&](nopaxos::Node node) { return status.process(member_at(node)); });
     while (const auto down = port_.socket().take_unreachable()) {
-      std::erase_if(awaited,
-                    [&](auto node) { return address_of(member_at(node), config_) == down; });
+      const std::optional<Member> member = port_.addresses().member_with(*down);
+      std::erase_if(awaited, [&](auto node) { return member_at(node) == member; });
     }
   }
+  status.unresolved = port_.addresses().problems();
   status.complaint = port_.take_complaint();
   return status;
 }

@@ -24,19 +24,21 @@ constexpr Duration kProbeEvery = 100ms;
 
 // Any server turns away a key that it does not know, and so gives itself away.
 void require_stopped(const BackupLabel& label) {
-  std::vector<net::Address> addresses;
-  addresses.reserve(label.replica_addresses.size());
-  for (const Bytes& text : label.replica_addresses)
-    addresses.push_back(net::Address::resolve(text));
+  std::vector<std::vector<net::Address>> addresses;  // Of each replica.
+  std::vector<net::Address> all;
+  for (const Bytes& text : label.replica_addresses) {
+    addresses.push_back(net::HostPort::parse(text).try_resolve_all());
+    all.insert(all.end(), addresses.back().begin(), addresses.back().end());
+  }
   seal::PeerChannel stranger(seal::Keyring::generate(), std::nullopt);
-  const net::UdpSocket socket(addresses.at(0).any());
+  const net::UdpSocket socket(net::wildcard_for(all));
   net::Poller poller;
   poller.watch(socket.fd());
   for (int probe = 0; probe < kProbes; ++probe) {
     for (std::size_t index = 0; index < addresses.size(); ++index) {
       Bytes datagram;
       stranger.seal(nopaxos::replica_node(index), {}, datagram);
-      socket.send(addresses[index], datagram);
+      for (const net::Address& address : addresses[index]) socket.send(address, datagram);
     }
     if (poller.wait_for(kProbeEvery).empty()) continue;
     throw Error("a replica of the old cluster still runs (they were at {}); stop them all for good",

@@ -97,7 +97,8 @@ class ControllerServer final : Watchdog::Actions {
 
   void kill(std::uint8_t sequencer) override {
     const std::optional<Process>& process = wards_.at(sequencer).process;
-    if (!process) return;
+    // Without its address we have asked it nothing, so its silence means nothing.
+    if (!process || !port_.addresses().find(sequencer_member(sequencer))) return;
     log::warn("killing silent sequencer", {{"sequencer", sequencer}, {"pid", process->pid()}});
     process->signal(SIGKILL);
   }

@@ -1,5 +1,6 @@
 #include "server/process/nameplate.h"
 
+#include <fmt/core.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -12,22 +13,23 @@ net::Descriptor local_socket() {
 }
 
 // Calls bind or connect. A name that starts with a zero is in no folder, and goes with its process.
-int at_name_of(const net::Address& served, const net::Descriptor& socket, auto call) {
+int at_name_of(const net::HostPort& served, const net::Descriptor& socket, auto call) {
   sockaddr_un name{.sun_family = AF_UNIX};
-  const std::size_t size =
-      ("tidelock " + served.text()).copy(&name.sun_path[1], sizeof name.sun_path - 1);
+  // The port comes first, because a long host name is cut short.
+  const std::size_t size = fmt::format("tidelock {} {}", served.port(), served.host())
+                               .copy(&name.sun_path[1], sizeof name.sun_path - 1);
   return call(socket.get(), reinterpret_cast<const sockaddr*>(&name),
               offsetof(sockaddr_un, sun_path) + 1 + size);
 }
 
 }  // namespace
 
-Nameplate::Nameplate(const net::Address& served) : socket_(local_socket()) {
+Nameplate::Nameplate(const net::HostPort& served) : socket_(local_socket()) {
   net::require(at_name_of(served, socket_, ::bind), "claim the local name of " + served.text());
   net::require(::listen(socket_.get(), SOMAXCONN), "listen on a local socket");
 }
 
-std::optional<Process> Nameplate::find(const net::Address& served) {
+std::optional<Process> Nameplate::find(const net::HostPort& served) {
   const net::Descriptor socket = local_socket();
   ucred owner{};
   socklen_t size = sizeof owner;

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "net/address.h"
 #include "net/descriptor.h"
+#include "net/host_port.h"
 #include "server/process/process.h"
 
 namespace tidelock::server {
@@ -12,9 +12,9 @@ namespace tidelock::server {
 // Unlike a pid file it cannot go stale: it is a local socket, and the kernel names its owner.
 class Nameplate {
  public:
-  explicit Nameplate(const net::Address& served);
+  explicit Nameplate(const net::HostPort& served);
 
-  [[nodiscard]] static std::optional<Process> find(const net::Address& served);
+  [[nodiscard]] static std::optional<Process> find(const net::HostPort& served);
 
  private:
   net::Descriptor socket_;

@@ -23,7 +23,8 @@ std::size_t door_count(const config::Config& config) {
 }  // namespace
 
 Doors::Doors(const Setup& setup, Bell& cores_bell) {
-  const net::Address& address = setup.config.sequencers[setup.self().index].client_address;
+  const net::Address address =
+      setup.config.sequencers[setup.self().index].client_address.resolve_local();
   for (net::UdpSocket& socket :
        net::UdpSocket::steered(address, door_count(setup.config), seal::kSteeringOffset)) {
     doors_.push_back(

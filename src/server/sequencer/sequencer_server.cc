@@ -25,7 +25,7 @@ class SequencerServer final : PeerPort::Listener {
   explicit SequencerServer(const Setup& setup)
       : setup_(setup),
         port_(setup, node_of(setup.self()), poller_, kPeers),
-        nameplate_(setup.address),
+        nameplate_(address_of(setup.self(), setup.config)),
         doors_(setup, bell_),
         sequencer_(setup.config.protocol, port_, doors_, net::system_entropy) {
     poller_.watch(bell_.waker().fd(), kBell);

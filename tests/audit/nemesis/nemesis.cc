@@ -21,10 +21,10 @@ constexpr Duration kTimeToRecover = 60s;
 config::Config config_for(const Ordeal& ordeal) {
   config::Config config = server::LocalCluster::scratch_config(ordeal.folder);
   if (ordeal.seed % 2 == 1) {
-    const net::Address first = config.controllers[0].address;
+    const net::HostPort first = config.controllers[0].address;
     config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
     // As on separate machines, so that the standby serves a share of the clients.
-    net::Address& door = config.sequencers[1].client_address;
+    net::HostPort& door = config.sequencers[1].client_address;
     door = net::Address::resolve("127.0" + door.text().substr(door.text().find('.', 4)));
     config.protocol.deputies_above = 0;
   }

@@ -35,10 +35,15 @@ std::string error_if(const char* part, const char* becomes) {
 TEST(Config, ReadsASmallCluster) {
   const Config config = parse(kSmall + "[limits]\nmax_ttl = '90s'", kFile);
   EXPECT_EQ(config.protocol.group.replicas, 3);
-  EXPECT_EQ(config.replicas[0].address.text(), "127.0.0.1:1");
+  EXPECT_EQ(config.replicas[0].address.text(), "localhost:1");
   EXPECT_EQ(config.replicas[2].data, "/etc/tidelock/c");
   EXPECT_EQ(config.client_key, "/keys/client.key");
   EXPECT_EQ(config.limits.max_ttl, 90s);
+}
+
+TEST(Config, ANameIsNotResolvedAndIsWrittenBackAsItWas) {
+  EXPECT_THAT(error_if("127.0.0.1:2", "gone.invalid:2"),
+              AllOf(HasSubstr("was accepted"), HasSubstr("\"gone.invalid:2\"")));
 }
 
 TEST(Config, WhatIsWrittenReadsBackTheSame) {
@@ -86,6 +91,7 @@ TEST(Config, ABadValueIsNamedWithWhatIsAllowed) {
       {"[limits]\nmax_ttl = '100.5ms'", "whole number of milliseconds"},
       {"limits = 3", "limits must be a table"},
       {"multicast = '10.0.0.1:9'", "an IPv4 group"},
+      {"multicast = 'group.invalid:9'", "an IPv4 group"},
       {"controllers = [{address = '127.0.0.1:6', sequencers = [1]}]", "numbers from 0 to 0"},
       {"controllers = [{address = '127.0.0.1:6', sequencers = [0, 0]}]", "not listed already"},
       {"oops", "line 8"},
@@ -97,9 +103,11 @@ TEST(Config, TheServersMustMakeAGroup) {
   EXPECT_THAT(error_if("cluster_id", "#"), HasSubstr("cluster_id is missing"));
   EXPECT_THAT(error_if(R"("c"})", R"("c"}, {address = "127.0.0.1:9", data = "d"})"),
               HasSubstr("replicas must be 3, 5 or 7"));
-  EXPECT_THAT(error_if("127.0.0.1:5", "127.0.0.1:1"), HasSubstr("not used elsewhere"));
+  EXPECT_THAT(error_if("127.0.0.1:5", "127.0.0.1:2"), HasSubstr("not used elsewhere"));
   EXPECT_THAT(error_if("127.0.0.1:2", "0.0.0.0:2"), HasSubstr("that others can send to"));
   EXPECT_THAT(error_if("127.0.0.1:2", "[::1]:2"), HasSubstr("same family"));
+  EXPECT_THAT(error_if("127.0.0.1:5", "localhost:1"), HasSubstr("not used elsewhere"));
+  EXPECT_THAT(error_if("127.0.0.1:2", "10.0.0.256:2"), HasSubstr("is not an address"));
   EXPECT_THAT(error_if("127.0.0.1:2", "no-port"), HasSubstr("replicas[1].address: \"no-port\""));
 }
 

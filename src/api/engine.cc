@@ -43,9 +43,11 @@ Engine::Engine(const config::Config& config, const client::Settings& settings,
   thread_ = std::thread([this] { serve(); });
 }
 
+// NOLINTBEGIN(clang-analyzer-cplusplus.NewDeleteLeaks): that is its purpose.
 void leak(std::shared_ptr<void> object) {
   std::ignore = std::make_unique<std::shared_ptr<void>>(std::move(object)).release();
 }
+// NOLINTEND(clang-analyzer-cplusplus.NewDeleteLeaks)
 
 void Engine::post(Job job) {
   if (inherited()) return;

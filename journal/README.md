@@ -10,6 +10,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [survey](survey.md): finding a leader that can serve under a partial partition.
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
+- [admission-entry](admission-entry.md): why one log entry does not replace the roster.
+- [lost-data](lost-data.md): starts on the wrong directory, returning machines, and going on after saved writes are lost.
 - [generations](generations.md): keeping a replaced machine, a copy and a second `init` from voting, and nobody else.
 - [controller](controller.md): a controller that can be killed, paused or cut off.
 

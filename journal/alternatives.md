@@ -15,6 +15,7 @@ them all: check out `bedb57d`, `make`, and run for instance
 
 | elsewhere | commit | verdict |
 |---|---|---|
+| admitting a replica by one log entry (models only) | `e4998e5` | [admission-entry](admission-entry.md) |
 | B-trees of names and timers | `302017c` | [lease-tables](lease-tables.md) |
 | naps and spins for each kind of thread | `11e1225` | [latency](latency.md) |
 | io_uring in the load generator | `4cf05ae` | [load-generator](load-generator.md) |

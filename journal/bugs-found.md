@@ -35,6 +35,22 @@ The first six gave one lease two believers.
 | A C++ lease that outlived its client lapsed in silence. | No thread was left to call `on_change`. | The test asked only `safe()`. | Closing puts it in doubt. |
 | Not all the holders of a shared name could be read. | `get` gave what fitted one datagram. | The tests' values were short. | `get` takes a token to go on after. |
 
+## Lost data that a review found
+
+[lost-data.md](lost-data.md) has the reasons for the fixes.
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| After one start on an empty directory, the intact disk came up lost and its log was erased. | The empty run wrote "lost" into the machine's marker, a lost disk dropped its log, and a missing directory was created. | A wiped disk never came back, and one test required the marker to condemn it. | Only a verified replica moves the marker; a lost disk keeps its log; a missing directory is an error. |
+| The same after a start on an old copy. Recovery also overwrote the journal beyond any damage, and all of it if a snapshot could not be read. | As above; unusable files were reused. | They checked that no wrong data came back, and not that the rest was kept. | Such files are renamed. |
+| After `vouch --saved-writes-may-be-lost`, two clients held one name with one token. | The group went on from a shorter log. | Its one test took no lease, and the simulator never loses more than f disks. | A new history, with a restore's token floor and wait. |
+| After that `vouch`, nothing was served until the sequencers restarted. | They remembered a session that the log had lost. | That test had only one session. | The new history supersedes every session. |
+| A returning old machine let two old copies start a view without a saved write. | It counted as one of the f lost disks. | The simulator counts that as a third forgetting, and the model of generations had no old copies. | It counts as absent. |
+| The first leader of a cluster aborted. | The quorum formed before its own promise was synced, so the view gave it no place. | Every simulated cluster begins with all five. | The candidate always gets its place. |
+| A second restore of one backup granted a name whose holder still believed. | It waited for the backup's `max_ttl`, which the first restore had raised. | The test restored once, with `--longest-ttl`. | It waits for the longer of the two. |
+| A captured `vouch` was obeyed again. | The seal had forgotten its sender after 16 other commands. | The test replayed at once. | Orders repeat a challenge. |
+| With one machine dead and two rebooted, `status` advised `vouch`. | It did not know that an empty replica ends the wait. | The test expected that advice. | It advises the empty replica wherever that makes a quorum. |
+
 ## What the bench could not see
 
 A review found these by planting bugs in the servers. The bench's tests had only ever run it against a correct

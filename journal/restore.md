@@ -15,6 +15,7 @@ each stays behind that clock, and a later restore is above all before it. Client
 start there too. The price is trust in one clock, once; a clock behind the backup is refused.
 
 **The wait: in lease time,** which never runs faster than real time and needs nobody's calendar.
+It covers the longer of the backup's `max_ttl` and the new configuration's, since a cluster may have run with that one since the backup.
 It starts when the new cluster first serves, so the old one must be dead by then. No rule in the new
 cluster can ensure that; `restore` only probes the old addresses.
 

@@ -75,6 +75,22 @@ TEST_F(AcceptedLoss, ServiceResumesWithTheSameSequencersAndNoTokenOrBeliefIsRepe
   expect_a_higher_token_for_bob();
 }
 
+// Slots, sessions and views now take eight bytes each. The network checks every datagram's size.
+TEST_F(AcceptedLoss, FullBatchesAndResultsStillFitTheirDatagrams) {
+  start_over();
+  pardon_the_empty_disk();
+  expect_a_higher_token_for_bob();
+
+  std::vector<CallPtr> calls;
+  for (std::size_t size = 1; size <= leases::kMaxName; ++size) {
+    calls.push_back(ada.acquire(Bytes(size, 'n'), {.value = Bytes(leases::kMaxValue, 'v')}));
+    calls.push_back(ada.read(leases::List{Bytes(size / 2, 'n')}));
+    cluster.run_for(100us);
+  }
+  for (const CallPtr& call : calls) cluster.await(call);
+  EXPECT_TRUE(calls.end()[-2]->granted());
+}
+
 TEST_F(AcceptedLoss, AnEmptyDiskIsNotPardonedIntoTheOldHistory) {
   for (int order = 0; order < 20; ++order) {
     emptied.pardon_from(kOrigin);

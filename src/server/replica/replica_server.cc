@@ -108,10 +108,14 @@ class ReplicaServer final : PeerPort::Listener {
   }
 
   void obey(const Vouch& vouch, Instant now) {
-    if (vouch.incarnation != replica_.status().incarnation) return;
-    log::warn("disk vouched for by an operator");
-    if (vouch.origin) return replica_.pardon_from(*vouch.origin, now);
-    vouch.successor_never_voted ? replica_.pardon() : replica_.vouch();
+    const nopaxos::ReplicaStatus before = replica_.status();
+    if (vouch.incarnation != before.incarnation) return;
+    if (vouch.origin) {
+      replica_.pardon_from(*vouch.origin, now);
+    } else {
+      vouch.successor_never_voted ? replica_.pardon() : replica_.vouch();
+    }
+    if (replica_.status().standing != before.standing) log::warn("disk vouched for by an operator");
   }
 
   void obey(const StartOver& order) {

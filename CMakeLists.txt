@@ -3,6 +3,7 @@ project(tidelock VERSION 0.1.0 LANGUAGES CXX)
 
 option(TIDELOCK_TESTS "Build the tests" ON)
 option(TIDELOCK_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+option(TIDELOCK_SANITIZE_THREADS "Build with the thread sanitizer" OFF)
 option(TIDELOCK_FUZZ "Build the fuzzers; needs Clang and TIDELOCK_SANITIZE" OFF)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -23,11 +24,17 @@ if(TIDELOCK_SANITIZE)
   # GCC's flow analysis reports false alarms in instrumented library code.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 endif()
+if(TIDELOCK_SANITIZE_THREADS)
+  # It does not model fences, and GCC warns of each. So it may report too much, but not too little.
+  add_compile_options(-O1 -fsanitize=thread $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>
+                      $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  add_link_options(-fsanitize=thread)
+endif()
 # Hardening: the servers parse what strangers send. tests/operators/hardening_test.py checks it.
 add_compile_options(-fstack-protector-strong -fstack-clash-protection -Wformat-security)
 add_link_options(LINKER:-z,relro,-z,now,-z,noexecstack)
 # glibc's bounds checks need the optimizer, and would hide accesses from the sanitizers.
-if(NOT TIDELOCK_SANITIZE AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
+if(NOT TIDELOCK_SANITIZE AND NOT TIDELOCK_SANITIZE_THREADS AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
   add_compile_options(-U_FORTIFY_SOURCE -D_FORTIFY_SOURCE=3)
 endif()
 if(TIDELOCK_FUZZ)

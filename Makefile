@@ -2,7 +2,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level
 CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
 .PHONY: all install-library up deb compare mutants audit audit-programs lint format clean
-.PHONY: test test-plain test-sanitized test-fuzz test-spec test-audit test-deb test-clients
+.PHONY: test test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-deb test-clients
 
 all:
 	@tools/install build
@@ -19,7 +19,7 @@ up: all
 deb: all
 	@deploy/debian/make-package build
 
-test: test-plain test-sanitized test-fuzz test-spec test-audit test-clients lint
+test: test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients lint
 
 test-plain:
 	@tools/install build test
@@ -32,6 +32,11 @@ test-sanitized:
 	@$(CONFIGURE) -B build-sanitized -DTIDELOCK_SANITIZE=ON
 	@cmake --build build-sanitized
 	@$(CTEST) --test-dir build-sanitized
+
+test-threads:
+	@tools/install build test
+	@$(CONFIGURE) -B build-threads -DTIDELOCK_SANITIZE_THREADS=ON
+	@tests/threads/run build-threads
 
 test-fuzz:
 	@tools/install build test fuzz

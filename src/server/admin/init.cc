@@ -12,6 +12,7 @@
 #include "server/admin/operator.h"
 #include "server/charter.h"
 #include "server/member.h"
+#include "storage/posix/file_writer.h"
 #include "storage/storage.h"
 
 namespace tidelock::server {
@@ -37,7 +38,7 @@ bool has_free_ports(const config::Config& config) {
 // Whether `file` has yet to be made. If so, its folder now exists.
 bool prepare_for(const config::Path& file) {
   if (fs::exists(file)) return false;
-  fs::create_directories(fs::absolute(file).parent_path());
+  storage::make_directory(fs::absolute(file).parent_path());
   return true;
 }
 
@@ -64,6 +65,7 @@ bool create_config(const config::Path& file, const config::Config& config) {
     fs::remove(file);
     throw Error("cannot {}: {}", action, reason);
   }
+  storage::sync_directory(fs::absolute(file).parent_path());
   return true;
 }
 

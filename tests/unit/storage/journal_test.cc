@@ -35,6 +35,16 @@ TEST(Journal, ReportsAWriteOnlyWhenAllOfItIsOnTheDisk) {
   EXPECT_TRUE(machine.journal().ready());
 }
 
+TEST(Journal, MovesTheMarkerWhenAWriteIsSyncedAndNotBefore) {
+  Machine machine;
+  machine.append(1);
+  const nopaxos::WriteNumber write = machine.begin_append(1);
+  machine.storage->poll();
+  EXPECT_LT(machine.disk.marker()->write, write);
+  machine.settle();
+  EXPECT_EQ(machine.disk.marker()->write, write);
+}
+
 TEST(Journal, AViewChangeThatIsCutShortLeavesTheOldLogAndView) {
   Machine machine;
   machine.append(5);

@@ -11,6 +11,7 @@
 #include "leases/limits.h"
 #include "net/host_port.h"
 #include "nopaxos/settings.h"
+#include "nopaxos/skipped_request.h"
 #include "storage/layout.h"
 
 namespace tidelock::config {
@@ -48,6 +49,7 @@ struct Config {
   std::vector<Controller> controllers;
 
   std::string restored_from;  // The checksum of a backup; empty if the cluster began with nothing.
+  std::vector<nopaxos::SkippedRequest> skipped_requests;  // Sorted.
   leases::Limits limits;
   storage::Layout layout;
   nopaxos::Settings protocol;  // Its group is the number of replicas.
@@ -63,6 +65,9 @@ struct Config {
 
 // The part of that text which says that the cluster was restored, if it was.
 [[nodiscard]] std::string format_restoration(const Config& config);
+
+// As a crashed replica logs it, and as `skipped_requests` lists it: "SLOT-HASH".
+[[nodiscard]] std::string skipped_request_text(nopaxos::SkippedRequest skip);
 
 // Five replicas, two sequencers and their controller, on consecutive ports from `first`, with a
 // fresh identity, and with keys and data in `folder`.

@@ -32,6 +32,7 @@ class Parser {
     read_sequencers(root);
     read_controllers(root);
     if (root.has("multicast")) read_multicast(root);
+    if (root.has("skipped_requests")) read_skipped_requests(root);
     read_limits(root.table("limits"));
     read_tuning(root.table("tuning"));
     if (root.has("restored")) read_restoration(root.table("restored"));
@@ -87,6 +88,22 @@ class Parser {
         families_differ(*config_.multicast, config_.replicas.front().address)) {
       root.reject("multicast", "an IPv4 group such as \"239.1.1.1:7400\", for replicas on IPv4");
     }
+  }
+
+  void read_skipped_requests(Table& root) {
+    std::set<nopaxos::SkippedRequest> skips;
+    for (const std::string& text : root.texts("skipped_requests")) {
+      nopaxos::SkippedRequest skip;
+      char dash = 0;
+      std::istringstream(text) >> skip.from.value >> dash >> std::hex >> skip.request.value;
+      if (skipped_request_text(skip) != text || skip.from == nopaxos::Slot{}) {
+        root.reject(
+            "skipped_requests",
+            R"(a list of what crashed replicas logged as request=, such as "81-0123456789abcdef")");
+      }
+      skips.insert(skip);
+    }
+    config_.skipped_requests.assign(skips.begin(), skips.end());
   }
 
   void read_limits(Table table) {

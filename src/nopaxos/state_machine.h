@@ -14,6 +14,11 @@ class OutputSink {
   virtual void emit(const Output& output) = 0;  // Copies it.
   // If not, the machine may skip whatever changes no state.
   [[nodiscard]] virtual bool listens() const { return true; }
+
+  // The machine calls this before it runs each request. If it returns false, the machine must fail
+  // that request without running it, and must keep it from ever running.
+  [[nodiscard]] virtual bool begin_request(const Request& /*request*/) { return true; }
+  virtual void end_requests() {}  // What the machine does from here on is no request's work.
 };
 
 // The replicated application. The same calls must give the same outputs on every replica, whether

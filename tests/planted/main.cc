@@ -1,4 +1,4 @@
-// `tidelock` with a bug in its replicas, which $PLANTED_BUG names. It is for testing the bench.
+// `tidelock` with a bug in its replicas, which $PLANTED_BUG names. It is for tests only.
 #include <cstdlib>
 
 #include "cli/commands.h"
@@ -23,7 +23,7 @@ struct PlantedReplica {
     run_decorated_replica(
         server::Setup({server::replica_member(index), options.config_file, fault_board}),
         [&](nopaxos::StateMachine& real) -> nopaxos::StateMachine& {
-          return machine.emplace(real, planted::bug_named(bug ? bug : ""));
+          return machine.emplace(real, planted::bug_named(bug ? bug : "none"));
         });
     return cli::Exit::kDone;
   }

@@ -1,8 +1,9 @@
 #include "planted/planted_machine.h"
 
-#include <deque>
+#include <csignal>
 #include <map>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "wire/codec.h"
 
@@ -55,6 +56,14 @@ void acknowledge_renewals_only(Fate& fate) {
   if (write_of<Renew>(fate)) answer_without_executing(fate, Renewed{kWorkloadsTtl});
 }
 
+// Whatever the bug, a request that has one of these words in it crashes the machine.
+void crash_if_asked(ByteView request) {
+  const auto has = [&](ByteView word) { return request.find(word) != ByteView::npos; };
+  check(!has("please-abort"), "no request asks for a crash");
+  if (has("please-throw")) throw Error("a request asked for a crash");
+  if (has("please-fault")) std::raise(SIGSEGV);
+}
+
 // Tells clients the TTL that they asked for.
 class ExtraLifeHider final : public nopaxos::OutputSink {
  public:
@@ -69,6 +78,12 @@ class ExtraLifeHider final : public nopaxos::OutputSink {
     out_.emit({output.connection, output.call, wire::encode(*result)});
   }
   [[nodiscard]] bool listens() const override { return out_.listens(); }
+  [[nodiscard]] bool begin_request(const nopaxos::Request& request) override {
+    if (!out_.begin_request(request)) return false;
+    crash_if_asked(request.body);
+    return true;
+  }
+  void end_requests() override { out_.end_requests(); }
 
  private:
   nopaxos::OutputSink& out_;
@@ -91,8 +106,8 @@ Bug bug_named(std::string_view name) {
 
 void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> requests,
                              nopaxos::OutputSink& out) {
-  std::deque<Bytes> bodies;
-  std::vector<nopaxos::Request> executed;
+  bodies_.clear();
+  executed_.clear();
   for (nopaxos::Request request : requests) {
     if (auto decoded = wire::decode<Request>(request.body)) {
       Fate fate{std::move(*decoded)};
@@ -101,12 +116,12 @@ void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> r
         out.emit({request.caller.connection, request.call, wire::encode(*fate.answer)});
       }
       if (!fate.executed) continue;
-      request.body = bodies.emplace_back(wire::encode(fate.request));
+      request.body = bodies_.emplace_back(wire::encode(fate.request));
     }
-    executed.push_back(request);
+    executed_.push_back(request);
   }
   ExtraLifeHider hider(out);
-  real_.execute(clock, executed, hider);
+  real_.execute(clock, executed_, hider);
 }
 
 }  // namespace tidelock::planted

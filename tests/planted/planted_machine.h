@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "leases/operations.h"
 #include "nopaxos/state_machine.h"
@@ -38,6 +40,9 @@ class PlantedMachine final : public nopaxos::StateMachine {
  private:
   nopaxos::StateMachine& real_;
   Bug bug_;
+  // Members, since the report of an exception reads them after execute() has ended.
+  std::deque<Bytes> bodies_;
+  std::vector<nopaxos::Request> executed_;
 };
 
 }  // namespace tidelock::planted

@@ -40,7 +40,7 @@ class Running : public testing::Test {
 
   // Starts the cluster that `config` describes.
   ClusterStatus start() {
-    cluster.emplace(file, config, LocalCluster::Options{TIDELOCK_PROGRAM, true});
+    cluster.emplace(file, config, LocalCluster::Options{servers_program, true});
     client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
     return await_health();
   }
@@ -61,6 +61,7 @@ class Running : public testing::Test {
     return {shell.exit_code(), std::move(output)};
   }
 
+  config::Path servers_program = TIDELOCK_PROGRAM;
   support::TempFolder folder;
   const config::Path file = folder.path() / "tidelock.toml";
   config::Config config = LocalCluster::scratch_config(folder.path());

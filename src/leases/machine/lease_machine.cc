@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "leases/encode_result.h"
+#include "leases/failures.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/rights.h"
 #include "leases/machine/snapshot.h"
@@ -91,10 +93,20 @@ void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
   state_->lookahead.fetch_rest(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     if (!batch_[i] && !heard) continue;
-    const ByteView reply = answer(requests[i].caller, batch_[i]);
-    check(reply.size() <= nopaxos::kMaxOutputBody, "every result fits a datagram");
+    const ByteView reply = out.begin_request(requests[i]) ? answer(requests[i].caller, batch_[i])
+                                                          : skip(requests[i].caller, batch_[i]);
     if (heard) out.emit({requests[i].caller.connection, requests[i].call, reply});
   }
+  out.end_requests();
+}
+
+// The failure of a skipped write is stored, so that no other copy of it can run later. If an
+// earlier copy has run, the client gets that copy's result.
+ByteView LeaseMachine::skip(const nopaxos::Caller& caller, const std::optional<Request>& request) {
+  const auto* write = request ? std::get_if<Write>(&*request) : nullptr;
+  if (write != nullptr) return state_->clients.run_once(caller, *write, [] { return skipped(); });
+  encode_result(skipped(), reply_);
+  return reply_;
 }
 
 // Every request passes through here. Whatever refuses one before run_once() must refuse every copy
@@ -102,8 +114,7 @@ void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
 ByteView LeaseMachine::answer(const nopaxos::Caller& caller,
                               const std::optional<Request>& request) {
   const auto reply = [&](const Result& result) -> ByteView {
-    reply_.clear();
-    wire::put(reply_, result);
+    encode_result(result, reply_);
     return reply_;
   };
   State& state = *state_;

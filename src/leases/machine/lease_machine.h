@@ -60,6 +60,7 @@ class LeaseMachine final : public nopaxos::StateMachine {
  private:
   void dismantle_retired(std::size_t steps);
   void answer_all(std::span<const nopaxos::Request> requests, nopaxos::OutputSink& out);
+  ByteView skip(const nopaxos::Caller& caller, const std::optional<Request>& request);
   ByteView answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
 
   std::unique_ptr<State> state_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
+#include "leases/encode_result.h"
 #include "leases/failures.h"
 #include "wire/codec.h"
 
@@ -49,7 +50,7 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Write& write
     stored = stored == client.results.end() ? &client.results.emplace_back()
                                             : client.results.emplace(stored);
     stored->number = write.number;
-    wire::put(stored->reply, execute());
+    encode_result(execute(), stored->reply);
     ++results_;
   }
   return stored->reply;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "nopaxos/asks.h"
+#include "nopaxos/normal/slot_sink.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -13,19 +14,15 @@ constexpr int kSlotsAtLeisure = 2;
 constexpr std::uint64_t kFarBehind = 128;  // In slots.
 constexpr std::size_t kRestoredPerTurn = 16 << 10;
 
-class Discard : public OutputSink {
-  void emit(const Output& /*output*/) override {}
-  [[nodiscard]] bool listens() const override { return false; }
-};
-
 }  // namespace
 
 Executor::Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots,
-                   StateMachine& machine)
+                   StateMachine& machine, std::span<const SkippedRequest> skipped)
     : context_(context),
       ledger_(ledger),
       snapshots_(snapshots),
       machine_(machine),
+      skipped_(skipped),
       results_(context) {
   start_over();
 }
@@ -82,16 +79,13 @@ void Executor::execute_next(bool leading) {
   executed_ = next.prefix.mark;
   const bool awaited = leading && executed_.slot > log.session().opened_at &&
                        lead(log.end(), executed_.slot) < context_.settings.max_unanswered_slots;
-  if (!awaited) {
-    Discard discard;
-    return apply(next.entry, discard);
-  }
+  if (!awaited) return apply(next.entry, nullptr);
   results_.begin(executed_.slot);
-  apply(next.entry, results_);
+  apply(next.entry, &results_);
   results_.send(executed_.slot, ledger_.view(), log.session());
 }
 
-void Executor::apply(const Entry& entry, OutputSink& out) {
+void Executor::apply(const Entry& entry, OutputSink* results) {
   if (std::holds_alternative<Session>(entry)) machine_.begin_session();
   const auto* stamped = std::get_if<Stamped>(&entry);
   if (stamped == nullptr) return;
@@ -103,7 +97,10 @@ void Executor::apply(const Entry& entry, OutputSink& out) {
   const auto collect = [&](const Request& request) { requests_.push_back(request); };
   // Every replica skips a malformed batch alike.
   if (batch.ok() && wire::decode_each<Request>(batch.rest(), collect)) {
-    machine_.execute(header.clock, requests_, out);
+    execution_ = {executed_.slot};
+    SlotSink sink(execution_, skipped_, results);
+    machine_.execute(header.clock, requests_, sink);
+    execution_ = {};
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "nopaxos/normal/results_window.h"
+#include "nopaxos/skipped_request.h"
 #include "nopaxos/snapshot_store.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/ledger.h"
@@ -16,7 +17,8 @@ namespace tidelock::nopaxos {
 // longer comes from this log, so it is rebuilt from the latest snapshot, a little at each turn.
 class Executor {
  public:
-  Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine);
+  Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine,
+           std::span<const SkippedRequest> skipped);
 
   void advance(bool leading);
   void answer(const ResultsRequest& request) const;
@@ -26,18 +28,21 @@ class Executor {
   // Whether the state is whole, and that of a prefix of the present log.
   [[nodiscard]] bool in_step() const { return !restoring_ && ledger_.log().holds(executed_); }
   [[nodiscard]] Slot executed() const { return restoring_ ? Slot{} : executed_.slot; }
+  [[nodiscard]] const Execution& execution() const { return execution_; }
 
  private:
   [[nodiscard]] bool may_come_true(bool leading);
   void start_over();
   void restore_some();
   void execute_next(bool leading);
-  void apply(const Entry& entry, OutputSink& out);
+  void apply(const Entry& entry, OutputSink* results);
 
   Context& context_;
   const Ledger& ledger_;
   SnapshotStore& snapshots_;
   StateMachine& machine_;
+  std::span<const SkippedRequest> skipped_;
+  Execution execution_;
   Mark executed_;
   Instant in_step_at_;
   std::shared_ptr<Snapshot> restoring_;

@@ -34,7 +34,7 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
       ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
       gaps_(context_, ledger_.log()),
       voter_(context_, ledger_),
-      executor_(context_, ledger_, snapshots_, surroundings.machine),
+      executor_(context_, ledger_, snapshots_, surroundings.machine, surroundings.skipped_requests),
       snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
       donor_(context_, snapshots_, snapshotter_),
       sequencer_(context_, ledger_),

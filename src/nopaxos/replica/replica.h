@@ -23,6 +23,7 @@ struct Surroundings {
   SnapshotStore& snapshots;
   StateMachine& machine;
   Entropy entropy;
+  std::span<const SkippedRequest> skipped_requests;
 };
 
 // One replica, with no I/O and no thread of its own. Its host passes in whatever has arrived, and
@@ -59,6 +60,7 @@ class Replica {
   [[nodiscard]] std::optional<Bytes> read_backup(SnapshotId id, std::uint64_t chunk);
 
   [[nodiscard]] ReplicaStatus status() const;
+  [[nodiscard]] const Execution& execution() const { return executor_.execution(); }
   // The entry at `slot`, or null if the log does not hold it.
   [[nodiscard]] const LoggedEntry* logged(Slot slot) const { return ledger_.log().find(slot); }
 

@@ -10,6 +10,8 @@
 #include "server/process/change_log.h"
 #include "server/process/departure.h"
 #include "server/process/warm_heap.h"
+#include "server/replica/crash_reporter.h"
+#include "server/replica/skipped_requests.h"
 #include "server/words.h"
 #include "storage/posix/posix_disk.h"
 #include "storage/storage.h"
@@ -17,15 +19,18 @@
 namespace tidelock::server {
 namespace {
 
+std::string_view fullness(nopaxos::JournalSpace journal) {
+  if (journal.full()) return "full";
+  return journal.over_half() ? "filling" : "ok";
+}
+
 log::Fields describe(const nopaxos::ReplicaStatus& status) {
   const nopaxos::View& view = status.standing.promised;
   return {{"state", name(status.phase)},
           {"view", view.number.value},
           {"leader", view.leader},
           {"session", status.session.number.value},
-          {"journal", status.journal.full()        ? "full"
-                      : status.journal.over_half() ? "filling"
-                                                   : "ok"},
+          {"journal", fullness(status.journal)},
           {"trust", status.standing.replaced ? "replaced" : name(status.standing.trust)}};
 }
 
@@ -33,16 +38,18 @@ class ReplicaServer final : PeerPort::Listener {
  public:
   ReplicaServer(const Setup& setup, const Decorator& decorate)
       : setup_(setup),
-        owner_{setup.charter, setup.self().index},
+        owner_{disk_charter_of(setup.config), setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
         disk_(disk_options(setup.config, owner_.replica)),
         storage_(at_home(disk_, setup.config, owner_.replica), owner_, net::system_entropy,
                  setup.config.layout),
         machine_(setup.config.limits),
-        replica_(owner_.replica, setup.config.protocol,
-                 {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
-                  net::system_entropy},
-                 storage_.take_recovered(), net::now()) {
+        replica_(
+            owner_.replica, setup.config.protocol,
+            {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
+             net::system_entropy,
+             accept_skipped_requests(setup.config.skipped_requests, disk_, storage_.snapshots())},
+            storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
     if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
@@ -50,6 +57,19 @@ class ReplicaServer final : PeerPort::Listener {
   }
 
   void run() {
+    const CrashReporter reporter(setup_.self().label(), replica_.execution());
+    try {
+      serve();
+    } catch (...) {
+      reporter.report();
+      throw;
+    }
+  }
+
+ private:
+  enum Token : std::uint8_t { kPeers, kDisk };
+
+  void serve() {
     for (Instant next = net::now();;) {
       wait_until(std::min(next, port_.deadline()));
       port_.drain(*this);  // First, or a pause of our own would look like the others' silence.
@@ -63,9 +83,6 @@ class ReplicaServer final : PeerPort::Listener {
       log_.observe(now, [&] { return describe(replica_.status()); });
     }
   }
-
- private:
-  enum Token : std::uint8_t { kPeers, kDisk };
 
   void wait_until(Instant deadline) {
     for (const net::Ready ready : poller_.wait_until(deadline)) {

@@ -54,6 +54,7 @@ TEST(Config, WhatIsWrittenReadsBackTheSame) {
   config.limits.max_clients = 7;
   config.protocol.linger = 1500ns;
   config.protocol.max_clock_disagreement = 0.25;
+  config.skipped_requests = {{{7}, {0xabc}}, {{81}, {~0ULL}}};
   config.layout.segment_bytes = 1 << 16;
   config.protocol.snapshot_after_bytes = 1 << 20;
   config.restored_from = "0123";

@@ -44,7 +44,9 @@ struct Outputs : nopaxos::OutputSink {
       called_connections.push_back(output.connection);
     }
   }
+  bool begin_request(const nopaxos::Request& /*request*/) override { return !skips; }
 
+  bool skips = false;
   Bytes transcript;
   std::vector<Result> replies;
   std::vector<Token> called;

@@ -45,6 +45,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 ## Failures and maintenance
 
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
+- [backpressure](backpressure.md): why the sequencer, and not the replica, slows down for a full journal.
+- [crashing-requests](crashing-requests.md): a way past a request that crashes every replica.
 - [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.
 - [restart-speed](restart-speed.md): rebuilding a million leases without going deaf.
 - [maintenance-under-load](maintenance-under-load.md): what handovers, backups and replacements cost.

@@ -51,6 +51,15 @@ The first six gave one lease two believers.
 | A captured `vouch` was obeyed again. | The seal had forgotten its sender after 16 other commands. | The test replayed at once. | Orders repeat a challenge. |
 | With one machine dead and two rebooted, `status` advised `vouch`. | It did not know that an empty replica ends the wait. | The test expected that advice. | It advises the empty replica wherever that makes a quorum. |
 
+## Replicas that died in a loop
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| Under a heavy but legal load, replicas exited together, and again at every restart. | Nothing slowed the log, and a full journal was fatal. | Every cluster test raised the bound out of reach, and the one unit test expected the exit. | [Backpressure](backpressure.md). |
+| After a restart the journal kept segments that its snapshot covered, until the next snapshot. It also kept those of entries that a view change had dropped. | Only a new snapshot told the journal what to trim. | With no bound, it only wasted space. | Recovery trims, and a synced write releases what it dropped. |
+| A request that crashed the state machine killed every replica at every restart, and no log named it. | The request is in the log. | No test had such a request. | [Skipped requests](crashing-requests.md). |
+| A power cut just after `init` could lose the configuration or the keys. | Their new directory, and the configuration's name, were not synced. | No test could see any sync: `kill -9` keeps the page cache. | `tests/durability` recovers from only what was synced. |
+
 ## What the bench could not see
 
 A review found these by planting bugs in the servers. The bench's tests had only ever run it against a correct

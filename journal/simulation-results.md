@@ -40,3 +40,8 @@ with four new bugs in the rules for generations, it **caught all 31**, with only
 
 On the code of 0154a2a, a run that was stopped after 29 of the 31 caught 28. `time-through-outages` got away,
 because the sequencer's own clock now stops in an outage too. It now removes both guards, and a story catches it.
+
+A review then tried fifteen more, and five got away, among them a journal opened without `O_DSYNC`. Two others
+were caught by only 1 or 2 seeds in 500. Since 28e3e51 a seed does not count: each patch names the one test that
+was written for it, in any test program, and only that program is built. Each flaw of `spec/replication.pml`
+has such a patch.

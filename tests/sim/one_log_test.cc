@@ -110,6 +110,29 @@ TEST_F(UnsavedNoOp, LosesToWhatALaterViewSaved) {
   EXPECT_TRUE(still_held(cluster, ada->call));
 }
 
+TEST(OneLog, AHandoverStartsNoViewWithoutPromises) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& heir = cluster.follower(0);
+  const Filter inside = from(leader, heir);
+  const Filter inwards = to(leader, heir);
+  Trap& partition = cluster.trap((inside && !inwards) || (inwards && !inside));
+  leader.pause();
+  heir.pause();
+  run_until_deposed(cluster, leader);
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+
+  // Neither has heard of the view that saved Ada's lease.
+  leader.resume();
+  heir.resume();
+  leader.hand_over();
+  cluster.run_for(5ms);
+  EXPECT_NE(heir.status().phase, Phase::kLeading);
+
+  partition.lift();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 TEST(OneLog, AStampOfAnEndedSessionFillsNoSlotOfTheNext) {
   Cluster cluster;
   SequencerHost& old_sequencer = cluster.sequencer();

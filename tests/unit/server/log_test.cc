@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -54,7 +55,7 @@ TEST(Log, AReaderThatStopsReadingStallsNobody) {
       event = std::to_string(&event - events.data());
       log::info(event.c_str(), {{"text", more_than_a_pipe_holds}});
     }
-    ::_exit(0);
+    ::syscall(SYS_exit_group, 0);  // ThreadSanitizer's _exit() would wait to flush stderr.
   };
   EXPECT_EXIT(story(), ExitedWithCode(0), "");
 }

@@ -89,6 +89,13 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 |---|---|---|---|
 | 1289 | After a restart, a replica's log differed from the saved log below its sync point. | It had fetched a snapshot over a log that had diverged, and those entries stayed in its journal. The snapshot was then corrupted, and recovery fell back on an older one and those entries. This came with keeping a lost disk's log, a few commits before. | With a corrupt snapshot, the entries are kept but the sync point and the last normal view are not. |
 
+## Clients that retried too late, or differently
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| After an outage, 10% loss killed leases of up to a second. | An answer that had waited out the outage was taken for a queue, and the next retry came a second later. | No test had loss after an outage. | The frontend's echo leaves its own delay out of the round trip, and a backoff ends at 250 ms. |
+| Go and Python sent a write that found no room again every 10 ms, and their backlogs had no bound. | Two fixes were made in C++ alone. | The shared vectors covered only the arithmetic of delays. | Both are ported. All three clients play [the same scenarios](../tests/clients/scenarios.txt) of retries, and each has the same tests of its window. |
+
 ## Lease time that ran on
 
 | found by | symptom | cause | fix |

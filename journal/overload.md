@@ -43,7 +43,7 @@ were what made it late.
 That was not enough. At full size 45% completed and 130 live leases were lost, and on separate machines
 the network stayed full for good. The cause was the same in both: **what clients sent grew with their
 backlog.** Real runs are slow and noisy, so the choices were made in a model: the real client code, 100
-clients, and one queue scaled to match. `tests/unit/client/overload_test.cc` keeps two of its cases.
+clients, and one queue scaled to match. The model went with the retry policy that it tested.
 
 | in the model, at six times the load for 2 s | the old client | the new, at `ba1be67` |
 |---|---|---|

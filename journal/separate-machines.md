@@ -54,7 +54,7 @@ the stamps are 0.2; votes, results and heartbeats are 0.1. Syncs pass between th
 | One door, not two | p99 of 17.5 ms against 6.2 at 75,000, but with half the linger. Four collapsed on an earlier day. The rule stays. | |
 | Stamps passed on by replicas, smaller encodings, fewer votes | Not built. All the servers' datagrams are a seventh of the load, and a relay adds a hop. | |
 | [Direct replies](direct-replies.md) (`bedb57d`) | Collapsed at 75,000, with the old retries, where relaying held. The load machines' tunnels filled. The floor's direct route held 150,000 (p99 of 26 to 279 ms), and failed at 250,000. | |
-| **[Deputies](../docs/replication.md#deputies)**: the standbys talk to a share of the clients | At 100,000, a p99 of 8.6 ms against 1,743 without. | kept |
+| **Deputies**: the standbys talk to a share of the clients | At 100,000, a p99 of 8.6 ms against 1,743 without. | kept |
 | Appointing them at 20,000 calls a second, not 60,000, and moving clients four times as fast | A jump from nothing to 250,000 still takes about 5 s to settle, and often costs a needless failover. A jump to 100,000 had been overloaded, and no longer was, but on other machines. | kept |
 | A deputy holds retries back until a later call overtakes them, and tells the client to stay (`5c22cd7`) | Rode out five of six pauses of 30 ms, against two of three, and halved the sequencer's bytes in an episode. But episodes were no shorter, and p99 after a failover was 2.9 s against 1.7. | dropped |
 | Refusing a deputy's clients more firmly (`ea17cdf`) | No better. | dropped |

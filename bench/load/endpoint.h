@@ -14,7 +14,7 @@ namespace tidelock::bench {
 struct Surroundings {
   const Plan& plan;
   const config::Config& config;
-  std::vector<net::Address> sequencers;  // Their client addresses, resolved before the run.
+  client::KnownFrontends frontends;  // Resolved before the run.
   seal::PrincipalKey key;
   Ledger& ledger;
   Share share;
@@ -43,7 +43,7 @@ class Endpoint final : private client::Link {
   [[nodiscard]] const seal::ClientChannel& channel() const { return sealed_.channel(); }
 
  private:
-  void send(client::SequencerIndex to, ByteView datagram) override;
+  void send(const nopaxos::Endpoint& to, ByteView datagram) override;
 
   Surroundings& around_;
   net::UdpSocket socket_;

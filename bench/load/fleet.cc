@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "bench/load/worker.h"
+#include "config/endpoints.h"
 #include "net/clock.h"
 #include "net/cores.h"
 #include "seal/key_file.h"
@@ -51,14 +52,23 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
 }
 
-std::vector<net::Address> resolve_sequencers(const config::Config& config) {
-  std::vector<net::Address> all;
-  for (const config::Sequencer& sequencer : config.sequencers) {
-    const std::vector<net::Address> found = sequencer.client_address.try_resolve_all();
-    all.insert(all.end(), found.begin(), found.end());
+std::vector<nopaxos::Endpoint> resolve(const std::vector<config::Sequencer>& servers) {
+  std::vector<nopaxos::Endpoint> all;
+  for (const config::Sequencer& server : servers) {
+    for (const net::Address& address : server.client_address.try_resolve_all()) {
+      all.push_back(config::endpoint_of(address));
+    }
   }
+  return all;
+}
+
+client::KnownFrontends resolve_frontends(const config::Config& config) {
+  client::KnownFrontends known{resolve(config.proxies), resolve(config.sequencers)};
   // If none resolves, this says why.
-  return all.empty() ? config.sequencers.front().client_address.resolve_all() : all;
+  if (known.sequencers.empty()) {
+    known.sequencers = {config::endpoint_of(config.sequencers.front().client_address.resolve())};
+  }
+  return known;
 }
 
 // A second of the load may have to wait inside the clients, and all that a burst adds.
@@ -106,7 +116,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     : plan_(plan),
       archivist_(plan.workload.expected_arrivals() + plan.workload.preload, machine.among) {
   const seal::PrincipalKey key = seal::read_principal_key(config.client_key);
-  const std::vector<net::Address> sequencers = resolve_sequencers(config);
+  const client::KnownFrontends frontends = resolve_frontends(config);
   std::vector<Draws> draws;
   draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
@@ -123,7 +133,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
     const auto as_worker = [&] {
       Surroundings around{.plan = plan,
                           .config = config,
-                          .sequencers = sequencers,
+                          .frontends = frontends,
                           .key = key,
                           .ledger = process.ledger,
                           .share = share,

@@ -72,7 +72,8 @@ class FloodConnection {
   }
 
   void add(const leases::Request& request) {
-    wire::put(calls_, nopaxos::ToSequencer(nopaxos::Call{++last_call_, wire::encode(request)}));
+    if (calls_.empty()) wire::put(calls_, nopaxos::ToFrontend(nopaxos::Preamble{}));
+    wire::put(calls_, nopaxos::ToFrontend(nopaxos::Call{++last_call_, wire::encode(request)}));
   }
 
   void send_calls() {
@@ -132,8 +133,8 @@ Flood::Flood(const config::Config& cluster, const FloodPlan& plan, std::uint64_t
     Random random(seed + index);
     std::deque<FloodConnection> connections;
     while (connections.size() < Share{index, threads}.of(plan.connections)) {
-      const auto& target =
-          cluster.sequencers[(index + connections.size()) % cluster.sequencers.size()];
+      const auto& targets = cluster.proxies.empty() ? cluster.sequencers : cluster.proxies;
+      const auto& target = targets[(index + connections.size()) % targets.size()];
       connections.emplace_back(key, target.client_address.resolve(), random());
     }
     FloodPlan part = plan;

@@ -29,14 +29,14 @@ class Forger {
   void add_one(net::Outbox& outbox) {
     if (below(2) == 0) {
       const auto& sequencer = cluster_.sequencers[below(cluster_.sequencers.size())];
-      return outbox.add(sequencer.client_address.resolve(), for_a_door());
+      return outbox.add(sequencer.client_address.resolve(), for_a_frontend());
     }
     const nopaxos::Node node = nodes_[below(nodes_.size())];
     outbox.add(address_of(server::member_at(node), cluster_).resolve(), for_a_peer(node));
   }
 
  private:
-  Bytes for_a_door() {
+  Bytes for_a_frontend() {
     switch (below(4)) {
       case 0:
         return with_noise({});

@@ -86,9 +86,6 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
 
 Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
                        const std::filesystem::path& program) {
-  if (plan.workload.proxies > 0) {
-    throw Error("[cluster] asks for proxies, which this version cannot start");
-  }
   if (std::filesystem::exists(folder) && !std::filesystem::is_empty(folder)) {
     throw Error("{} is not empty; the bench needs a fresh folder for its cluster", folder.string());
   }
@@ -96,7 +93,7 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   const Instant began = net::now();
   const Sleeper sleeper;
   server::LocalCluster cluster(folder / "tidelock.toml",
-                               server::LocalCluster::scratch_config(folder),
+                               server::LocalCluster::scratch_config(folder, plan.workload.proxies),
                                {.program = program, .with_faults = true});
   cluster.await(&server::ClusterStatus::healthy);
   Fleet fleet(plan, cluster.config(), {}, net::now() + kLongestSetup + plan.workload.warmup);

@@ -107,6 +107,10 @@ Saboteur::Members Saboteur::choose(const Target& target, const Members& taken) c
     if (voting_[next.index] && !afflicted(next) && std::ranges::count(taken, next) == 0)
       return {next};
   }
+  for (std::size_t i = 0; target.kind == kProxy && i < cluster_.config().proxies.size(); ++i) {
+    const Member next = server::proxy_member(i);
+    if (!afflicted(next) && std::ranges::count(taken, next) == 0) return {next};
+  }
   return chosen;
 }
 

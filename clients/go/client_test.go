@@ -222,8 +222,8 @@ func TestMistakesAreExplained(t *testing.T) {
 	config.KeyFile = filepath.Join(t.TempDir(), "key")
 	failsAs(t, os.WriteFile(config.KeyFile, []byte(vectors("seal")["key_file"]), 0o600), nil)
 	failsAs(t, errOf(connect(t, config).TryAcquire(ctx, "a", long)), ErrRejected)
-	config.Sequencers, config.RetryFor = []string{"127.0.0.1:9"}, 50*time.Millisecond
-	says(errOf(connect(t, config).TryAcquire(ctx, "a", long)), "nothing was done: no answer in time from 127.0.0.1:9")
+	config.Proxies, config.Sequencers, config.RetryFor = []string{"127.0.0.1:7"}, []string{"127.0.0.1:9"}, 50*time.Millisecond
+	says(errOf(connect(t, config).TryAcquire(ctx, "a", long)), "nothing was done: no answer in time from 127.0.0.1:7 or 127.0.0.1:9")
 	failsAs(t, os.Chmod(config.KeyFile, 0o644), nil)
 	says(errOf(New(config)), "chmod 600")
 }

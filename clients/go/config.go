@@ -12,6 +12,7 @@ import (
 // Config describes a cluster, and how patient to be with it. LoadConfig fills in all of it.
 type Config struct {
 	Sequencers []string      // Their client addresses, as host:port. A name may have several addresses.
+	Proxies    []string      // Theirs, if the cluster has any.
 	Replicas   int           // Answers are believed only with the votes of a majority of these.
 	MaxWait    time.Duration // The cluster's limit on one wait in line.
 	// When the file is replaced, the client moves to the new key and keeps its leases.
@@ -27,9 +28,9 @@ type Config struct {
 // LoadConfig reads the cluster's tidelock.toml.
 func LoadConfig(file string) (Config, error) {
 	var cluster struct {
-		ClientKey  string `toml:"client_key"`
-		Replicas   []struct{}
-		Sequencers []struct {
+		ClientKey           string `toml:"client_key"`
+		Replicas            []struct{}
+		Sequencers, Proxies []struct {
 			ClientAddress string `toml:"client_address"`
 		}
 		Limits struct {
@@ -48,11 +49,15 @@ func LoadConfig(file string) (Config, error) {
 	for _, sequencer := range cluster.Sequencers {
 		config.Sequencers = append(config.Sequencers, sequencer.ClientAddress)
 	}
+	for _, proxy := range cluster.Proxies {
+		config.Proxies = append(config.Proxies, proxy.ClientAddress)
+	}
 	return config, nil
 }
 
-// check validates the configuration and parses the sequencers' addresses. It resolves no name.
-func (c Config) check() (sequencers []hostPort, err error) {
+// check validates the configuration and parses the frontends' addresses, the proxies' first. It
+// resolves no name.
+func (c Config) check() (frontends []hostPort, err error) {
 	if (c.Replicas != 3 && c.Replicas != 5 && c.Replicas != 7) || len(c.Sequencers) == 0 {
 		return nil, fmt.Errorf("the configuration has %d replicas and %d sequencers; "+
 			"a cluster has 3, 5 or 7, and at least 1", c.Replicas, len(c.Sequencers))
@@ -61,14 +66,14 @@ func (c Config) check() (sequencers []hostPort, err error) {
 		return nil, fmt.Errorf("MaxWait is %v, RetryFor %v and ResolveFor %v; all must be above zero",
 			c.MaxWait, c.RetryFor, c.ResolveFor)
 	}
-	for _, text := range c.Sequencers {
+	for _, text := range append(append([]string(nil), c.Proxies...), c.Sequencers...) {
 		address, err := parseHostPort(text)
 		if err != nil {
 			return nil, err
 		}
-		sequencers = append(sequencers, address)
+		frontends = append(frontends, address)
 	}
-	return sequencers, nil
+	return frontends, nil
 }
 
 func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -6,22 +6,22 @@ import (
 )
 
 // The messages of docs/protocol.md. The order of fields and of alternatives is the wire format.
-// Those that callers see are in types.go.
+// Those that callers see are in types.go, and those that a datagram holds are in calls.go.
 
 type (
-	toSequencer any
-	toClient    any
-	request     any
-	operation   any
-	result      any
-	notice      any
+	toFrontend any
+	toClient   any
+	request    any
+	operation  any
+	result     any
+	notice     any
 )
 
 // A nil stands for a message that only operators use.
 var variants = map[reflect.Type][]any{
-	typeOf[toSequencer](): {call{}},
-	typeOf[toClient]():    {certificate{}, answer{}, refusal{}},
-	typeOf[request]():     {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}},
+	typeOf[toFrontend](): {call{}, preamble{}},
+	typeOf[toClient]():   {certificate{}, answer{}, deferral{}, advice{}, route{}},
+	typeOf[request]():    {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}},
 	typeOf[operation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},
 		redeem{}, revoke{}, resolve{}},
 	typeOf[result](): {renewed{}, granted{}, grantedAll{}, queued{}, busy{}, released{},
@@ -31,56 +31,6 @@ var variants = map[reflect.Type][]any{
 }
 
 func typeOf[T any]() reflect.Type { return reflect.TypeOf((*T)(nil)).Elem() }
-
-// What a datagram holds.
-type (
-	call struct {
-		ID   uint64
-		Body string
-	}
-	answer struct {
-		Call uint64 // Zero for a notice.
-		Body string
-	}
-	refusal struct {
-		Call   uint64
-		Reason uint8
-	}
-	certificate struct {
-		View  view
-		Slot  uint64
-		Votes []vote
-	}
-	view struct {
-		Number      uint64
-		Leader      uint8
-		Incarnation opaque
-	}
-	vote struct {
-		Replica uint8
-		View    view
-		Slot    uint64
-		Digest  opaque
-	}
-)
-
-const (
-	refusedByStandby = 0
-	refusedOverRate  = 2
-)
-
-// provesSaved is true if the leader and a majority voted alike, in its view, for a log with its slot.
-func (c certificate) provesSaved(replicas int) bool {
-	voters := map[uint8]bool{}
-	for _, v := range c.Votes {
-		alike := v.View == c.View && v.Slot == c.Votes[0].Slot && v.Digest == c.Votes[0].Digest
-		if !alike || v.Slot < c.Slot || int(v.Replica) >= replicas {
-			return false
-		}
-		voters[v.Replica] = true
-	}
-	return len(voters) > replicas/2 && voters[c.View.Leader]
-}
 
 // Requests.
 type (

@@ -8,7 +8,6 @@ import (
 	"os"
 	"reflect"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +77,6 @@ func TestRequestVectors(t *testing.T) {
 		"watch":        watch{"a", &after},
 		"watch_newest": watch{"a", nil},
 	})
-	expectEncodings(t, "to_sequencer", map[string]toSequencer{"call": call{9, "\x03\x01a"}})
 }
 
 func TestResultVectors(t *testing.T) {
@@ -105,7 +103,6 @@ func TestResultVectors(t *testing.T) {
 		"history_gone": historyGone{Earliest: 5, Newest: 6},
 	})
 	expectEncodings(t, "notice", map[string]notice{"your_turn": yourTurn{300}})
-	expectEncodings(t, "to_client", map[string]toClient{"answer": answer{9, "\x05"}, "refusal": refusal{9, refusedOverRate}})
 	for name, text := range vectors("malformed") {
 		if _, ok := decode[result](unhex(text)); ok {
 			t.Error("accepted", name)
@@ -113,12 +110,26 @@ func TestResultVectors(t *testing.T) {
 	}
 }
 
+func TestDatagramVectors(t *testing.T) {
+	expectEncodings(t, "to_frontend", map[string]toFrontend{
+		"call":     call{9, "\x03\x01a"},
+		"preamble": preamble{Timestamp: 1_000_000, Wait: 10_000, Route: 300},
+	})
+	at := func(ip string) endpoint { return endpoint{string(netip.MustParseAddr(ip).AsSlice()), 7405} }
+	expectEncodings(t, "to_client", map[string]toClient{
+		"answer":   answer{9, "\x05"},
+		"deferral": deferral{9, deferredOverRate, 50_000},
+		"advice":   advice{Echo: 1_000_000, Wait: 10_000},
+		"route":    route{300, at("10.0.0.1"), []endpoint{at("10.0.0.1"), at("::1")}},
+	})
+}
+
 func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
-	answered := func(before string) bool {
-		c := &connection{config: Config{Replicas: 3}, lastCall: 8}
-		p := c.begin("", false)
-		c.onMessages(netip.AddrPort{}, unhex(before+vectors("to_client")["answer"]), Now())
-		return len(p.answer) == 1
+	answered := func(before string) (answered bool) {
+		d := &dispatcher{replicas: 3, lastCall: 8}
+		d.call(nil, func(result) { answered = true })
+		d.receive(unhex(before+vectors("to_client")["answer"]), Now())
+		return answered
 	}
 	equal(t, answered(""), false)
 	for _, proof := range vectors("proof") {
@@ -126,26 +137,6 @@ func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 		for name, noProof := range vectors("no_proof") {
 			if answered(noProof) || answered(proof+noProof) {
 				t.Error("believed", name)
-			}
-		}
-	}
-}
-
-func TestRetryVectors(t *testing.T) {
-	page := string(must(os.ReadFile("../../docs/protocol.md")))
-	rows := regexp.MustCompile(`(?m)^retry .*`).FindAllString(page, -1)
-	equal(t, len(rows) > 0, true)
-	policy := newRetryPolicy()
-	for _, row := range rows {
-		cells := strings.Fields(row)
-		ms := func(i int) time.Duration { return must(time.ParseDuration(cells[i] + "ms")) }
-		for answers := must(strconv.Atoi(cells[1])); answers > 0; answers-- {
-			policy.record(ms(2), ms(3), ms(4))
-		}
-		w := wait{ms(5), cells[6] == "yes"}
-		for i, got := range []time.Duration{policy.firstDelay(), policy.later(w), policy.whenOverloaded(w.length), policy.pause(w)} {
-			if (got - ms(7+i)).Abs() > time.Microsecond {
-				t.Errorf("got %v for result %d of: %s", got, i+1, row)
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +30,8 @@ func connect(t *testing.T, config Config) *Client {
 	return client
 }
 
-// A relay stands between one client and the sequencers, and can lose either direction.
+// A relay stands between one client and the sequencers, and can lose either direction. It
+// translates addresses, so the client follows no route past it.
 type relay struct {
 	loseRequests, loseAnswers atomic.Bool
 	requests                  atomic.Int64
@@ -48,7 +48,7 @@ func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 	}
 	var client atomic.Value
 	back, fronts := listen(), map[netip.AddrPort]*net.UDPConn{}
-	config.Sequencers = nil
+	config.Sequencers, config.Proxies = nil, nil
 	for _, sequencer := range sequencers {
 		sequencer, front := netip.MustParseAddrPort(sequencer), listen()
 		fronts[sequencer], config.Sequencers = front, append(config.Sequencers, front.LocalAddr().String())
@@ -67,12 +67,6 @@ func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 	c := connect(t, config)
 	eventually(t, func() bool { return errors.Is(c.Release(ctx, Handle{}), ErrGone) })
 	return c, r
-}
-
-// stick makes a call that every sequencer drops as too long. It is like one in an endless queue.
-func stick(t *testing.T, c *Client) {
-	c.session.begin(strings.Repeat("x", maxRequest+1), false)
-	eventually(t, func() bool { return locked(&c.session.mu, &c.session.probing) })
 }
 
 func locked[T any](mu *sync.Mutex, value *T) T {

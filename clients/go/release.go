@@ -59,7 +59,11 @@ func (s *session) release(handle Handle) <-chan error {
 
 func (s *session) tryRelease(handle Handle) (again bool, err error) {
 	ctx := context.Background()
-	defer s.window.enter(ctx, true)()
+	leave := s.window.enter(ctx, true)
+	if leave == nil {
+		return false, s.silence(ctx, ErrNotExecuted)
+	}
+	defer leave()
 	w, err := s.number(ctx)
 	if err != nil { // The service has no room for our identity.
 		return true, &Error{Code: ErrUnknown, Message: err.(*Error).Message}

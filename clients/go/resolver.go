@@ -42,7 +42,8 @@ func parseHostPort(text string) (hostPort, error) {
 // addresses in use, so an outage of DNS is no outage of ours.
 type resolver struct {
 	nameService
-	names []hostPort
+	names   []hostPort
+	proxies int // The first so many names are those of proxies.
 
 	publishing sync.Mutex // Keeps the calls of onChange in order. It is taken before mu.
 	mu         sync.Mutex
@@ -50,14 +51,14 @@ type resolver struct {
 	problems   []string           // For each name; empty if its last lookup succeeded.
 }
 
-func newResolver(names []hostPort) *resolver {
-	return &resolver{nameService: systemDNS, names: names,
+func newResolver(names []hostPort, proxies int) *resolver {
+	return &resolver{nameService: systemDNS, names: names, proxies: proxies,
 		found: make([][]netip.AddrPort, len(names)), problems: make([]string, len(names))}
 }
 
 // start gives onChange every address of every name: once before it returns, with the names that are
 // IP addresses, and then from other goroutines at each change, until closed is closed.
-func (r *resolver) start(closed <-chan struct{}, onChange func([]netip.AddrPort)) {
+func (r *resolver) start(closed <-chan struct{}, onChange func(knownFrontends)) {
 	var unresolved []int
 	for i, name := range r.names {
 		if ip, err := netip.ParseAddr(name.host); err == nil {
@@ -73,7 +74,7 @@ func (r *resolver) start(closed <-chan struct{}, onChange func([]netip.AddrPort)
 	}
 }
 
-func (r *resolver) keepLookingUp(i int, closed <-chan struct{}, onChange func([]netip.AddrPort)) {
+func (r *resolver) keepLookingUp(i int, closed <-chan struct{}, onChange func(knownFrontends)) {
 	for retry := r.interval / firstRetriesPerInterval; ; {
 		ips, err := r.lookUp(context.Background(), "ip", r.names[i].host)
 		r.publishing.Lock()
@@ -88,7 +89,7 @@ func (r *resolver) keepLookingUp(i int, closed <-chan struct{}, onChange func([]
 		} else if retry < r.interval {
 			delay, retry = retry, 2*retry
 		}
-		if !nap(jittered(delay), nil, closed) {
+		if !nap(delay/2+time.Duration(uint64(randomOpaque())%uint64(delay/2)), nil, closed) {
 			return
 		}
 	}
@@ -106,14 +107,14 @@ func (r *resolver) record(i int, ips []netip.Addr, err error) (changed bool) {
 	return fmt.Sprint(before) != fmt.Sprint(r.found[i])
 }
 
-func (r *resolver) all() (all []netip.AddrPort) {
+func (r *resolver) all() (all knownFrontends) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, addresses := range r.found {
-		for _, address := range addresses {
-			if !hasAddress(all, address) {
-				all = append(all, address)
-			}
+	for i, addresses := range r.found {
+		if i < r.proxies {
+			all.proxies = append(all.proxies, addresses...)
+		} else {
+			all.sequencers = append(all.sequencers, addresses...)
 		}
 	}
 	return all

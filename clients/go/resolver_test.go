@@ -33,6 +33,7 @@ func fakeDNS(t *testing.T) *sync.Map {
 
 // named gives the sequencers the host name "cluster", and returns their IP address.
 func named(config *Config) (ip string) {
+	config.Proxies = nil
 	for i, text := range config.Sequencers {
 		address := must(parseHostPort(text))
 		ip, config.Sequencers[i] = address.host, fmt.Sprint("cluster:", address.port)

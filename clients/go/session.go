@@ -7,10 +7,7 @@ import (
 	"time"
 )
 
-const (
-	pauseWhenTooMany = 10 * time.Millisecond
-	closingTime      = time.Second
-)
+const closingTime = time.Second
 
 // A session registers, numbers its writes so that each takes effect at most once, and acknowledges
 // their results.
@@ -18,8 +15,7 @@ type session struct {
 	*connection
 	window     window
 	renewals   sync.Map      // For each renew that waits in the window, its *renewal.
-	numbering  chan struct{} // Holds one while a write is registering, or waiting for room.
-	finished   chan struct{} // A signal that there may be room.
+	numbering  chan struct{} // Holds one while a write takes its number, which may need a registration.
 	unfinished atomic.Int64  // Writes that close should wait for.
 	givingUp   tokenSet
 
@@ -30,9 +26,10 @@ type session struct {
 type identity struct {
 	registered
 	last, acknowledged uint64
-	done               map[uint64]bool // The finished writes above acknowledged.
-	lastSeen           Instant         // The service has heard from it at this time or later.
-	holdsUntil         Instant         // The latest deadline of any lease that it was granted or renewed.
+	done               map[uint64]bool          // The finished writes above acknowledged.
+	awaitingRoom       map[uint64]chan struct{} // For a write, a signal that it has become the oldest.
+	lastSeen           Instant                  // The service has heard from it at this time or later.
+	holdsUntil         Instant                  // The latest deadline of any lease that it was granted or renewed.
 }
 
 // A numbered write belongs to its identity for good: under another it could be executed twice.
@@ -43,8 +40,7 @@ type numbered struct {
 }
 
 func newSession(c *connection) *session {
-	return &session{connection: c, window: window{congested: c.congested},
-		numbering: make(chan struct{}, 1), finished: make(chan struct{}, 1)}
+	return &session{connection: c, numbering: make(chan struct{}, 1)}
 }
 
 // takeTurn waits for a place in the window; leave is nil if it got none. Then r is to be retried
@@ -147,13 +143,8 @@ func (s *session) number(ctx context.Context) (*numbered, error) {
 	}
 	defer func() { <-s.numbering }()
 	for ctx.Err() == nil && !isClosed(s.closed) && s.checkIdentity(ctx) {
-		w, isRegistered := s.nextNumber()
-		if w != nil {
+		if w := s.nextNumber(); w != nil {
 			return w, nil
-		}
-		if isRegistered {
-			nap(s.config.RetryFor, s.finished, ctx.Done())
-			continue
 		}
 		r := s.call(ctx, register{randomOpaque()})
 		if r == nil {
@@ -164,25 +155,24 @@ func (s *session) number(ctx context.Context) (*numbered, error) {
 			return nil, err
 		}
 		s.identityMu.Lock()
-		s.identity = &identity{registered: who, done: map[uint64]bool{}, lastSeen: Now()}
+		s.identity = &identity{registered: who, done: map[uint64]bool{},
+			awaitingRoom: map[uint64]chan struct{}{}, lastSeen: Now()}
 		go s.keepIdentity(s.identity, who.IdleLimit/8)
 		s.identityMu.Unlock()
 	}
 	return nil, nil
 }
 
-func (s *session) nextNumber() (w *numbered, isRegistered bool) {
+// nextNumber returns nil if there is no identity.
+func (s *session) nextNumber() *numbered {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	who, now := s.identity, Now()
 	if who == nil {
-		return nil, false
-	}
-	if who.last-who.acknowledged >= maxInFlight {
-		return nil, true
+		return nil
 	}
 	who.last++
-	return &numbered{who, who.last, now}, true
+	return &numbered{who, who.last, now}
 }
 
 // send sends op under w's number until it has a result, which finishes w. It is nil if it gave up.
@@ -199,24 +189,43 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 			s.finish(w, r)
 			return r
 		}
-		if !nap(pauseWhenTooMany, nil, ctx.Done()) {
+		select {
+		case <-s.whenOldest(w):
+		case <-ctx.Done():
+			return nil
+		case <-s.closed:
 			return nil
 		}
 	}
 }
 
+// A write that found no room is sure of room once it is the oldest. Sending it sooner would only add
+// to the load that filled the service's table.
+func (s *session) whenOldest(w *numbered) <-chan struct{} {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	w.awaitingRoom[w.number] = make(chan struct{}, 1)
+	if w.number == w.acknowledged+1 {
+		nudge(w.awaitingRoom[w.number])
+	}
+	return w.awaitingRoom[w.number]
+}
+
 func (s *session) finish(w *numbered, r result) {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
+	held := len(w.done)
 	for w.done[w.number] = true; w.done[w.acknowledged+1]; w.acknowledged++ {
 		delete(w.done, w.acknowledged+1)
 	}
+	s.window.hold(len(w.done) - held)
+	delete(w.awaitingRoom, w.number)
+	nudge(w.awaitingRoom[w.acknowledged+1])
 	w.lastSeen = most(w.lastSeen, w.firstSent)
 	w.holdsUntil = most(w.holdsUntil, Now().Add(ttlIn(r)))
 	if failedAs(r, failedUnknownClient) && s.identity == w.identity {
 		s.identity = nil
 	}
-	nudge(s.finished)
 }
 
 // leave gives the writes in flight a moment to finish, and lets the service forget the identity.

@@ -8,64 +8,61 @@ import (
 
 const (
 	maxInFlight = 256
-	// While the service is congested, a client has this many requests out, and a share of its backlog.
-	// So the service's queue is short whatever is offered, and a client with many leases is not starved.
-	congestedWindow  = 16
-	roundsForBacklog = 4
+	// Other requests wait longest at a frontend, so they may not keep urgent ones from being sent.
+	maxOrdinaryInFlight = maxInFlight / 2
+	maxQueued           = 16_384 // Of each kind, urgent or not.
 )
 
-// A window keeps requests that the service cannot take yet here, where waiting costs nothing, and
-// lets the urgent ones out first.
+// A window keeps the requests that an identity may not send yet here, where waiting costs nothing,
+// and lets the urgent ones out first.
 type window struct {
-	congested func() bool
-
 	mu               sync.Mutex
-	urgent, ordinary lane
+	urgent, ordinary linked.List // Of channels, each closed when its turn comes.
+	taken            int         // Places.
 }
 
-type lane struct {
-	waiting linked.List // Of channels, each closed when its turn comes.
-	out     int
-}
-
-// enter waits for a place, and gives the function that frees it, or nil if ctx ends first.
+// enter waits for a place, and gives the function that frees it. The function is nil if ctx ends
+// first, or if maxQueued requests are waiting already.
 func (w *window) enter(ctx context.Context, urgent bool) (leave func()) {
-	l, turn := &w.ordinary, make(chan struct{})
+	queue, turn := &w.ordinary, make(chan struct{})
 	if urgent {
-		l = &w.urgent
+		queue = &w.urgent
 	}
 	var place *linked.Element
-	w.change(func() { place = l.waiting.PushBack(turn) })
+	w.change(func() {
+		if queue.Len() < maxQueued {
+			place = queue.PushBack(turn)
+		}
+	})
+	if place == nil {
+		return nil
+	}
 	select {
 	case <-turn:
 	case <-ctx.Done():
-		w.change(func() { l.waiting.Remove(place) })
+		w.change(func() { queue.Remove(place) })
 	}
 	if !isClosed(turn) {
 		return nil
 	}
-	return func() { w.change(func() { l.out-- }) }
+	return func() { w.hold(-1) }
 }
+
+// hold takes places at once, or frees them if the count is negative. A finished write holds a place
+// until it is acknowledged, which keeps every write's number within maxInFlight of the oldest.
+func (w *window) hold(places int) { w.change(func() { w.taken += places }) }
 
 // change makes a change, and then lets out all for whom there is room.
 func (w *window) change(apply func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	apply()
-	for _, l := range []*lane{&w.urgent, &w.ordinary} {
-		for ; l.waiting.Len() > 0; l.out++ {
-			if !w.hasRoom(l == &w.urgent) {
-				return
-			}
-			close(l.waiting.Remove(l.waiting.Front()).(chan struct{}))
-		}
-	}
+	w.letOut(&w.urgent, maxInFlight)
+	w.letOut(&w.ordinary, maxOrdinaryInFlight)
 }
 
-// Ordinary requests wait longest at the sequencer, so half of the window is kept for urgent ones.
-func (w *window) hasRoom(urgent bool) bool {
-	out := w.urgent.out + w.ordinary.out
-	size := congestedWindow + (w.urgent.waiting.Len()+w.ordinary.waiting.Len())/roundsForBacklog
-	fits := out < size/2 || urgent && (out < size || w.urgent.out < size/2)
-	return out < maxInFlight && (fits || !w.congested())
+func (w *window) letOut(queue *linked.List, limit int) {
+	for ; queue.Len() > 0 && w.taken < limit; w.taken++ {
+		close(queue.Remove(queue.Front()).(chan struct{}))
+	}
 }

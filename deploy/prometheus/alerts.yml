@@ -73,8 +73,7 @@ groups:
 
       - alert: TidelockOverloaded
         expr: |
-          max by (cluster_id) (rate(tidelock_events_total{event="requests_refused"}[1m])
-            and on (cluster_id, server) tidelock_sequencer_stamping == 1) > 100
+          max by (cluster_id) (rate(tidelock_calls_refused_total[1m])) > 100
         for: 2m
         labels: {severity: page}
         annotations:

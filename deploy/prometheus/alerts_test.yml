@@ -115,15 +115,11 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
 
-  - name: Neither a burst of refusals nor those of a standby are overload
+  - name: A burst of refusals is not overload
     interval: 15s
     input_series:
-      - series: 'tidelock_events_total{cluster_id="c",server="sequencer-0",event="requests_refused"}'
+      - series: 'tidelock_calls_refused_total{cluster_id="c",server="proxy-0"}'
         values: 0 50000x12 60000+10000x20
-      - series: 'tidelock_events_total{cluster_id="c",server="sequencer-1",event="requests_refused"}'
-        values: 0+10000x34
-      - series: 'tidelock_sequencer_stamping{cluster_id="c",server="sequencer-0"}'
-        values: 1x34
     promql_expr_test:
       - expr: &TidelockOverloaded count by (cluster_id) (ALERTS{alertname="TidelockOverloaded",alertstate="firing"})
         eval_time: 3m

@@ -7,13 +7,25 @@
 #include <utility>
 
 #include "base/error.h"
+#include "config/endpoints.h"
 
 namespace tidelock::api {
+namespace {
 
-ClientSocket::ClientSocket(std::vector<net::HostPort> servers, net::Poller& poller,
-                           net::Waker& waker)
+std::vector<net::HostPort> names_in(const config::Config& config) {
+  std::vector<net::HostPort> names;
+  for (const auto* servers : {&config.proxies, &config.sequencers}) {
+    for (const config::Sequencer& server : *servers) names.push_back(server.client_address);
+  }
+  return names;
+}
+
+}  // namespace
+
+ClientSocket::ClientSocket(const config::Config& config, net::Poller& poller, net::Waker& waker)
     : poller_(poller),
-      resolver_(std::move(servers), {.wake = [&waker] { waker.wake(); }}),
+      proxies_(config.proxies.size()),
+      resolver_(names_in(config), {.wake = [&waker] { waker.wake(); }}),
       destinations_(resolver_.all_addresses()),
       socket_(net::wildcard_for(destinations_)) {
   poller_.watch(socket_.fd());
@@ -35,6 +47,16 @@ bool ClientSocket::poll() {
     }
   }
   return destinations_ != before;
+}
+
+client::KnownFrontends ClientSocket::frontends() const {
+  client::KnownFrontends known;
+  for (std::size_t name = 0; name < resolver_.names().size(); ++name) {
+    for (const net::Address& address : resolver_.addresses(name)) {
+      (name < proxies_ ? known.proxies : known.sequencers).push_back(config::endpoint_of(address));
+    }
+  }
+  return known;
 }
 
 std::string ClientSocket::describe() const {

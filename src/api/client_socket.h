@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include "client/frontend_list.h"
+#include "config/config.h"
 #include "net/poller.h"
 #include "net/resolver.h"
 #include "net/udp_socket.h"
@@ -13,18 +15,19 @@ namespace tidelock::api {
 class ClientSocket {
  public:
   // Has `poller` watch the socket. `waker` is woken when poll() has news.
-  ClientSocket(std::vector<net::HostPort> servers, net::Poller& poller, net::Waker& waker);
+  ClientSocket(const config::Config& config, net::Poller& poller, net::Waker& waker);
 
-  // True if destinations() has changed. It never waits for a name server.
+  // True if frontends() has changed. It never waits for a name server.
   bool poll();
 
   [[nodiscard]] const net::UdpSocket& socket() const { return socket_; }
   // Every address of every name. It is empty until one of them has resolved.
-  [[nodiscard]] const std::vector<net::Address>& destinations() const { return destinations_; }
+  [[nodiscard]] client::KnownFrontends frontends() const;
   [[nodiscard]] std::string describe() const;  // The names, and why any does not resolve.
 
  private:
   net::Poller& poller_;
+  std::size_t proxies_;  // The resolver has their names first, and then the sequencers'.
   net::Resolver resolver_;
   std::vector<net::Address> destinations_;
   net::UdpSocket socket_;

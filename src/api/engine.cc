@@ -4,8 +4,8 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <limits>
 
+#include "config/endpoints.h"
 #include "net/entropy.h"
 
 namespace tidelock::api {
@@ -15,13 +15,6 @@ constexpr Duration kClosingTime = 1s;
 constexpr Duration kAlarmSlack = 1ms;  // How late a slewed clock may make a timer.
 // Anyone can forge a rejection, so a real sequencer gets this long to contradict it.
 constexpr Duration kBenefitOfTheDoubt = 300ms;
-
-std::vector<net::HostPort> client_addresses(const config::Config& config) {
-  std::vector<net::HostPort> addresses;
-  addresses.reserve(config.sequencers.size());
-  for (const auto& sequencer : config.sequencers) addresses.push_back(sequencer.client_address);
-  return addresses;
-}
 
 // Setting it also makes it unreadable again.
 void set_alarm(const net::Descriptor& alarm, Instant when) {
@@ -34,8 +27,8 @@ void set_alarm(const net::Descriptor& alarm, Instant when) {
 Engine::Engine(const config::Config& config, const client::Settings& settings,
                const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file)
     : alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
-      socket_(client_addresses(config), poller_, waker_),
-      connection_({config.protocol.group, sequencers()}, key, *this, net::system_entropy),
+      socket_(config, poller_, waker_),
+      connection_({config.protocol.group, socket_.frontends()}, key, *this, net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
   if (file) key_file_.emplace(std::move(*file));
@@ -74,13 +67,8 @@ void Engine::close() {
   callbacks_->stop();
 }
 
-void Engine::send(client::SequencerIndex to, ByteView datagram) {
-  if (to < sequencers()) socket_.socket().send(socket_.destinations()[to], datagram);
-}
-
-std::uint8_t Engine::sequencers() const {
-  return std::min<std::size_t>(socket_.destinations().size(),
-                               std::numeric_limits<client::SequencerIndex>::max());
+void Engine::send(const nopaxos::Endpoint& to, ByteView datagram) {
+  socket_.socket().send(config::address_of(to), datagram);
 }
 
 void Engine::serve() {
@@ -107,17 +95,12 @@ Instant Engine::step() {
   const std::span datagrams = inbox_.receive(socket_.socket());
   return inspect([&](Instant now) {
     for (const net::Datagram& datagram : datagrams) {
-      const std::vector<net::Address>& known = socket_.destinations();
-      const auto from = std::ranges::find(known, datagram.peer) - known.begin();
-      if (from < sequencers()) connection_.receive(from, datagram.bytes, now);
+      connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now);
     }
     if (const auto key = key_file_ ? key_file_->take_new_key() : std::nullopt)
       connection_.rekey(*key);
     run_jobs(now);  // It clears the waker, so news of names is looked for after it.
-    if (socket_.poll()) {
-      connection_.connection().set_sequencers(sequencers());
-      connection_.connection().start_over(0);
-    }
+    if (socket_.poll()) connection_.connection().set_known_frontends(socket_.frontends());
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
     return std::min({give_up_at, advance_at, wind_down(now)});
@@ -159,9 +142,12 @@ Failure Engine::explain_silence(bool may_have_effect) const {
 
   std::string cause =
       fmt::format("no answer in time from {}; see `tidelock status`", socket_.describe());
-  if (connection_.connection().over_rate_at() >
-      net::now_counting_suspend() - client_.settings().retry_for) {
-    cause = "this client, or its principal, is over its rate of calls; see `tidelock principals`";
+  const auto& refusal = connection_.connection().last_refusal();
+  if (refusal && refusal->at > net::now_counting_suspend() - client_.settings().retry_for) {
+    cause =
+        refusal->reason == nopaxos::Deferral::Reason::kOverRate
+            ? "this client, or its principal, is over its rate of calls; see `tidelock principals`"
+            : "the service is overloaded; `tidelock status` names the busiest hosts";
   }
   if (complaint) cause = complaint->explain();
   if (!may_have_effect) return {Failure::Code::kNotExecuted, "nothing was done: " + cause};

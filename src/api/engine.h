@@ -62,10 +62,9 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   [[nodiscard]] Failure explain_silence(bool may_have_effect) const;
 
  private:
-  void send(client::SequencerIndex to, ByteView datagram) override;
+  void send(const nopaxos::Endpoint& to, ByteView datagram) override;
   void serve();
   [[nodiscard]] Instant step();
-  [[nodiscard]] std::uint8_t sequencers() const;
   void run_jobs(Instant now);
   [[nodiscard]] Instant give_up_if_rejected(Instant now);
   [[nodiscard]] Instant wind_down(Instant now);

@@ -16,9 +16,9 @@ struct Rate {
 struct RateLimit {
   Instant full_at{};
 
-  [[nodiscard]] bool admit(Rate rate, Instant now) {
+  [[nodiscard]] bool admit(Rate rate, Instant now, std::uint32_t tokens = 1) {
     const Duration each = Duration(1s) / rate.per_second;
-    const Instant after = std::max(full_at, now) + each;
+    const Instant after = std::max(full_at, now) + each * tokens;
     if (after - now > each * rate.burst) return false;
     full_at = after;
     return true;

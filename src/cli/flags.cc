@@ -20,7 +20,7 @@ CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const 
 CLI::Option* add_index(CLI::App& app, const char* name, unsigned& index) {
   return app.add_option(name, index, "Its place in the configuration, from 0")
       ->required()
-      ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
+      ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxProxies - 1));
 }
 
 CLI::Option* add_replica_choice(CLI::App& app, std::vector<unsigned>& replicas) {

@@ -12,11 +12,8 @@ namespace {
 using leases::Failed;
 using leases::Write;
 
-// While the service is congested, a client has this many requests out, and a share of its backlog.
-// So the service's queue is short whatever is offered, and a client with many leases is not
-// starved.
-constexpr std::size_t kCongestedWindow = 16;
-constexpr std::size_t kRoundsForBacklog = 4;
+// Other requests wait longest at a frontend, so they may not keep renewals from being sent.
+constexpr std::size_t kMaxOrdinaryInFlight = leases::kMaxInFlight / 2;
 constexpr std::size_t kMaxRiders = 256;
 
 bool failed_as(const leases::Result& result, Failed::Reason reason) {
@@ -77,7 +74,8 @@ void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply)
   task->timer->set(task->deadline);
   start_queued(now);
   const leases::Renew* renewal = renewal_in(task->request);
-  if (renewal != nullptr && task->stage == Stage::kQueued) {
+  // The only request in flight is about to be sent, so it is not worth remembering.
+  if (renewal != nullptr && (task->stage == Stage::kQueued || in_flight_.size() > 1)) {
     waiting_renewals_[renewal->lease.token] = &*task;
   }
 }
@@ -90,29 +88,29 @@ Client::Task* Client::waiting_twin(const leases::Operation& operation) {
   const auto found = waiting_renewals_.find(renewal->lease.token);
   if (found == waiting_renewals_.end()) return nullptr;
   Task* twin = found->second;
-  return *renewal_in(twin->request) == *renewal && twin->riders.size() < kMaxRiders ? twin
-                                                                                    : nullptr;
+  const bool unsent = twin->stage == Stage::kQueued || !connection_.may_have_sent(twin->call);
+  const bool alike = *renewal_in(twin->request) == *renewal;
+  return unsent && alike && twin->riders.size() < kMaxRiders ? twin : nullptr;
 }
 
-void Client::dequeue(Tasks::iterator task, Tasks& to) {
-  if (const leases::Renew* renewal = renewal_in(task->request)) {
-    const auto found = waiting_renewals_.find(renewal->lease.token);
-    if (found != waiting_renewals_.end() && found->second == &*task) waiting_renewals_.erase(found);
-  }
-  to.splice(to.end(), queue_for(task->request), task);
+// A task that is resolved, sent under a new call or reported can no longer be shared.
+void Client::stop_sharing(const Task& task) {
+  const leases::Renew* renewal = renewal_in(task.request);
+  if (renewal == nullptr || waiting_renewals_.empty()) return;
+  const auto found = waiting_renewals_.find(renewal->lease.token);
+  if (found != waiting_renewals_.end() && found->second == &task) waiting_renewals_.erase(found);
 }
 
 void Client::start_queued(Instant now) {
-  while (backlog() > 0 && has_room(!urgent_.empty(), now)) {
+  while (backlog() > 0 && has_room(!urgent_.empty())) {
     const auto task = (urgent_.empty() ? ordinary_ : urgent_).begin();
     if (auto* write = std::get_if<Write>(&task->request)) {
       if (identity_ == leases::ClientId{}) return enrol(now);
       if (may_be_evicted(now)) return send_keepalive(now);
-      if (lead(last_number_, acknowledged()) >= leases::kMaxInFlight) return;
       write->client = identity_;
       write->number = ++last_number_;
     }
-    dequeue(task, in_flight_);
+    in_flight_.splice(in_flight_.end(), queue_for(task->request), task);
     task->stage = Stage::kRetrying;
     task->first_sent = now;
     // Or else, behind a long backlog, every write would be resolved as soon as it was sent.
@@ -121,16 +119,10 @@ void Client::start_queued(Instant now) {
   }
 }
 
-// Ordinary requests wait longest at the sequencer, so half of the window is kept for urgent ones,
-// however many of the others left before the congestion showed.
-bool Client::has_room(bool urgent, Instant now) const {
-  if (in_flight_.size() >= leases::kMaxInFlight) return false;
-  const std::size_t window = kCongestedWindow + backlog() / kRoundsForBacklog;
-  if (in_flight_.size() < (urgent ? window : window / 2) || !connection_.congested(now))
-    return true;
-  return urgent &&
-         std::cmp_less(std::ranges::count_if(in_flight_, leases::is_urgent, &Task::request),
-                       window / 2);
+// A write's number must be within kMaxInFlight of the oldest write that is unanswered.
+bool Client::has_room(bool urgent) const {
+  const std::size_t most = urgent ? leases::kMaxInFlight : kMaxOrdinaryInFlight;
+  return in_flight_.size() < most && lead(last_number_, acknowledged()) < most;
 }
 
 Client::Tasks& Client::queue_for(const leases::Request& request) {
@@ -174,6 +166,7 @@ void Client::send(Tasks::iterator task, Instant now) {
 }
 
 void Client::on_timer(Tasks::iterator task, Instant now) {
+  stop_sharing(*task);
   if (task->stage == Stage::kQueued) {
     if (task->persistent) return report(*task, Outcome::kUnknown, {}, now);
     return finish(task, Outcome::kNotExecuted, {}, now);
@@ -198,6 +191,7 @@ void Client::on_timer(Tasks::iterator task, Instant now) {
 
 void Client::on_result(Tasks::iterator task, leases::Result&& result, Instant now) {
   task->call = {};
+  stop_sharing(*task);
   if (const auto* write = std::get_if<Write>(&task->request)) {
     if (failed_as(result, Failed::Reason::kUnknownClient)) return on_evicted(result, now);
     if (failed_as(result, Failed::Reason::kTooManyInFlight)) return resume_oldest_write(now);
@@ -220,11 +214,8 @@ void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases:
                     Instant now) {
   connection_.cancel(task->call);
   Tasks ended;
-  if (task->stage == Stage::kQueued) {
-    dequeue(task, ended);
-  } else {
-    ended.splice(ended.end(), in_flight_, task);
-  }
+  ended.splice(ended.end(), task->stage == Stage::kQueued ? queue_for(task->request) : in_flight_,
+               task);
   resume_oldest_write(now);
   start_queued(now);
   report(*task, outcome, std::move(result), now);

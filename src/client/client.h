@@ -92,7 +92,7 @@ class Client {
 
   void submit(leases::Request request, Instant now, ReplyHandler on_reply);
   [[nodiscard]] Task* waiting_twin(const leases::Operation& operation);
-  void dequeue(Tasks::iterator task, Tasks& to);
+  void stop_sharing(const Task& task);
   void start_queued(Instant now);
   void resume_oldest_write(Instant now);
   void send(Tasks::iterator task, Instant now);
@@ -111,7 +111,7 @@ class Client {
   [[nodiscard]] Tasks& queue_for(const leases::Request& request);
   [[nodiscard]] Tasks take_queued();
   [[nodiscard]] std::size_t backlog() const { return urgent_.size() + ordinary_.size(); }
-  [[nodiscard]] bool has_room(bool urgent, Instant now) const;
+  [[nodiscard]] bool has_room(bool urgent) const;
   [[nodiscard]] leases::RequestNumber acknowledged() const;
 
   Connection& connection_;
@@ -119,7 +119,7 @@ class Client {
   Tokens giving_up_;
   Tasks urgent_;  // These two wait to be sent, in this order.
   Tasks ordinary_;
-  absl::btree_map<leases::Token, Task*> waiting_renewals_;  // Of each lease, the last in urgent_.
+  absl::btree_map<leases::Token, Task*> waiting_renewals_;  // Of each lease, the latest.
   Tasks in_flight_;                                         // In the order of their numbers.
 
   leases::ClientId identity_;

@@ -98,6 +98,7 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
     const auto task = next++;
     if (!std::holds_alternative<Write>(task->request)) continue;
     connection_.cancel(task->call);
+    stop_sharing(*task);
     lost.splice(lost.end(), in_flight_, task);
   }
   start_queued(now);

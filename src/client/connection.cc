@@ -6,46 +6,65 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "leases/urgency.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
 namespace tidelock::client {
 
 using nopaxos::CallId;
+using nopaxos::Micros;
 
-// Joins messages into datagrams.
+// Joins calls into datagrams for the present frontend, each with a Preamble (rule 1).
 class Connection::Packer {
  public:
   Packer(Connection& connection, Instant now) : connection_(connection), now_(now) {}
 
+  [[nodiscard]] bool fits(ByteView message) const {
+    return datagram_.size() + message.size() <= wire::kMaxMessage;
+  }
   void add(ByteView message) {
-    if (datagram_.size() + message.size() > wire::kMaxMessage) flush();
+    if (!fits(message)) flush();
+    if (datagram_.empty()) begin();
     datagram_ += message;
   }
   void flush() {
-    if (!datagram_.empty()) connection_.send(datagram_, now_);
+    if (datagram_.empty()) return;
+    const FrontendList& frontends = connection_.frontends_;
+    if (!frontends.empty()) connection_.link_.send(frontends.current(), datagram_);
+    connection_.sent_at_ = now_;
     datagram_.clear();
   }
 
  private:
+  void begin() {
+    if (!connection_.origin_) connection_.origin_ = now_;
+    const nopaxos::Preamble preamble{std::chrono::floor<Micros>(now_ - *connection_.origin_),
+                                     std::chrono::floor<Micros>(connection_.pacing_.wait()),
+                                     connection_.frontends_.route_digest(now_)};
+    wire::put(datagram_, nopaxos::ToFrontend(preamble));
+  }
+
   Connection& connection_;
   Instant now_;
-  Bytes datagram_;
+  // One thread may run many thousands of connections, and a Link never calls back.
+  static inline thread_local Bytes datagram_;
 };
 
 Connection::Connection(Topology topology, Link& link, Entropy entropy, Observer* observer)
-    : topology_(topology), link_(link), entropy_(std::move(entropy)), observer_(observer) {}
+    : group_(topology.group),
+      link_(link),
+      entropy_(std::move(entropy)),
+      observer_(observer),
+      frontends_(std::move(topology.frontends), entropy_()) {}
 
 CallId Connection::call(const leases::Request& request, Instant now, AnswerHandler on_answer) {
   const CallId id = ++last_call_;
   const Bytes body = wire::encode(request);
-  check(body.size() <= nopaxos::kMaxRequestBody, "a request fits a datagram");
+  check_le(body.size(), nopaxos::kMaxRequestBody, "a request fits a datagram");
 
   calls_.emplace_hint(calls_.end(), id,
-                      Call{.message = wire::encode(nopaxos::ToSequencer{nopaxos::Call{id, body}}),
-                           .on_answer = std::move(on_answer),
-                           .urgent = leases::is_urgent(request)});
+                      Call{.message = wire::encode(nopaxos::ToFrontend{nopaxos::Call{id, body}}),
+                           .on_answer = std::move(on_answer)});
   if (observer_ != nullptr) observer_->on_call(id, request, now);
   return id;
 }
@@ -56,44 +75,70 @@ void Connection::cancel(CallId id) {
   if (observer_ != nullptr) observer_->on_cancel(id);
 }
 
-void Connection::receive(SequencerIndex from, ByteView datagram, Instant now) {
-  last_sign_of_life_ = now;
+void Connection::start_over() {
+  last_sent_ = {};
+  calls_out_ = 0;
+  due_at_ = move_at_ = kNever;
+  probing_ = false;
+}
+
+void Connection::set_known_frontends(KnownFrontends known) {
+  if (frontends_.empty()) start_over();  // Nothing has really been sent.
+  frontends_.set_known(std::move(known));
+}
+
+// ---- Receiving
+
+void Connection::receive(ByteView datagram, Instant now) {
   std::optional<nopaxos::Certificate> proof;
-  const Overloaded handle{[&](nopaxos::Certified& certified) {
-                            proof.reset();
-                            if (!certified.certificate.proves_saved(topology_.group)) return;
-                            proof = std::move(certified.certificate);
-                            on_saved(from, *proof, now);
-                          },
-                          [&](const nopaxos::Answer& answer) {
-                            if (proof) on_answer(answer, *proof, now);
-                          },
-                          [&](const nopaxos::Refusal& refusal) { on_refusal(from, refusal, now); }};
+  std::optional<Instant> echo;
+  bool newest = false;
+  const Overloaded handle{
+      [&](const nopaxos::Advice& advice) {
+        // An echo may be a little ahead of our clock, if the frontend's clock runs fast.
+        if (!origin_ || advice.echo > std::chrono::floor<Micros>(now - *origin_ + 1s)) return;
+        echo = std::min(*origin_ + advice.echo, now);
+        newest = on_advice(advice, now);
+      },
+      [&](nopaxos::Route& route) {
+        if (newest) frontends_.follow(std::move(route));  // Rule 8.
+      },
+      [&](const nopaxos::Deferral& deferral) {
+        if (echo) on_deferral(deferral, *echo, now);
+      },
+      [&](nopaxos::Certified& certified) {
+        proof.reset();
+        if (certified.certificate.proves_saved(group_)) proof = std::move(certified.certificate);
+      },
+      [&](const nopaxos::Answer& answer) {
+        if (proof) on_answer(answer, *proof, now);
+      }};
   wire::decode_each<nopaxos::ToClient>(datagram,
                                        [&](nopaxos::ToClient& item) { std::visit(handle, item); });
 }
 
-void Connection::on_saved(SequencerIndex from, const nopaxos::Certificate& certificate,
-                          Instant now) {
-  // An old answer from a deposed sequencer is as good as any, but is no reason to go back to it.
-  if (from != active_ && certificate.slot <= newest_slot_) return;
-  newest_slot_ = std::max(newest_slot_, certificate.slot);
-  last_heard_ = now;
-  if (from != active_) return start_over(from);
-  // A stall is over. The answers to the other calls are probably just behind this one.
-  if (std::exchange(probing_, false)) {
-    retry_at_ = now + policy_.first_delay();
-    spoke_at_ = {};
-  }
+// Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.
+bool Connection::on_advice(const nopaxos::Advice& advice, Instant now) {
+  const Instant echo = *origin_ + advice.echo;
+  if (echo <= latest_echo_) return false;
+  latest_echo_ = std::min(echo, now);
+  pacing_.on_advice(now - latest_echo_, std::min(advice.wait, nopaxos::kMaxWait));
+  move_at_ = kNever;
+  probing_ = false;
+  return true;
 }
 
-void Connection::start_over(SequencerIndex sequencer) {
-  active_ = sequencer;
-  probing_ = false;
-  last_sent_ = {};
-  calls_out_ = 0;
-  spoke_at_ = {};
-  retry_at_ = kNever;
+// Rule 6.
+void Connection::on_deferral(const nopaxos::Deferral& deferral, Instant echo, Instant now) {
+  const auto found = calls_.find(deferral.call);
+  if (found == calls_.end() || deferral.call > last_sent_) return;
+  Call& call = found->second;
+  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxWait) + pacing_.margin();
+  call.due_at = std::max(call.due_at, until);
+  call.early = false;
+  if (deferral.reason != nopaxos::Deferral::Reason::kInProgress) {
+    last_refusal_ = {deferral.reason, now};
+  }
 }
 
 void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof,
@@ -104,22 +149,11 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
   std::optional result = wire::decode<leases::Result>(answer.body);
   if (!result) return;
 
-  const Call call = std::move(found->second);
+  const AnswerHandler handler = std::move(found->second.on_answer);
   calls_.erase(found);
   if (answer.call <= last_sent_) --calls_out_;
-  if (call.sent()) policy_.record({now - call.began, now - call.last_sent, call.first_delay});
-  hurry_if_overtaken_by(call, now);
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
-  call.on_answer(std::move(*result), now);
-}
-
-// A call that was sent later has been answered, so the oldest was probably lost and not queued.
-void Connection::hurry_if_overtaken_by(const Call& answered, Instant now) {
-  if (calls_.empty() || !answered.sent()) return;
-  Call& oldest = calls_.begin()->second;
-  if (!oldest.sent() || oldest.last_sent >= answered.began) return;
-  oldest.retry_at = std::min(oldest.retry_at, now + policy_.first_delay());
-  retry_at_ = std::min(retry_at_, oldest.retry_at);
+  handler(std::move(*result), now);
 }
 
 void Connection::on_notice(ByteView body, Instant now) {
@@ -129,102 +163,87 @@ void Connection::on_notice(ByteView body, Instant now) {
   if (waiter != waiters_.end()) waiter->second->set(now);
 }
 
-void Connection::on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now) {
-  const auto found = calls_.find(refusal.call);
-  if (found == calls_.end() || !found->second.sent() || from != active_) return;
-  Call& call = found->second;
-
-  if (refusal.reason == nopaxos::Refusal::Reason::kOverRate) over_rate_at_ = now;
-  if (refusal.reason != nopaxos::Refusal::Reason::kStandby) {
-    call.retry_at = now + policy_.delay_when_overloaded(now - call.began, entropy_());
-    if (probing_) retry_at_ = call.retry_at;
-  } else if (!std::exchange(probing_, true)) {
-    retry_at_ = now;
-    spoke_at_ = {};
-  }
-}
+// ---- Sending
 
 Instant Connection::advance(Instant now) {
   schedule_.run(now);
   if (calls_.empty()) {
-    probing_ = false;
-    retry_at_ = kNever;
+    start_over();
+    last_sent_ = last_call_;
     return schedule_.next();
   }
-
-  if (const Instant resume_at = quiet_until(); now < resume_at) {
-    return std::min(resume_at, schedule_.next());
+  if (now >= move_at_) {
+    probe_next_frontend(now);
+  } else if (now >= next_send()) {
+    Packer packer(*this, now);
+    if (now >= due_at_) send_due(packer, now);
+    send_new(packer, now);
+    packer.flush();
   }
-  Packer packer(*this, now);
-  if (retry_at_ <= now) retry(packer, now);
-  send_new(packer, now);
-  packer.flush();
-  return std::min(retry_at_, schedule_.next());
+  return std::min({next_send(), move_at_, schedule_.next()});
 }
 
-Instant Connection::quiet_until() const {
-  const Call& oldest = calls_.begin()->second;
-  if (oldest.began > spoke_at_) return {};
-  return spoke_at_ + policy_.pause(wait_of(oldest, spoke_at_));
+bool Connection::has_unsent() const { return calls_out_ < std::min(calls_.size(), kWindow); }
+
+// Rule 3.
+Instant Connection::next_send() const {
+  if (probing_) return kNever;
+  if (calls_out_ == 0) return Instant::min();
+  const Instant spaced = sent_at_ + pacing_.spacing();
+  return has_unsent() ? spaced : std::max(spaced, due_at_);
 }
 
-bool Connection::congested(Instant now) const {
-  return policy_.pause(calls_.empty() ? Wait{} : wait_of(calls_.begin()->second, now)) > 0ns;
-}
-
-Wait Connection::wait_of(const Call& call, Instant until) const {
-  return {until - std::min(call.began, until), last_sign_of_life_ <= call.began};
-}
-
+// Rule 4.
 void Connection::send_new(Packer& packer, Instant now) {
-  for (auto next = calls_.upper_bound(last_sent_); next != calls_.end() && calls_out_ < kWindow;
-       ++next, ++calls_out_) {
+  for (auto next = calls_.upper_bound(last_sent_); has_unsent(); ++next, ++calls_out_) {
     Call& call = next->second;
     packer.add(call.message);
     last_sent_ = next->first;
-    call.began = std::min(call.began, now);
-    call.last_sent = now;
-    call.first_delay = policy_.first_delay();
-    call.retry_at = now + call.first_delay;
-    call.retried_at = Instant::min();
-    if (!probing_) retry_at_ = std::min(retry_at_, call.retry_at);
+    ever_sent_ = std::max(ever_sent_, last_sent_);
+    pacing_.earn();
+    call.first_sent = now;
+    call.early = pacing_.can_afford_retry();
+    call.due_at = now + (call.early ? pacing_.timeout() : pacing_.backoff(0ns, entropy_()));
+    due_at_ = std::min(due_at_, call.due_at);
   }
 }
 
-void Connection::retry(Packer& packer, Instant now) {
-  const Call& oldest = calls_.begin()->second;
-  const bool retried_in_vain = oldest.retry_at <= now && oldest.retried_at > last_heard_;
-  if (probing_ || retried_in_vain) return probe(now);
-
-  retry_at_ = kNever;
+// Rule 5. A live frontend replies to a retry within the timeout, so the retry starts rule 7's
+// clock.
+void Connection::send_due(Packer& packer, Instant now) {
+  due_at_ = kNever;
   for (auto& [id, call] : calls_) {
     if (id > last_sent_) break;
-    if (call.retry_at <= now) {
+    if (call.due_at <= now) {
       packer.add(call.message);
-      call.retried_at = call.last_sent = now;
-      call.retry_at = now + policy_.later_delay(wait_of(call, now), entropy_());
+      if (std::exchange(call.early, false)) pacing_.spend();
+      call.due_at = now + pacing_.backoff(now - call.first_sent, entropy_());
+      move_at_ = std::min(move_at_, call.due_at);
     }
-    retry_at_ = std::min(retry_at_, call.retry_at);
+    due_at_ = std::min(due_at_, call.due_at);
   }
 }
 
-// The oldest call may be in a long queue that an urgent one would pass, had it not been lost.
-void Connection::probe(Instant now) {
-  Call& oldest = calls_.begin()->second;
-  const auto unsent = calls_.upper_bound(last_sent_);
-  const auto urgent =
-      std::find_if(calls_.begin(), unsent, [](const auto& each) { return each.second.urgent; });
-  Call& scout = urgent == unsent ? oldest : urgent->second;
-  probing_ = true;
-  if (scout.sent()) send(scout.message, now);
-  scout.last_sent = now;
-  retry_at_ = now + policy_.later_delay(wait_of(oldest, now), entropy_());
-}
+// Rule 7. An outage costs one datagram for each backoff, however many calls pile up.
+void Connection::probe_next_frontend(Instant now) {
+  if (!std::exchange(probing_, true)) silent_since_ = now - Pacing::kShortestBackoff;
+  frontends_.move_on(now);
+  move_at_ = now + pacing_.backoff(now - silent_since_, entropy_());
 
-void Connection::send(ByteView datagram, Instant now) {
-  spoke_at_ = now;
-  if (!probing_) return link_.send(active_, datagram);
-  for (SequencerIndex to = 0; to < topology_.sequencers; ++to) link_.send(to, datagram);
+  Packer packer(*this, now);
+  for (auto& [id, call] : calls_) {
+    if (!packer.fits(call.message)) break;
+    packer.add(call.message);
+    if (id > last_sent_) {
+      ever_sent_ = std::max(ever_sent_, last_sent_ = id);
+      ++calls_out_;
+      call.first_sent = now;
+    }
+    call.early = false;
+    call.due_at = move_at_;
+  }
+  due_at_ = std::min(due_at_, move_at_);
+  packer.flush();
 }
 
 }  // namespace tidelock::client

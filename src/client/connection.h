@@ -13,119 +13,119 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/entropy.h"
+#include "client/frontend_list.h"
 #include "client/observer.h"
-#include "client/retry_policy.h"
+#include "client/pacing.h"
 #include "client/timer.h"
 #include "leases/operations.h"
 #include "nopaxos/client_messages.h"
 
 namespace tidelock::client {
 
-using SequencerIndex = std::uint8_t;
-
 struct Topology {
   nopaxos::Group group;
-  std::uint8_t sequencers = 2;
+  KnownFrontends frontends;
 };
 
-// Carries datagrams to the sequencers, unreliably. It never calls back into the sender.
+// Carries datagrams to the frontends, unreliably. It never calls back into the sender.
 class Link {
  public:
   virtual ~Link() = default;
-  virtual void send(SequencerIndex to, ByteView datagram) = 0;
+  virtual void send(const nopaxos::Endpoint& to, ByteView datagram) = 0;
 };
 
-// Sends each call until it has an answer that is proven saved, and finds the active sequencer.
+// Sends each call to one frontend until it has an answer that is proven saved. The frontend deals
+// with losses behind it and with failovers, so a connection sends a call again only when the
+// frontend has neither answered nor deferred it in time. docs/protocol.md has the numbered rules.
 class Connection {
  public:
   using AnswerHandler = std::function<void(leases::Result&&, Instant now)>;
 
-  // The most calls that are out at once. What the service cannot take yet waits here instead,
-  // where waiting costs nothing.
+  // The most calls that are out at once. The rest wait here, where waiting costs nothing.
   static constexpr std::size_t kWindow = 1024;
+
+  // A frontend's reason for not taking a call, or for holding it back.
+  struct Refusal {
+    nopaxos::Deferral::Reason reason = nopaxos::Deferral::Reason::kOverloaded;
+    Instant at;
+  };
 
   Connection(Topology topology, Link& link, Entropy entropy, Observer* observer = nullptr);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
   // For the host. `datagram` is plaintext: a concatenation of nopaxos::ToClient.
-  void receive(SequencerIndex from, ByteView datagram, Instant now);
+  void receive(ByteView datagram, Instant now);
   // Runs timers, and sends all that is due in as few datagrams as it can.
   Instant advance(Instant now);
-  // Sends every call afresh to `sequencer`, when there is a reason to think that it has none.
-  void start_over(SequencerIndex sequencer);
+  // Sends every call afresh. For the end of a handshake, until which no frontend could read them.
+  void start_over();
+  [[nodiscard]] FrontendList& frontends() { return frontends_; }
+  [[nodiscard]] const FrontendList& frontends() const { return frontends_; }
 
-  void set_sequencers(std::uint8_t count) { topology_.sequencers = count; }  // As DNS changes.
+  void set_known_frontends(KnownFrontends known);  // As DNS changes.
 
   // For the clients. `request` must fit kMaxRequestBody, as every valid one does.
   nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer);
   void cancel(nopaxos::CallId id);  // A copy may still arrive.
+  [[nodiscard]] bool may_have_sent(nopaxos::CallId id) const { return id <= ever_sent_; }
 
   // Makes `timer` due at each notice that the turn of `place` has come.
   void await_turn(leases::Token place, Timer& timer) { waiters_[place] = &timer; }
   void forget_turn(leases::Token place) { waiters_.erase(place); }
 
-  // Whether answers are so late that more calls would only wait somewhere else.
-  [[nodiscard]] bool congested(Instant now) const;
-  // When a call was last refused for exceeding the principal's rate.
-  [[nodiscard]] Instant over_rate_at() const { return over_rate_at_; }
+  [[nodiscard]] const std::optional<Refusal>& last_refusal() const { return last_refusal_; }
   [[nodiscard]] Schedule& schedule() { return schedule_; }
   [[nodiscard]] std::uint64_t random() const { return entropy_(); }
   [[nodiscard]] Observer* observer() const { return observer_; }
 
  private:
   struct Call {
-    Bytes message;  // An encoded nopaxos::ToSequencer.
+    Bytes message;  // An encoded nopaxos::ToFrontend.
     AnswerHandler on_answer;
-    bool urgent = false;
-    Instant began = kNever;  // When it was first sent.
-    Instant last_sent;
-    Duration first_delay{};
-    Instant retry_at;
-    Instant retried_at = Instant::min();
-
-    [[nodiscard]] bool sent() const { return began != kNever; }
+    Instant first_sent;
+    Instant due_at;      // Of the next copy.
+    bool early = false;  // The next copy is the one that comes before any backoff.
   };
   class Packer;
 
-  void on_saved(SequencerIndex from, const nopaxos::Certificate& certificate, Instant now);
+  [[nodiscard]] bool on_advice(const nopaxos::Advice& advice, Instant now);
+  void on_deferral(const nopaxos::Deferral& deferral, Instant echo, Instant now);
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
-  void hurry_if_overtaken_by(const Call& answered, Instant now);
   void on_notice(ByteView body, Instant now);
-  void on_refusal(SequencerIndex from, const nopaxos::Refusal& refusal, Instant now);
 
-  [[nodiscard]] Wait wait_of(const Call& call, Instant until) const;
-  [[nodiscard]] Instant quiet_until() const;
+  [[nodiscard]] bool has_unsent() const;
+  [[nodiscard]] Instant next_send() const;
   void send_new(Packer& packer, Instant now);
-  void retry(Packer& packer, Instant now);
-  void probe(Instant now);
-  void send(ByteView datagram, Instant now);
+  void send_due(Packer& packer, Instant now);
+  void probe_next_frontend(Instant now);
 
-  Topology topology_;
+  nopaxos::Group group_;
   Link& link_;
   Entropy entropy_;
   Observer* observer_;
   Schedule schedule_;
-  RetryPolicy policy_;
+  Pacing pacing_;
 
   absl::btree_map<nopaxos::CallId, Call> calls_;
   absl::btree_map<leases::Token, Timer*> waiters_;
   nopaxos::CallId last_call_;
-  nopaxos::CallId last_sent_;
+  nopaxos::CallId last_sent_;  // Since start_over().
+  nopaxos::CallId ever_sent_;
   std::size_t calls_out_ = 0;  // Those in calls_ up to last_sent_.
-  Instant retry_at_ = kNever;  // Nothing is sent again before this.
-  Instant spoke_at_;           // Zero after news that calls for sending at once.
+  Instant due_at_ = kNever;    // No call is due before this.
 
-  SequencerIndex active_ = 0;  // The one that brought the newest slot.
-  nopaxos::Slot newest_slot_;
-  Instant last_heard_ = Instant::min();         // From the active sequencer, with proof.
-  Instant last_sign_of_life_ = Instant::min();  // From any.
-  Instant over_rate_at_ = Instant::min();
-  // While nobody answers, datagrams go to every sequencer, and only one call is retried. So
-  // an outage costs the same however many calls pile up.
-  bool probing_ = false;
+  std::optional<Instant> origin_;  // Of our timestamps.
+  Instant sent_at_;
+  Instant latest_echo_ = Instant::min();
+  Instant move_at_ = kNever;  // Set by a retry, and cleared when a frontend is heard.
+  bool probing_ = false;      // We have moved, and have heard nothing since.
+  Instant silent_since_;      // While probing.
+  std::optional<Refusal> last_refusal_;
+  FrontendList frontends_;
 };
 
 }  // namespace tidelock::client

@@ -6,26 +6,26 @@ namespace tidelock::client {
 
 SealedConnection::SealedConnection(Topology topology, const seal::PrincipalKey& key, Link& link,
                                    Entropy entropy, Observer* observer)
-    : link_(link), channel_(key), connection_(topology, *this, std::move(entropy), observer) {}
+    : link_(link),
+      channel_(key),
+      connection_(std::move(topology), *this, std::move(entropy), observer) {}
 
-void SealedConnection::receive(SequencerIndex from, ByteView datagram, Instant now) {
+void SealedConnection::receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now) {
   thread_local Bytes plain;  // One thread may run many thousands of connections.
   if (Bytes hello; channel_.answer_challenge(datagram, hello)) return link_.send(from, hello);
   const bool wanted_hello = channel_.wants_hello();
   if (const std::optional messages = channel_.open(datagram, plain)) {
-    rejected_by_.reset(from);
-    connection_.receive(from, *messages, now);
+    connection_.receive(*messages, now);
   } else if (wanted_hello && !channel_.wants_hello()) {
-    rejected_by_.reset(from);
-    connection_.start_over(from);
-  } else if (channel_.complaint()) {
-    rejected_by_.set(from);
+    connection_.start_over();
   }
 }
 
-void SealedConnection::send(SequencerIndex to, ByteView messages) {
+// A key is for one source address. Behind a NAT the next frontend may know us by another address;
+// it then rejects our datagram, and the retry brings a hello with it.
+void SealedConnection::send(const nopaxos::Endpoint& to, ByteView messages) {
   thread_local Bytes datagram;
-  if (!channel_.welcomed() || rejected_by_.test(to)) {
+  if (channel_.wants_hello()) {
     datagram.clear();
     channel_.hello(datagram);
     link_.send(to, datagram);

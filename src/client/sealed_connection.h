@@ -1,8 +1,5 @@
 #pragma once
 
-#include <bitset>
-#include <limits>
-
 #include "client/connection.h"
 #include "seal/client_channel.h"
 
@@ -11,13 +8,13 @@ namespace tidelock::client {
 // A Connection whose datagrams are encrypted and authenticated. The host drives this instead.
 //
 // The handshake has no timers of its own: until it is done, a hello goes out in place of each
-// datagram of calls. So it is retried, backs off and finds a live sequencer just as they do.
+// datagram of calls. So it is retried, backs off and finds a live frontend just as they do.
 class SealedConnection : private Link {
  public:
   SealedConnection(Topology topology, const seal::PrincipalKey& key, Link& link, Entropy entropy,
                    Observer* observer = nullptr);
 
-  void receive(SequencerIndex from, ByteView datagram, Instant now);
+  void receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now);  // From any address.
   Instant advance(Instant now) { return connection_.advance(now); }
 
   void rekey(const seal::PrincipalKey& key) { channel_.rekey(key); }
@@ -27,14 +24,11 @@ class SealedConnection : private Link {
   [[nodiscard]] const seal::ClientChannel& channel() const { return channel_; }
 
  private:
-  void send(SequencerIndex to, ByteView messages) override;
+  void send(const nopaxos::Endpoint& to, ByteView messages) override;
 
   Link& link_;
   seal::ClientChannel channel_;
   Connection connection_;
-  // Once welcomed, only these get a hello. Behind a NAT each sequencer may know us by another
-  // address, and a key is for one address, so a standby's welcome would undo the one that we need.
-  std::bitset<std::numeric_limits<SequencerIndex>::max() + 1> rejected_by_;
 };
 
 }  // namespace tidelock::client

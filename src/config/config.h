@@ -19,7 +19,6 @@ namespace tidelock::config {
 using Path = std::filesystem::path;
 
 inline constexpr std::size_t kMaxControllers = nopaxos::kMaxSequencers;
-inline constexpr std::size_t kMaxDoors = 32;
 
 struct Replica {
   net::HostPort address;
@@ -31,6 +30,8 @@ struct Sequencer {
   net::HostPort client_address;
   net::HostPort peer_address;
 };
+
+using Proxy = Sequencer;  // It has the same two addresses.
 
 struct Controller {
   net::HostPort address;
@@ -46,14 +47,15 @@ struct Config {
 
   std::vector<Replica> replicas;
   std::vector<Sequencer> sequencers;
+  std::vector<Proxy> proxies;
   std::vector<Controller> controllers;
 
   std::string restored_from;  // The checksum of a backup; empty if the cluster began with nothing.
   std::vector<nopaxos::SkippedRequest> skipped_requests;  // Sorted.
   leases::Limits limits;
   storage::Layout layout;
-  nopaxos::Settings protocol;  // Its group is the number of replicas.
-  std::size_t doors = 0;       // A sequencer's threads for clients; zero to suit the machine.
+  nopaxos::Settings protocol;        // Its group is the number of replicas.
+  std::size_t frontend_threads = 0;  // In each sequencer; zero to suit the machine.
 };
 
 // These throw an Error that names the file, the key and what is allowed. They resolve no name.
@@ -69,8 +71,9 @@ struct Config {
 // As a crashed replica logs it, and as `skipped_requests` lists it: "SLOT-HASH".
 [[nodiscard]] std::string skipped_request_text(nopaxos::SkippedRequest skip);
 
-// Five replicas, two sequencers and their controller, on consecutive ports from `first`, with a
-// fresh identity, and with keys and data in `folder`.
-[[nodiscard]] Config on_one_machine(const Path& folder, const net::Address& first);
+// Five replicas, two sequencers, their controller and any proxies, on consecutive ports from
+// `first`, with a fresh identity, and with keys and data in `folder`.
+[[nodiscard]] Config on_one_machine(const Path& folder, const net::Address& first,
+                                    std::size_t proxies = 0);
 
 }  // namespace tidelock::config

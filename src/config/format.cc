@@ -69,6 +69,10 @@ std::string format(const Config& config, const Path& file) {
     text += "\n[[sequencers]]\n" + line("client_address", sequencer.client_address);
     text += line("peer_address", sequencer.peer_address);
   }
+  for (const Proxy& proxy : config.proxies) {
+    text += "\n[[proxies]]\n" + line("client_address", proxy.client_address);
+    text += line("peer_address", proxy.peer_address);
+  }
   for (const Controller& controller : config.controllers) {
     text += "\n[[controllers]]\n" + line("address", controller.address);
     text += line("sequencers", controller.sequencers);

@@ -5,7 +5,7 @@
 
 namespace tidelock::config {
 
-Config on_one_machine(const Path& folder, const net::Address& first) {
+Config on_one_machine(const Path& folder, const net::Address& first, std::size_t proxies) {
   auto next_address = [&first, port = first.port()]() mutable { return first.with_port(port++); };
   Config config{.cluster_id = fmt::format("{:016x}", net::system_entropy()),
                 .cluster_key = folder / "cluster.key",
@@ -15,6 +15,8 @@ Config on_one_machine(const Path& folder, const net::Address& first) {
   }
   config.sequencers = {{next_address(), next_address()}, {next_address(), next_address()}};
   config.controllers = {{next_address(), {0, 1}}};
+  while (config.proxies.size() < proxies)
+    config.proxies.push_back({next_address(), next_address()});
   return config;
 }
 

@@ -30,6 +30,7 @@ class Parser {
     config_.client_key = folder_ / root.text("client_key");
     read_replicas(root);
     read_sequencers(root);
+    read_proxies(root);
     read_controllers(root);
     if (root.has("multicast")) read_multicast(root);
     if (root.has("skipped_requests")) read_skipped_requests(root);
@@ -56,17 +57,28 @@ class Parser {
 
   void read_sequencers(Table& root) {
     for (Table& table : root.tables("sequencers", 1, nopaxos::kMaxSequencers)) {
-      config_.sequencers.push_back(
-          {own_address(table, "client_address"), peer_address(table, "peer_address")});
-      if (families_differ(config_.sequencers.back().client_address,
-                          config_.sequencers.front().client_address)) {
-        table.reject("client_address", "of the same family, IPv4 or IPv6, as the first one");
-      }
-      table.reject_unknown_keys();
+      config_.sequencers.push_back(two_addresses(table));
     }
+    config_.protocol.sequencers = config_.sequencers.size();
     if (on_separate_machines(config_.sequencers)) {
       config_.protocol.sequencer_hosts = config_.sequencers.size();
     }
+  }
+
+  void read_proxies(Table& root) {
+    for (Table& table : root.tables("proxies", 0, nopaxos::kMaxProxies)) {
+      config_.proxies.push_back(two_addresses(table));
+    }
+  }
+
+  Sequencer two_addresses(Table& table) {
+    Sequencer both{own_address(table, "client_address"), peer_address(table, "peer_address")};
+    const Sequencer& first = config_.sequencers.empty() ? both : config_.sequencers.front();
+    if (families_differ(both.client_address, first.client_address)) {
+      table.reject("client_address", "of the same family, IPv4 or IPv6, as the first one");
+    }
+    table.reject_unknown_keys();
+    return both;
   }
 
   void read_controllers(Table& root) {

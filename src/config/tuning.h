@@ -3,6 +3,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "nopaxos/frontend_id.h"
 
 namespace tidelock::config {
 
@@ -38,9 +39,10 @@ void each_tuning_key(auto& config, auto key) {
   key("linger", protocol.linger, 0us, 10ms);
   key("max_stamp_wait", protocol.max_stamp_wait, 10ms, 60s);
   key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
-  key("max_queued_bytes", protocol.max_queued_bytes, 4096U, kMaxTunedBytes);
   key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);
-  key("deputies_above", protocol.deputies_above, 0U, 1U << 31);
+  key("capacity", protocol.capacity, 1000U, 100'000'000U);
+  key("frontend_timeouts", protocol.frontend_timeouts, 2U, 10'000U);
+  key("max_backlog", protocol.max_backlog, 256U, 1U << 24);
   key("fetch_window", protocol.fetch_window, 1U, 4096U);
   key("max_buffered_bytes", protocol.max_buffered_bytes, 4096U, kMaxTunedBytes);
   key("snapshot_after_bytes", protocol.snapshot_after_bytes, 4096U, kMaxTunedBytes);
@@ -52,7 +54,7 @@ void each_tuning_key(auto& config, auto key) {
   key("spare_segments", config.layout.spare_segments, 1U, 64U);
   key("usual_segments", config.layout.usual_segments, 0U, 1U << 16);
   key("max_segments", config.layout.max_segments, 8U, 1U << 16);
-  key("doors", config.doors, 0U, kMaxDoors);
+  key("frontend_threads", config.frontend_threads, 0U, nopaxos::kMaxFrontendThreads);
 }
 
 }  // namespace tidelock::config

@@ -8,9 +8,9 @@ namespace tidelock::monitor {
 namespace {
 
 using enum Incident::Kind;
+using frontend::Latencies;
 using nopaxos::Event;
 using server::ClusterStatus;
-using server::Latencies;
 
 // Visits the reports of each process that answered both surveys. Others' counters do not compare.
 void each_pair(const auto& before, const auto& after, auto visit) {
@@ -50,7 +50,8 @@ Sample between(const ClusterStatus& before, const ClusterStatus& after, Duration
   Latencies latencies;
   each_pair(before.sequencers, after.sequencers, [&](const auto& one, const auto& other) {
     for (std::size_t i = 0; i < latencies.counts.size(); ++i) {
-      latencies.counts[i] += growth(one.doors.latencies.counts[i], other.doors.latencies.counts[i]);
+      latencies.counts[i] +=
+          growth(one.frontend.stats.latencies.counts[i], other.frontend.stats.latencies.counts[i]);
     }
   });
   return {.serving = after.serving(),

@@ -8,7 +8,7 @@
 namespace tidelock::monitor {
 namespace {
 
-using server::Latencies;
+using frontend::Latencies;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -110,17 +110,24 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
   add_events(series, status.events);
 }
 
+void add_frontend(const Series& series, const server::FrontendReport& report) {
+  const frontend::Stats& stats = report.stats;
+  series.gauge("sequencer_connections", report.connections, "Clients that it remembers.");
+  series.counter("retries_total", stats.copies_absorbed + stats.copies_answered,
+                 "Repeated calls that the frontend dealt with by itself.");
+  series.counter("calls_refused_total", stats.refused_overloaded,
+                 "Calls that were turned away because their host's backlog was too long.");
+  series.counter("calls_over_rate_total", stats.refused_over_rate,
+                 "Calls that were turned away because of a principal's rate.");
+  series.histogram("request_duration_seconds", stats.latencies,
+                   "Time from a call's arrival at the frontend to its saved answer.");
+}
+
 void add_sequencer(const Series& series, const server::SequencerReport& report) {
   series.gauge("sequencer_stamping", report.status.active, "Whether it stamps or stands by.");
   series.gauge("sequencer_requests_in_flight", report.status.requests_in_flight,
                "Requests that are queued or stamped, and not yet answered.");
-  series.gauge("sequencer_connections", report.doors.connections, "Clients that it remembers.");
-  series.counter("retries_total", report.doors.retries_held_back + report.doors.retries_answered,
-                 "Repeated calls that the sequencer dealt with by itself.");
-  series.counter("calls_over_rate_total", report.doors.calls_over_rate,
-                 "Calls that were turned away because of a principal's rate.");
-  series.histogram("request_duration_seconds", report.doors.latencies,
-                   "Time from a call's arrival at the sequencer to its saved answer.");
+  add_frontend(series, report.frontend);
   add_events(series, report.status.events);
 }
 
@@ -136,6 +143,8 @@ void add_server(const Series& series, server::Member member, const Sighting& sig
       return add_replica(series, status, member.index);
     case server::Member::Role::kSequencer:
       return add_sequencer(series, *status.sequencers[member.index]);
+    case server::Member::Role::kProxy:
+      return add_frontend(series, status.proxies[member.index]->frontend);
     case server::Member::Role::kController:
       return series.counter("sequencers_started_total",
                             status.controllers[member.index]->sequencers_started,

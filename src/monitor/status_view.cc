@@ -57,15 +57,15 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
 
 Json sequencer_json(const server::SequencerReport& report) {
   Json counters = to_json(report.status.events);
-  counters["retries_held_back"] = report.doors.retries_held_back;
-  counters["retries_answered"] = report.doors.retries_answered;
-  counters["calls_over_rate"] = report.doors.calls_over_rate;
+  counters["retries_held_back"] = report.frontend.stats.copies_absorbed;
+  counters["retries_answered"] = report.frontend.stats.copies_answered;
+  counters["calls_over_rate"] = report.frontend.stats.refused_over_rate;
   return {{"state", report.status.active ? "stamping" : "standby"},
           {"session", report.status.session.number.value},
           {"stamped", report.status.stamped.value},
           {"saved", report.status.saved.value},
           {"in_flight", report.status.requests_in_flight},
-          {"connections", report.doors.connections},
+          {"connections", report.frontend.connections},
           {"counters", std::move(counters)}};
 }
 

@@ -52,6 +52,23 @@ std::string Address::text() const {
   return is_ipv6() ? fmt::format("[{}]:{}", host(), port()) : fmt::format("{}:{}", host(), port());
 }
 
+ByteView Address::ip() const {
+  if (is_ipv6()) return {reinterpret_cast<const char*>(&storage_.v6.sin6_addr), sizeof(in6_addr)};
+  return {reinterpret_cast<const char*>(&storage_.v4.sin_addr), sizeof(in_addr)};
+}
+
+Address Address::from_ip(ByteView ip, std::uint16_t port) {
+  Address address;
+  if (ip.size() == sizeof(in6_addr)) {
+    address.storage_.v6.sin6_family = AF_INET6;
+    ip.copy(reinterpret_cast<char*>(&address.storage_.v6.sin6_addr), sizeof(in6_addr));
+  } else {
+    address.storage_.v4.sin_family = AF_INET;
+    ip.copy(reinterpret_cast<char*>(&address.storage_.v4.sin_addr), sizeof(in_addr));
+  }
+  return address.with_port(port);
+}
+
 bool operator==(const Address& left, const Address& right) {
   if (left.is_ipv6() != right.is_ipv6() || left.port() != right.port()) return false;
   return left.is_ipv6()

@@ -30,6 +30,10 @@ class Address {
   [[nodiscard]] ByteView bytes() const { return {reinterpret_cast<const char*>(raw()), size()}; }
   [[nodiscard]] static Address from_bytes(ByteView bytes);
 
+  // The IP address alone: 4 or 16 bytes, in network order.
+  [[nodiscard]] ByteView ip() const;
+  [[nodiscard]] static Address from_ip(ByteView ip, std::uint16_t port);
+
   // For system calls. There is room for either family.
   [[nodiscard]] sockaddr* raw() { return &storage_.any; }
   [[nodiscard]] const sockaddr* raw() const { return &storage_.any; }

@@ -28,7 +28,7 @@ struct Weather {
 
 // One end of a link. The board's owner decides what each number stands for.
 using Station = std::uint8_t;
-inline constexpr std::size_t kMaxStations = 32;
+inline constexpr std::size_t kMaxStations = 96;
 inline constexpr Station kClientStation = kMaxStations - 1;  // All of them together.
 
 // The faults now in force, in memory that one process writes and all servers read.

@@ -41,6 +41,7 @@ struct BatchHeader {
 };
 
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
+inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader;
 constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader; }
 
 // Something for a client: the reply to `call`, or a notice if `call` is zero.

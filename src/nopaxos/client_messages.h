@@ -1,10 +1,12 @@
-// What clients and the sequencer say to each other. A datagram holds one or more messages.
+// What clients and frontends say to each other. A datagram holds one or more messages.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <chrono>
 #include <cstdint>
 #include <variant>
+#include <vector>
 
 #include "nopaxos/batch.h"
 #include "nopaxos/entry.h"
@@ -29,9 +31,51 @@ struct Certificate {
   [[nodiscard]] bool proves_saved(Group group) const;
 };
 
+// Where a frontend listens for clients.
+struct Endpoint {
+  Bytes ip;  // 4 or 16 bytes, in network order.
+  std::uint16_t port = 0;
+
+  [[nodiscard]] bool valid() const { return ip.size() == 4 || ip.size() == 16; }
+  friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
+// A hash of the set of frontends that are in service. Zero means that none is known.
+using RouteDigest = Ordinal<struct RouteDigestTag>;
+
+using Micros = std::chrono::microseconds;
+
+// Frontends drop a datagram with a later timestamp, so that sums of timestamps cannot overflow.
+inline constexpr Micros kMaxTimestamp{std::int64_t{1} << 52};
+// A frontend never advises a longer wait, and never defers a call for longer.
+inline constexpr Micros kMaxWait = 500ms;
+
+// Begins each datagram from a client.
+struct Preamble {
+  Micros timestamp{};  // On the client's clock, from any origin.
+  Micros wait{};       // The frontend must answer or defer the calls within this time.
+  RouteDigest route;   // Of the last Route that the client followed.
+};
+
 struct Call {
   CallId id;
   ByteView body;
+};
+
+// Begins each datagram from a frontend, unless the datagram holds only notices.
+struct Advice {
+  // A Preamble's timestamp, plus the time since the frontend read it. The client's clock is ahead
+  // of this value by the network's round trip.
+  Micros echo{};
+  Micros wait{};  // Most calls are being answered within this time. Put it in the next Preamble.
+};
+
+// The frontends that this connection should use, best first. It follows the Advice when the
+// client's Preamble had another digest.
+struct Route {
+  RouteDigest digest;
+  Endpoint sender;  // A client that knows it by another address cannot use these addresses.
+  std::vector<Endpoint> frontends;
 };
 
 // The Answers after it in this datagram come from this slot.
@@ -45,14 +89,16 @@ struct Answer {
   ByteView body;
 };
 
-// This copy of the call was not stamped. That proves nothing about any other copy.
-struct Refusal {
-  enum class Reason : std::uint8_t { kStandby, kOverloaded, kOverRate, kLast = kOverRate };
+// "Do not send this call again until `delay` after the Advice's echo." The frontend may be working
+// on the call, or may have refused this copy. Neither proves anything about the call's effect.
+struct Deferral {
+  enum class Reason : std::uint8_t { kInProgress, kOverloaded, kOverRate, kLast = kOverRate };
   CallId call;
-  Reason reason = Reason::kStandby;
+  Reason reason = Reason::kInProgress;
+  Micros delay{};
 };
 
-using ToSequencer = std::variant<Call>;
-using ToClient = std::variant<Certified, Answer, Refusal>;
+using ToFrontend = std::variant<Call, Preamble>;
+using ToClient = std::variant<Certified, Answer, Deferral, Advice, Route>;
 
 }  // namespace tidelock::nopaxos

@@ -38,10 +38,6 @@ namespace tidelock::nopaxos {
   EVENT(kDonorChanged, "donors_changed")                             \
   EVENT(kRequestStamped, "requests_stamped")                         \
   EVENT(kStampSlowed, "stamps_slowed_for_journals")                  \
-  EVENT(kStampedAgain, "batches_stamped_again")                      \
-  EVENT(kRequestForwarded, "requests_forwarded")                     \
-  EVENT(kSentToDeputy, "clients_sent_to_deputies")                   \
-  EVENT(kRequestRefused, "requests_refused")                         \
   EVENT(kResultsAskedAgain, "results_asked_again")                   \
   EVENT(kSequencerSuperseded, "sequencers_superseded")
 // clang-format on

@@ -11,13 +11,14 @@ namespace tidelock::nopaxos {
 
 inline constexpr std::size_t kMaxReplicas = 7;
 inline constexpr std::size_t kMaxSequencers = 4;
+inline constexpr std::size_t kMaxProxies = 64;
 
 using ReplicaIndex = std::uint8_t;
 
 // One run of a replica's process, drawn at random when it starts.
 using Incarnation = Opaque<struct IncarnationTag>;
 
-enum class Role : std::uint8_t { kReplica, kSequencer, kLast = kSequencer };
+enum class Role : std::uint8_t { kReplica, kSequencer, kProxy, kLast = kProxy };
 
 // A place in the configuration. The process that runs there may change.
 struct Node {
@@ -29,6 +30,7 @@ struct Node {
 
 constexpr Node replica_node(ReplicaIndex index) { return {Role::kReplica, index}; }
 constexpr Node sequencer_node(std::uint8_t index) { return {Role::kSequencer, index}; }
+constexpr Node proxy_node(std::uint8_t index) { return {Role::kProxy, index}; }
 
 struct Group {
   std::uint8_t replicas = 5;  // Odd, from 3 to kMaxReplicas.

@@ -12,8 +12,8 @@
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 #include "nopaxos/entry.h"
+#include "nopaxos/frontend_messages.h"
 #include "nopaxos/journal.h"
-#include "nopaxos/shares.h"
 #include "nopaxos/view.h"
 
 namespace tidelock::nopaxos {
@@ -68,30 +68,6 @@ struct Results {
 struct ResultsRequest {
   SessionNumber session;
   Runs slots;
-};
-
-// ---- Deputies (shares.h)
-
-// A busy sequencer to each standby, with every heartbeat.
-struct Appointment {
-  SessionNumber session;
-  Shares shares;
-  std::uint8_t deputy = 0;
-  Duration linger{};
-};
-
-struct ForwardedCall {
-  Request request;
-  bool urgent = false;
-};
-
-struct ForwardedCalls {
-  ByteView calls;  // Any number of ForwardedCall.
-};
-
-struct ForwardedAnswers {
-  Certificate certificate;
-  ByteView outputs;
 };
 
 // ---- Gaps
@@ -250,11 +226,10 @@ struct Chunk {
   ByteView bytes;
 };
 
-using Message =
-    std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
-                 SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
-                 LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Links, Appointment,
-                 ForwardedCalls, ForwardedAnswers>;
+using Message = std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest,
+                             GapCommit, Sync, SyncReply, Suspicion, StartViewChange, DoViewChange,
+                             StartView, LogRequest, LogEntry, SessionRequest, SessionSaved,
+                             SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk,
+                             SessionEnding, Ping, Links, Upstream, Downstream>;
 
 }  // namespace tidelock::nopaxos

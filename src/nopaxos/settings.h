@@ -11,6 +11,7 @@ namespace tidelock::nopaxos {
 // Timeouts and bounds. None of them affects safety, so the simulator draws them from its seed.
 struct Settings {
   Group group;
+  std::uint8_t sequencers = 2;
   std::uint8_t sequencer_hosts = 1;  // As many as the sequencers, if each has a machine of its own.
 
   Duration heartbeat_interval = 10ms;
@@ -23,11 +24,13 @@ struct Settings {
   // The sequencer stops stamping when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
   std::size_t max_unanswered_slots = 1024;
-  // Of the urgent requests that wait, and of the others. As much again is reserved for newcomers.
-  std::size_t max_queued_bytes = 32 << 20;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
-  std::uint32_t deputies_above = 20'000;  // Calls a second. Then standbys share the clients.
+  // What the group is assumed to carry, in renewals a second. The frontends' windows are sized for
+  // it: too low a figure limits throughput, and too high a figure lengthens the sequencer's queue.
+  std::uint32_t capacity = 1'000'000;
+  std::uint32_t max_backlog = 1 << 18;  // At one frontend, in renewals.
+  unsigned frontend_timeouts = 6;       // See frontend_timeout().
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
@@ -38,6 +41,10 @@ struct Settings {
   // A sequencer is replaced if its clock gains or loses this much, over this long, on a majority.
   double max_clock_disagreement = 0.005;
   Duration clock_check_interval = 4s;
+
+  // A frontend whose calls wait this long for an answer lets its clients try other frontends. It is
+  // long enough for a failover. A sequencer forgets a frontend that is silent for as long.
+  [[nodiscard]] Duration frontend_timeout() const { return frontend_timeouts * failure_timeout; }
 };
 
 }  // namespace tidelock::nopaxos

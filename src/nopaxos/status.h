@@ -41,7 +41,6 @@ struct ReplicaStatus {
 struct SequencerStatus {
   bool active = false;
   Session session;  // Its own if it is active, otherwise the latest that it has heard of.
-  bool has_deputies = false;
   Slot stamped;
   Slot saved;
   Slot answered;

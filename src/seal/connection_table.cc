@@ -28,12 +28,4 @@ Connection& ConnectionTable::add(nopaxos::ConnectionId id) {
   return connections_[way.position - 1] = {.id = id};
 }
 
-std::vector<nopaxos::ConnectionId> ConnectionTable::heard_since(Instant since) const {
-  std::vector<nopaxos::ConnectionId> heard;
-  for (const Connection& connection : connections_) {
-    if (connection.heard_at >= since) heard.push_back(connection.id);
-  }
-  return heard;
-}
-
 }  // namespace tidelock::seal

@@ -48,7 +48,6 @@ class ConnectionTable {
   // For an id that is absent. If its set is full, it replaces the one that was silent longest.
   Connection& add(nopaxos::ConnectionId id);
 
-  [[nodiscard]] std::vector<nopaxos::ConnectionId> heard_since(Instant since) const;
   [[nodiscard]] std::size_t size() const { return connections_.size(); }
 
  private:
@@ -63,7 +62,7 @@ class ConnectionTable {
     std::array<Way, kWays> ways;
   };
 
-  // Ids are pseudorandom and no client can choose one. The lowest 32 bits pick the door.
+  // Ids are pseudorandom and no client can choose one. The lowest 32 bits pick the thread.
   Set& set_of(nopaxos::ConnectionId id) { return sets_[(id.low >> 32) % kSets]; }
 
   std::vector<Set> sets_;

@@ -21,17 +21,17 @@
 namespace tidelock::seal {
 
 // A client's datagrams must all reach one Gate. A reuseport filter loads the 32-bit big-endian word
-// at this offset in the payload, modulo the number of doors; door_of() gives the same answer.
+// at this offset in the payload, modulo the number of threads; thread_of() gives the same answer.
 inline constexpr std::size_t kSteeringOffset = offsetof(Prefix, id);
 
-constexpr std::size_t door_of(nopaxos::ConnectionId connection, std::size_t doors) {
-  return __builtin_bswap32(static_cast<std::uint32_t>(connection.low)) % doors;
+constexpr std::size_t thread_of(nopaxos::ConnectionId connection, std::size_t threads) {
+  return __builtin_bswap32(static_cast<std::uint32_t>(connection.low)) % threads;
 }
 
 struct FromClient {
   nopaxos::Caller caller;
   ByteView messages;
-  RateLimit& pace;  // Kept with the connection, for the door's use.
+  RateLimit& pace;  // Kept with the connection, for the frontend's use.
 };
 
 // A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
@@ -39,10 +39,10 @@ struct HelloReply {
   ByteView datagram;
 };
 
-// A sequencer's end of its clients' connections: one for each door, used by that thread alone.
+// A frontend's end of its clients' connections, used by that frontend's thread alone.
 //
 // A connection's key is derived from the cluster key, its id, its credential and its source
-// address. So a new sequencer needs no handshake, and a datagram is worthless from any other
+// address. So another frontend needs no handshake, and a datagram is worthless from any other
 // address: a replay cannot redirect replies, and nobody can aim them at a third party.
 class Gate {
  public:
@@ -63,16 +63,13 @@ class Gate {
 
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
-  [[nodiscard]] std::vector<nopaxos::ConnectionId> heard_since(Instant since) const {
-    return table_.heard_since(since);
-  }
   // When a client last used a cluster key other than the current one.
   [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 
  private:
   using Opened = std::variant<FromClient, HelloReply, Dropped>;
 
-  // A welcome costs as much as fifty requests, so welcomes may take only about half of a door's
+  // A welcome costs as much as fifty requests, so welcomes may take only about half of a thread's
   // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
 

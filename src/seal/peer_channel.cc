@@ -39,11 +39,13 @@ void PeerChannel::rekey(Keyring keyring) {
 
 PeerChannel::Party PeerChannel::party(std::optional<nopaxos::Node> node) {
   if (!node) return kOperator;
+  if (node->role == nopaxos::Role::kProxy) return kFirstProxy + node->index;
   return node->role == nopaxos::Role::kReplica ? node->index : nopaxos::kMaxReplicas + node->index;
 }
 
 std::optional<nopaxos::Node> PeerChannel::node(Party party) {
   if (party == kOperator) return std::nullopt;
+  if (party >= kFirstProxy) return nopaxos::proxy_node(party - kFirstProxy);
   return party < nopaxos::kMaxReplicas ? nopaxos::replica_node(party)
                                        : nopaxos::sequencer_node(party - nopaxos::kMaxReplicas);
 }

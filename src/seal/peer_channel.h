@@ -58,7 +58,8 @@ class PeerChannel {
   static Party party(std::optional<nopaxos::Node> node);
 
  private:
-  static constexpr Party kOperator = nopaxos::kMaxReplicas + nopaxos::kMaxSequencers;
+  static constexpr Party kFirstProxy = nopaxos::kMaxReplicas + nopaxos::kMaxSequencers;
+  static constexpr Party kOperator = kFirstProxy + nopaxos::kMaxProxies;
   static constexpr Party kAllReplicas = kOperator + 1;
   static constexpr std::size_t kMaxRunsPerSender = 16;
 

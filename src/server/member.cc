@@ -12,12 +12,12 @@ using enum Member::Role;
 
 std::size_t count_of(Member::Role role, const config::Config& config) {
   const std::array counts{config.replicas.size(), config.sequencers.size(),
-                          config.controllers.size()};
+                          config.controllers.size(), config.proxies.size()};
   return counts.at(static_cast<std::size_t>(role));
 }
 
 void each_member(const config::Config& config, auto visit) {
-  for (const Member::Role role : {kReplica, kSequencer, kController}) {
+  for (const Member::Role role : {kReplica, kSequencer, kController, kProxy}) {
     for (Member member{role}; member.index < count_of(role, config); ++member.index) visit(member);
   }
 }
@@ -25,7 +25,8 @@ void each_member(const config::Config& config, auto visit) {
 }  // namespace
 
 std::string Member::role_name() const {
-  return std::array{"replica", "sequencer", "controller"}.at(static_cast<std::size_t>(role));
+  return std::array{"replica", "sequencer", "controller", "proxy"}.at(
+      static_cast<std::size_t>(role));
 }
 
 std::string Member::name() const { return fmt::format("{} {}", role_name(), index); }
@@ -68,7 +69,13 @@ const net::HostPort& address_of(Member member, const config::Config& config) {
   require_member(member, config);
   if (member.role == kReplica) return config.replicas[member.index].address;
   if (member.role == kController) return config.controllers[member.index].address;
-  return config.sequencers[member.index].peer_address;
+  return (member.role == kProxy ? config.proxies : config.sequencers)[member.index].peer_address;
+}
+
+net::Address client_address_of(Member member, const config::Config& config) {
+  require_member(member, config);
+  return (member.role == kProxy ? config.proxies : config.sequencers)[member.index]
+      .client_address.resolve_local();
 }
 
 std::optional<Member> member_with(const net::Address& address, const config::Config& config) {

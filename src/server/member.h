@@ -14,7 +14,7 @@ namespace tidelock::server {
 
 // A server's place in the configuration. The process that runs there may change.
 struct Member {
-  enum class Role : std::uint8_t { kReplica, kSequencer, kController, kLast = kController };
+  enum class Role : std::uint8_t { kReplica, kSequencer, kController, kProxy, kLast = kProxy };
 
   Role role = Role::kReplica;
   std::uint8_t index = 0;
@@ -31,13 +31,16 @@ constexpr Member sequencer_member(std::uint8_t index) { return {Member::Role::kS
 constexpr Member controller_member(std::uint8_t index) {
   return {Member::Role::kController, index};
 }
+constexpr Member proxy_member(std::uint8_t index) { return {Member::Role::kProxy, index}; }
 
-// The protocol knows only replicas and sequencers.
+// The protocol does not know controllers.
 constexpr Member member_at(nopaxos::Node node) {
+  if (node.role == nopaxos::Role::kProxy) return proxy_member(node.index);
   return node.role == nopaxos::Role::kReplica ? replica_member(node.index)
                                               : sequencer_member(node.index);
 }
 constexpr nopaxos::Node node_of(Member member) {
+  if (member.role == Member::Role::kProxy) return nopaxos::proxy_node(member.index);
   return member.role == Member::Role::kReplica ? nopaxos::replica_node(member.index)
                                                : nopaxos::sequencer_node(member.index);
 }
@@ -47,6 +50,7 @@ constexpr net::Station station_of(Member member) {
   return static_cast<std::size_t>(member.role) * nopaxos::kMaxReplicas + member.index;
 }
 using net::kClientStation;
+static_assert(station_of(proxy_member(nopaxos::kMaxProxies - 1)) < kClientStation);
 
 [[nodiscard]] bool exists(Member member, const config::Config& config);
 void require_member(Member member, const config::Config& config);  // Throws Error unless it exists.
@@ -56,6 +60,9 @@ void require_member(Member member, const config::Config& config);  // Throws Err
 
 // Where `member` hears from other servers and from operators. Throws Error if there is no such one.
 [[nodiscard]] const net::HostPort& address_of(Member member, const config::Config& config);
+
+// Where a sequencer or a proxy listens for clients. It may wait for a name server, and throw Error.
+[[nodiscard]] net::Address client_address_of(Member member, const config::Config& config);
 
 // Finds only a member whose address is written as an IP address. AddressBook knows the others.
 [[nodiscard]] std::optional<Member> member_with(const net::Address& address,

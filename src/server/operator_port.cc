@@ -40,7 +40,9 @@ void OperatorPort::drain(Handler handle) {
     const auto report = wire::decode<Numbered<Report>>(peer.message);
     if (!report || !peer.from || !exists(member_at(*peer.from), config_) ||
         std::holds_alternative<SequencerReport>(report->body) !=
-            (peer.from->role == nopaxos::Role::kSequencer)) {
+            (peer.from->role == nopaxos::Role::kSequencer) ||
+        std::holds_alternative<ProxyReport>(report->body) !=
+            (peer.from->role == nopaxos::Role::kProxy)) {
       return drops_.count(seal::Drop::kMalformed);
     }
     challenges_[*peer.from] = report->challenge;

@@ -25,7 +25,7 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
   poller.watch(socket_.fd(), token);
   const bool is_replica = self.role == nopaxos::Role::kReplica;
   if (is_replica) socket_.report_unreachable();
-  if (!setup.config.multicast) return;
+  if (!setup.config.multicast || self.role == nopaxos::Role::kProxy) return;
   if (is_replica) {
     group_socket_ = net::UdpSocket::member_of(*setup.config.multicast, setup.address);
     group_socket_->enlarge_buffers();
@@ -58,6 +58,8 @@ void PeerPort::drain(Listener& listener) {
 void PeerPort::on_datagram(const net::Datagram& datagram, Instant now, Listener& listener) {
   const auto opened = channel_.open(datagram.bytes, now, opened_);
   if (const auto* peer = std::get_if<seal::FromPeer>(&opened)) {
+    const bool from_proxy = peer->from && peer->from->role == nopaxos::Role::kProxy;
+    if (from_proxy) proxies_[peer->from->index] = datagram.peer;
     return peer->from ? on_message(*peer->from, peer->message, now, listener)
                       : on_order(datagram.peer, *peer, now, listener);
   }
@@ -77,7 +79,8 @@ void PeerPort::on_message(nopaxos::Node from, ByteView framed, Instant now, List
     return;
   }
   // Sequencers are no part of the charter, so another's file may list one that ours does not.
-  if (!exists(member_at(from), setup_.config)) return drops_.count(seal::Drop::kMisdirected);
+  const bool listed = from.role == nopaxos::Role::kProxy || exists(member_at(from), setup_.config);
+  if (!listed) return drops_.count(seal::Drop::kMisdirected);
   nopaxos::Message message;
   wire::get(in, message);
   if (!in.ok()) return drops_.count(seal::Drop::kMalformed);
@@ -130,8 +133,16 @@ ByteView PeerPort::frame(const nopaxos::Message& message) {
   return framed_;
 }
 
+const net::Address* PeerPort::address_of(nopaxos::Node node) const {
+  if (node.role == nopaxos::Role::kProxy) {
+    const std::optional<net::Address>& address = proxies_.at(node.index);
+    return address ? &*address : nullptr;
+  }
+  return addresses_.find(member_at(node));
+}
+
 void PeerPort::send(nopaxos::Node to, const nopaxos::Message& message) {
-  const net::Address* address = addresses_.find(member_at(to));
+  const net::Address* address = address_of(to);
   if (address == nullptr) return;
   sealed_.clear();
   channel_.seal(to, frame(message), sealed_);

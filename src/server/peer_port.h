@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -15,8 +16,8 @@
 
 namespace tidelock::server {
 
-// Where a replica or a sequencer meets the other servers and the operators. A datagram between
-// servers holds the charter, one message, and perhaps padding.
+// Where a replica, a sequencer or a proxy meets the other servers and the operators. A datagram
+// between servers holds the charter, one message, and perhaps padding.
 class PeerPort final : public nopaxos::Network {
  public:
   class Listener {
@@ -49,6 +50,7 @@ class PeerPort final : public nopaxos::Network {
   static constexpr std::size_t kPaddedFrom = 1100;
   static constexpr Rate kWarnings{.per_second = 1, .burst = 1};
 
+  [[nodiscard]] const net::Address* address_of(nopaxos::Node node) const;  // Null if unknown.
   ByteView frame(const nopaxos::Message& message);
   void follow_key_file();
   void send_copies();
@@ -59,6 +61,8 @@ class PeerPort final : public nopaxos::Network {
 
   const Setup& setup_;
   AddressBook addresses_;
+  // A proxy is answered where it spoke from, so that adding one restarts no other server.
+  std::array<std::optional<net::Address>, nopaxos::kMaxProxies> proxies_;
   net::UdpSocket socket_;
   std::optional<net::UdpSocket> group_socket_;
   Intake intake_;

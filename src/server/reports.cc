@@ -1,5 +1,6 @@
 #include "server/reports.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace tidelock::server {
@@ -11,6 +12,13 @@ std::uint64_t Drops::total() const {
 Drops& Drops::operator+=(const Drops& more) {
   for (std::size_t i = 0; i < by_cause.size(); ++i) by_cause[i] += more.by_cause[i];
   other_charter += more.other_charter;
+  return *this;
+}
+
+FrontendReport& FrontendReport::operator+=(const FrontendReport& other) {
+  stats += other.stats;
+  connections += other.connections;
+  old_key_unused_for = std::min(old_key_unused_for, other.old_key_unused_for);
   return *this;
 }
 

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "frontend/stats.h"
 #include "leases/limits.h"
 #include "nopaxos/messages.h"
 #include "nopaxos/status.h"
@@ -14,7 +15,6 @@
 #include "seal/keys.h"
 #include "server/address_book.h"
 #include "server/charter.h"
-#include "server/latencies.h"
 
 namespace tidelock::server {
 
@@ -53,20 +53,25 @@ struct ControllerReport {
   std::uint64_t sequencers_started = 0;
 };
 
-struct DoorCounts {
+// Of a proxy's frontend, or of all a sequencer's frontends together.
+struct FrontendReport {
+  frontend::Stats stats;
   std::uint64_t connections = 0;
-  std::uint64_t retries_held_back = 0;  // The call was still in flight.
-  std::uint64_t retries_answered = 0;   // From memory, without a stamp.
-  std::uint64_t calls_over_rate = 0;
   Duration old_key_unused_for = Duration::max();  // By clients, during a rotation.
-  Latencies latencies;                            // From the first copy of a call to its answer.
+
+  FrontendReport& operator+=(const FrontendReport& other);
 };
 
 struct SequencerReport {
   ProcessReport process;
   nopaxos::SequencerStatus status;
-  DoorCounts doors;
+  FrontendReport frontend;
   std::vector<ControllerReport> controllers;  // Those heard from just now.
+};
+
+struct ProxyReport {
+  ProcessReport process;
+  FrontendReport frontend;
 };
 
 // A replica's answer to BeginBackup or ReadBackup; empty if it has nothing to give, or not yet.
@@ -75,7 +80,7 @@ struct BackupReport {
   std::optional<Bytes> chunk;
 };
 
-using Report = std::variant<ReplicaReport, SequencerReport, BackupReport>;
+using Report = std::variant<ReplicaReport, SequencerReport, BackupReport, ProxyReport>;
 
 // A server obeys an order only if it repeats a recent Challenge, so a replay changes nothing.
 struct Inquire {

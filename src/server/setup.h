@@ -38,7 +38,7 @@ struct Setup {
   config::Config config;
   net::Address address;
   Charter charter;
-  seal::KeyringWatch keys;  // Each port and door follows the file with a copy of its own.
+  seal::KeyringWatch keys;  // Each port follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;
   log::Writer log_writer;
 };
@@ -48,9 +48,10 @@ using Decorator = std::function<nopaxos::StateMachine&(nopaxos::StateMachine&)>;
 void run_decorated_replica(const Setup& setup, const Decorator& decorate);
 
 // These serve until the process is killed, which is always safe. They throw Error if they cannot.
-// On SIGTERM the first two hand their work to another server, and return.
+// On SIGTERM all but the controller hand their work to another server, and return.
 void run_replica(const Setup& setup);
 void run_sequencer(const Setup& setup);
+void run_proxy(const Setup& setup);
 [[noreturn]] void run_controller(const Setup& setup);
 
 }  // namespace tidelock::server

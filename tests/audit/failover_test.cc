@@ -10,8 +10,8 @@ namespace tidelock::server {
 namespace {
 
 constexpr std::size_t kLeastInFlight = 20'000;
-constexpr std::size_t kClients = 100;
-constexpr std::size_t kCallsEach = 240;
+constexpr std::size_t kClients = 200;
+constexpr std::size_t kCallsEach = 120;
 constexpr std::uint8_t kReplicas = 5;
 
 struct Call {
@@ -26,6 +26,9 @@ class Failover : public Running {
     // The old sequencer goes on stamping, though nothing is saved.
     config.protocol.max_stamp_wait = 60s;
     config.protocol.max_unanswered_slots = 1 << 16;
+    // Its frontends go on forwarding, and their clients go on sending.
+    config.protocol.capacity = 100'000'000;
+    config.protocol.frontend_timeouts = 10'000;
   }
   ~Failover() override { clients.clear(); }
 

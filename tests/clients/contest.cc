@@ -90,6 +90,7 @@ class Contest : Stage {
     delay_answers();
     strike(&Contest::sequencer, "the sequencer");
     strike(&Contest::leader, "the leader");
+    strike_proxies();
 
     for (const Contender& contender : contenders_) {
       contender.process.signal(SIGSTOP);
@@ -140,6 +141,23 @@ class Contest : Stage {
     cluster.pause(victim);
     all_get_through("a pause of " + whom);
     cluster.resume(victim);
+  }
+
+  // A client uses one proxy, and only it knows which. With no proxy left it uses the sequencers.
+  void strike_proxies() {
+    for (std::uint8_t i = 0; i < kProxies; ++i) {
+      await_health();
+      cluster.pause(server::proxy_member(i));
+      all_get_through(fmt::format("a pause of proxy {}", i));
+      cluster.resume(server::proxy_member(i));
+    }
+    const Member active = sequencer();
+    for (std::uint8_t i = 0; i < kProxies; ++i) cluster.kill(server::proxy_member(i));
+    all_get_through("the death of every proxy");
+    cluster.pause(active);
+    all_get_through("a pause of the sequencer, with no proxy");
+    cluster.resume(active);
+    for (std::uint8_t i = 0; i < kProxies; ++i) cluster.start(server::proxy_member(i));
   }
 
   void all_get_through(const std::string& fault) {

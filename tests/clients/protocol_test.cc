@@ -8,7 +8,6 @@
 #include <map>
 
 #include "client/holding.h"
-#include "client/retry_policy.h"
 #include "seal/gate.h"
 #include "seal/handshake.h"
 #include "seal/key_file.h"
@@ -105,9 +104,15 @@ TEST(Protocol, MalformedResultsAreRefused) {
 
 TEST(Protocol, Messages) {
   using namespace nopaxos;
-  expect_encodings<ToSequencer>("to_sequencer", {{"call", Call{{9}, "\x03\x01\x61"}}});
-  expect_encodings<ToClient>("to_client", {{"answer", Answer{{9}, "\x05"}},
-                                           {"refusal", Refusal{{9}, Refusal::Reason::kOverRate}}});
+  expect_encodings<ToFrontend>("to_frontend", {{"call", Call{{9}, "\x03\x01\x61"}},
+                                               {"preamble", Preamble{1s, 10ms, {300}}}});
+  const Endpoint v4{{10, 0, 0, 1}, 7405};
+  const Endpoint v6{Bytes(15, 0) + '\1', 7405};
+  expect_encodings<ToClient>("to_client",
+                             {{"answer", Answer{{9}, "\x05"}},
+                              {"deferral", Deferral{{9}, Deferral::Reason::kOverRate, 50ms}},
+                              {"advice", Advice{1s, 10ms}},
+                              {"route", Route{{300}, v4, {v4, v6}}}});
 }
 
 TEST(Protocol, OnlyTheLeaderAndAMajorityProveASlotSaved) {
@@ -127,27 +132,6 @@ TEST(Protocol, BeliefsAndHandles) {
               std::stoll(nanoseconds) * 1ns);
   }
   EXPECT_EQ(vectors("handle")["text"], (tidelock::Handle{300, 0xff}.text()));
-}
-
-TEST(Protocol, RetryPolicy) {
-  constexpr std::uint64_t kNoJitter = 512;
-  client::RetryPolicy policy;
-  std::ifstream page(PROTOCOL);
-  int rows = 0;
-  for (std::string row; std::getline(page, row);) {
-    if (!row.starts_with("retry ")) continue;
-    ++rows;
-    const std::vector<std::string> cells = absl::StrSplit(row, ' ', absl::SkipEmpty());
-    const auto ms = [&](std::size_t i) { return round<Duration>(1ms * std::stod(cells.at(i))); };
-    for (int i = 0; i < std::stoi(cells.at(1)); ++i) policy.record({ms(2), ms(3), ms(4)});
-    const client::Wait wait{ms(5), cells.at(6) == "yes"};
-    const std::array got{policy.first_delay(), policy.later_delay(wait, kNoJitter),
-                         policy.delay_when_overloaded(wait.length, kNoJitter), policy.pause(wait)};
-    for (std::size_t i = 0; i < got.size(); ++i) {
-      EXPECT_LE(abs(got.at(i) - ms(7 + i)), 1us) << got.at(i).count() << " ns in: " << row;
-    }
-  }
-  EXPECT_GT(rows, 0);
 }
 
 TEST(Protocol, ARealGateTakesPartInTheHandshake) {

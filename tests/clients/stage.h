@@ -9,6 +9,8 @@ namespace tidelock::clients {
 
 // A real cluster, which the commands that we run find through their environment.
 struct Stage {
+  static constexpr std::uint8_t kProxies = 2;
+
   Stage() {
     ::setenv("TIDELOCK_CONFIG", cluster.config_file().c_str(), 1);
     ::setenv("TIDELOCK_PROGRAM", TIDELOCK_PROGRAM, 1);
@@ -20,10 +22,10 @@ struct Stage {
   }
 
   [[nodiscard]] config::Config small_config() const {
-    config::Config config = server::LocalCluster::scratch_config(folder.path());
+    config::Config config = server::LocalCluster::scratch_config(folder.path(), kProxies);
     config.layout.segment_bytes = 256 << 10;
     config.layout.max_segments = 4096;
-    config.doors = 2;
+    config.frontend_threads = 2;
     return config;
   }
 

@@ -13,7 +13,7 @@ function(tidelock_fuzzer name brief_runs)
 endfunction()
 
 tidelock_fuzzer(messages 200000 tidelock_server)
-tidelock_fuzzer(door 20000 tidelock_server)
+tidelock_fuzzer(frontend 20000 tidelock_frontend)
 tidelock_fuzzer(datagrams 100000 tidelock_seal)
 tidelock_fuzzer(key_file 50000 tidelock_seal)
 tidelock_fuzzer(configuration 10000 tidelock_config -Wl,--wrap=getaddrinfo)

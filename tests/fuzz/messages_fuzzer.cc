@@ -28,7 +28,7 @@ void round_trip(ByteView bytes) {
 }
 
 constexpr std::array kDecoders{round_trip<nopaxos::Message>,
-                               round_trip<nopaxos::ToSequencer>,
+                               round_trip<nopaxos::ToFrontend>,
                                round_trip<nopaxos::ToClient>,
                                round_trip<nopaxos::Certificate>,
                                round_trip<nopaxos::BatchHeader>,

@@ -66,10 +66,10 @@ class Mistakes(Configured):
         commands = ("up", "init", "replica 0", "controller 0", "status", "get printer",
                     "monitor --listen 127.0.0.1:0")
         self.refused("monitor --certificate no.pem --certificate-key no.pem", 2, "no.pem", "PEM")
-        self.edit("doors = 2", "doors = 200")
+        self.edit("frontend_threads = 2", "frontend_threads = 200")
         for words in commands:
-            self.refused(words, 2, "tidelock.toml", "tuning.doors", "32")
-        self.edit("doors = 200", "doors = ")
+            self.refused(words, 2, "tidelock.toml", "tuning.frontend_threads", "32")
+        self.edit("frontend_threads = 200", "frontend_threads = ")
         for words in commands:
             self.refused(words, 2, "tidelock.toml, line 10")
 

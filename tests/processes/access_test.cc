@@ -154,16 +154,15 @@ TEST_F(Access, ARunawayIsSlowedAndToldWhyWhileItsPrincipalsOtherClientsWork) {
   }));
 }
 
-class AccessThroughADeputy : public Access {
+class AccessThroughAStandby : public Access {
   void SetUp() override {
     net::HostPort& address = config.sequencers[1].client_address;
     address = net::Address::resolve(fmt::format("127.0.0.2:{}", address.port()));
-    config.protocol.deputies_above = 0;
     start();
   }
 };
 
-TEST_F(AccessThroughADeputy, ClientsAreServedAndHeldToTheirRates) {
+TEST_F(AccessThroughAStandby, ClientsAreServedAndHeldToTheirRates) {
   add_runners("--hold jobs/ --connection-rate 5");
   std::deque<Client> runners;
   for (int i = 0; i < 24; ++i) runners.emplace_back(ClientOptions{file, key, 60s, 60s});
@@ -173,8 +172,8 @@ TEST_F(AccessThroughADeputy, ClientsAreServedAndHeldToTheirRates) {
       calls.push_back(runners[i / 8].get("jobs/1"));
     for (auto& call : calls) EXPECT_TRUE(call.wait());
     return std::ranges::any_of(await_health().sequencers, [](const auto& report) {
-      return !report->status.active && report->doors.calls_over_rate > 0 &&
-             report->status.events[nopaxos::Event::kRequestForwarded] > 100;
+      return !report->status.active && report->frontend.stats.refused_over_rate > 0 &&
+             report->frontend.stats.calls > 100;
     });
   }));
 }

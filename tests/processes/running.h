@@ -35,7 +35,7 @@ class Running : public testing::Test {
   Running() {
     config.layout.segment_bytes = 256 << 10;
     config.layout.max_segments = 4096;
-    config.doors = 3;
+    config.frontend_threads = 3;
   }
 
   // Starts the cluster that `config` describes.

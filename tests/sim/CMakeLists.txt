@@ -1,4 +1,4 @@
-tidelock_library(sim tidelock_client tidelock_support absl::flat_hash_map absl::node_hash_map
+tidelock_library(sim tidelock_client tidelock_frontend tidelock_support absl::flat_hash_map absl::node_hash_map
                  Threads::Threads)
 
 find_package(CLI11 REQUIRED)

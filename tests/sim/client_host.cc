@@ -7,13 +7,23 @@ namespace {
 
 leases::Terms terms_of(const Wish& wish) { return {wish.ttl, wish.limit, wish.value}; }
 
+client::Topology topology_of(const Plan& plan) {
+  client::Topology topology{plan.settings.group};
+  for (std::uint8_t i = 0; i < plan.proxies; ++i) {
+    topology.frontends.proxies.push_back(Address::of(nopaxos::proxy_node(i)).endpoint());
+  }
+  for (std::uint8_t i = 0; i < plan.sequencers; ++i) {
+    topology.frontends.sequencers.push_back(Address::of(nopaxos::sequencer_node(i)).endpoint());
+  }
+  return topology;
+}
+
 }  // namespace
 
 struct ClientHost::Running {
   Running(ClientHost& host, World& world)
       : id{world.random.bits()},
-        connection({world.plan.settings.group, world.plan.sequencers}, host, world.random.entropy(),
-                   &host),
+        connection(topology_of(world.plan), host, world.random.entropy(), &host),
         client(connection, host.settings_) {}
 
   nopaxos::ConnectionId id;
@@ -143,13 +153,13 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto
 
 void ClientHost::receive(const Packet& packet, Instant now) {
   if (packet.connection != running_->id) return;
-  running_->connection.receive(packet.from.node().index, *packet.bytes, now);
+  running_->connection.receive(*packet.bytes, now);
 }
 
 Instant ClientHost::advance(Instant now) { return running_->connection.advance(now); }
 
-void ClientHost::send(client::SequencerIndex to, ByteView datagram) {
-  send_bytes(Address::of(nopaxos::sequencer_node(to)), Bytes(datagram), running_->id);
+void ClientHost::send(const nopaxos::Endpoint& to, ByteView datagram) {
+  send_bytes(Address::at(to), Bytes(datagram), running_->id);
 }
 
 void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, Instant) {

@@ -71,7 +71,7 @@ class ClientHost final : public Process, private client::Link, private client::O
 
   void receive(const Packet& packet, Instant now) override;
   Instant advance(Instant now) override;
-  void send(client::SequencerIndex to, ByteView datagram) override;
+  void send(const nopaxos::Endpoint& to, ByteView datagram) override;
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
                  const nopaxos::Certificate& certificate, Instant now) override;

@@ -5,6 +5,7 @@ namespace tidelock::sim {
 Cluster::Cluster(const Plan& plan) : world_(plan) {
   for (std::uint8_t i = 0; i < plan.settings.group.replicas; ++i) replicas_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.sequencers; ++i) sequencers_.emplace_back(world_, i);
+  for (std::uint8_t i = 0; i < plan.proxies; ++i) proxies_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.controllers; ++i)
     controllers_.emplace_back(world_, sequencers_);
   heal();
@@ -15,6 +16,7 @@ std::vector<Server*> Cluster::servers() {
   std::vector<Server*> all;
   for (Server& replica : replicas_) all.push_back(&replica);
   for (Server& sequencer : sequencers_) all.push_back(&sequencer);
+  for (Server& proxy : proxies_) all.push_back(&proxy);
   return all;
 }
 

@@ -5,6 +5,7 @@
 
 #include "sim/client_host.h"
 #include "sim/controller.h"
+#include "sim/proxy_host.h"
 #include "sim/replica_host.h"
 #include "sim/sequencer_host.h"
 #include "sim/world.h"
@@ -25,6 +26,7 @@ class Cluster {
   [[nodiscard]] World& world() { return world_; }
   [[nodiscard]] std::deque<ReplicaHost>& replicas() { return replicas_; }
   [[nodiscard]] std::deque<SequencerHost>& sequencers() { return sequencers_; }
+  [[nodiscard]] std::deque<ProxyHost>& proxies() { return proxies_; }
   [[nodiscard]] std::deque<ClientHost>& clients() { return clients_; }
   [[nodiscard]] std::vector<Server*> servers();
   ClientHost& add_client(const client::Settings& settings = {});
@@ -61,6 +63,7 @@ class Cluster {
   World world_;
   std::deque<ReplicaHost> replicas_;
   std::deque<SequencerHost> sequencers_;
+  std::deque<ProxyHost> proxies_;
   std::deque<ClientHost> clients_;
   std::deque<Controller> controllers_;
 };

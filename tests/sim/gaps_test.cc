@@ -33,7 +33,7 @@ TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
 
   lost_stamp.lift();
   EXPECT_TRUE(cluster.await(ada.call)->granted());
-  EXPECT_EQ(cluster.count(Event::kStampedAgain), 1);
+  EXPECT_EQ(cluster.count(Event::kNoOpDecided), 1);
 }
 
 TEST(Gaps, ARequestThatNeverGetsThroughIsNotStampedForEver) {

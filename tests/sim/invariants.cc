@@ -1,6 +1,6 @@
 #include "sim/invariants.h"
 
-#include "nopaxos/shares.h"
+#include "nopaxos/frontend_id.h"
 #include "sim/violation.h"
 
 namespace tidelock::sim {

@@ -308,6 +308,7 @@ SequencerHost& Nemesis::any_sequencer() {
 
 Server& Nemesis::any_server() {
   if (ambushed_ || random_.chance(0.7)) return any_replica();
+  if (!cluster_.proxies().empty() && random_.chance(0.4)) return random_.pick(cluster_.proxies());
   return any_sequencer();
 }
 

@@ -62,7 +62,7 @@ class Network {
 
   World& world_;
   Weather weather_;
-  std::array<std::vector<Process*>, 3> processes_;  // By kind and index.
+  std::array<std::vector<Process*>, 4> processes_;  // By kind and index.
   std::list<Trap> traps_;
   std::vector<Trap*> set_;
   std::uint64_t epoch_ = 0;

@@ -6,7 +6,7 @@
 namespace tidelock::sim {
 
 std::string describe(Address address) {
-  return fmt::format("{}{}", "rsc"[static_cast<std::size_t>(address.kind)], address.index);
+  return fmt::format("{}{}", "rspc"[static_cast<std::size_t>(address.kind)], address.index);
 }
 
 std::string describe(const Packet& packet) {
@@ -15,7 +15,7 @@ std::string describe(const Packet& packet) {
   if (packet.between_servers()) {
     wire::decode_each<nopaxos::Message>(*packet.bytes, add);
   } else if (packet.to.is_server()) {
-    wire::decode_each<nopaxos::ToSequencer>(*packet.bytes, add);
+    wire::decode_each<nopaxos::ToFrontend>(*packet.bytes, add);
   } else {
     wire::decode_each<nopaxos::ToClient>(*packet.bytes, add);
   }

@@ -12,7 +12,7 @@
 namespace tidelock::sim {
 
 struct Address {
-  enum class Kind : std::uint8_t { kReplica, kSequencer, kClient };
+  enum class Kind : std::uint8_t { kReplica, kSequencer, kProxy, kClient };
   Kind kind = Kind::kReplica;
   std::uint16_t index = 0;
 
@@ -21,6 +21,13 @@ struct Address {
     return {nopaxos::Role(kind), static_cast<std::uint8_t>(index)};
   }
   static Address of(nopaxos::Node node) { return {Kind(node.role), node.index}; }
+  // A frontend's, as clients know it.
+  [[nodiscard]] nopaxos::Endpoint endpoint() const {
+    return {Bytes{10, 0, 0, static_cast<char>(kind)}, index};
+  }
+  static Address at(const nopaxos::Endpoint& endpoint) {
+    return {Kind(endpoint.ip.back()), endpoint.port};
+  }
   friend auto operator<=>(Address, Address) = default;
 };
 

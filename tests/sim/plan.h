@@ -32,6 +32,7 @@ struct Plan {
                          .piece_bytes = 8 << 10};
   leases::Limits limits;
   std::uint8_t sequencers = 2;
+  std::uint8_t proxies = 0;
   std::uint8_t controllers = 0;
 
   Weather weather;

@@ -56,7 +56,7 @@ class Process {
   std::optional<TrueTime> next_turn_;
 };
 
-// A replica's or a sequencer's process.
+// A replica's, a sequencer's or a proxy's process.
 class Server : public Process, protected nopaxos::Network {
  public:
   using Process::Process;
@@ -67,8 +67,8 @@ class Server : public Process, protected nopaxos::Network {
   [[nodiscard]] std::uint8_t index() const { return address().node().index; }
 
  protected:
-  virtual void on_sending(const nopaxos::Message& message) = 0;
-  void send(nopaxos::Node to, const nopaxos::Message& message) final;
+  virtual void on_sending(const nopaxos::Message& /*message*/) {}
+  void send(nopaxos::Node to, const nopaxos::Message& message) override;
   void multicast(const nopaxos::Message& message) final;
   [[nodiscard]] static nopaxos::Message decode(const Packet& packet);
 };

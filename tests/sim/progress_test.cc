@@ -136,13 +136,12 @@ TEST(Progress, AnOrderToReplaceASessionThatDoesNotExistDoesNotLieInWaitForIt) {
 }
 
 TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
-  Cluster cluster(
-      {.settings = {.max_unanswered_slots = 1, .max_queued_bytes = 2 << 10}, .sync_time = 50ms});
+  Cluster cluster({.settings = {.max_unanswered_slots = 1, .capacity = 1000, .max_backlog = 128},
+                   .sync_time = 50ms});
   ClientHost& glutton = cluster.add_client({.retry_for = 1h});
   for (int i = 0; i < 500; ++i) glutton.read(leases::Get{fmt::format("{:x>200}", i)});
-  cluster.run_for(
-      100ms);  // Its first burst meets an idle sequencer, which drains the queue at once.
-  run_until_counted(cluster, Event::kRequestRefused);
+  cluster.run_until("the backlog is full",
+                    [&] { return cluster.sequencer().stats().refused_overloaded > 0; });
 
   // It has one attempt, since a retry might be lucky and come just as the queue moves.
   const TrueTime began = cluster.world().now();

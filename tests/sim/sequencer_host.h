@@ -1,16 +1,14 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 
 #include "nopaxos/sequencer/sequencer.h"
-#include "sim/process.h"
+#include "sim/frontend_host.h"
 
 namespace tidelock::sim {
 
-// A machine that runs the real sequencer. Clients reach it in plaintext.
-class SequencerHost final : public Server, private nopaxos::Courier {
+// A machine that runs the real sequencer, with one frontend inside it.
+class SequencerHost final : public FrontendHost {
  public:
   SequencerHost(World& world, std::uint8_t index);
 
@@ -26,12 +24,13 @@ class SequencerHost final : public Server, private nopaxos::Courier {
 
  private:
   void receive(const Packet& packet, Instant now) override;
-  Instant advance(Instant now) override { return sequencer_->advance(now); }
+  Instant advance(Instant now) override;
   void on_sending(const nopaxos::Message& message) override;
-  void deliver(const nopaxos::Certificate& certificate, ByteView outputs) override;
+  void send(nopaxos::Node to, const nopaxos::Message& message) override;
+  void dispatch(nopaxos::Node from, const nopaxos::Message& message, Instant now);
 
   std::unique_ptr<nopaxos::Sequencer> sequencer_;
-  absl::flat_hash_map<nopaxos::ConnectionId, Address> clients_;  // Those that it has heard from.
+  std::vector<Bytes> mailbox_;  // Messages between the sequencer and its own frontend.
 };
 
 }  // namespace tidelock::sim

@@ -12,7 +12,8 @@ from pathlib import Path
 import tidelock
 from tidelock._config import check
 
-PROTOCOL = (Path(__file__).parents[3] / "docs/protocol.md").read_text()
+ROOT = Path(__file__).parents[3]
+PROTOCOL = (ROOT / "docs/protocol.md").read_text()
 
 
 def vectors(group: str) -> dict[str, str]:
@@ -35,7 +36,10 @@ def eventually(holds: Callable[[], object]) -> None:
 
 
 class Relay:
-    """Stands between one client and the sequencers, and can lose either direction."""
+    """Stands between one client and the sequencers, and can lose either direction.
+
+    It translates addresses, so the client follows no route past it.
+    """
 
     def __init__(self) -> None:
         self.lose_requests = self.lose_answers = self._stopped = False
@@ -44,7 +48,7 @@ class Relay:
     @contextlib.contextmanager
     def carrying(self, config: tidelock.Config) -> Iterator[tidelock.Client]:
         """Gives a client that has registered."""
-        sequencers = check(config)
+        sequencers, config.proxies = check(config).sequencers, []
         back, *fronts = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(1 + len(sequencers)))
         for front in fronts:
             front.bind(("127.0.0.1", 0))

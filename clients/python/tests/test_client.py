@@ -259,8 +259,8 @@ def test_mistakes_are_explained(client: Client, tmp_path: Path) -> None:
     key_file.chmod(0o600)
     with Client(config) as stranger, pytest.raises(errors.RejectedError):
         stranger.acquire("a")
-    config.sequencers, config.retry_for = ["127.0.0.1:9"], 0.05
-    with Client(config) as lost, pytest.raises(errors.NotExecutedError, match="127.0.0.1:9"):
+    config.proxies, config.sequencers, config.retry_for = ["127.0.0.1:7"], ["127.0.0.1:9"], 0.05
+    with Client(config) as lost, pytest.raises(errors.NotExecutedError, match=":7 or 127.0.0.1:9"):
         lost.acquire("a")
 
 

@@ -36,7 +36,8 @@ def records(monkeypatch: pytest.MonkeyPatch) -> Iterator[Records]:
 
 def named() -> tuple[tidelock.Config, str]:
     """The cluster with its sequencers under the name cluster.test, and their IP address."""
-    addresses = check(config := patient())
+    config = patient()
+    addresses, config.proxies = check(config).sequencers, []
     config.sequencers = [f"cluster.test:{port}" for _, port in addresses]
     return config, addresses[0][0]
 

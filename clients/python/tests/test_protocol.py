@@ -1,20 +1,17 @@
 """The test vectors in docs/protocol.md, which the C++ and Go clients check too."""
 
-import asyncio
-import re
-from pathlib import Path
+from ipaddress import ip_address
 from typing import Any
 
 import pytest
-from support import PROTOCOL, vectors
+from support import vectors
 
-from tidelock import Config
+from tidelock import _calls as c
 from tidelock import _messages as m
-from tidelock._calls import Answer, Call, Refusal, Refused, ToClient
 from tidelock._clock import believe_until
 from tidelock._codec import Opaque, decode, encode
-from tidelock._connection import Connection
-from tidelock._retry import RetryPolicy
+from tidelock._dispatcher import Dispatcher
+from tidelock._frontend_list import KnownFrontends
 from tidelock._seal import Channel, Key
 
 S, T = Opaque(0x1122334455667788), Opaque(0x99AABBCCDDEEFF00)
@@ -51,7 +48,6 @@ def test_requests() -> None:
         watch=m.Watch("a", 5),
         watch_newest=m.Watch("a", None),
     )
-    expect_encodings("to_sequencer", Call, call=Call(9, b"\x03\x01a"))
 
 
 def test_results() -> None:
@@ -80,8 +76,6 @@ def test_results() -> None:
         history_gone=m.HistoryGone(earliest=5, newest=6),
     )
     expect_encodings("notice", m.YourTurn, your_turn=m.YourTurn(300))
-    refusal = Refusal(9, Refused.OVER_RATE)
-    expect_encodings("to_client", ToClient, answer=Answer(9, b"\x05"), refusal=refusal)
 
 
 @pytest.mark.parametrize("text", vectors("malformed").values())
@@ -89,39 +83,34 @@ def test_malformed_results_are_refused(text: str) -> None:
     assert decode(m.Result, bytes.fromhex(text)) is None
 
 
-def test_an_answer_counts_only_after_a_proof(tmp_path: Path) -> None:
-    (key_file := tmp_path / "key").touch(0o600)
-    key_file.write_text(vectors("seal")["key_file"])
+def test_the_messages_in_a_datagram() -> None:
+    call, preamble = c.Call(9, b"\x03\x01a"), c.Preamble(1_000_000, 10_000, 300)
+    expect_encodings("to_frontend", c.ToFrontend, call=call, preamble=preamble)
+    via = [c.Endpoint(ip_address(ip).packed, 7405) for ip in ("10.0.0.1", "::1")]
+    expect_encodings(
+        "to_client",
+        c.ToClient,
+        answer=c.Answer(9, b"\x05"),
+        deferral=c.Deferral(9, c.Deferred.OVER_RATE, 50_000),
+        advice=c.Advice(1_000_000, 10_000),
+        route=c.Route(300, via[0], via),
+    )
 
-    async def answered(before: str) -> bool:
-        connection = Connection(Config(["127.0.0.1:9"], 3, key_file))
-        call = asyncio.create_task(connection.call(m.Get("a")))
-        await asyncio.sleep(0)
-        messages = bytes.fromhex(before) + encode(Answer(1, encode(m.Released())))
-        connection._on_messages(("127.0.0.1", 9), messages)
-        connection.close()
-        return await call is not None
 
-    assert not asyncio.run(answered(""))
+def test_an_answer_counts_only_after_a_proof() -> None:
+    def answered(before: str) -> bool:
+        results: list[m.Result] = []
+        dispatcher = Dispatcher(3, KnownFrontends([], [("127.0.0.1", 9)]), int, print, print)
+        id = dispatcher.call(encode(m.Get("a")), results.append)
+        dispatcher.receive(bytes.fromhex(before) + encode(c.Answer(id, encode(m.Released()))), 0)
+        return bool(results)
+
+    assert not answered("")
     for proof in vectors("proof").values():
-        assert asyncio.run(answered(proof))
+        assert answered(proof)
         for name, no_proof in vectors("no_proof").items():
-            assert not asyncio.run(answered(no_proof)), name
-            assert not asyncio.run(answered(proof + no_proof)), name
-
-
-def test_the_retry_policy() -> None:
-    rows = [cells.split() for cells in re.findall(r"^retry ([^#\n]*)", PROTOCOL, re.MULTILINE)]
-    assert rows
-    policy = RetryPolicy()
-    for row in rows:
-        answers, in_silence = int(row[0]), row[5] == "yes"
-        latency, last_try, had, waited, *expected = (float(ms) / 1000 for ms in row[1:5] + row[6:])
-        for _ in range(answers):
-            policy.record(latency, last_try, had)
-        later, pause = policy.later(waited, in_silence), policy.pause(waited, in_silence)
-        got = [policy.first, later, policy.when_overloaded(waited), pause]
-        assert got == pytest.approx(expected, abs=1e-6), row
+            assert not answered(no_proof), name
+            assert not answered(proof + no_proof), name
 
 
 def test_beliefs_and_handles() -> None:

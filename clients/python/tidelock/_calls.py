@@ -1,4 +1,7 @@
-"""The messages in a datagram, which carry those in _messages.py: see docs/protocol.md."""
+"""The messages in a datagram, which carry those in _messages.py: see docs/protocol.md.
+
+Their times are in microseconds.
+"""
 
 from dataclasses import dataclass
 from enum import IntEnum
@@ -10,6 +13,16 @@ from ._codec import Opaque, message
 class Call:
     id: int
     body: bytes
+
+
+@message(1)
+class Preamble:
+    timestamp: int
+    wait: int
+    route: int
+
+
+ToFrontend = Call | Preamble
 
 
 @dataclass(frozen=True)
@@ -51,13 +64,37 @@ class Answer:
     body: bytes
 
 
-Refused = IntEnum("Refused", "BY_STANDBY OVERLOADED OVER_RATE", start=0)
+Deferred = IntEnum("Deferred", "IN_PROGRESS OVERLOADED OVER_RATE", start=0)
 
 
 @message(2)
-class Refusal:
+class Deferral:
     call: int
-    reason: Refused
+    reason: Deferred
+    delay: int
 
 
-ToClient = Certificate | Answer | Refusal
+@message(3)
+class Advice:
+    echo: int
+    wait: int
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    ip: bytes
+    port: int
+
+    def __post_init__(self) -> None:
+        if self.port >= 2**16:
+            raise ValueError("out of range")
+
+
+@message(4)
+class Route:
+    digest: int
+    sender: Endpoint
+    frontends: list[Endpoint]
+
+
+ToClient = Certificate | Answer | Deferral | Advice | Route

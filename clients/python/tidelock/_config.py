@@ -1,11 +1,12 @@
 import os
 import re
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
-from ._resolver import Address, parse_address
+from ._frontend_list import KnownFrontends
+from ._resolver import parse_address
 from .errors import ConfigError
 
 _UNITS = {"h": 3600, "ms": 1e-3, "m": 60, "s": 1, "us": 1e-6, "ns": 1e-9}
@@ -25,6 +26,7 @@ class Config:
     # Then the client asks the service to settle it: to give its result, or to bar it for ever
     # (NotExecutedError). If that too has no answer for this long, it raises UnknownError.
     resolve_for: float = 5
+    proxies: list[str] = field(default_factory=list)  # Their client addresses, if there are any.
 
     @classmethod
     def load(cls, file: str | os.PathLike[str]) -> Self:
@@ -36,6 +38,7 @@ class Config:
                 len(cluster["replicas"]),
                 Path(file).absolute().parent / cluster["client_key"],
                 _seconds(cluster.get("limits", {}).get("max_wait", "24h")),
+                proxies=[proxy["client_address"] for proxy in cluster.get("proxies", [])],
             )
         except KeyError as key:
             raise ConfigError(f"the configuration {file} lacks {key}") from None
@@ -43,8 +46,8 @@ class Config:
             raise ConfigError(f"cannot use the configuration {file}: {error}") from None
 
 
-def check(config: Config) -> list[Address]:
-    """Validates the configuration and parses the sequencers' addresses. It resolves no name."""
+def check(config: Config) -> KnownFrontends:
+    """Validates the configuration and parses the frontends' addresses. It resolves no name."""
     if config.replicas not in (3, 5, 7) or not config.sequencers:
         raise ConfigError(
             f"the configuration has {config.replicas} replicas and {len(config.sequencers)} "
@@ -52,7 +55,10 @@ def check(config: Config) -> list[Address]:
         )
     if min(config.max_wait, config.retry_for, config.resolve_for) <= 0:
         raise ConfigError("max_wait, retry_for and resolve_for must all be above zero")
-    return [parse_address(text) for text in config.sequencers]
+    return KnownFrontends(
+        [parse_address(text) for text in config.proxies],
+        [parse_address(text) for text in config.sequencers],
+    )
 
 
 def _seconds(text: str) -> float:

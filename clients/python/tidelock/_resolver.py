@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import ipaddress
+import secrets
 import socket
 import threading
 from collections.abc import Callable
 
-from ._retry import jittered
+from ._frontend_list import Address, KnownFrontends
 from .errors import ConfigError
-
-Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
 
 LOOKUP_INTERVAL = 10.0
 _FIRST_RETRIES_PER_INTERVAL = 16
@@ -35,10 +34,12 @@ class Resolver:
     addresses in use, so an outage of DNS is no outage of ours.
     """
 
-    def __init__(self, names: list[Address], on_change: Callable[[], None]) -> None:
+    def __init__(self, names: KnownFrontends, on_change: Callable[[], None]) -> None:
         self._on_change, self._loop = on_change, asyncio.get_running_loop()
-        self._stopped = threading.Event()
-        self._found: dict[Address, list[Address]] = {name: [] for name in names}
+        self._names, self._stopped = names, threading.Event()
+        self._found: dict[Address, list[Address]] = {
+            name: [] for name in names.proxies + names.sequencers
+        }
         self._problems: dict[Address, str] = {}
         for name in self._found:
             if _is_ip(name[0]):
@@ -61,8 +62,11 @@ class Resolver:
             for host, port in self._found
         )
 
-    def _all(self) -> list[Address]:
-        return list(dict.fromkeys(each for found in self._found.values() for each in found))
+    def _all(self) -> KnownFrontends:
+        return KnownFrontends(
+            [each for name in self._names.proxies for each in self._found[name]],
+            [each for name in self._names.sequencers for each in self._found[name]],
+        )
 
     def _keep_looking_up(self, name: Address) -> None:
         retry = first_retry = LOOKUP_INTERVAL / _FIRST_RETRIES_PER_INTERVAL
@@ -75,7 +79,7 @@ class Resolver:
                 delay, retry = retry, min(2 * retry, LOOKUP_INTERVAL)
             with contextlib.suppress(RuntimeError):  # The loop has been closed meanwhile.
                 self._loop.call_soon_threadsafe(self._record, name, found, problem)
-            if self._stopped.wait(jittered(delay)):
+            if self._stopped.wait(delay * secrets.SystemRandom().uniform(0.5, 1)):
                 return
 
     def _record(self, name: Address, found: list[Address], problem: str) -> None:

@@ -112,10 +112,6 @@ class Channel:
         return self.connected and (self._welcomed or self._rejected)
 
     @property
-    def welcomed(self) -> bool:
-        return self._welcomed
-
-    @property
     def wants_hello(self) -> bool:
         return not self._welcomed or bool(self.complaint)
 

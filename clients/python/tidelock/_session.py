@@ -11,11 +11,10 @@ from . import errors
 from ._clock import now
 from ._config import Config
 from ._connection import Connection
-from ._window import MAX_IN_FLIGHT, Window
+from ._window import Window
 
 T = TypeVar("T")
 
-_PAUSE_WHEN_TOO_MANY = 0.01
 _REGISTER_BACKOFF = 1
 _CLOSING_TIME = 1
 
@@ -68,6 +67,11 @@ class _Identity:
         return min(self.open, default=self.last + 1) - 1
 
     @property
+    def unacknowledged(self) -> int:
+        """How many writes have finished before an older one."""
+        return self.last - self.acknowledged - len(self.open)
+
+    @property
     def may_be_evicted(self) -> bool:
         """A write under an identity that was evicted for idleness would end as unknown."""
         return not self.open and now() - self.last_seen > self.idle_limit / 2
@@ -96,10 +100,10 @@ class Session:
         self.connection = Connection(self.config)
         self.closing = False
         self._identity: _Identity | None = None
-        self._window = Window(self.connection.congested)
+        self._window = Window()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
         self._numbering = asyncio.Lock()
-        self._finished = asyncio.Event()  # Set when there may be room for another write.
+        self._finished = asyncio.Event()  # Set when a write finishes.
         self._unfinished = 0
         self._tasks: set[asyncio.Task[Any]] = set()
         self._keepalive: asyncio.Task[None] | None = None
@@ -227,8 +231,9 @@ class Session:
         began, retry_for = now(), self.config.retry_for
         try:
             async with at_most(retry_for):
-                leave = await self._window.enter(operation is not None and m.is_urgent(operation))
-                return leave, max(began + retry_for - now(), retry_for / 2)
+                urgent = operation is not None and m.is_urgent(operation)
+                if leave := await self._window.enter(urgent):
+                    return leave, max(began + retry_for - now(), retry_for / 2)
         finally:
             if isinstance(operation, m.Renew):  # From now on, another needs a request of its own.
                 self._renewals.pop(operation, None)
@@ -255,7 +260,8 @@ class Session:
         """A release is never resolved, which would bar it. A second one does no harm."""
         if backoff:
             await asyncio.sleep(backoff)
-        leave = await self._window.enter(True)
+        if not (leave := await self._window.enter(urgent=True)):
+            raise self.connection.silence(may_have_effect=False)
         try:
             write = await self._number()
             result = await self._send(write, m.Release(handle)) if write else None
@@ -289,9 +295,6 @@ class Session:
                 elif who.may_be_evicted and not checked:
                     if not (checked := await self._send_keepalive(who)):
                         break
-                elif who.last - who.acknowledged >= MAX_IN_FLIGHT:
-                    self._finished.clear()
-                    await self._finished.wait()
                 else:
                     who.last += 1
                     who.open.add(who.last)
@@ -326,6 +329,15 @@ class Session:
         who.last, who.last_seen = who.last + 1, now()
         return True
 
+    async def _become_oldest(self, write: _Numbered) -> None:
+        """A write that found no room is sure of room once it is the oldest.
+
+        Sending it sooner would only add to the load that filled the service's table.
+        """
+        while write.number > write.identity.acknowledged + 1 and not self.connection.closed:
+            self._finished.clear()
+            await self._finished.wait()
+
     async def _send(self, write: _Numbered, operation: m.Operation) -> m.Result | None:
         """Sends it under that number until it has a result, which finishes the write."""
         who = write.identity
@@ -335,13 +347,15 @@ class Session:
                 case None:
                     return None
                 case m.Failed(m.Reason.TOO_MANY_IN_FLIGHT):
-                    await asyncio.sleep(_PAUSE_WHEN_TOO_MANY)
+                    await self._become_oldest(write)
                     continue
                 case m.Failed(m.Reason.UNKNOWN_CLIENT) if self._identity is who:
                     self._identity = None
             if isinstance(result, m.Granted | m.GrantedAll | m.Renewed):
                 who.holds_until = max(who.holds_until, now() + result.ttl)
+            held = who.unacknowledged
             who.open.discard(write.number)
+            self._window.hold(who.unacknowledged - held)
             who.last_seen = max(who.last_seen, write.first_sent)
             self._finished.set()
             return result

@@ -85,6 +85,8 @@ void add_servers(Commands& commands) {
       "controller", "Run one controller, which starts and watches its machine's sequencers");
   commands.add<Serve<kSequencer, server::run_sequencer>>("sequencer",
                                                          "Run one sequencer by itself");
+  commands.add<Serve<kProxy, server::run_proxy>>(
+      "proxy", "Run one proxy, which talks to clients in place of the sequencers");
 }
 
 }  // namespace tidelock::cli

@@ -61,7 +61,8 @@ class Rollout {
 };
 
 Exit conclude(const Options& options, const seal::Keyring& keyring, std::string_view text) {
-  // A sequencer's report speaks for its core. Each of its doors looks at the file in its own time.
+  // A sequencer's report speaks for its core. Each of its frontends looks at the file in its own
+  // time.
   std::this_thread::sleep_for(seal::KeyringWatch::kInterval);
   return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
 }
@@ -118,7 +119,7 @@ struct Retire : Rollout {
 
   [[nodiscard]] bool old_key_in_use() const {
     return std::ranges::any_of(status.sequencers, [&](const auto& report) {
-      return report && report->doors.old_key_unused_for < unused_for;
+      return report && report->frontend.old_key_unused_for < unused_for;
     });
   }
 };

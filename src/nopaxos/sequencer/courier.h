@@ -4,7 +4,7 @@
 
 namespace tidelock::nopaxos {
 
-// The way back to the clients.
+// The way back to the frontends.
 class Courier {
  public:
   virtual ~Courier() = default;

@@ -1,7 +1,6 @@
 #include "nopaxos/sequencer/sequencer.h"
 
 #include "base/overloaded.h"
-#include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 namespace {
@@ -10,35 +9,28 @@ namespace {
 // one.
 constexpr Duration kNewsArrivesWithin = 1s;
 
-}  // namespace
-
-Sequencer::Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy)
-    : settings_(settings),
-      network_(network),
-      courier_(courier),
-      entropy_(std::move(entropy)),
-      id_{entropy_()} {}
-
-std::optional<Refusal::Reason> Sequencer::submit(const Request& request, UrgencyTest is_urgent) {
-  if (stamper_) {
-    if (deputies_->send_away(request.caller.connection)) {
-      events_.count(Event::kSentToDeputy);
-      return Refusal::Reason::kStandby;
-    }
-    deputies_->count_call();
-    if (stamper_->submit(request, is_urgent)) return std::nullopt;
-  } else if (deputy_.serves(request.caller.connection)) {
-    events_.count(Event::kRequestForwarded);
-    deputy_.forward(request, is_urgent(request.body));
-    return std::nullopt;
-  }
-  events_.count(Event::kRequestRefused);
-  return stamper_ ? Refusal::Reason::kOverloaded : Refusal::Reason::kStandby;
+// Anything larger would not fit the datagrams that repeat it.
+bool is_valid(const FrontendHeartbeat& heartbeat) {
+  return heartbeat.endpoint.valid() && heartbeat.demands.size() <= kMaxDemands;
 }
 
+}  // namespace
+
+Sequencer::Sequencer(const Settings& settings, std::uint8_t index, Network& network,
+                     Entropy entropy)
+    : settings_(settings),
+      network_(network),
+      entropy_(std::move(entropy)),
+      id_{entropy_()},
+      directory_(settings_, sequencer_node(index)) {}
+
 void Sequencer::receive(Node from, const Message& message, Instant now) {
-  if (from.role == Role::kSequencer) return receive_from_sequencer(from.index, message, now);
-  if (from.index >= settings_.group.replicas) return events_.count(Event::kMessageDropped);
+  if (const auto* upstream = std::get_if<Upstream>(&message)) {
+    return receive_from_frontend(from, *upstream, now);
+  }
+  if (from.role != Role::kReplica || from.index >= settings_.group.replicas) {
+    return events_.count(Event::kMessageDropped);
+  }
   const auto handlers = Overloaded{
       [&](const Votes& votes) {
         if (stamper_) stamper_->receive(from.index, votes, now);
@@ -56,34 +48,34 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
   std::visit(handlers, message);
 }
 
-void Sequencer::receive_from_sequencer(std::uint8_t from, const Message& message, Instant now) {
+void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instant now) {
+  const std::optional frontend = FrontendId::of(from, message.thread);
+  if (!frontend) return events_.count(Event::kMessageDropped);
   const auto handlers = Overloaded{
-      [&](const Appointment& appointment) {
-        if (stamper_ || retiring_ || appointment.session < latest_.number) return;
-        deputy_.accept(appointment, now);
+      [&](const Forward& forward) {
+        if (!stamper_ || !links_->is_new(*frontend, forward)) return;
+        links_->received(*frontend, forward, stamper_->submit(forward.requests, events_));
       },
-      [&](const ForwardedCalls& forwarded) {
-        if (!stamper_ || from >= kMaxSequencers) return;
-        deputies_->heard_from(from, now);
-        wire::decode_each<ForwardedCall>(
-            forwarded.calls, [&](ForwardedCall& call) { submit_forwarded(from, call); });
+      [&](const FrontendHeartbeat& heartbeat) {
+        if (!is_valid(heartbeat)) return events_.count(Event::kMessageDropped);
+        directory_.record(*frontend, heartbeat, now);
+        if (!stamper_) return;
+        grant(*frontend);
+        const InService& in_service = directory_.in_service();
+        if (heartbeat.route != in_service.digest) links_->send(*frontend, in_service);
       },
-      [&](const ForwardedAnswers& answers) {
-        courier_.deliver(answers.certificate, answers.outputs);
-      },
-      [&](const auto&) { events_.count(Event::kMessageDropped); },
   };
-  std::visit(handlers, message);
+  std::visit(handlers, message.body);
 }
 
-// What a full queue cannot take is lost, as if on the way here.
-void Sequencer::submit_forwarded(std::uint8_t deputy, ForwardedCall& call) {
-  if (call.request.body.size() > kMaxRequestBody) return events_.count(Event::kMessageDropped);
-  call.request.call = through(deputy, call.request.call);
-  deputies_->count_call();
-  const UrgencyTest says =
-      call.urgent ? +[](ByteView) { return true; } : +[](ByteView) { return false; };
-  if (!stamper_->submit(call.request, says)) events_.count(Event::kRequestRefused);
+void Sequencer::grant(FrontendId to) {
+  links_->add_frontend(to);
+  links_->send(to, directory_.grant(to, stamper_->linger()));
+}
+
+bool Sequencer::stalled(Instant now) const {
+  return stamper_ && stamper_->relay().open_slots() > 0 &&
+         now - stamper_->relay().oldest_stamped_at() > settings_.failure_timeout;
 }
 
 Instant Sequencer::advance(Instant now) {
@@ -91,11 +83,11 @@ Instant Sequencer::advance(Instant now) {
   if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + kNewsArrivesWithin)) {
     urgently_replacing_.reset();
   }
+  directory_.update(now, stalled(now));
   if (stamper_) {
-    deputies_->advance(agenda_, stamper_->linger());
+    links_->flush(stamper_->relay().answered());
     stamper_->advance(agenda_, events_);
   }
-  deputy_.advance(agenda_);
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
   return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
@@ -107,15 +99,11 @@ void Sequencer::take_over(SessionNumber replaces) {
   apply_at_ = {};
 }
 
-void Sequencer::retire() {
-  retiring_ = true;
-  deputy_.resign();
-}
+void Sequencer::retire() { retiring_ = true; }
 
 SequencerStatus Sequencer::status() const {
   SequencerStatus status{.active = stamper_.has_value(), .session = latest_, .events = events_};
   if (stamper_) {
-    status.has_deputies = deputies_->shares().any_deputy();
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
     status.answered = stamper_->relay().answered();
@@ -131,15 +119,13 @@ void Sequencer::learn(const Session& session, Instant now) {
   if (stamper_) {
     events_.count(Event::kSequencerSuperseded);
     stamper_.reset();
-    deputies_.reset();
+    links_.reset();
     id_ = {entropy_()};
   } else if (session.sequencer == id_) {
     // The clock starts only now, after every stamp that the last session got into the log.
-    deputies_.emplace(settings_, session, network_, courier_);
-    stamper_.emplace(settings_, session, network_, *deputies_, now);
-    if (const auto& appointment = deputy_.appointment())
-      deputies_->inherit(appointment->shares, now);
-    deputy_.resign();
+    links_.emplace(session.number, network_);
+    stamper_.emplace(settings_, session, network_, *links_, now);
+    for (const FrontendId frontend : directory_.frontends()) grant(frontend);
   }
 }
 

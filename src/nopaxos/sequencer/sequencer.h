@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/entropy.h"
-#include "nopaxos/sequencer/deputies.h"
-#include "nopaxos/sequencer/deputy.h"
+#include "nopaxos/sequencer/frontend_directory.h"
+#include "nopaxos/sequencer/frontend_links.h"
 #include "nopaxos/sequencer/stamper.h"
 #include "nopaxos/status.h"
 
@@ -14,15 +14,13 @@ namespace tidelock::nopaxos {
 // group saves another's session. Like Replica, it has no I/O and no thread of its own.
 class Sequencer {
  public:
-  Sequencer(const Settings& settings, Network& network, Courier& courier, Entropy entropy);
+  Sequencer(const Settings& settings, std::uint8_t index, Network& network, Entropy entropy);
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
-  // Queues a request for the next stamp, or says why not. Its body is at most kMaxRequestBody.
-  [[nodiscard]] std::optional<Refusal::Reason> submit(const Request& request,
-                                                      UrgencyTest is_urgent);
+  // Messages from and to the frontends inside this process have the sequencer's own Node.
   void receive(Node from, const Message& message, Instant now);
-  // Returns when to call again. `now` must have been read after every submitted request arrived.
+  // Returns when to call again. `now` must have been read after every received request arrived.
   Instant advance(Instant now);
 
   // Asks the group to replace session `replaces` with ours, even if its sequencer seems to work.
@@ -34,15 +32,15 @@ class Sequencer {
   [[nodiscard]] SequencerStatus status() const;
 
  private:
-  void receive_from_sequencer(std::uint8_t from, const Message& message, Instant now);
-  void submit_forwarded(std::uint8_t deputy, ForwardedCall& call);
+  void receive_from_frontend(Node from, const Upstream& message, Instant now);
+  void grant(FrontendId to);
+  [[nodiscard]] bool stalled(Instant now) const;
   void learn(const Session& session, Instant now);
   void apply_for_session();
   void ask_to_be_replaced();
 
   Settings settings_;
   Network& network_;
-  Courier& courier_;
   Entropy entropy_;
   Agenda agenda_;
   Events events_;
@@ -53,8 +51,8 @@ class Sequencer {
   Instant urged_at_;
   Instant apply_at_;
   bool retiring_ = false;
-  Deputy deputy_{network_};
-  std::optional<Deputies> deputies_;  // These two are set while `latest_` is ours.
+  FrontendDirectory directory_;
+  std::optional<FrontendLinks> links_;  // These two are set while `latest_` is ours.
   std::optional<Stamper> stamper_;
 };
 

@@ -7,10 +7,9 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr int kStampsPerRound = 32;
+constexpr std::size_t kStampsPerRound = 32;
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
-constexpr unsigned kMostStampsOfABatch = 8;  // Then something is wrong with it, or with the leader.
 
 }  // namespace
 
@@ -21,13 +20,13 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       network_(network),
       began_at_(now),
       clock_(now),
-      queue_(settings.max_queued_bytes),
       relay_(settings, session, courier),
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
-bool Stamper::submit(const Request& request, UrgencyTest is_urgent) {
-  return queue_.admit(request, is_urgent, held_up_);
+Slot Stamper::submit(ByteView requests, Events& events) {
+  if (!queue_.push(requests)) events.count(Event::kMessageDropped);
+  return relay_.stamped() + queue_.packs();
 }
 
 void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
@@ -37,47 +36,33 @@ void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   if (relay_.saved() > saved) clock_.note_save(now);
 }
 
-// A slot gives no outputs if it became a no-op, or if a new leader has not kept them. Its clients
-// would send the same requests again, only later.
-void Stamper::receive(const Results& results, Instant now) {
-  if (!relay_.receive(results, now) || results.parts > 0) return;
-  Recent* recent = find_recent(results.slot);
-  if (recent == nullptr || recent->requests == 0) return;
-  if (recent->earlier_stamps + 1 == kMostStampsOfABatch) return;
-  fruitless_.push_back(
-      {recent->batch, std::exchange(recent->requests, 0), recent->earlier_stamps + 1});
-}
-
-Stamper::Recent* Stamper::find_recent(Slot slot) {
-  const std::uint64_t age = lead(relay_.stamped(), slot);
-  if (slot > relay_.stamped() || age >= recent_.size()) return nullptr;
-  return &recent_[recent_.size() - 1 - age];
-}
+void Stamper::receive(const Results& results, Instant now) { relay_.receive(results, now); }
 
 void Stamper::answer(Node to, const GapRequest& request) {
   if (request.session != session_) return;
   for_each_item(request.slots, [&](std::uint64_t number) {
     const Slot slot{number};
-    if (const Recent* recent = find_recent(slot))
-      network_.send(to, Stamp{session_, slot, {}, recent->batch});
+    const std::uint64_t age = lead(relay_.stamped(), slot);
+    if (slot > relay_.stamped() || age >= recent_.size()) return;
+    network_.send(to, Stamp{session_, slot, {}, recent_[recent_.size() - 1 - age]});
   });
 }
 
 void Stamper::advance(Agenda& agenda, Events& events) {
   const Instant now = agenda.now();
   const auto next_round_at = [&] {
-    return has_requests() ? std::max(stamped_at_ + linger(), backpressure_.next_stamp_at())
-                          : stamped_at_ + settings_.tick_interval;
+    if (queue_.empty()) return stamped_at_ + settings_.tick_interval;
+    const Duration rest = queue_.packs() >= kStampsPerRound ? 0ns : linger();
+    return std::max(stamped_at_ + rest, backpressure_.next_stamp_at());
   };
   if (may_stamp(now) && agenda.reached(next_round_at())) {
-    int stamps = 0;
+    std::size_t stamps = 0;
     do {
       stamp(now, events);
-    } while (has_requests() && ++stamps < kStampsPerRound && may_stamp(now) &&
+    } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now) &&
              backpressure_.next_stamp_at() <= now);
     if (agenda.reached(next_round_at())) agenda.continue_at_once();
   }
-  held_up_ = !may_stamp(now);
   if (agenda.reached(spoke_at_ + heartbeat_interval())) {
     network_.multicast(
         Heartbeat{session_, relay_.stamped(), relay_.saved(), relay_.answered(), now - began_at_});
@@ -111,29 +96,15 @@ Duration Stamper::heartbeat_interval() const {
                   settings_.heartbeat_interval);
 }
 
-Stamper::Recent Stamper::take_batch(Instant now, Events& events) {
-  const Bytes header = wire::encode(BatchHeader{clock_.read(now)});
-  if (fruitless_.empty()) {
-    const RequestQueue::Pack pack = queue_.pop();
-    events.count(Event::kRequestStamped, pack.count);
-    return {header + pack.requests, pack.count};
-  }
-  Recent again = std::move(fruitless_.front());
-  fruitless_.pop_front();
-  wire::Cursor requests(again.batch);
-  BatchHeader old_header;
-  wire::get(requests, old_header);
-  again.batch = header + Bytes(requests.rest());
-  events.count(Event::kStampedAgain);
-  return again;
-}
-
 void Stamper::stamp(Instant now, Events& events) {
-  const Recent& recent = recent_.emplace_back(take_batch(now, events));
-  relay_.open(recent.requests, now);
-  if (backpressure_.charge(recent.batch.size(), now)) events.count(Event::kStampSlowed);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), recent.batch,
-                           relay_.answered(), now - began_at_ - clock_.read(now)});
+  const RequestQueue::Pack pack = queue_.pop();
+  events.count(Event::kRequestStamped, pack.count);
+  const Bytes& batch =
+      recent_.emplace_back(wire::encode(BatchHeader{clock_.read(now)}) + pack.requests);
+  relay_.open(pack.count, now);
+  if (backpressure_.charge(batch.size(), now)) events.count(Event::kStampSlowed);
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch, relay_.answered(),
+                           now - began_at_ - clock_.read(now)});
 
   if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();
   stamped_at_ = spoke_at_ = now;

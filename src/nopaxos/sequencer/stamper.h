@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "nopaxos/sequencer/admission.h"
 #include "nopaxos/sequencer/backpressure.h"
 #include "nopaxos/sequencer/relay.h"
+#include "nopaxos/sequencer/request_queue.h"
 #include "nopaxos/sequencer/service_clock.h"
 
 namespace tidelock::nopaxos {
@@ -15,7 +15,8 @@ class Stamper {
   Stamper(const Settings& settings, const Session& session, Network& network, Courier& courier,
           Instant now);
 
-  [[nodiscard]] bool submit(const Request& request, UrgencyTest is_urgent);  // False if full.
+  // Queues a concatenation of Requests. Returns a slot by which all will have been stamped.
+  Slot submit(ByteView requests, Events& events);
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
   void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
@@ -26,15 +27,6 @@ class Stamper {
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
  private:
-  struct Recent {
-    Bytes batch;
-    std::size_t requests = 0;  // Zero once they wait for another stamp.
-    unsigned earlier_stamps = 0;
-  };
-
-  [[nodiscard]] Recent* find_recent(Slot slot);
-  [[nodiscard]] bool has_requests() const { return !queue_.empty() || !fruitless_.empty(); }
-  [[nodiscard]] Recent take_batch(Instant now, Events& events);
   [[nodiscard]] bool may_stamp(Instant now) const;
   [[nodiscard]] Duration heartbeat_interval() const;
   void stamp(Instant now, Events& events);
@@ -44,14 +36,12 @@ class Stamper {
   Network& network_;
   Instant began_at_;
   ServiceClock clock_;
-  Admission queue_;
+  RequestQueue queue_;
   Relay relay_;
   Backpressure backpressure_{settings_};
-  std::deque<Recent> recent_;     // The batches up to the last one stamped.
-  std::deque<Recent> fruitless_;  // They go first, so there are never more than may be unanswered.
+  std::deque<Bytes> recent_;  // The batches up to the last one stamped.
   Instant stamped_at_;
   Instant spoke_at_;
-  bool held_up_ = false;  // At the end of the last turn, it could not have stamped.
   unsigned heartbeats_since_stamp_ = 0;
 };
 

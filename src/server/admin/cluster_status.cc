@@ -29,6 +29,7 @@ const ProcessReport* ClusterStatus::process(Member member) const {
     return reports.at(member.index) ? &reports[member.index]->process : nullptr;
   };
   if (member.role == Member::Role::kReplica) return in(replicas);
+  if (member.role == Member::Role::kProxy) return in(proxies);
   return member.role == Member::Role::kSequencer ? in(sequencers) : in(controllers);
 }
 
@@ -113,7 +114,7 @@ bool ClusterStatus::serving() const {
 
 bool ClusterStatus::healthy() const {
   return serving() && voters() == replicas.size() && all_answered(sequencers) &&
-         all_answered(controllers);
+         all_answered(controllers) && all_answered(proxies);
 }
 
 }  // namespace tidelock::server

@@ -17,6 +17,7 @@ struct ClusterStatus {
   std::vector<std::optional<ReplicaReport>> replicas;
   std::vector<std::optional<SequencerReport>> sequencers;
   std::vector<std::optional<ControllerReport>> controllers;
+  std::vector<std::optional<ProxyReport>> proxies;
   std::optional<seal::Complaint> complaint;  // Why some server would not answer us.
   std::vector<std::string> unresolved;       // Why names in the configuration do not resolve here.
 

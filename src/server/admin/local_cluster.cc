@@ -36,10 +36,11 @@ config::Path backup_of(const config::Replica& replica) { return replica.data.str
 
 }  // namespace
 
-config::Config LocalCluster::scratch_config(const config::Path& folder) {
+config::Config LocalCluster::scratch_config(const config::Path& folder, std::size_t proxies) {
   const auto octet = [] { return 1 + net::system_entropy() % 254; };
   config::Config config = config::on_one_machine(
-      folder, net::Address::resolve(fmt::format("127.{}.{}.{}:7400", octet(), octet(), octet())));
+      folder, net::Address::resolve(fmt::format("127.{}.{}.{}:7400", octet(), octet(), octet())),
+      proxies);
   for (config::Replica& replica : config.replicas) {
     replica.marker_directory =
         fmt::format("{}{}-{}", kScratchMarkers, config.cluster_id, replica.address.port());
@@ -59,6 +60,7 @@ LocalCluster::LocalCluster(const config::Path& file, const config::Config& confi
     net::UdpSocket{address_of(member, config_).resolve()};
   for (const auto& sequencer : config_.sequencers)
     net::UdpSocket{sequencer.client_address.resolve_local()};
+  for (const auto& proxy : config_.proxies) net::UdpSocket{proxy.client_address.resolve_local()};
   for (const Member member : members_of(config_)) start(member);
 }
 

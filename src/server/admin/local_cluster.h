@@ -28,7 +28,8 @@ class LocalCluster {
 
   // A cluster in `folder` on a loopback address that no other uses. Change it as you like.
   // Its markers go with its LocalCluster, so a second one finds it as if after a reboot.
-  [[nodiscard]] static config::Config scratch_config(const config::Path& folder);
+  [[nodiscard]] static config::Config scratch_config(const config::Path& folder,
+                                                     std::size_t proxies = 0);
 
   // Saves `config` as `file` and initializes the cluster, unless that file exists. Then starts the
   // replicas and controllers, which log to files beside it. Throws Error.

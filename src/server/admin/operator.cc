@@ -19,6 +19,10 @@ void record(ClusterStatus& status, std::uint8_t index, const SequencerReport& re
   }
 }
 
+void record(ClusterStatus& status, std::uint8_t index, const ProxyReport& report) {
+  status.proxies[index] = report;
+}
+
 void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const BackupReport& /*report*/) {}
 
 }  // namespace
@@ -33,6 +37,7 @@ ClusterStatus Operator::survey(Duration patience) {
   ClusterStatus status;
   status.replicas.resize(config_.replicas.size());
   status.sequencers.resize(config_.sequencers.size());
+  status.proxies.resize(config_.proxies.size());
   status.controllers.resize(config_.controllers.size());
   while (port_.socket().take_unreachable()) continue;  // Old news.
   ++number_;

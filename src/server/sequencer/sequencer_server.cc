@@ -1,8 +1,11 @@
-// A sequencer's process. This thread, the core, stamps requests and collects votes. Talking to the
-// clients costs several times as much, and is spread over the doors.
+// A sequencer's process. Its main thread stamps requests and collects votes. Talking to the clients
+// costs several times as much, and is spread over the frontends' threads.
+#include <deque>
 #include <map>
+#include <tuple>
 
 #include "net/clock.h"
+#include "net/cores.h"
 #include "net/entropy.h"
 #include "nopaxos/sequencer/sequencer.h"
 #include "server/peer_port.h"
@@ -10,7 +13,7 @@
 #include "server/process/departure.h"
 #include "server/process/nameplate.h"
 #include "server/process/warm_heap.h"
-#include "server/sequencer/doors.h"
+#include "server/sequencer/frontend_thread.h"
 
 namespace tidelock::server {
 namespace {
@@ -20,18 +23,30 @@ log::Fields describe(const nopaxos::SequencerStatus& status) {
           {"session", status.session.number.value}};
 }
 
-class SequencerServer final : PeerPort::Listener {
+std::size_t frontend_threads(const config::Config& config) {
+  constexpr std::size_t kCoresPerThread = 4;
+  constexpr std::size_t kMostByDefault = 6;
+  if (config.frontend_threads > 0) return config.frontend_threads;
+  if (!config.proxies.empty()) return 1;  // Only for clients that can reach no proxy.
+  return std::clamp<std::size_t>(net::usable_cores() / kCoresPerThread, 1, kMostByDefault);
+}
+
+class SequencerServer final : PeerPort::Listener, nopaxos::Network {
  public:
   explicit SequencerServer(const Setup& setup)
       : setup_(setup),
-        port_(setup, node_of(setup.self()), poller_, kPeers),
+        self_(node_of(setup.self())),
+        port_(setup, self_, poller_, kPeers),
         nameplate_(address_of(setup.self(), setup.config)),
-        doors_(setup, bell_),
-        sequencer_(setup.config.protocol, port_, doors_, net::system_entropy) {
+        sequencer_(setup.config.protocol, self_.index, *this, net::system_entropy) {
     poller_.watch(bell_.waker().fd(), kBell);
-    log::info("listening",
-              {{"address", setup.config.sequencers[setup.self().index].client_address.text()},
-               {"doors", doors_.size()}});
+    // The kernel steers each connection's datagrams to one thread, so frontends share nothing.
+    const net::Address address = client_address_of(setup.self(), setup.config);
+    for (net::UdpSocket& socket :
+         net::UdpSocket::steered(address, frontend_threads(setup.config), seal::kSteeringOffset)) {
+      frontends_.emplace_back(setup, frontends_.size(), std::move(socket), bell_);
+    }
+    log::info("listening", {{"address", address.text()}, {"frontend_threads", frontends_.size()}});
   }
 
   void run() {
@@ -39,15 +54,15 @@ class SequencerServer final : PeerPort::Listener {
     for (bool busy = false;;) {
       wait_until(std::min(next, port_.deadline()), busy);
       port_.drain(*this);
-      busy = doors_.pass_requests_to(sequencer_);
+      busy = read_frontends();
       const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
       next = sequencer_.advance(now);
+      for (FrontendThread& frontend : frontends_) frontend.downstream().post();
       port_.flush();
       heap_.keep_ahead(now);
       if (busy) poller_.expect(now);
       note_status(now);
-      doors_.post();
     }
   }
 
@@ -59,13 +74,15 @@ class SequencerServer final : PeerPort::Listener {
     Instant at;
   };
 
-  // Nothing is stamped while the sequencer lingers, so then the doors need not wake us.
+  // Nothing is stamped while the sequencer lingers, so then the frontends need not wake us.
   void wait_until(Instant deadline, bool busy) {
     if (busy) {
       deadline = std::min(deadline, net::now() + setup_.config.protocol.linger);
     } else {
       bell_.listen();
-      if (doors_.have_requests()) deadline = {};
+      for (FrontendThread& frontend : frontends_) {
+        if (frontend.upstream().has_letters()) deadline = {};
+      }
     }
     for (const net::Ready ready : poller_.wait_until(deadline)) {
       if (ready.token == kBell) bell_.waker().clear();
@@ -73,25 +90,50 @@ class SequencerServer final : PeerPort::Listener {
     bell_.stop_listening();
   }
 
-  // It stays a while after its session, to tell clients to look elsewhere, and until the replicas
-  // have forgotten that it stood by.
+  // Returns whether any frontend had requests for this sequencer.
+  bool read_frontends() {
+    const Instant now = net::now();
+    bool any = false;
+    for (FrontendThread& frontend : frontends_) {
+      frontend.upstream().read([&](Envelope<nopaxos::Upstream>& envelope) {
+        const nopaxos::Node to = nopaxos::sequencer_node(envelope.sequencer);
+        if (to != self_) return port_.send(to, std::move(envelope.message));
+        any |= std::holds_alternative<nopaxos::Forward>(envelope.message.body);
+        sequencer_.receive(self_, std::move(envelope.message), now);
+      });
+    }
+    return any;
+  }
+
+  void pass_to_frontend(nopaxos::Node from, const nopaxos::Downstream& message) {
+    if (from.role != nopaxos::Role::kSequencer || message.thread >= frontends_.size()) return;
+    std::ignore = frontends_[message.thread].downstream().put({from.index, message});
+  }
+
+  void send(nopaxos::Node to, const nopaxos::Message& message) override {
+    if (to != self_) return port_.send(to, message);
+    pass_to_frontend(self_, std::get<nopaxos::Downstream>(message));
+  }
+  void multicast(const nopaxos::Message& message) override { port_.multicast(message); }
+
+  // It stays a while after its session, for its frontends to send their clients elsewhere, and
+  // until the replicas have forgotten that it stood by.
   bool is_ready_to_leave(Instant now) {
     sequencer_.retire();
+    for (FrontendThread& frontend : frontends_) frontend.drain();
     if (!idle_since_ || sequencer_.status().active) idle_since_ = now;
     return now - *idle_since_ > setup_.config.protocol.failure_timeout || departure_.overdue(now);
   }
 
   void note_status(Instant now) {
     const nopaxos::SequencerStatus status = sequencer_.status();
-    if (std::exchange(session_, status.session) != status.session) {
-      doors_.announce_session_change(status);
-    }
     if (status.requests_in_flight == 0) poller_.expect_nothing();
     log_.observe(now, [&] { return describe(status); });
   }
 
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
-    sequencer_.receive(from, message, now);
+    const auto* downstream = std::get_if<nopaxos::Downstream>(&message);
+    downstream ? pass_to_frontend(from, *downstream) : sequencer_.receive(from, message, now);
   }
 
   Report on_order(const Order& order, Instant now) override {
@@ -104,7 +146,7 @@ class SequencerServer final : PeerPort::Listener {
     }
 
     SequencerReport report{port_.report(), sequencer_.status()};
-    doors_.add_counts_to(report);
+    for (const FrontendThread& frontend : frontends_) frontend.add_to(report);
     for (const auto& [index, visit] : visits_) {
       const bool recent = now - visit.at < 4 * setup_.config.protocol.failure_timeout;
       if (recent) report.controllers.push_back(visit.controller);
@@ -113,14 +155,14 @@ class SequencerServer final : PeerPort::Listener {
   }
 
   const Setup& setup_;
+  const nopaxos::Node self_;
   WarmHeap heap_;
   net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   Bell bell_;
   PeerPort port_;
   Nameplate nameplate_;
-  Doors doors_;
+  std::deque<FrontendThread> frontends_;
   nopaxos::Sequencer sequencer_;
-  nopaxos::Session session_;
   std::map<std::uint8_t, Visit> visits_;  // The latest from each controller.
   ChangeLog log_;
   Departure departure_;

@@ -24,9 +24,8 @@ config::Config config_for(const Ordeal& ordeal) {
     const net::HostPort first = config.controllers[0].address;
     config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
     // As on separate machines, so that the standby serves a share of the clients.
-    net::HostPort& door = config.sequencers[1].client_address;
-    door = net::Address::resolve("127.0" + door.text().substr(door.text().find('.', 4)));
-    config.protocol.deputies_above = 0;
+    net::HostPort& address = config.sequencers[1].client_address;
+    address = net::Address::resolve("127.0" + address.text().substr(address.text().find('.', 4)));
   }
   // Small, so that snapshots, trimming and catch-up happen every few seconds.
   const std::size_t scale = ordeal.load.empty() ? 1 : 16;
@@ -34,30 +33,27 @@ config::Config config_for(const Ordeal& ordeal) {
   config.layout.usual_segments = 0;
   config.protocol.snapshot_after_bytes = scale * (256 << 10);
   config.protocol.log_tail_bytes = scale * (32 << 10);
-  config.doors = 2;
+  config.frontend_threads = 2;
   return config;
 }
 
-// How often the sequencers took their rarer paths, at least. It is for the reader, and not judged.
+// How often the frontends took their rarer paths, at least. It is for the reader, and not judged.
 class Paths {
  public:
   void note(const server::ClusterStatus& status) {
     for (const auto& report : status.sequencers) {
-      if (report) by_process_[report->process.pid] = report->status.events;
+      if (report) by_process_[report->process.pid] = report->frontend.stats;
     }
   }
 
   void print() const {
-    using enum nopaxos::Event;
-    for (const nopaxos::Event event : {kRequestForwarded, kStampedAgain}) {
-      std::uint64_t times = 0;
-      for (const auto& [pid, events] : by_process_) times += events[event];
-      fmt::print("{}: {}\n", nopaxos::kEventNames[static_cast<std::size_t>(event)], times);
-    }
+    frontend::Stats all;
+    for (const auto& [pid, stats] : by_process_) all += stats;
+    fmt::print("calls deferred: {}\ncalls forwarded again: {}\n", all.deferrals, all.resent);
   }
 
  private:
-  std::map<std::uint32_t, nopaxos::Events> by_process_;
+  std::map<std::uint32_t, frontend::Stats> by_process_;
 };
 
 class Nemesis {

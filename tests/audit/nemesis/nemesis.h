@@ -7,7 +7,7 @@ namespace tidelock::audit {
 
 struct Ordeal {
   std::filesystem::path folder;  // For the cluster, its logs, and the history.
-  std::uint64_t seed = 0;        // An odd one gives the cluster two controllers, and a deputy.
+  std::uint64_t seed = 0;        // An odd one gives the cluster two controllers, and two addresses.
   unsigned rounds = 1;           // Each inflicts every kind of fault once.
   std::filesystem::path load;    // A workload for `tidelock bench` to run meanwhile, if any.
 };

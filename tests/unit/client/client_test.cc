@@ -118,7 +118,7 @@ TEST(Client, AWriteThatFindsTheResultTableFullIsNotSentAgainUntilItIsSureOfRoom)
 TEST(Client, RequestsBeyondItsQueueAreRefusedAtOnce) {
   World world;
   auto& ada = world.user();
-  for (std::size_t i = 1; i < leases::kMaxInFlight + Client::kMaxQueued; ++i) ada.get("x");
+  for (std::size_t i = 1; i < leases::kMaxInFlight / 2 + Client::kMaxQueued; ++i) ada.get("x");
   const auto last_to_fit = ada.get("x");
   const auto too_many = ada.get("x");
   const Instant asked_at = world.now;

@@ -1,9 +1,11 @@
-// The real lease machine, behind a stand-in for replication that saves every slot at once.
+// The real lease machine, behind a stand-in for a frontend and for replication, which saves every
+// slot at once.
 #pragma once
 
 #include <functional>
 #include <vector>
 
+#include "base/overloaded.h"
 #include "leases/machine/lease_machine.h"
 #include "nopaxos/client_messages.h"
 #include "wire/codec.h"
@@ -18,6 +20,23 @@ inline nopaxos::Certificate certificate_for(nopaxos::Slot slot) {
   return certificate;
 }
 
+// A client's datagram, decoded. It points into the datagram.
+struct Calls {
+  explicit Calls(ByteView messages) {
+    const Overloaded keep{[&](const nopaxos::Preamble& first) { preamble = first; },
+                          [&](const nopaxos::Call& call) { calls.push_back(call); }};
+    wire::decode_each<nopaxos::ToFrontend>(messages, [&](auto& each) { std::visit(keep, each); });
+  }
+
+  // What begins a reply that is sent at once.
+  [[nodiscard]] Bytes advice(nopaxos::Micros wait) const {
+    return wire::encode<nopaxos::ToClient>(nopaxos::Advice{preamble.timestamp, wait});
+  }
+
+  nopaxos::Preamble preamble;
+  std::vector<nopaxos::Call> calls;
+};
+
 class Service : private nopaxos::OutputSink {
  public:
   using Deliver = std::function<void(nopaxos::ConnectionId, ByteView datagram)>;
@@ -27,30 +46,27 @@ class Service : private nopaxos::OutputSink {
     machine_.begin_session();
   }
 
-  // With no messages, it is a tick.
+  // `messages` are those of a client's datagram. With none, it is a tick.
   void execute(Duration clock, nopaxos::Caller caller = {}, ByteView messages = {}) {
+    const Calls calls(messages);
     std::vector<nopaxos::Request> requests;
-    wire::decode_each<nopaxos::ToSequencer>(messages, [&](const nopaxos::ToSequencer& message) {
-      const auto& call = std::get<nopaxos::Call>(message);
-      requests.push_back({caller, call.id, call.body});
-    });
+    for (const nopaxos::Call& call : calls.calls) requests.push_back({caller, call.id, call.body});
+    advice_ = calls.advice(advised_wait);
     ++slot_;
     machine_.execute(clock, requests, *this);
   }
 
-  void announce(nopaxos::ConnectionId to) {
-    deliver_(to, wire::encode<nopaxos::ToClient>(nopaxos::Certified{certificate_for(slot_)}));
-  }
-
   [[nodiscard]] leases::Census census() const { return machine_.census(); }
 
+  nopaxos::Micros advised_wait = 4ms;
   std::function<void(nopaxos::Certificate&)> tamper = [](nopaxos::Certificate&) {};
 
  private:
   void emit(const nopaxos::Output& output) override {
     nopaxos::Certified certified{certificate_for(slot_)};
     tamper(certified.certificate);
-    Bytes datagram = wire::encode<nopaxos::ToClient>(certified);
+    Bytes datagram = output.call == nopaxos::CallId{} ? Bytes() : advice_;
+    wire::put<nopaxos::ToClient>(datagram, certified);
     wire::put<nopaxos::ToClient>(datagram, nopaxos::Answer{output.call, output.body});
     deliver_(output.connection, datagram);
   }
@@ -58,6 +74,7 @@ class Service : private nopaxos::OutputSink {
   leases::LeaseMachine machine_;
   Deliver deliver_;
   nopaxos::Slot slot_;
+  Bytes advice_;
 };
 
 }  // namespace tidelock::testing

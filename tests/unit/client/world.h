@@ -1,13 +1,13 @@
-// Clients, two sequencers and a service, in simulated time.
+// Clients, two sequencers with their frontends, and a service, in simulated time.
 #pragma once
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <list>
 #include <map>
 #include <random>
-#include <set>
 
 #include "client/acquirer.h"
 #include "leases/urgency.h"
@@ -18,15 +18,9 @@ namespace tidelock::client {
 template <class T>
 using Later = std::shared_ptr<std::optional<T>>;
 
+// A standby's frontend passes calls on to the active sequencer, and defers them while there is
+// none.
 enum class Mode { kActive, kStandby, kOverloaded, kDead };
-
-// What keeps the service from answering at once: one queue, in front of the active sequencer.
-struct Bottleneck {
-  Duration per_datagram{};
-  Duration per_call{};
-  Duration depth = 1h;  // A datagram that would wait longer is dropped.
-  Duration aside{};     // Instead of all that, calls that are not urgent wait this long.
-};
 
 class World {
  public:
@@ -35,13 +29,13 @@ class World {
     User(World& its_world, const Settings& settings)
         : world(its_world),
           id{world.users_.size()},
-          connection({}, *this, std::ref(world.random), world.observer),
+          connection(topology(), *this, std::ref(world.random), world.observer),
           client(connection, settings) {}
 
-    void send(SequencerIndex to, ByteView datagram) override {
+    void send(const nopaxos::Endpoint& to, ByteView datagram) override {
       ++datagrams;
       if (mute) return;
-      world.carry([this, to, copy = Bytes(datagram)] { world.arrive(*this, to, copy); });
+      world.carry([this, at = to.port, copy = Bytes(datagram)] { world.arrive(id, at, copy); });
     }
 
     Later<Reply> write(leases::Operation operation) {
@@ -82,7 +76,7 @@ class World {
   };
 
   explicit World(const leases::Limits& limits = {})
-      : service(limits, [this](auto to, ByteView datagram) { answer(to, active(), datagram); }) {
+      : service(limits, [this](auto to, ByteView datagram) { answer(to, datagram); }) {
     tick();
   }
 
@@ -122,66 +116,57 @@ class World {
   std::array<Mode, 2> sequencers{Mode::kActive, Mode::kStandby};
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
-  Bottleneck bottleneck;
-  Observer* observer = nullptr;  // Of the users that come from now on.
+  Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
+  Observer* observer = nullptr;    // Of the users that come from now on.
 
  private:
-  [[nodiscard]] SequencerIndex active() const { return sequencers[0] == Mode::kActive ? 0 : 1; }
+  // A sequencer's port is its index.
+  static Topology topology() {
+    return {.frontends = {.sequencers = {{{10, 0, 0, 1}, 0}, {{10, 0, 0, 1}, 1}}}};
+  }
+  [[nodiscard]] bool serving() const { return std::ranges::count(sequencers, Mode::kActive) > 0; }
   [[nodiscard]] Duration clock() const { return now.time_since_epoch() - 1000h; }
 
   void tick() {
-    if (sequencers[active()] == Mode::kActive) {
-      service.execute(clock());
-      for (const auto to : std::exchange(refused_by_standby_.at(active()), {}))
-        service.announce(to);
-    }
+    if (serving()) service.execute(clock());
     events_.emplace(now + 5ms, [this] { tick(); });
   }
   void carry(std::function<void()> arrival) {
     if (!std::bernoulli_distribution(loss)(random)) events_.emplace(now + one_way(), arrival);
   }
-  void arrive(User& from, SequencerIndex at, ByteView datagram) {
+  void arrive(nopaxos::ConnectionId from, std::size_t at, ByteView datagram) {
+    using enum nopaxos::Deferral::Reason;
     const Mode mode = sequencers.at(at);
     if (mode == Mode::kDead) return;
-    if (mode == Mode::kActive) return serve(from.id, datagram);
-    if (mode == Mode::kStandby) refused_by_standby_.at(at).insert(from.id);
-    using enum nopaxos::Refusal::Reason;
-    wire::decode_each<nopaxos::ToSequencer>(datagram, [&](const nopaxos::ToSequencer& message) {
-      const nopaxos::Refusal refusal{std::get<nopaxos::Call>(message).id,
-                                     mode == Mode::kStandby ? kStandby : kOverloaded};
-      answer(from.id, at, wire::encode<nopaxos::ToClient>(refusal));
-    });
+    const testing::Calls arrived(datagram);
+    Bytes to_execute = wire::encode<nopaxos::ToFrontend>(arrived.preamble);
+    Bytes deferrals;
+    for (const nopaxos::Call& call : arrived.calls) {
+      if (mode == Mode::kOverloaded || !serving() || holds(from, call)) {
+        const auto reason = mode == Mode::kOverloaded ? kOverloaded : kInProgress;
+        wire::put<nopaxos::ToClient>(deferrals, nopaxos::Deferral{call.id, reason, 50ms});
+      } else {
+        wire::put<nopaxos::ToFrontend>(to_execute, call);
+      }
+    }
+    if (!deferrals.empty()) answer(from, arrived.advice(service.advised_wait) + deferrals);
+    if (serving()) service.execute(clock(), {from, {1}}, to_execute);
   }
-  void serve(nopaxos::ConnectionId from, ByteView datagram) {
-    if (bottleneck.aside > 0ns) return serve_urgent_first(from, datagram);
-    if (busy_until_ > now + bottleneck.depth) return;
-    busy_until_ = std::max(busy_until_, now) + bottleneck.per_datagram;
-    wire::decode_each<nopaxos::ToSequencer>(datagram,
-                                            [&](auto&) { busy_until_ += bottleneck.per_call; });
-    const auto execute = [this, from, copy = Bytes(datagram)] {
-      service.execute(clock(), {from, {1}}, copy);
-    };
-    if (busy_until_ == now) return execute();
-    events_.emplace(busy_until_, execute);
+  // The first copy that arrives after the wait is executed.
+  bool holds(nopaxos::ConnectionId from, const nopaxos::Call& call) {
+    const std::pair key(from, call.id);
+    if (ordinary_calls_wait > 0ns && !leases::is_urgent_encoded(call.body)) {
+      held_until_.try_emplace(key, now + ordinary_calls_wait);
+    }
+    return held_until_.contains(key) && now < held_until_[key];
   }
-  void serve_urgent_first(nopaxos::ConnectionId from, ByteView datagram) {
-    wire::decode_each<nopaxos::ToSequencer>(datagram, [&](const nopaxos::ToSequencer& message) {
-      const bool urgent = leases::is_urgent_encoded(std::get<nopaxos::Call>(message).body);
-      events_.emplace(urgent ? now : now + bottleneck.aside,
-                      [this, from, call = wire::encode(message)] {
-                        service.execute(clock(), {from, {1}}, call);
-                      });
-    });
-  }
-  void answer(nopaxos::ConnectionId to, SequencerIndex from, ByteView datagram) {
+  void answer(nopaxos::ConnectionId to, ByteView datagram) {
     User& user = *std::next(users_.begin(), static_cast<int>(to.low));
     if (user.deaf) return;
-    carry(
-        [this, &user, from, copy = Bytes(datagram)] { user.connection.receive(from, copy, now); });
+    carry([this, &user, copy = Bytes(datagram)] { user.connection.receive(copy, now); });
   }
 
-  std::array<std::set<nopaxos::ConnectionId>, 2> refused_by_standby_;
-  Instant busy_until_;
+  std::map<std::pair<nopaxos::ConnectionId, nopaxos::CallId>, Instant> held_until_;
   std::list<User> users_;
   std::multimap<Instant, std::function<void()>> events_;
 };

@@ -82,7 +82,8 @@ TEST(Config, AnUnknownKeyIsNamedWithThoseThatAreAllowed) {
 TEST(Config, ABadValueIsNamedWithWhatIsAllowed) {
   const std::pair<const char*, const char*> cases[] = {
       {"[tuning]\nlinger = 80", R"(tuning.linger must be a duration from "0" to "10ms")"},
-      {"[tuning]\ndoors = -1", "tuning.doors must be a whole number from 0 to 32"},
+      {"[tuning]\nfrontend_threads = -1",
+       "tuning.frontend_threads must be a whole number from 0 to 32"},
       {"[tuning]\nmax_clock_disagreement = nan", "must be a number from"},
       {"[tuning]\nheartbeat_interval = '1s'", "at least three times heartbeat_interval"},
       {"[tuning]\nsegment_bytes = 100000", "a multiple of 4096"},

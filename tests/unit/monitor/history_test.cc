@@ -26,13 +26,13 @@ class Surveys : public testing::Test {
 };
 
 TEST_F(Surveys, RatesAndQuantilesAreOfTheLastIntervalAlone) {
-  for (int i = 0; i < 1000; ++i) sequencer().doors.latencies.add(2s);
+  for (int i = 0; i < 1000; ++i) sequencer().frontend.stats.latencies.add(2s);
   survey();
   EXPECT_EQ(history.samples().back().median, 1s);  // The highest that can be told.
 
   sequencer().status.events.count(Event::kRequestStamped, 100);
-  for (int i = 0; i < 98; ++i) sequencer().doors.latencies.add(50us);
-  for (int i = 0; i < 2; ++i) sequencer().doors.latencies.add(15ms);
+  for (int i = 0; i < 98; ++i) sequencer().frontend.stats.latencies.add(50us);
+  for (int i = 0; i < 2; ++i) sequencer().frontend.stats.latencies.add(15ms);
   survey(2s);
   EXPECT_EQ(history.samples().back().requests, 50);
   EXPECT_LT(history.samples().back().median, 100us);

@@ -82,7 +82,6 @@ func (c *Channel) Rekey(key Key) {
 
 func (c *Channel) Connected() bool  { return c.current != nil }
 func (c *Channel) Ready() bool      { return c.Connected() && (c.welcomed || c.rejected) }
-func (c *Channel) Welcomed() bool   { return c.welcomed }
 func (c *Channel) WantsHello() bool { return !c.welcomed || c.complaint != "" }
 
 // Complaint is why a sequencer says that it turned us away, if nothing authentic has come since.

@@ -1,0 +1,97 @@
+package tidelock
+
+import (
+	"net/netip"
+	"time"
+)
+
+// A connection that has left its best frontend asks for its route again after this long.
+const returnAfter = 5 * time.Second
+
+// knownFrontends are the frontends that a client's configuration names.
+type knownFrontends struct {
+	proxies    []netip.AddrPort
+	sequencers []netip.AddrPort // A last resort, if there are proxies.
+}
+
+// A frontendList has the frontends in the order in which a connection tries them: those of its
+// route, and then the known ones. The connection uses one at a time.
+type frontendList struct {
+	known          knownFrontends
+	random         uint64 // Spreads a fleet over the known frontends.
+	route          []netip.AddrPort
+	digest         uint64
+	routeExpiresAt Instant
+	order          []netip.AddrPort
+	position       int
+}
+
+func newFrontendList(known knownFrontends, random uint64) frontendList {
+	l := frontendList{known: known, random: random, routeExpiresAt: never}
+	l.putInOrder()
+	return l
+}
+
+// current is not valid while the list is empty.
+func (l *frontendList) current() netip.AddrPort {
+	if len(l.order) == 0 {
+		return netip.AddrPort{}
+	}
+	return l.order[l.position]
+}
+
+// setKnown keeps the current frontend, if that is still listed.
+func (l *frontendList) setKnown(known knownFrontends) {
+	current := l.current()
+	l.known = known
+	l.putInOrder()
+	for i, frontend := range l.order {
+		if frontend == current {
+			l.position = i
+		}
+	}
+}
+
+func (l *frontendList) routeDigest(now Instant) uint64 {
+	if now < l.routeExpiresAt {
+		return l.digest
+	}
+	return 0
+}
+
+// follow takes only the digest if we know the sender by another address: then addresses are
+// translated on the way, and the route's are of no use here.
+func (l *frontendList) follow(r route) {
+	var addresses []netip.AddrPort
+	for _, frontend := range r.Frontends {
+		if addresses = append(addresses, frontend.address()); !frontend.address().IsValid() {
+			return
+		}
+	}
+	l.digest, l.routeExpiresAt = r.Digest, never
+	if hasAddress(l.order, r.Sender.address()) {
+		l.route = addresses
+		l.putInOrder()
+	}
+}
+
+func (l *frontendList) moveOn(now Instant) {
+	l.routeExpiresAt = now.Add(returnAfter)
+	if l.position++; l.position >= len(l.order) {
+		l.position = 0
+	}
+}
+
+func (l *frontendList) putInOrder() {
+	l.order, l.position = nil, 0
+	add := func(group []netip.AddrPort, first uint64) {
+		for i := range group {
+			if frontend := group[(int(first%uint64(len(group)))+i)%len(group)]; !hasAddress(l.order, frontend) {
+				l.order = append(l.order, frontend)
+			}
+		}
+	}
+	add(l.route, 0)
+	add(l.known.proxies, l.random)
+	add(l.known.sequencers, l.random)
+}

@@ -1,0 +1,57 @@
+package tidelock
+
+import "time"
+
+const (
+	shortestBackoff = 20 * time.Millisecond
+	longestBackoff  = 200 * time.Millisecond
+	maxAdvice       = 500 * time.Millisecond // No round trip, wait or delay counts as longer.
+
+	callsPerRetry = 4
+	maxBudget     = 16 * callsPerRetry
+)
+
+// pacing says when a connection sends. The numbered rules are those of docs/protocol.md.
+type pacing struct {
+	wait, roundTrip, lastRoundTrip time.Duration
+	budget                         int // In quarters of a retry.
+}
+
+func newPacing() pacing {
+	return pacing{wait: 10 * time.Millisecond, roundTrip: 5 * time.Millisecond,
+		lastRoundTrip: maxAdvice, budget: maxBudget}
+}
+
+// Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
+func (p *pacing) onAdvice(roundTrip, wait time.Duration) {
+	roundTrip = least(roundTrip, maxAdvice)
+	p.wait, p.roundTrip, p.lastRoundTrip = wait, least(roundTrip, p.lastRoundTrip), roundTrip
+}
+
+func (p *pacing) margin() time.Duration  { return 2 * p.roundTrip }
+func (p *pacing) timeout() time.Duration { return p.wait + p.margin() }
+
+// Rule 3.
+func (p *pacing) spacing() time.Duration { return p.timeout() / 3 }
+
+// Rule 5. random spreads a fleet out, by up to a quarter either way.
+func (p *pacing) backoff(waited time.Duration, random uint64) time.Duration {
+	const steps = 1024
+	usual := least(most(waited, shortestBackoff), longestBackoff)
+	return most(usual*3/4+usual*time.Duration(random%steps)/(2*steps), p.timeout())
+}
+
+// Rule 4: each new call earns a quarter of an early retry.
+func (p *pacing) earn() {
+	if p.budget < maxBudget {
+		p.budget++
+	}
+}
+
+func (p *pacing) spend() {
+	if p.budget -= callsPerRetry; p.budget < 0 {
+		p.budget = 0
+	}
+}
+
+func (p *pacing) canAffordRetry() bool { return p.budget >= callsPerRetry }

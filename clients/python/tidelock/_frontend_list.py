@@ -1,0 +1,68 @@
+from dataclasses import dataclass
+from ipaddress import ip_address
+
+from ._calls import Endpoint, Route
+from ._pacing import NEVER, SECOND
+
+Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
+
+# A connection that has left its best frontend asks for its route again after this long.
+_RETURN_AFTER = 5 * SECOND
+
+
+@dataclass(frozen=True)
+class KnownFrontends:
+    """The frontends that a client's configuration names."""
+
+    proxies: list[Address]
+    sequencers: list[Address]  # A last resort, if there are proxies.
+
+
+class FrontendList:
+    """The frontends in the order in which a connection tries them: its route's, then the known."""
+
+    def __init__(self, known: KnownFrontends, random: int) -> None:
+        """`random` spreads a fleet over the known frontends."""
+        self._random, self._position = random, 0
+        self._route: list[Address] = []
+        self._order: list[Address] = []
+        self._digest, self._route_expires_at = 0, NEVER
+        self.set_known(known)
+
+    @property
+    def current(self) -> Address | None:
+        return self._order[self._position] if self._order else None
+
+    def set_known(self, known: KnownFrontends) -> None:
+        """Keeps the current frontend, if that is still listed."""
+        current, random = self.current, self._random
+        self._known = _rotated(known.proxies, random) + _rotated(known.sequencers, random)
+        self._order = list(dict.fromkeys(self._route + self._known))
+        self._position = self._order.index(current) if current and current in self._order else 0
+
+    def route_digest(self, now: int) -> int:
+        return self._digest if now < self._route_expires_at else 0
+
+    def follow(self, route: Route) -> None:
+        """Takes only the digest if we know the sender by another address.
+
+        Then addresses are translated on the way, and the route's are of no use here.
+        """
+        first = [address for endpoint in route.frontends if (address := _address_of(endpoint))]
+        if len(first) == len(route.frontends):
+            self._digest, self._route_expires_at = route.digest, NEVER
+            if _address_of(route.sender) in self._order:
+                self._route = first
+                self._order, self._position = list(dict.fromkeys(first + self._known)), 0
+
+    def move_on(self, now: int) -> None:
+        self._position = (self._position + 1) % max(len(self._order), 1)
+        self._route_expires_at = now + _RETURN_AFTER
+
+
+def _address_of(endpoint: Endpoint) -> Address | None:
+    return (str(ip_address(endpoint.ip)), endpoint.port) if len(endpoint.ip) in (4, 16) else None
+
+
+def _rotated(group: list[Address], random: int) -> list[Address]:
+    return [group[(random + i) % len(group)] for i in range(len(group))]

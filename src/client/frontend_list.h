@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "nopaxos/client_messages.h"
+
+namespace tidelock::client {
+
+// The frontends that a client's configuration names. Either list may be empty.
+struct KnownFrontends {
+  std::vector<nopaxos::Endpoint> proxies;
+  std::vector<nopaxos::Endpoint> sequencers;  // A last resort, if there are proxies.
+
+  friend bool operator==(const KnownFrontends&, const KnownFrontends&) = default;
+};
+
+// The frontends in the order in which a connection tries them: those of its Route, and then the
+// known ones. The connection uses one at a time.
+class FrontendList {
+ public:
+  // A connection that has left its best frontend asks for its Route again after this long.
+  static constexpr Duration kReturnAfter = 5s;
+
+  // `random` spreads a fleet over the known frontends.
+  FrontendList(KnownFrontends known, std::uint64_t random);
+
+  // Stays with the present frontend, if that is still on the list.
+  void set_known(KnownFrontends known);
+  void follow(nopaxos::Route route);
+  void move_on(Instant now);
+
+  [[nodiscard]] bool empty() const { return order_.empty(); }
+  [[nodiscard]] const nopaxos::Endpoint& current() const { return current_; }
+  [[nodiscard]] const std::vector<nopaxos::Endpoint>& all() const { return order_; }
+  [[nodiscard]] nopaxos::RouteDigest route_digest(Instant now) const {
+    return now < route_expires_at_ ? route_.digest : nopaxos::RouteDigest{};
+  }
+
+ private:
+  void put_in_order();
+  void use(std::size_t position);
+
+  nopaxos::Endpoint current_;  // A copy, since every send reads it.
+  Instant route_expires_at_ = kNever;
+  nopaxos::Route route_;
+  KnownFrontends known_;
+  std::uint64_t random_;
+  std::vector<nopaxos::Endpoint> order_;
+  std::size_t position_ = 0;
+};
+
+}  // namespace tidelock::client

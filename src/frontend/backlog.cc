@@ -1,0 +1,146 @@
+#include "frontend/backlog.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidelock::frontend {
+namespace {
+
+constexpr std::int32_t kUrgentWeight = 3;
+// With more hosts than this, each may still use this fraction of the window.
+constexpr std::size_t kSmallestShare = 64;
+
+// A queue whose first call has waited this long takes no more, unless the queue is short. So an
+// outage does not turn away a runner's few renewals.
+constexpr Duration kRefuseAfter = 2s;
+constexpr std::uint32_t kShortQueue = 64;
+
+// A second's worth may go at once, as it does when a stall ends.
+constexpr Duration kBurst = 1s;
+
+std::uint32_t rate_of(const Account& account) {
+  return std::max(std::min(account.rate, account.allowance), 1U);
+}
+
+Instant refill_at(const Account& account) { return account.bucket.full_at - kBurst; }
+
+}  // namespace
+
+Backlog::Backlog(std::uint32_t max_cost, const Entropy& entropy)
+    : max_cost_(max_cost), flows_(entropy) {
+  for (FairNode& tier : tiers_) {
+    lanes_.emplace_back(&tier);
+    lanes_.emplace_back(&tier, kUrgentWeight * FairNode::kQuantum);
+  }
+}
+
+// A queue may grow as long as the space that is left (Choudhury and Hahne, 1998). So however many
+// queues are long, some space is left for the short ones.
+bool Backlog::has_room(const Flow& flow, bool urgent, Instant now) const {
+  const Flow::Queue& queue = flow.queues[urgent];
+  if (is_operator(*flow.account)) return queue.cost < max_cost_;
+  if (queue.cost + queued_ >= max_cost_) return false;
+  return queue.cost < kShortQueue || now - queue.first->began_at < kRefuseAfter;
+}
+
+void Backlog::push(Flow& flow, Call& call) {
+  Flow::Queue& queue = flow.queues[call.urgent];
+  call.stage = Call::Stage::kQueued;
+  call.flow = &flow;
+  call.next = nullptr;
+  (queue.first == nullptr ? queue.first : queue.last->next) = &call;
+  queue.last = &call;
+  queue.cost += call.cost;
+  flow.account->queued += call.cost;
+  queued_ += call.cost;
+  ++flow.open_calls;
+  schedule(flow);
+}
+
+Tier Backlog::tier_of(const Flow& flow) const {
+  const bool privileged = is_operator(*flow.account);
+  const std::size_t hosts =
+      privileged ? kSmallestShare : std::clamp<std::size_t>(flows_.active(), 1, kSmallestShare);
+  if (flow.in_flight > window_.full / hosts) return privileged ? kWithinShare : kBeyondShare;
+  return privileged ? kOperatorTier : kWithinShare;
+}
+
+bool Backlog::is_open(Tier tier) const {
+  return tier == kOperatorTier ||
+         in_flight_ < (tier == kWithinShare ? window_.full : window_.without_queue);
+}
+
+// Puts the flow's queues into the tier that the flow now belongs to.
+void Backlog::schedule(Flow& flow) {
+  const Tier tier = tier_of(flow);
+  for (const bool urgent : {false, true}) {
+    Flow::Queue& queue = flow.queues[urgent];
+    if (queue.first == nullptr) continue;
+    FairNode& principal = flow.account->nodes[tier][urgent];
+    if (!principal.is_linked()) principal.set_parent(lanes_[2 * tier + (urgent ? 1 : 0)]);
+    queue.activate(principal);
+  }
+}
+
+Call* Backlog::pop(Instant now) {
+  std::erase_if(over_rate_, [&](Account* account) {
+    if (now >= refill_at(*account)) set_over_rate(*account, false);
+    return !account->over_rate;
+  });
+  for (const Tier tier : {kOperatorTier, kWithinShare, kBeyondShare}) {
+    if (!tiers_[tier].has_work() || !is_open(tier)) continue;
+    return &take(static_cast<Flow::Queue&>(tiers_[tier].pick()), now);
+  }
+  return nullptr;
+}
+
+Call& Backlog::take(Flow::Queue& queue, Instant now) {
+  Call& call = *queue.first;
+  Flow& flow = *queue.flow;
+  Account& account = *flow.account;
+  queue.charge(call.cost);
+  queue.first = call.next;
+  if (queue.first == nullptr) queue.deactivate();
+  queue.cost -= call.cost;
+  account.queued -= call.cost;
+  queued_ -= call.cost;
+  flow.in_flight += call.cost;
+  in_flight_ += call.cost;
+  schedule(flow);
+
+  if (const std::uint32_t rate = rate_of(account); rate != leases::kUnlimited) {
+    account.bucket.full_at =
+        std::max(account.bucket.full_at, now) + Duration(1s) * call.cost / rate;
+    if (now < refill_at(account)) {
+      set_over_rate(account, true);
+      over_rate_.push_back(&account);
+    }
+  }
+  return call;
+}
+
+void Backlog::set_over_rate(Account& account, bool over) {
+  account.over_rate = over;
+  for (auto& tier : account.nodes) {
+    for (FairNode& node : tier) over ? node.suspend() : node.resume();
+  }
+}
+
+void Backlog::finish(Call& call) {
+  Flow& flow = *call.flow;
+  check_ge(flow.in_flight, call.cost, "a call in flight counts against its flow");
+  flow.in_flight -= call.cost;
+  in_flight_ -= call.cost;
+  --flow.open_calls;
+  call.flow = nullptr;
+  schedule(flow);
+}
+
+Instant Backlog::next_refill() const {
+  Instant next = kNever;
+  for (const Account* account : over_rate_) next = std::min(next, refill_at(*account));
+  return next;
+}
+
+}  // namespace tidelock::frontend

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "frontend/flow_table.h"
+
+namespace tidelock::frontend {
+
+// How much may be in flight between a frontend and the sequencer, in units of cost.
+struct Window {
+  std::uint32_t full = 0;
+  // Enough to keep the group busy, with no queue. A host that is beyond its share may forward only
+  // while less than this is in flight. So a flood uses the spare capacity, and delays nobody else.
+  std::uint32_t without_queue = 0;
+};
+
+// The calls that wait for room in the window, and the order in which they get it:
+//
+//   1. the operator's calls, whether or not there is room;
+//   2. hosts within their share of the window, and then the other hosts;
+//   3. three parts for renewals, confirmations and releases to one part for the rest;
+//   4. principals in turn, each within its rate;
+//   5. a principal's hosts in turn.
+//
+// Turns are charged by cost, not by calls.
+class Backlog {
+ public:
+  Backlog(std::uint32_t max_cost, const Entropy& entropy);
+  Backlog(const Backlog&) = delete;
+  Backlog& operator=(const Backlog&) = delete;
+
+  [[nodiscard]] FlowTable& flows() { return flows_; }
+  [[nodiscard]] const FlowTable& flows() const { return flows_; }
+  void set_window(Window window) { window_ = window; }
+
+  // Whether a call may join that queue. If not, the call could not be served in useful time.
+  [[nodiscard]] bool has_room(const Flow& flow, bool urgent, Instant now) const;
+  void push(Flow& flow, Call& call);
+  // The next call to forward, if the window and the rates allow any. It then counts as in flight.
+  [[nodiscard]] Call* pop(Instant now);
+  void finish(Call& call);  // A call in flight has been answered or abandoned.
+
+  // When a principal that is over its rate may continue.
+  [[nodiscard]] Instant next_refill() const;
+  [[nodiscard]] std::uint64_t queued() const { return queued_; }
+  [[nodiscard]] std::uint64_t in_flight() const { return in_flight_; }
+  [[nodiscard]] bool window_is_full() const { return queued_ + in_flight_ >= window_.full; }
+
+ private:
+  [[nodiscard]] Tier tier_of(const Flow& flow) const;
+  [[nodiscard]] bool is_open(Tier tier) const;
+  void schedule(Flow& flow);
+  void set_over_rate(Account& account, bool over);
+  [[nodiscard]] Call& take(Flow::Queue& queue, Instant now);
+
+  std::uint32_t max_cost_;
+  Window window_;
+  std::uint64_t queued_ = 0;
+  std::uint64_t in_flight_ = 0;
+
+  std::array<FairNode, kTiers> tiers_;
+  std::deque<FairNode> lanes_;  // Two for each tier, by urgency.
+  FlowTable flows_;
+  std::vector<Account*> over_rate_;
+};
+
+}  // namespace tidelock::frontend

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "frontend/flow.h"
+#include "frontend/keyed_hash.h"
+#include "frontend/stats.h"
+
+namespace tidelock::frontend {
+
+// The flows that have called within the last second or two. A scan visits each flow once a second,
+// a few at a time, to rank the busiest and to free the idle.
+class FlowTable {
+ public:
+  explicit FlowTable(const Entropy& entropy) : index_(0, Hash{KeyedHash(entropy)}) {}
+
+  [[nodiscard]] Flow& of(Account& account, const Host& host);
+  void scan(Instant now);
+
+  [[nodiscard]] std::size_t active() const { return active_; }  // Without the operator's.
+  [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
+
+ private:
+  // Beyond this, a principal's new hosts share one flow.
+  static constexpr std::size_t kMaxFlows = 1 << 18;
+
+  struct Key {
+    leases::PrincipalId principal = 0;
+    Host host{};
+
+    friend bool operator==(const Key&, const Key&) = default;
+  };
+  struct Hash : KeyedHash {
+    std::size_t operator()(const Key& key) const;
+  };
+
+  void visit(Flow& flow);
+
+  std::deque<Flow> flows_;
+  std::vector<Flow*> free_;
+  absl::flat_hash_map<Key, Flow*, Hash> index_;
+  std::size_t active_ = 0;
+
+  std::optional<Instant> scan_began_at_;
+  std::size_t scanned_ = 0;
+  std::vector<Usage> ranking_;  // Of this scan so far.
+  std::vector<Usage> busiest_;  // Of the last complete scan.
+};
+
+[[nodiscard]] inline bool is_operator(const Account& account) {
+  return account.id == leases::principal_of(leases::kOperator);
+}
+
+}  // namespace tidelock::frontend

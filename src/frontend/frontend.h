@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <queue>
+#include <vector>
+
+#include "frontend/accounts.h"
+#include "frontend/advisor.h"
+#include "frontend/backlog.h"
+#include "frontend/call_table.h"
+#include "frontend/replies.h"
+#include "frontend/uplink.h"
+#include "leases/urgency.h"
+
+namespace tidelock::frontend {
+
+// Who sent a datagram, as the host authenticated it.
+struct Sender {
+  nopaxos::Caller caller;
+  Host host{};
+  RateLimit& connection_bucket;  // The host keeps one with each connection.
+};
+
+// Stands between clients and the sequencer that stamps. It owns each call until the call is
+// answered: it absorbs the client's copies, queues the call fairly, forwards it within a window,
+// and forwards it again after a loss or a failover. docs/frontends.md has the rules.
+//
+// It has no I/O, thread or durable state. A host passes in what has arrived and then calls
+// advance().
+class Frontend {
+ public:
+  using SecretHash = std::function<std::uint64_t(std::uint64_t)>;  // See leases/secrets.h.
+
+  Frontend(const nopaxos::Settings& settings, nopaxos::FrontendId self, nopaxos::Endpoint endpoint,
+           Outlet& outlet, SecretHash hash, const Entropy& entropy);
+
+  // `messages` is an opened datagram. False if it is malformed; then none of it counts.
+  [[nodiscard]] bool from_client(const Sender& sender, ByteView messages, Instant now);
+  void from_sequencer(std::uint8_t sequencer, const nopaxos::Downstream& message, Instant now);
+  // Sends all that is due, and returns when to call again.
+  Instant advance(Instant now);
+
+  [[nodiscard]] bool admit_hello(nopaxos::Credential credential, Instant now) {
+    return accounts_.admit_hello(credential, now);
+  }
+
+  // Asks to be taken out of service. It serves on, and sends its clients to the other frontends.
+  void drain() { draining_ = true; }
+  [[nodiscard]] bool has_open_calls() const { return backlog_.queued() + backlog_.in_flight() > 0; }
+  [[nodiscard]] Instant last_call_at() const { return last_call_at_; }
+  [[nodiscard]] Stats stats(Instant now) const;
+
+ private:
+  struct Deadline {
+    Instant at;
+    Call* call;
+
+    friend bool operator>(const Deadline& one, const Deadline& other) { return one.at > other.at; }
+  };
+
+  void on_call(const Sender& sender, Flow& flow, const nopaxos::Call& call, const Arrival& arrival);
+  void on_copy(Call& call, const Arrival& arrival);
+  void refuse(const CallKey& key, const Arrival& arrival, nopaxos::Deferral::Reason reason);
+  Call& enqueue(Flow& flow, const nopaxos::Request& request, leases::RequestClass kind,
+                Instant now);
+  void on_answers(const nopaxos::Answers& answers, Instant now);
+  void on_output(const nopaxos::Output& output, Instant now);
+
+  void note_time(Instant now);
+  void defer(Call& call, Instant now);
+  void defer_overdue(Instant now);
+  void list_principals(Instant now);
+  void send_heartbeat(Instant now);
+
+  nopaxos::Settings settings_;
+  nopaxos::FrontendId self_;
+  nopaxos::Endpoint endpoint_;
+  Outlet& outlet_;
+  SecretHash hash_;
+  nopaxos::Agenda agenda_;
+
+  CallTable calls_;
+  Accounts accounts_;
+  Backlog backlog_;
+  Uplink uplink_;
+  Advisor advisor_;
+  Replies replies_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+
+  // No answer has come for so long that another frontend might do better. We then defer no call, so
+  // that clients find us silent and move on.
+  bool stalled_ = true;
+  bool draining_ = false;
+  Instant last_call_at_ = Instant::min();
+  Instant heartbeat_at_ = Instant::min();
+  nopaxos::CallId last_own_call_;
+  Stats counts_;
+  std::vector<nopaxos::Call> decoded_;  // These are kept for their capacity.
+  Bytes hashed_;
+};
+
+}  // namespace tidelock::frontend

@@ -1,0 +1,153 @@
+#include "frontend/uplink.h"
+
+#include <algorithm>
+
+#include "leases/urgency.h"
+
+namespace tidelock::frontend {
+namespace {
+
+using namespace nopaxos;
+
+// The window covers the least round trip, and this much for lingering, repairs and jitter. It is
+// also about the longest that calls can queue at the sequencer.
+constexpr Duration kWindowSlack = 4ms;
+constexpr Duration kLongestRoundTrip = 100ms;
+// With each answer, so that the least round trip follows a disk or a route that has become slower.
+constexpr Duration kLeastRoundTripCreep = 100ns;
+// A lost call is forwarded again only if its client has asked for it this recently. A client that
+// still waits will send another copy. Otherwise a request that can never reach the replicas would
+// be stamped for ever.
+constexpr Duration kAbandonAfter = kMaxWait;
+
+}  // namespace
+
+Uplink::Uplink(const Settings& settings, FrontendId self, Incarnation incarnation, Outlet& outlet)
+    : settings_(settings), self_(self), incarnation_(incarnation), outlet_(outlet) {}
+
+bool Uplink::is_current(std::uint8_t from, SessionNumber session) const {
+  return session_ && session_->sequencer == from && session_->number == session;
+}
+
+// A lower session can be the working one, after an operator has accepted the loss of the log's end.
+void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& grant, Instant now) {
+  if (!is_current(from, session)) {
+    const bool present_one_works =
+        session_ && now - session_->granted_at < settings_.frontend_timeout();
+    if (present_one_works && session <= session_->number) return;
+    for (const Sent& sent : sent_) mark_lost(sent);
+    sent_.clear();
+    least_round_trip_.reset();
+  }
+  session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
+}
+
+void Uplink::mark_lost(const Sent& sent) {
+  if (sent.current()) lost_.push_back(sent);
+}
+
+void Uplink::on_missing(const Missing& missing) {
+  for (auto sent = std::ranges::lower_bound(sent_, missing.first, {}, &Sent::forward);
+       sent != sent_.end() && sent->forward <= missing.last; ++sent) {
+    mark_lost(*sent);
+  }
+}
+
+void Uplink::on_finished(ForwardNumber finished) {
+  if (finished > last_forward_) return;  // It was meant for an earlier incarnation.
+  for (; !sent_.empty() && sent_.front().forward <= finished; sent_.pop_front()) {
+    mark_lost(sent_.front());
+  }
+}
+
+// While there is a backlog, our own calls lengthen the round trip. If the window grew with that, it
+// would lengthen the round trip further.
+void Uplink::on_answered(const Call& call, bool had_backlog, Instant now) {
+  if (call.resent) return;
+  const Duration took = std::min(now - call.forwarded_at, kLongestRoundTrip);
+  usual_round_trip_ += (std::min(took, 2 * usual_round_trip_ + 1ms) - usual_round_trip_) / 16;
+  const Duration creep = had_backlog ? 0ns : kLeastRoundTripCreep;
+  least_round_trip_ = least_round_trip_ ? std::min(took, *least_round_trip_ + creep) : took;
+}
+
+Window Uplink::window() const {
+  if (!session_) return {};
+  const auto cost_in = [&](Duration time) {
+    const auto cost = static_cast<std::uint64_t>(session_->rate) * (time / 1us) / 1'000'000;
+    return static_cast<std::uint32_t>(std::max<std::uint64_t>(cost, 1));
+  };
+  const Duration least = least_round_trip_.value_or(0ns);
+  return {.full = cost_in(least + kWindowSlack),
+          .without_queue = cost_in(least + std::min(least / 2, kWindowSlack))};
+}
+
+Duration Uplink::delay(Instant now) const {
+  if (!session_) return Duration::max();
+  const auto oldest = std::ranges::find_if(waiting_, &Waiting::current);
+  const Duration ungranted = now - session_->granted_at - 2 * settings_.heartbeat_interval;
+  return std::max({oldest == waiting_.end() ? 0ns : now - oldest->since, ungranted, 0ns});
+}
+
+void Uplink::advance(Backlog& backlog, CallTable& calls, Agenda& agenda) {
+  const Instant now = agenda.now();
+  while (!waiting_.empty() && !waiting_.front().current()) waiting_.pop_front();
+  while (!sent_.empty() && !sent_.front().current()) sent_.pop_front();
+  if (!session_) return;
+
+  backlog.set_window(window());
+  const ForwardNumber before = last_forward_;
+  const bool has_work = !lost_.empty() || backlog.queued() > 0;
+  if (has_work && (!lost_.empty() || agenda.reached(forwarded_at_ + session_->linger))) {
+    resend_lost(backlog, calls, now);
+    while (Call* call = backlog.pop(now)) {
+      call->stage = Call::Stage::kForwarded;
+      call->forwarded_at = now;
+      waiting_.push_back({call, now});
+      pack(*call);
+    }
+    if (!requests_.empty()) send_forward();
+    if (backlog.queued() > 0 && agenda.reached(backlog.next_refill())) agenda.continue_at_once();
+  }
+
+  // With no later Forward, only a probe shows that the last Forward or its answers were lost.
+  if (last_forward_ != before) {
+    forwarded_at_ = now;
+    probe_interval_ = std::max(usual_round_trip_ * 3 / 2, settings_.min_retry);
+    probe_at_ = now + probe_interval_;
+  }
+  if (!waiting_.empty() && agenda.every(probe_interval_, probe_at_)) {
+    send_forward();
+    probe_interval_ = std::min(2 * probe_interval_, settings_.heartbeat_interval);
+  }
+}
+
+void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
+  for (const Sent& lost : lost_) {
+    if (!lost.current()) continue;
+    Call& call = *lost.call;
+    if (now - call.latest.at > kAbandonAfter) {
+      backlog.finish(call);
+      calls.forget(call);
+      continue;
+    }
+    call.resent = true;
+    ++resent_;
+    pack(call);
+  }
+  lost_.clear();
+}
+
+void Uplink::pack(Call& call) {
+  if (requests_.size() + call.encoded.size() > kMaxPackedRequests) send_forward();
+  requests_ += call.encoded;
+  call.forward = last_forward_.next();
+  sent_.push_back({&call, call.forward});
+}
+
+void Uplink::send_forward() {
+  outlet_.to_sequencer(session_->sequencer,
+                       {self_.thread(), Forward{incarnation_, ++last_forward_, requests_}});
+  requests_.clear();
+}
+
+}  // namespace tidelock::frontend

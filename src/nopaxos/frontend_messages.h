@@ -1,0 +1,94 @@
+// What frontends and sequencers say to each other. None of it affects safety: to the protocol, a
+// frontend is a part of the network, which may lose, repeat and delay. See docs/frontends.md.
+#pragma once
+
+#include <cstdint>
+#include <variant>
+#include <vector>
+
+#include "nopaxos/client_messages.h"
+#include "nopaxos/frontend_id.h"
+
+namespace tidelock::nopaxos {
+
+using ForwardNumber = Ordinal<struct ForwardNumberTag>;
+
+// ---- From a frontend
+
+// Requests for the sequencer to stamp. A Forward is never sent again: its requests go into a later
+// one. An empty Forward asks what became of the earlier ones.
+struct Forward {
+  Incarnation incarnation;  // The frontend's. Each incarnation counts its Forwards from 1.
+  ForwardNumber number;
+  ByteView requests;  // Any number of Request.
+};
+
+// How much one principal asks of one frontend. Rates are in units of cost a second.
+struct Demand {
+  std::uint16_t principal = 0;
+  std::uint32_t limit = 0;  // For all frontends together.
+  std::uint32_t rate = 0;
+};
+inline constexpr std::size_t kMaxDemands = 64;
+
+// To every sequencer, so that a standby knows the frontends when it takes over.
+struct FrontendHeartbeat {
+  Endpoint endpoint;
+  bool in_service = false;      // It is getting answers, and is not about to stop.
+  std::uint64_t in_flight = 0;  // The cost of its calls that are forwarded and not answered.
+  RouteDigest route;            // Of the last InService that it received.
+  std::vector<Demand> demands;
+};
+
+struct Upstream {
+  std::uint8_t thread = 0;
+  std::variant<Forward, FrontendHeartbeat> body;
+};
+
+// ---- To a frontend, from the sequencer that stamps
+
+// The most that one frontend may forward for a principal that is over its rate.
+struct Allowance {
+  std::uint16_t principal = 0;
+  std::uint32_t rate = 0;
+};
+
+// The reply to a heartbeat, and the news of a new session.
+struct Grant {
+  std::uint32_t rate = 0;  // The frontend's share of the group's capacity. It sets the window.
+  Duration linger{};       // The least time between two rounds of Forwards.
+  std::vector<Allowance> allowances;
+};
+
+// The frontends that clients should use. It is sent to a frontend that has another digest.
+struct InService {
+  RouteDigest digest;
+  std::vector<Endpoint> frontends;
+};
+
+struct SlotOutput {
+  Slot slot;
+  Output output;
+};
+
+struct Answers {
+  // All answers to the Forwards up to this one have been sent. So a call of theirs that the
+  // frontend still waits for was lost, in one direction or the other, or became a no-op.
+  ForwardNumber finished;
+  Certificate certificate;  // Its votes cover every slot in `outputs`.
+  ByteView outputs;         // Any number of SlotOutput.
+};
+
+// These Forwards did not arrive, and a later one did.
+struct Missing {
+  ForwardNumber first;
+  ForwardNumber last;
+};
+
+struct Downstream {
+  std::uint8_t thread = 0;
+  SessionNumber session;
+  std::variant<Answers, Missing, Grant, InService> body;
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,105 @@
+#include "server/frontend/client_port.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "config/endpoints.h"
+#include "net/clock.h"
+#include "net/entropy.h"
+
+namespace tidelock::server {
+namespace {
+
+frontend::Host host_of(const net::Address& address) {
+  frontend::Host host{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+  std::ranges::copy_backward(address.ip(), host.end());
+  return host;
+}
+
+}  // namespace
+
+ClientPort::ClientPort(const Setup& setup, std::uint8_t thread, net::UdpSocket socket,
+                       net::Poller& poller, std::uint64_t token, ToSequencer to_sequencer)
+    : station_(station_of(setup.self())),
+      socket_(std::move(socket)),
+      poller_(poller),
+      to_sequencer_(std::move(to_sequencer)),
+      intake_(setup.faults(), station_, 1 + thread, [](auto&) { return kClientStation; }),
+      way_out_(setup.faults(), ~(thread * net::kMaxStations + station_)),
+      keys_(setup.keys),
+      secret_hash_(keys_.key().secret_hash()),
+      frontend_(setup.config.protocol, *nopaxos::FrontendId::of(node_of(setup.self()), thread),
+                config::endpoint_of(socket_.address()), *this, std::cref(secret_hash_),
+                net::system_entropy),
+      gate_(keys_.key(), std::bind_front(&frontend::Frontend::admit_hello, &frontend_)) {
+  socket_.enlarge_buffers();
+  socket_.limit_backlog(kMaxBacklog);
+  poller.watch(socket_.fd(), token);
+}
+
+void ClientPort::drain() {
+  intake_.drain(socket_, kMaxDrained,
+                [&](const net::Datagram& datagram, Instant now) { on_datagram(datagram, now); });
+}
+
+void ClientPort::on_datagram(const net::Datagram& datagram, Instant now) {
+  now_ = now;
+  const Overloaded handle{
+      [&](const seal::FromClient& client) {
+        const frontend::Sender sender{client.caller, host_of(datagram.peer), client.pace};
+        if (!frontend_.from_client(sender, client.messages, now)) {
+          return drops_.count(seal::Drop::kMalformed);
+        }
+        poller_.expect(now);
+      },
+      [&](const seal::HelloReply& reply) {
+        send({datagram.peer, reply.datagram});
+      },
+      [&](const seal::Dropped& dropped) {
+        drops_.count(dropped.why);
+        if (!dropped.rejection.empty()) send({datagram.peer, dropped.rejection});
+      }};
+  std::visit(handle, gate_.open(datagram.bytes, datagram.peer.bytes(), now, opened_));
+}
+
+Instant ClientPort::advance() {
+  now_ = net::now();
+  if (keys_.poll(now_)) gate_.rekey(keys_.key());
+  const Instant next = frontend_.advance(now_);
+  if (!frontend_.has_open_calls()) poller_.expect_nothing();
+  return next;
+}
+
+void ClientPort::flush() {
+  way_out_.release(now_, [&](const net::Datagram& held) { outbox_.add(held.peer, held.bytes); });
+  outbox_.flush();
+}
+
+Instant ClientPort::deadline() const {
+  return std::min({intake_.deadline(), way_out_.next_release(), outbox_.deadline()});
+}
+
+void ClientPort::to_client(nopaxos::ConnectionId connection, ByteView messages) {
+  sealed_.clear();
+  if (const auto source = gate_.seal(connection, messages, sealed_)) {
+    send({net::Address::from_bytes(*source), sealed_});
+  }
+}
+
+void ClientPort::send(const net::Datagram& datagram) {
+  way_out_.pass(station_, kClientStation, datagram, now_,
+                [&](const net::Datagram& passed) { outbox_.add(passed.peer, passed.bytes); });
+}
+
+void ClientPort::to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) {
+  to_sequencer_(sequencer, message);
+}
+
+FrontendReport ClientPort::report() const {
+  const Instant now = net::now();
+  FrontendReport report{.stats = frontend_.stats(now), .connections = gate_.connections()};
+  if (const auto used_at = gate_.old_key_used_at()) report.old_key_unused_for = now - *used_at;
+  return report;
+}
+
+}  // namespace tidelock::server

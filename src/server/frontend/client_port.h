@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+
+#include "frontend/frontend.h"
+#include "net/outbox.h"
+#include "net/poller.h"
+#include "seal/gate.h"
+#include "server/intake.h"
+#include "server/setup.h"
+
+namespace tidelock::server {
+
+// Gives a Frontend a socket and the keys: it opens the clients' datagrams and seals the replies.
+// One thread uses it.
+class ClientPort final : frontend::Outlet {
+ public:
+  using ToSequencer = std::function<void(std::uint8_t sequencer, const nopaxos::Upstream&)>;
+
+  // Has `poller` watch the socket, under `token`.
+  ClientPort(const Setup& setup, std::uint8_t thread, net::UdpSocket socket, net::Poller& poller,
+             std::uint64_t token, ToSequencer to_sequencer);
+
+  [[nodiscard]] frontend::Frontend& frontend() { return frontend_; }
+
+  void drain();  // Passes on some of the datagrams that wait.
+  // Gives the frontend its turn. Returns when to call these two again.
+  [[nodiscard]] Instant advance();
+  void flush();  // Sends the replies.
+  [[nodiscard]] Instant deadline() const;
+
+  [[nodiscard]] const Drops& drops() const { return drops_; }
+  [[nodiscard]] FrontendReport report() const;
+
+ private:
+  static constexpr std::size_t kMaxDrained = 64;  // Then the answers have their turn.
+  // About 5,000 calls. The frontend cannot see what waits here, or put renewals first.
+  static constexpr int kMaxBacklog = 4 << 20;
+
+  void on_datagram(const net::Datagram& datagram, Instant now);
+  void send(const net::Datagram& datagram);
+  void to_client(nopaxos::ConnectionId connection, ByteView messages) override;
+  void to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) override;
+
+  const net::Station station_;
+  net::UdpSocket socket_;
+  net::Poller& poller_;
+  ToSequencer to_sequencer_;
+  Intake intake_;
+  net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
+  net::Outbox outbox_{socket_, intake_.faults()};
+  seal::KeyringWatch keys_;
+  seal::WordHash secret_hash_;
+  frontend::Frontend frontend_;
+  seal::Gate gate_;
+
+  Instant now_;
+  Drops drops_;
+  Bytes opened_, sealed_;  // Kept for their capacity.
+};
+
+}  // namespace tidelock::server

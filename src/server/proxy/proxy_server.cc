@@ -1,0 +1,82 @@
+// A proxy's process: one frontend and both of its sockets, on one thread. More load takes more
+// proxies, on the same machine or on others.
+#include "net/clock.h"
+#include "server/frontend/client_port.h"
+#include "server/peer_port.h"
+#include "server/process/change_log.h"
+#include "server/process/departure.h"
+#include "server/process/warm_heap.h"
+
+namespace tidelock::server {
+namespace {
+
+class ProxyServer final : PeerPort::Listener {
+ public:
+  explicit ProxyServer(const Setup& setup)
+      : setup_(setup),
+        peers_(setup, node_of(setup.self()), poller_, 0),
+        clients_(setup, 0, net::UdpSocket(client_address_of(setup.self(), setup.config)), poller_,
+                 0, [this](std::uint8_t sequencer, const nopaxos::Upstream& message) {
+                   peers_.send(nopaxos::sequencer_node(sequencer), message);
+                 }) {
+    log::info("listening", {{"address", client_address_of(setup.self(), setup.config).text()}});
+  }
+
+  void run() {
+    for (Instant next = net::now();;) {
+      poller_.wait_until(std::min({next, peers_.deadline(), clients_.deadline()}));
+      peers_.drain(*this);
+      clients_.drain();
+      next = clients_.advance();
+      peers_.flush();
+      clients_.flush();
+
+      const Instant now = net::now();
+      heap_.keep_ahead(now);
+      log_.observe(now, [&] { return describe(now); });
+      if (!departure_.requested(now)) continue;
+      clients_.frontend().drain();
+      if (has_drained(now)) return;
+    }
+  }
+
+ private:
+  // A client learns of the new route with its next answer. One that is silent for longer than this
+  // finds the proxy gone, which costs that client one backoff.
+  [[nodiscard]] bool has_drained(Instant now) {
+    const frontend::Frontend& frontend = clients_.frontend();
+    const bool quiet = frontend.last_call_at() < now - setup_.config.protocol.frontend_timeout();
+    return (quiet && !frontend.has_open_calls()) || departure_.overdue(now);
+  }
+
+  [[nodiscard]] log::Fields describe(Instant now) {
+    const frontend::Stats stats = clients_.frontend().stats(now);
+    return {{"state", stats.draining ? "draining" : stats.in_service ? "in service" : "stalled"}};
+  }
+
+  void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
+    const auto* downstream = std::get_if<nopaxos::Downstream>(&message);
+    if (downstream == nullptr || from.role != nopaxos::Role::kSequencer) return;
+    clients_.frontend().from_sequencer(from.index, *downstream, now);
+  }
+
+  Report on_order(const Order& /*order*/, Instant /*now*/) override {
+    ProxyReport report{peers_.report(), clients_.report()};
+    report.process.drops += clients_.drops();
+    return report;
+  }
+
+  const Setup& setup_;
+  WarmHeap heap_;
+  net::Poller poller_;
+  PeerPort peers_;
+  ClientPort clients_;
+  ChangeLog log_;
+  Departure departure_;
+};
+
+}  // namespace
+
+void run_proxy(const Setup& setup) { ProxyServer(setup).run(); }
+
+}  // namespace tidelock::server

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sim/frontend_host.h"
+
+namespace tidelock::sim {
+
+class ProxyHost final : public FrontendHost {
+ public:
+  ProxyHost(World& world, std::uint8_t index);
+
+  void start() override;
+  void crash() override;
+  void drain();  // Lost if it is not running.
+
+  [[nodiscard]] bool up() const override { return has_frontend(); }
+
+ private:
+  void receive(const Packet& packet, Instant now) override;
+  Instant advance(Instant now) override { return frontend().advance(now); }
+};
+
+}  // namespace tidelock::sim

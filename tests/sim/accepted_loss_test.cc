@@ -132,8 +132,11 @@ TEST_F(AcceptedLoss, AViewThatIsDecidedWithoutTheNewHistoryIsRenewedWithIt) {
     return late.status().standing.last_normal.number.value > kOrigin.value && start_view.sprung();
   });
 
-  promises.lift();
   start_view.lift();
+  cluster.run_for(200ms);
+  EXPECT_LT(best.status().standing.last_normal.number.value, kOrigin.value);
+
+  promises.lift();
   cluster.eventually("the new history prevails", [&] { return late.status().trimmed >= kOrigin; });
   expect_all_to_vote_in_the_new_history();
 }

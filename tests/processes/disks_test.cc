@@ -48,7 +48,11 @@ TEST_F(Disks, ACopyDoesNotRunBesideItsOriginal) {
   write_config();
 
   const auto before = files_in(config.replicas[4].data);
-  EXPECT_THAT(tidelock("replica 4"), Exits(2, "made for another address or machine"));
+  // A replica that accepted the copy would never exit.
+  Shell copy(
+      fmt::format("timeout 60 '{}' replica 4 --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
+  EXPECT_THAT(copy.rest(), HasSubstr("made for another address or machine"));
+  EXPECT_EQ(copy.exit_code(), 2);
   EXPECT_EQ(files_in(config.replicas[4].data), before);
   EXPECT_TRUE(printer_is_held());
 }

@@ -17,6 +17,11 @@ first, and every stamp is answered as promptly as ever. The room falls by a fact
 with the default bound the rate starts at 48 MiB/s and is 2 MiB/s after 32 s. These are calculated, and
 the 10 s were not tuned.
 
+The load that had killed the replicas was run again, on a machine so busy that it reached a fifth to a
+third of its rate. With the default bound it made 2.7 million leases, and no journal had more than 87 files
+for its 160 segments. With a bound of 80 MiB, snapshots of 400 MB and one minute of load, 25,466 stamps were
+slowed, no journal filled (112 files at most), and no replica exited.
+
 ## Deadlocks
 
 Seeds now draw bounds as small as 16 KiB, and found two deadlocks in the drafts.

@@ -21,6 +21,7 @@ std::string value_text(const std::vector<std::uint8_t>& indexes) {
 }
 std::string value_text(const std::vector<nopaxos::SkippedRequest>& skips) {
   std::vector<std::string> texts;
+  texts.reserve(skips.size());
   for (const auto skip : skips) texts.push_back(value_text(skipped_request_text(skip)));
   return fmt::format("[{}]", fmt::join(texts, ", "));
 }

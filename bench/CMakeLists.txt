@@ -8,4 +8,4 @@ add_library(tidelock_bench STATIC ${sources})
 target_include_directories(tidelock_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(tidelock_bench
   PUBLIC tidelock_client tidelock_server absl::flat_hash_map
-  PRIVATE absl::strings nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+  PRIVATE tidelock_api absl::strings nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)

@@ -96,6 +96,16 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | After an outage, 10% loss killed leases of up to a second. | An answer that had waited out the outage was taken for a queue, and the next retry came a second later. | No test had loss after an outage. | The frontend's echo leaves its own delay out of the round trip, and a backoff ends at 250 ms. |
 | Go and Python sent a write that found no room again every 10 ms, and their backlogs had no bound. | Two fixes were made in C++ alone. | The shared vectors covered only the arithmetic of delays. | Both are ported. All three clients play [the same scenarios](../tests/clients/scenarios.txt) of retries, and each has the same tests of its window. |
 
+## Waiters, costs and keys that a review found
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| An election had no leader for a minute. | Each of 120 dead waiters kept its place, and then took a turn of 500 ms. | No test had more than one dead waiter in a line. | [The line skips silent waiters](dead-waiters.md). |
+| One legal request took 322 ms, and one tick 206 ms. | A hash that was only seeded, walks over all of a name's holders, and budgets that counted names. | The benchmark measured the fleet's mix, and no worst case. | [Bounded work](bounded-work.md). |
+| A revoked key kept its identities, results and places. | A denied write still extended its client's deadline, and nothing ended a place. | The tests asked only whether the key was denied. | [They lapse](where-limits-are-enforced.md). |
+| `client.key` locked the operator out. | It had no quota, and the operator needed a row in the same table. | No test filled that table and then administered. | A reserve, and the usual quota for `default`. |
+| `set-principal --read` took a fleet's leases away. | Any right that was given replaced all the others. | The test only ever widened a right. | Rights are added, and dropped only by `--drop`. |
+
 ## Lease time that ran on
 
 | found by | symptom | cause | fix |

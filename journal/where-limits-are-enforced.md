@@ -20,5 +20,15 @@ principal, so one runaway would use up the rate of all of them. Each connection 
 is checked first.
 
 **Only the cluster key manages principals.** Making a key file needs it anyway, and an `admin` key
-that could rewrite its own rights would make prefixes meaningless. It also means that no mistake with
-principals can lock an operator out.
+that could rewrite its own rights would make prefixes meaningless. We thought that this alone kept an
+operator from being locked out, but an operator must register too, and one key could fill the table of clients.
+So the cluster key has a reserve beyond that table's limit.
+
+**A retired key's leftovers end without a search for them.** Finding a principal's rows at its revocation would
+take one request seconds, or cost every row a link. Instead its waiters lapse because they cannot poll, its writes
+no longer extend a client's deadline, and the patrol that already visits each client cuts that deadline to 10 s.
+Evicting at once would cost honest clients their stored results in the moment before they read the new key.
+
+**A TTL above the principal's is denied, but a wait is cut short.** The libraries ask for the cluster's longest wait
+when the caller gives none, and join again when a place ends. A shorter TTL than was asked for would surprise a
+caller that renews by hand, and a shorter renewal would make the libraries renew in a tight loop.

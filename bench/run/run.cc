@@ -8,6 +8,7 @@
 #include "bench/run/flood.h"
 #include "bench/run/junk.h"
 #include "bench/run/meter.h"
+#include "bench/run/quota.h"
 #include "bench/run/saboteur.h"
 #include "net/clock.h"
 
@@ -96,6 +97,7 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
                                server::LocalCluster::scratch_config(folder, plan.workload.proxies),
                                {.program = program, .with_faults = true});
   cluster.await(&server::ClusterStatus::healthy);
+  if (!fits_usual_quota(plan.workload)) lift_quota(cluster.config());
   Fleet fleet(plan, cluster.config(), {}, net::now() + kLongestSetup + plan.workload.warmup);
   sleeper.until([&] { return fleet.ready(); });
   cluster.await(&server::ClusterStatus::healthy);

@@ -24,6 +24,13 @@ inline Failed over_quota(std::string_view things, std::uint32_t quota) {
           fmt::format("this key's principal is at its quota of {} {}", quota, things)};
 }
 
+inline Failed ttl_too_long(Millis ttl, Millis longest) {
+  return {Failed::Reason::kDenied,
+          fmt::format("the TTL is {} ms, and this key's principal may have at most {} ms; an "
+                      "operator can raise that with `tidelock set-principal --max-ttl`",
+                      ttl.count(), longest.count())};
+}
+
 inline Failed quarantined(Duration left) {
   return {
       Failed::Reason::kFull,
@@ -40,7 +47,7 @@ inline Failed skipped() {
 inline Failed too_many_in_flight() {
   return {Failed::Reason::kTooManyInFlight,
           fmt::format("too many writes are unacknowledged; a client may have {}, or one while the "
-                      "service is short of room for results",
+                      "service or its principal is short of room for results",
                       kMaxInFlight)};
 }
 

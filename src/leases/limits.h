@@ -27,6 +27,12 @@ inline constexpr std::uint64_t kMaxInFlight = 256;  // One client's unacknowledg
 inline constexpr Millis kWaiterSilence = 2s;
 inline constexpr Millis kSkippedPlaceLasts = 30s;
 
+// Clients of the cluster key beyond Limits::max_clients, so that others cannot lock an operator
+// out.
+inline constexpr std::uint32_t kOperatorsReserve = 1000;
+// A client whose key is no longer in force has this long to come back with a current one.
+inline constexpr Millis kRetiredKeyIdle = 10s;
+
 // The extremes of Terms::limit.
 inline constexpr std::uint16_t kExclusive = 1;
 inline constexpr std::uint16_t kShared = 1000;

@@ -116,11 +116,13 @@ struct Administer {
   };
   struct Amend {
     Policy policy;
+    // The Principal::amendments that `policy` was based on. If that has moved on, this fails.
+    std::optional<std::uint64_t> based_on;
   };
   struct Rotate {
     Millis grace{};  // How long the present key goes on working. Any older one stops at once.
   };
-  struct Remove {};  // Its keys stop working. Its leases run to their deadlines.
+  struct Remove {};  // Its keys stop working. Only its leases run to their deadlines.
 
   Bytes principal;
   std::variant<Add, Amend, Rotate, Remove> change;
@@ -183,7 +185,8 @@ using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, List
 
 struct Registered {
   ClientId client;
-  Millis idle_limit{};  // It is evicted after this long without a write, and no sooner.
+  Millis
+      idle_limit{};  // It is evicted after this long without a write, or when its key is retired.
 };
 
 struct Farewell {};
@@ -292,9 +295,11 @@ struct Principal {
   nopaxos::Credential credential;  // Of its newest key.
   Millis grace{};                  // How much longer the key before that one works.
   Policy policy;
+  std::uint64_t amendments = 0;
   std::uint32_t clients = 0;  // What it is using of its quota.
   std::uint32_t leases = 0;
   std::uint32_t waiters = 0;
+  std::uint32_t results = 0;
 };
 
 struct Principals {

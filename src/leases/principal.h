@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "leases/limits.h"
 #include "nopaxos/batch.h"
 
 namespace tidelock::leases {
@@ -29,14 +30,14 @@ constexpr PrincipalId principal_of(nopaxos::Credential credential) {
 // Whoever has the cluster key. It may do anything, and it alone manages principals.
 inline constexpr nopaxos::Credential kOperator{0};
 
-// A new cluster has this one principal, with id 1, every right and no quota.
+// A new cluster has this one principal, with id 1, the right to hold any name, and kUsualQuota.
 inline constexpr std::string_view kDefaultPrincipal = "default";
 
 // Each includes the ones before it.
 enum class Right : std::uint8_t {
   kRead,   // Get, List and Validate.
   kHold,   // Acquire, and all that is done with a handle.
-  kAdmin,  // Revoke.
+  kAdmin,  // Revoke and ClearLine.
   kLast = kAdmin
 };
 
@@ -55,10 +56,28 @@ struct Quota {
   std::uint32_t clients = kUnlimited;
   std::uint32_t leases = kUnlimited;  // Waiters and tickets count too.
   std::uint32_t waiters = kUnlimited;
-  // Calls a second. The sequencer enforces these, so that the excess never reaches the log.
+  // In units of a renewal's cost a second; see classify(). These are enforced in front of the
+  // sequencer, so that the excess never reaches the log.
   std::uint32_t rate = kUnlimited;
   std::uint32_t connection_rate = kUnlimited;  // So that one runaway cannot use up `rate`.
+  std::uint32_t results =
+      kUnlimited;  // Unacknowledged. Beyond it a client runs one write at a time.
+  // Nothing can end a lease early, so this is how long a leaked key can keep a name after it has
+  // been revoked. A longer TTL is denied.
+  Millis ttl = Millis::max();
+  Millis wait = Millis::max();  // A longer wait is cut short, and the libraries then join again.
 };
+
+// Room for 30,400 clients with 1.4 million leases, in a burst of three times 250,000 operations a
+// second at a mean cost of up to 2. The counts stop well short of the default Limits.
+inline constexpr Quota kUsualQuota{.clients = 100'000,
+                                   .leases = 2'000'000,
+                                   .waiters = 100'000,
+                                   .rate = 1'500'000,
+                                   .connection_rate = 20'000,
+                                   .results = 500'000,
+                                   .ttl = 1h,
+                                   .wait = 24h};
 
 struct Policy {
   std::vector<Permit> permits;

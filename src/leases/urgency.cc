@@ -12,14 +12,15 @@ namespace {
 // Every replica logs each byte. A renewal, and an Acquire with a usual name, are shorter than this.
 constexpr std::size_t kBytesPerUnit = 128;
 
-// The worst cases in tests/micro, in units of a renewal's whole path through a replica.
+// What a request can cost again and again (tests/micro/worst_cases.cc), in units of a renewal's
+// whole path through a replica, which is about 1.5 us.
 std::size_t work_of(const Operation& operation) {
   return std::visit(Overloaded{
                         [](const Acquire&) -> std::size_t { return 2; },
                         [](const AcquireAll& all) {
                           return 2 * std::clamp<std::size_t>(all.members.size(), 1, kMaxMembers);
                         },
-                        [](const Revoke&) -> std::size_t { return 32; },
+                        [](const Revoke&) -> std::size_t { return 48; },
                         [](const ClearLine&) -> std::size_t { return 16; },
                         [](const Administer&) -> std::size_t { return 8; },
                         [](const auto&) -> std::size_t { return 1; },
@@ -32,7 +33,7 @@ std::size_t work_of(const Request& request) {
                         [](const Write& write) { return work_of(write.operation); },
                         [](const Register&) -> std::size_t { return 2; },
                         [](const Get&) -> std::size_t { return 2; },
-                        [](const List&) -> std::size_t { return 10; },
+                        [](const List&) -> std::size_t { return 16; },
                         [](const Watch&) -> std::size_t { return 10; },
                         [](const ListPrincipals&) -> std::size_t { return 10; },
                         [](const auto&) -> std::size_t { return 1; },

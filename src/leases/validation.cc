@@ -76,8 +76,12 @@ Problem in_policy(const Policy& policy) {
     return fmt::format("{} prefixes of {} bytes in all were given; at most {} of {} are allowed",
                        policy.permits.size(), total, kMaxPermits, kMaxPermitBytes);
   }
+  if (policy.quota.ttl < kMinTtl || policy.quota.wait < 1ms) {
+    return fmt::format("the longest TTL must be at least {} ms, and the longest wait at least 1 ms",
+                       kMinTtl.count());
+  }
   if (policy.quota.rate > 0 && policy.quota.connection_rate > 0) return {};
-  return "a rate is zero; it must be at least 1 call a second";
+  return "a rate is zero; it must be at least 1 a second";
 }
 
 Problem in_change(const Administer& request) {

@@ -5,6 +5,7 @@
 #include "processes/running.h"
 #include "server/admin/init.h"
 #include "storage/storage.h"
+#include "support/admin_right.h"
 
 namespace tidelock::server {
 namespace {
@@ -36,6 +37,7 @@ class Failover : public Running {
 
   // Every other client soon stops retrying, and resolves its calls instead.
   void connect() {
+    support::give_admin_right(config);
     for (std::size_t i = 0; i < kClients; ++i) {
       Client& one = clients.emplace_back(ClientOptions{
           .config_file = file, .retry_for = i % 2 == 0 ? 10min : 100ms, .resolve_for = 10min});

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "server/admin/local_cluster.h"
+#include "support/admin_right.h"
 #include "support/temp_folder.h"
 
 namespace tidelock::clients {
@@ -15,6 +16,7 @@ struct Stage {
     ::setenv("TIDELOCK_CONFIG", cluster.config_file().c_str(), 1);
     ::setenv("TIDELOCK_PROGRAM", TIDELOCK_PROGRAM, 1);
     await_health();
+    support::give_admin_right(cluster.config());
   }
 
   server::ClusterStatus await_health() {

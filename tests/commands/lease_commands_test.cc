@@ -64,12 +64,12 @@ struct LeaseCommands : ::testing::Test {
 };
 
 TEST_F(LeaseCommands, ALeasePassesFromOneCommandToTheNextByItsHandle) {
-  const json grant = run("acquire printer --ttl 1h --value ada");
+  const json grant = run("acquire printer --ttl 30m --value ada");
   const std::string handle = grant.at("handle");
   const std::string validate = "validate printer " + grant.at("token").dump();
   EXPECT_EQ(run("acquire printer", 1)["busy"]["holders"][0]["value"], "ada");
   EXPECT_EQ(run("acquire printer --wait 100ms", 1)["code"], "busy");
-  EXPECT_GT(run("renew --ttl 2h " + handle)["safe_for_ms"], 3'600'000);
+  EXPECT_GT(run("renew --ttl 1h " + handle)["safe_for_ms"], 1'800'000);
   run(validate);
 
   const std::string ticket = run("transfer " + handle).at("ticket");

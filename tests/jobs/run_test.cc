@@ -132,7 +132,9 @@ TEST_P(Job, IsWarnedAndThenKilledWhenTheNetworkIsCut) {
 }
 
 TEST_P(Job, DiesWhenItsLeaseIsRevoked) {
-  const auto revoke = [&](Shell&) { client->revoke("job").wait().value(); };
+  const auto revoke = [&](Shell&) {
+    EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
+  };
   EXPECT_EQ(expect_dead_before_the_lease_passes(revoke), kLeaseEnding);
 }
 
@@ -182,7 +184,7 @@ TEST_P(Job, IsKilledByTheWrapperThoughItsLogIsStalled) {
   Shell wrapper = run("--ttl 4s 2>log", kStubborn);
   wrapper.line();
 
-  client->revoke("job").wait().value();
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
   const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
   EXPECT_TRUE(tree_is_dead());
   for (char byte = 0; ::read(log.get(), &byte, 1) > 0;) continue;
@@ -207,7 +209,7 @@ TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
   if (::ptrace(PTRACE_ATTACH, reaper, nullptr, nullptr) != 0) GTEST_SKIP() << "this needs ptrace";
   ::waitpid(reaper, nullptr, 0);  // Now not even SIGCONT wakes it.
 
-  client->revoke("job").wait().value();
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
   const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
   wrapper.signal(SIGSTOP);
   siginfo_t death{};

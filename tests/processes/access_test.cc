@@ -77,6 +77,31 @@ TEST_F(Access, APrincipalHasItsRightsAndNoOthersUntilItIsRevoked) {
   EXPECT_THAT(patiently("principals").output, Not(HasSubstr("runners")));
 }
 
+TEST_F(Access, TheFirstClientKeyCanNeitherRevokeNorHoldForLong) {
+  const std::string with_key = " --key " + config.client_key.string();
+  EXPECT_THAT(patiently("acquire jobs/1 --ttl 2h"), Exits(2, "at most 3600000 ms"));
+  EXPECT_THAT(patiently("set-principal default --max-ttl 2h"), Exits(0, "max_ttl_ms=7200000"));
+  EXPECT_THAT(patiently("acquire jobs/1 --ttl 2h"), Exits(0, "token="));
+  EXPECT_THAT(patiently("revoke jobs/1" + with_key), Exits(2, "no right to admin"));
+  EXPECT_THAT(patiently("revoke jobs/1"), Exits(0, "revoked=1")) << "with the cluster key";
+}
+
+TEST_F(Access, ARightInUseIsDroppedOnlyOnPurpose) {
+  add_runners("--hold jobs/");
+  Client ada = runner();
+  Lease lease = ada.acquire("jobs/1", {.ttl = 10min}).wait().value();
+  EXPECT_THAT(patiently("set-principal runners --read lock/ --read jobs/"),
+              Exits(0, "hold jobs/*\n  read lock/*"));
+  EXPECT_THAT(patiently("set-principal runners --drop job"), Exits(2, "no right to exactly"));
+  EXPECT_THAT(patiently("set-principal runners --drop jobs/"), Exits(2, "Add --force"));
+  EXPECT_THAT(patiently("set-principal runners --drop lock/ --drop jobs/ --hold job"),
+              Exits(0, ""));
+  EXPECT_TRUE(lease.renew().wait());
+
+  EXPECT_THAT(patiently("set-principal runners --drop job --force"), Exits(0, ""));
+  EXPECT_EQ(lease.renew().wait().failure().code, Failure::Code::kDenied);
+}
+
 TEST_F(Access, PrincipalsOutliveARestartOfEveryReplica) {
   add_runners("--hold jobs/");
   for (std::uint8_t i = 0; i < 5; ++i) cluster->kill(replica_member(i));

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "processes/running.h"
+#include "support/admin_right.h"
 
 namespace tidelock::server {
 namespace {
@@ -31,6 +32,7 @@ TEST_F(Slew, OfTheServersClocksEndsNoLeaseEarly) {
 // At half speed, since `run` stops its command with more to spare than a real slew takes.
 TEST_F(Slew, OfAHoldersClocksKeepsNoCommandRunningLate) {
   start();
+  support::give_admin_right(config);
   const auto slow = slew_to("50");
   Shell wrapper(fmt::format("exec '{}' run job -c '{}' --no-namespace --ttl 4s -- sh -c '{}'",
                             TIDELOCK_PROGRAM, file.string(),

@@ -5,7 +5,6 @@
 namespace tidelock::sim {
 namespace {
 
-// The simulated clients revoke leases too, so they need every right.
 constexpr nopaxos::Credential kDefaultCredential{1};
 
 }  // namespace
@@ -30,7 +29,8 @@ void FrontendHost::receive_from_client(const Packet& packet, Instant now) {
   client.address = packet.from;
   const frontend::Host host{1, static_cast<std::uint8_t>(packet.from.index >> 8),
                             static_cast<std::uint8_t>(packet.from.index)};
-  const frontend::Sender sender{{packet.connection, kDefaultCredential}, host, client.bucket};
+  const auto key = packet.from == world_.operator_client ? leases::kOperator : kDefaultCredential;
+  const frontend::Sender sender{{packet.connection, key}, host, client.bucket};
   require(frontend_->from_client(sender, *packet.bytes, now), "a client's datagram is valid",
           packet);
 }

@@ -16,6 +16,7 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     }));
     think(*clients_.back());
   }
+  world_.operator_client = clients_.back()->address();
   onlookers_.emplace_back(world_, *clients_.front(),
                           leases::Watch{random_.one_of<Bytes>({"", "n0"})});
   onlookers_.emplace_back(world_, *clients_.back(), leases::Get{"n0"});
@@ -55,8 +56,10 @@ void Workload::act(ClientHost& client) {
 
   const Bytes name = any_name();
   if (roll < 62) {
-    client.write(random_.chance(0.8) ? leases::Operation(leases::Revoke{name})
-                                     : leases::ClearLine{name});
+    ClientHost& admin = *clients_.back();  // Anyone else is denied.
+    (admin.paused() ? client : admin)
+        .write(random_.chance(0.8) ? leases::Operation(leases::Revoke{name})
+                                   : leases::ClearLine{name});
   } else if (roll < 65) {
     campaign(client);
   } else if (roll < 72) {

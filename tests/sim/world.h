@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "sim/invariants.h"
 #include "sim/network.h"
 #include "sim/plan.h"
@@ -27,6 +29,7 @@ struct World {
   Random random{plan.seed};
   Timeline timeline;
   Probes probes;
+  std::optional<Address> operator_client;  // It has the cluster key, and the others `default`'s.
   Network network{*this};
   Invariants invariants{plan, timeline, probes};
 };

@@ -3,12 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 
 #include "api/administrator.h"
 #include "base/error.h"
 #include "cli/flags.h"
+#include "cli/keys/policy_flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
 
@@ -17,80 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 using leases::Administer;
-using leases::Quota;
-using leases::Right;
-
-constexpr std::array kRights{Right::kRead, Right::kHold, Right::kAdmin};
-
-struct QuotaField {
-  const char* flag;
-  const char* key;
-  std::uint32_t Quota::*value;
-  const char* help;
-};
-constexpr std::array<QuotaField, 5> kQuotaFields{{
-    {"--max-clients", "max_clients", &Quota::clients, "Registered clients"},
-    {"--max-leases", "max_leases", &Quota::leases, "Leases, waiters included"},
-    {"--max-waiters", "max_waiters", &Quota::waiters, "Places in line"},
-    {"--rate", "rate", &Quota::rate, "Calls a second, from all its clients together"},
-    {"--connection-rate", "connection_rate", &Quota::connection_rate,
-     "Calls a second, from any one client"},
-}};
-
-// Room for a large fleet, and yet well short of what the service as a whole can take.
-constexpr Quota kUsualQuota{.clients = 100'000,
-                            .leases = 1'000'000,
-                            .waiters = 50'000,
-                            .rate = 100'000,
-                            .connection_rate = 5'000};
-
-struct PolicyFlags {
-  std::array<std::vector<std::string>, kRights.size()> prefixes;
-  std::array<std::optional<std::uint32_t>, kQuotaFields.size()> quota;
-
-  void declare(CLI::App& app, bool with_defaults) {
-    constexpr std::array kHelp{"May get, list and validate the names that start with this",
-                               "May also acquire them; '' stands for all names",
-                               "May also revoke their leases"};
-    for (std::size_t i = 0; i < kRights.size(); ++i) {
-      app.add_option(fmt::format("--{}", name(kRights[i])), prefixes[i], kHelp[i])
-          ->type_name("PREFIX")
-          ->allow_extra_args(false);
-    }
-    const std::map<std::string, std::string> words{
-        {"unlimited", fmt::to_string(leases::kUnlimited)}};
-    for (std::size_t i = 0; i < kQuotaFields.size(); ++i) {
-      app.add_option(kQuotaFields[i].flag, quota[i], kQuotaFields[i].help)
-          ->transform(CLI::Transformer(words).description(""))
-          ->type_name("N|unlimited")
-          ->default_str(with_defaults ? fmt::to_string(kUsualQuota.*kQuotaFields[i].value) : "");
-    }
-  }
-
-  // Rights, if any are given, replace all the old ones.
-  [[nodiscard]] leases::Policy applied_to(leases::Policy policy) const {
-    std::vector<leases::Permit> permits;
-    for (std::size_t i = 0; i < kRights.size(); ++i) {
-      for (const std::string& prefix : prefixes[i]) permits.push_back({kRights[i], prefix});
-    }
-    if (!permits.empty()) policy.permits = std::move(permits);
-    for (std::size_t i = 0; i < kQuotaFields.size(); ++i) {
-      if (quota[i]) policy.quota.*kQuotaFields[i].value = *quota[i];
-    }
-    return policy;
-  }
-};
 
 void show(const Options& options, const leases::Principal& principal) {
-  Json fields{{"name", principal.name},
-              {"clients", principal.clients},
-              {"leases", principal.leases},
-              {"waiters", principal.waiters},
-              {"old_key_ms", principal.grace.count()}};
-  for (const QuotaField& field : kQuotaFields) {
-    const std::uint32_t value = principal.policy.quota.*field.value;
-    fields[field.key] = value == leases::kUnlimited ? Json("unlimited") : Json(value);
-  }
+  Json fields{{"name", principal.name},       {"clients", principal.clients},
+              {"leases", principal.leases},   {"waiters", principal.waiters},
+              {"results", principal.results}, {"old_key_ms", principal.grace.count()}};
+  add_quota(fields, principal.policy.quota);
   for (const auto& [right, prefix] : principal.policy.permits) {
     fields["rights"].push_back({{"right", name(right)}, {"prefix", prefix}});
   }
@@ -157,10 +89,10 @@ struct Add : Target {
   void declare(CLI::App& app) {
     Target::declare(app);
     app.add_option("key-file", key_file, "Where to write its key")->required();
-    flags.declare(app, true);
+    flags.declare(app, &leases::kUsualQuota);
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    const leases::Policy policy = flags.applied_to({.quota = kUsualQuota});
+    const leases::Policy policy = flags.applied_to({.quota = leases::kUsualQuota});
     if (policy.permits.empty()) throw Error("give it a right, with --read, --hold or --admin");
     if (fs::exists(key_file)) throw Error("{} exists; name a new file for the key", key_file);
     return Session(options, timeout).change({name, Administer::Add{policy}}, key_file);
@@ -169,10 +101,16 @@ struct Add : Target {
 
 struct Set : Target {
   PolicyFlags flags;
+  std::vector<std::string> dropped;
+  bool force = false;
 
   void declare(CLI::App& app) {
     Target::declare(app);
-    flags.declare(app, false);
+    flags.declare(app, nullptr);
+    app.add_option("--drop", dropped, "Drop its present rights to exactly this prefix")
+        ->type_name("PREFIX")
+        ->allow_extra_args(false);
+    app.add_flag("--force", force, "Drop a right to hold even while it has leases");
   }
   [[nodiscard]] Exit run(const Options& options) const {
     Session session(options, timeout);
@@ -180,7 +118,31 @@ struct Set : Target {
     if (!all) return report(options, all.failure());
     const auto found = std::ranges::find(all.value(), name, &leases::Principal::name);
     if (found == all->end()) throw Error("there is no principal named {}", name);
-    return session.change({name, Administer::Amend{flags.applied_to(found->policy)}});
+    const leases::Policy policy = flags.applied_to(without_dropped(found->policy));
+    if (!force && found->leases > 0) require_rights_to_hold_kept(*found, policy);
+    return session.change({name, Administer::Amend{policy, found->amendments}});
+  }
+
+  [[nodiscard]] leases::Policy without_dropped(leases::Policy policy) const {
+    for (const std::string& prefix : dropped) {
+      if (std::erase_if(policy.permits, [&](const auto& it) { return it.prefix == prefix; }) == 0) {
+        throw Error("{} has no right to exactly \"{}\"; see `tidelock principals`", name, prefix);
+      }
+    }
+    return policy;
+  }
+
+  static void require_rights_to_hold_kept(const leases::Principal& old,
+                                          const leases::Policy& next) {
+    constexpr auto kHold = leases::Right::kHold;
+    for (const auto& [right, prefix] : old.policy.permits) {
+      if (right < kHold || next.allows(kHold, prefix)) continue;
+      throw Error(
+          "{} has {} leases, and would lose any that it may no longer hold under \"{}\"; nothing "
+          "was "
+          "changed. Add --force to go ahead",
+          old.name, old.leases, prefix);
+    }
   }
 };
 
@@ -211,7 +173,7 @@ struct Revoke : Target {
 void add_principals(Commands& commands) {
   commands.add<ListAll>("principals", "Show each principal's rights, quotas and use");
   commands.add<Add>("add-principal", "Make a principal, and a key file for it");
-  commands.add<Set>("set-principal", "Change a principal's quotas, or replace its rights");
+  commands.add<Set>("set-principal", "Change a principal's quotas, or add or drop rights");
   commands.add<Rotate>("rotate-principal", "Give a principal a new key");
   commands.add<Revoke>("revoke-principal", "Remove a principal; its leases run to their deadlines");
 }

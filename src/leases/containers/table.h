@@ -39,15 +39,13 @@ class Table {
     --shape_.rows;
   }
 
-  // Goes on round the table, at most once. Each position costs one of the `steps`, or several if
-  // `visit` removes its row.
+  // Goes on round the table, at most once. Each position costs one of the `steps`, and as many
+  // more as `visit` returns.
   void patrol(std::size_t steps, auto visit) {
     for (std::size_t left = shape_.end, spent = 0; left > 0 && spent < steps; --left, ++spent) {
       if (shape_.patrol >= shape_.end) shape_.patrol = 0;
       const Cell& cell = cells_[shape_.patrol++];
-      if (!cell.in_use()) continue;
-      visit(cell);
-      if (!cell.in_use()) spent += kStepsPerRemoval;
+      if (cell.in_use()) spent += visit(cell);
     }
   }
 
@@ -109,7 +107,6 @@ class Table {
   bool dismantle() { return cells_.dismantle() && dismantle_tree(holes_); }
 
  private:
-  static constexpr std::size_t kStepsPerRemoval = 8;
   static constexpr Position kScanRows = 128;
   static constexpr std::size_t kScanBytes = 16 << 10;
 

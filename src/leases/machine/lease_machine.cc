@@ -25,7 +25,7 @@ constexpr Duration kExpiryBeat = 50us;
 constexpr Duration kSearchBeat = 25us;  // Through a million leases that were renewed in 1.6 s.
 constexpr Duration kLongestCatchUp = 20ms;
 constexpr std::size_t kAlarmStepsPerBatch = 8;
-constexpr std::size_t kPatrolPerRow = 16;     // For each row added, so dead rows cannot pile up.
+constexpr std::size_t kPatrolPerRow = 8;      // For each row added, so dead rows cannot pile up.
 constexpr std::size_t kExpiriesPerToken = 2;  // Likewise.
 constexpr std::size_t kRestoredPerDismantling = 4 << 10;  // In bytes: at most 128 rows.
 
@@ -65,8 +65,9 @@ void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> req
 
   const std::size_t tokens = lead(state.registrar.revision(), revision);
   state.lines.sweep(kExpiriesPerToken * tokens, tokens);
-  state.clients.patrol(paced(kPatrolBeat) +
-                       kPatrolPerRow * lead(state.clients.last_id(), last_client));
+  state.clients.patrol(
+      paced(kPatrolBeat) + kPatrolPerRow * lead(state.clients.last_id(), last_client),
+      [&](auto key) { return state.principals.authenticate(key) != nullptr; });
 
   for (const auto& [connection, place] : state.lines.wakeups()) {
     reply_.clear();
@@ -104,7 +105,8 @@ void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
 // earlier copy has run, the client gets that copy's result.
 ByteView LeaseMachine::skip(const nopaxos::Caller& caller, const std::optional<Request>& request) {
   const auto* write = request ? std::get_if<Write>(&*request) : nullptr;
-  if (write != nullptr) return state_->clients.run_once(caller, *write, [] { return skipped(); });
+  if (write != nullptr)
+    return state_->clients.run_once(caller, nullptr, *write, [] { return skipped(); });
   encode_result(skipped(), reply_);
   return reply_;
 }
@@ -134,7 +136,8 @@ ByteView LeaseMachine::answer(const nopaxos::Caller& caller,
               return state.registrar.apply({caller, write.client, account->policy.quota},
                                            write.operation);
             };
-            return state.clients.run_once(caller, write, apply);
+            const Quota* quota = account != nullptr ? &account->policy.quota : nullptr;
+            return state.clients.run_once(caller, quota, write, apply);
           },
           [&](const Register& hello) {
             return reply(state.clients.enroll(caller, hello.nonce, account->policy.quota));

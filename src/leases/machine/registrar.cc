@@ -28,7 +28,7 @@ Result Registrar::apply(const Applicant& who, const Operation& operation) {
                         [&](const Acquire& request) { return acquire(who, request); },
                         [&](const AcquireAll& request) { return acquire_all(who, request); },
                         [&](const Confirm& request) { return confirm(who, request); },
-                        [&](const Renew& request) { return renew(request); },
+                        [&](const Renew& request) { return renew(who, request); },
                         [&](const Release& request) { return release(request); },
                         [&](const Transfer& request) { return transfer(request); },
                         [&](const Redeem& request) { return redeem(who, request); },
@@ -43,6 +43,7 @@ Result Registrar::apply(const Applicant& who, const Operation& operation) {
 
 Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   const Terms& terms = request.terms;
+  if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
   const auto [taken, own] = lines_.obstacle(request.name, who.client, terms.limit);
   if (own || (taken != nullptr && request.wait == 0ms)) return Busy{summarize(*taken, now_)};
   if (auto failure = lack_of_room(who, 1)) return *failure;
@@ -56,7 +57,8 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   if (claims_.waiters_by_owner().of(who.principal()) >= who.quota.waiters) {
     return over_quota("waiters", who.quota.waiters);
   }
-  const Token place = issue(*taken, std::move(state), Stage::kWaiting, request.wait);
+  const Token place =
+      issue(*taken, std::move(state), Stage::kWaiting, std::min(request.wait, who.quota.wait));
   const Queued queued{place, taken->line->ahead_of(place, now_)};
   lines_.settle(*taken);
   return queued;
@@ -64,6 +66,7 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
 
 Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
   const Terms& terms = request.terms;
+  if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
   for (const auto& member : request.members) {
     const Name* taken = lines_.obstacle(member.name, who.client, terms.limit).name;
     if (taken != nullptr) return Busy{summarize(*taken, now_)};
@@ -92,11 +95,13 @@ Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   return Granted{reissue(*place, std::move(lease), Stage::kHeld), ttl};
 }
 
-Result Registrar::renew(const Renew& request) {
+Result Registrar::renew(const Applicant& who, const Renew& request) {
   const Claim* lease = find_live(request.lease);
   if (lease == nullptr || lease->stage != Stage::kHeld) return gone();
   if (lease->revoked) return revoked();
   const Millis ttl = request.ttl == 0ms ? lease->ttl : request.ttl;
+  // The TTL that was granted stays allowed, so that lowering a quota costs no holder its lease.
+  if (ttl > std::max(who.quota.ttl, lease->ttl)) return ttl_too_long(ttl, who.quota.ttl);
   claims_.extend(*lease, now_ + ttl);
   return Renewed{ttl};
 }
@@ -125,6 +130,7 @@ Result Registrar::redeem(const Applicant& who, const Redeem& request) {
   const Claim* ticket = find_live(request.ticket);
   if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
   if (ticket->revoked) return revoked();
+  if (request.ttl > who.quota.ttl) return ttl_too_long(request.ttl, who.quota.ttl);
   const bool changes_owner = ticket->owner != who.principal();
   if (changes_owner && claims_.by_owner().of(who.principal()) >= who.quota.leases) {
     return over_quota("leases", who.quota.leases);

@@ -44,7 +44,7 @@ class Registrar {
   Result acquire(const Applicant& who, const Acquire& request);
   Result acquire_all(const Applicant& who, const AcquireAll& request);
   Result confirm(const Applicant& who, const Confirm& request);
-  Result renew(const Renew& request);
+  Result renew(const Applicant& who, const Renew& request);
   Result release(const Release& request);
   Result transfer(const Transfer& request);
   Result redeem(const Applicant& who, const Redeem& request);

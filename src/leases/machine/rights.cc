@@ -15,8 +15,8 @@ struct Guard {
   [[nodiscard]] Denial need(Right right, ByteView name) const {
     if (account.policy.allows(right, name)) return {};
     return Failed{Failed::Reason::kDenied,
-                  fmt::format("the principal {} has no right to {} \"{}\"; an operator can grant "
-                              "it with `tidelock set-principal`",
+                  fmt::format("the principal {0} has no right to {1} \"{2}\"; an operator can add "
+                              "it with `tidelock set-principal {0} --{1} PREFIX`",
                               account.name, leases::name(right), name)};
   }
 

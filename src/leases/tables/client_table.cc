@@ -20,7 +20,8 @@ Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quo
   const Client* client = by_origin_.find(origin(caller, nonce));
   if (client == nullptr) {
     // Making room by evicting would let one runaway program cost everyone else their results.
-    if (size() >= limits_.max_clients) return full("clients", limits_.max_clients);
+    const std::size_t reserve = caller.credential == kOperator ? kOperatorsReserve : 0;
+    if (size() >= limits_.max_clients + reserve) return full("clients", limits_.max_clients);
     if (by_owner_.of(principal_of(caller.credential)) >= quota.clients) {
       return over_quota("clients", quota.clients);
     }
@@ -34,33 +35,45 @@ Result ClientTable::dismiss(const nopaxos::Caller& caller, ClientId id) {
   return Farewell{};
 }
 
-ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Write& write,
-                               absl::FunctionRef<Result()> execute) {
+ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota,
+                               const Write& write, absl::FunctionRef<Result()> execute) {
   const Client* found = find(caller, write.client);
   if (found == nullptr) return refuse(unknown_client());
   if (write.number <= found->acknowledged) return refuse(acknowledged());
 
   Client& client = rows_.edit(*found);
-  client.deadline = now_ + limits_.client_idle;
+  if (quota != nullptr) {
+    client.deadline = now_ + limits_.client_idle;
+    client.caller.credential = std::max(client.caller.credential, caller.credential);
+  }
   acknowledge(client, write.acknowledged);
 
   auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
   if (stored == client.results.end() || stored->number != write.number) {
-    if (!has_room(client, write.number)) return refuse(too_many_in_flight());
+    if (!has_room(client, quota, write.number)) return refuse(too_many_in_flight());
     stored = stored == client.results.end() ? &client.results.emplace_back()
                                             : client.results.emplace(stored);
     stored->number = write.number;
     encode_result(execute(), stored->reply);
-    ++results_;
+    results_.add(client.owner());
   }
   return stored->reply;
 }
 
 ByteView ClientTable::refuse(const Result& failure) { return refusal_ = wire::encode(failure); }
 
-void ClientTable::patrol(std::size_t steps) {
-  rows_.patrol(steps, [&](const Client& client) {
-    if (client.deadline <= now_) remove(client);
+void ClientTable::patrol(std::size_t steps, absl::FunctionRef<bool(nopaxos::Credential)> in_force) {
+  constexpr std::size_t kResultsPerStep = 16;
+  rows_.patrol(steps, [&](const Client& client) -> std::size_t {
+    if (client.deadline <= now_) {
+      const std::size_t extra_steps = 1 + client.results.size() / kResultsPerStep;
+      remove(client);
+      return extra_steps;
+    }
+    if (client.deadline > now_ + kRetiredKeyIdle && !in_force(client.caller.credential)) {
+      rows_.edit(client).deadline = now_ + kRetiredKeyIdle;
+    }
+    return 0;
   });
 }
 
@@ -88,31 +101,32 @@ const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) cons
 }
 
 // The oldest write in flight always has room, or the client could never acknowledge anything.
-bool ClientTable::has_room(const Client& client, RequestNumber number) const {
-  return lead(number, client.acknowledged) <= (results_ < limits_.max_results ? kMaxInFlight : 1);
+bool ClientTable::has_room(const Client& client, const Quota* quota, RequestNumber number) const {
+  const bool short_of_room = results() >= limits_.max_results ||
+                             (quota != nullptr && results_.of(client.owner()) >= quota->results);
+  return lead(number, client.acknowledged) <= (short_of_room ? 1 : kMaxInFlight);
 }
 
 void ClientTable::acknowledge(Client& client, RequestNumber number) {
   if (number <= client.acknowledged) return;
   client.acknowledged = number;
-  results_ -= client.results.size();
   auto* kept = std::ranges::upper_bound(client.results, number, {}, &StoredResult::number);
+  results_.remove(client.owner(), kept - client.results.begin());
   if (kept == client.results.end()) return client.results.clear();  // That frees its memory too.
   client.results.erase(client.results.begin(), kept);
-  results_ += client.results.size();
 }
 
 const Client& ClientTable::index(const Client& client) {
   by_id_.insert(client);
   by_origin_.insert(client);
-  by_owner_.add(principal_of(client.caller.credential));
-  results_ += client.results.size();
+  by_owner_.add(client.owner());
+  results_.add(client.owner(), client.results.size());
   return client;
 }
 
 void ClientTable::remove(const Client& client) {
-  results_ -= client.results.size();
-  by_owner_.remove(principal_of(client.caller.credential));
+  results_.remove(client.owner(), client.results.size());
+  by_owner_.remove(client.owner());
   by_origin_.erase(client);
   by_id_.erase(client);
   rows_.remove(client);

@@ -23,11 +23,13 @@ struct StoredResult {
 
 struct Client {
   ClientId id;
-  nopaxos::Caller caller;
+  nopaxos::Caller caller;  // With the newest key that it has used.
   Nonce nonce;
   LeaseTime deadline;  // For its next write.
   RequestNumber acknowledged;
   absl::InlinedVector<StoredResult, 3> results;  // In order, all above `acknowledged`.
+
+  [[nodiscard]] PrincipalId owner() const { return principal_of(caller.credential); }
 };
 
 void save(Bytes& out, Position position, const Client& client);
@@ -42,16 +44,19 @@ class ClientTable {
 
   // The encoded Result of `write`, which lasts until the table next changes or refuses. Calls
   // `execute` for it only if it is certain that no other copy has been executed.
-  ByteView run_once(const nopaxos::Caller& caller, const Write& write,
+  // `quota` is null if the caller's key is not in force: such a write keeps no client alive.
+  ByteView run_once(const nopaxos::Caller& caller, const Quota* quota, const Write& write,
                     absl::FunctionRef<Result()> execute);
 
-  // Evicts the idle clients among the next `steps` rows.
-  void patrol(std::size_t steps);
+  // Evicts the idle clients among the next `steps` rows, and gives those whose key is not in force
+  // kRetiredKeyIdle at most.
+  void patrol(std::size_t steps, absl::FunctionRef<bool(nopaxos::Credential)> in_force);
 
   [[nodiscard]] const auto& by_id() const { return by_id_; }  // For prefetching.
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
-  [[nodiscard]] std::size_t results() const { return results_; }
+  [[nodiscard]] std::size_t results() const { return results_.total(); }
+  [[nodiscard]] const Usage& results_by_owner() const { return results_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] ClientId last_id() const { return last_id_; }
   [[nodiscard]] Table<Client>& rows() { return rows_; }  // For snapshots.
@@ -76,7 +81,7 @@ class ClientTable {
   static Origin origin_of(const Client& client) { return origin(client.caller, client.nonce); }
 
   [[nodiscard]] const Client* find(const nopaxos::Caller& caller, ClientId id) const;
-  [[nodiscard]] bool has_room(const Client& client, RequestNumber number) const;
+  [[nodiscard]] bool has_room(const Client& client, const Quota* quota, RequestNumber number) const;
   ByteView refuse(const Result& failure);
   void acknowledge(Client& client, RequestNumber number);
   const Client& index(const Client& client);
@@ -89,7 +94,7 @@ class ClientTable {
   HashIndex<Origin, const Client, &origin_of> by_origin_;
   Usage by_owner_;
   ClientId last_id_;
-  std::size_t results_ = 0;
+  Usage results_;
   Bytes refusal_;
 };
 

@@ -29,7 +29,7 @@ PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& cla
       claims_(claims),
       now_(now),
       operator_{.name = "operator", .credential = kOperator, .policy = everything()} {
-  enroll(Bytes(kDefaultPrincipal), everything());
+  enroll(Bytes(kDefaultPrincipal), {.permits = {{Right::kHold, ""}}, .quota = kUsualQuota});
 }
 
 const Account* PrincipalTable::authenticate(nopaxos::Credential credential) const {
@@ -52,10 +52,7 @@ Result PrincipalTable::apply(const Administer& request) {
   return std::visit(
       Overloaded{
           [&](const Administer::Add& add) { return enroll(request.principal, add.policy); },
-          [&](const Administer::Amend& amend) {
-            rows_.edit(*found->second).policy = amend.policy;
-            return Result(describe(*found->second));
-          },
+          [&](const Administer::Amend& change) { return amend(*found->second, change); },
           [&](const Administer::Rotate& change) { return rotate(*found->second, change.grace); },
           [&](Administer::Remove) { return remove(*found->second); },
       },
@@ -81,6 +78,17 @@ Result PrincipalTable::enroll(const Bytes& name, const Policy& policy) {
   if (size() >= kMaxPrincipals) return full("principals", kMaxPrincipals);
   if (last_id_ == kLastId) return full("principals in its lifetime", kLastId);
   return describe(index(rows_.add({.name = name, .credential = {++last_id_}, .policy = policy})));
+}
+
+Result PrincipalTable::amend(const Account& account, const Administer::Amend& change) {
+  if (change.based_on.value_or(account.amendments) != account.amendments) {
+    return Failed{Failed::Reason::kInvalid,
+                  fmt::format("someone else has just changed {}; try again", account.name)};
+  }
+  Account& amended = rows_.edit(account);
+  amended.policy = change.policy;
+  ++amended.amendments;
+  return describe(amended);
 }
 
 Result PrincipalTable::rotate(const Account& account, Millis grace) {
@@ -133,7 +141,8 @@ const Account& PrincipalTable::index(const Account& account) {
   return account;
 }
 
-// Its leases run to their deadlines, since their holders may go on believing until then.
+// Its leases run to their deadlines, since their holders may go on believing until then. Its
+// waiters can no longer poll, so their places lapse, and the patrol evicts its clients.
 Result PrincipalTable::remove(const Account& account) {
   Result removed = describe(account);
   by_id_.erase(principal_of(account.credential));
@@ -148,9 +157,11 @@ Principal PrincipalTable::describe(const Account& account) const {
           .credential = account.credential,
           .grace = std::chrono::ceil<Millis>(std::max(account.grace_until, now_) - now_),
           .policy = account.policy,
+          .amendments = account.amendments,
           .clients = clients_.by_owner().of(id),
           .leases = claims_.by_owner().of(id),
-          .waiters = claims_.waiters_by_owner().of(id)};
+          .waiters = claims_.waiters_by_owner().of(id),
+          .results = clients_.results_by_owner().of(id)};
 }
 
 }  // namespace tidelock::leases

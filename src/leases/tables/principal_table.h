@@ -18,6 +18,7 @@ struct Account {
   nopaxos::Credential credential;  // The newest.
   LeaseTime grace_until;           // The one before it works until then.
   Policy policy;
+  std::uint64_t amendments = 0;
 };
 
 void save(Bytes& out, Position position, const Account& account);
@@ -49,6 +50,7 @@ class PrincipalTable {
 
  private:
   Result enroll(const Bytes& name, const Policy& policy);
+  Result amend(const Account& account, const Administer::Amend& change);
   Result rotate(const Account& account, Millis grace);
   const Account& index(const Account& account);
   Result remove(const Account& account);

@@ -8,6 +8,7 @@
 #include "audit/nemesis/episode.h"
 #include "audit/recorder/recorder.h"
 #include "base/error.h"
+#include "support/admin_right.h"
 
 namespace tidelock::audit {
 namespace {
@@ -64,6 +65,7 @@ class Nemesis {
         cluster_(file_, config_for(ordeal), {program_, true}),
         stage_{.cluster = cluster_, .load = load_, .may_mount = may_mount} {
     await_health();
+    support::give_admin_right(cluster_.config());
     for (int i = 0; i < kRecorders; ++i) {
       recorders_.push_back(spawn(
           {.arguments = {"record", file_, ordeal.folder / "history", fmt::format("client-{}", i),

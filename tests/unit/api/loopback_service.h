@@ -23,7 +23,7 @@ class LoopbackService {
     config::Config config = config::on_one_machine(folder, net::Address::resolve("127.0.0.1:1"));
     config.sequencers[0].client_address = socket_.address();
     std::ofstream(config_file) << config::format(config, config_file);
-    seal::write_key_file(config.client_key, seal::to_text(keyring_.issue(seal::kFirstCredential)));
+    seal::write_key_file(config.client_key, seal::to_text(keyring_.issue(leases::kOperator)));
     thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
   }
   ~LoopbackService() { std::filesystem::remove_all(folder); }

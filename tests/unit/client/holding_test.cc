@@ -138,6 +138,7 @@ TEST(Upkeep, ALeaseLapsesInAnOutageAndIsHeldAgainAfterIt) {
 
 TEST(Upkeep, ARevokedLeaseIsInDoubtUntilItIsLost) {
   World world;
+  world.credential = leases::kOperator;
   auto& ada = world.user();
   ada.auto_renew = true;
   const auto lease = ada.hold("printer", 1s);

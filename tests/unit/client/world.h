@@ -112,6 +112,7 @@ class World {
 
   Instant now{1000h};
   std::mt19937_64 random{1};
+  nopaxos::Credential credential{1};  // Of all users.
   testing::Service service;
   std::array<Mode, 2> sequencers{Mode::kActive, Mode::kStandby};
   std::function<Duration()> one_way = [] { return 500us; };
@@ -150,7 +151,7 @@ class World {
       }
     }
     if (!deferrals.empty()) answer(from, arrived.advice(service.advised_wait) + deferrals);
-    if (serving()) service.execute(clock(), {from, {1}}, to_execute);
+    if (serving()) service.execute(clock(), {from, credential}, to_execute);
   }
   // The first copy that arrives after the wait is executed.
   bool holds(nopaxos::ConnectionId from, const nopaxos::Call& call) {

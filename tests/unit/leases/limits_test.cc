@@ -105,7 +105,8 @@ TEST(FullTables, RefuseClearlyAndRecover) {
   User bob(service);
   User cat(service);
   const auto message = [](Result result) { return as<Failed>(std::move(result)).message; };
-  EXPECT_THAT(message(service.send(Register{})), HasSubstr("limit of 3 clients"));
+  EXPECT_THAT(message(service.send(Register{}, {.credential = {1}})),
+              HasSubstr("limit of 3 clients"));
 
   ada.hold("a");
   const Handle place = bob.queue("a");

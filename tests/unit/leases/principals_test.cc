@@ -67,7 +67,7 @@ TEST_F(Access, AHandleNeedsBothItsSecretAndTheRight) {
 }
 
 TEST_F(Access, OnlyTheClusterKeyManagesPrincipals) {
-  User admin(service, nopaxos::Credential{1});
+  User admin(service, add("admins", {{{Right::kAdmin, ""}}}));
   EXPECT_TRUE(is<Revoked>(admin.write(Revoke{"anything"})));
   EXPECT_EQ(reason(admin.write(Administer{"eve", Add{}})), Reason::kDenied);
   EXPECT_EQ(reason(service.send(ListPrincipals{}, admin.caller)), Reason::kDenied);
@@ -129,6 +129,14 @@ TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
   EXPECT_TRUE(is<Renewed>(ada.write(Renew{first})));
 }
 
+TEST_F(Access, OfTwoChangesToWhatTwoOperatorsSawTheSecondFails) {
+  const Principal seen = administer("runners", Add{});
+  administer("runners", Administer::Amend{holder(), seen.amendments});
+  const Administer second{"runners", Administer::Amend{{}, seen.amendments}};
+  EXPECT_THAT(as<Failed>(root.write(second)).message, HasSubstr("someone else has just changed"));
+  EXPECT_TRUE(is<Granted>(User(service, seen.credential).try_acquire("jobs/1")));
+}
+
 TEST_F(Access, BadChangesAreRefused) {
   const auto refusal = [&](const Administer& change) {
     return as<Failed>(root.write(change)).message;
@@ -137,12 +145,13 @@ TEST_F(Access, BadChangesAreRefused) {
   EXPECT_THAT(refusal({"nobody", Administer::Remove{}}), HasSubstr("no principal named nobody"));
   EXPECT_THAT(refusal({"a b", Add{}}), HasSubstr("without spaces"));
   EXPECT_THAT(refusal({"a", Add{{std::vector<Permit>(17)}}}), HasSubstr("at most 16"));
+  EXPECT_THAT(refusal({"a", Add{holder({.ttl = 99ms})}}), HasSubstr("at least 100 ms"));
   EXPECT_THAT(refusal({"a", Add{holder({.rate = 0})}}), HasSubstr("at least 1"));
 }
 
 TEST_F(Access, TheLargestPrincipalsAreListedPageByPage) {
-  const Policy wide{
-      std::vector(kMaxPermits, Permit{{}, Bytes(kMaxPermitBytes / kMaxPermits, 'p')})};
+  Policy wide{std::vector(kMaxPermits, Permit{{}, Bytes(kMaxPermitBytes / kMaxPermits, 'p')})};
+  wide.permits[0].prefix.append(kMaxPermitBytes % kMaxPermits, 'p');
   for (const char letter : {'a', 'b', 'c'}) add(Bytes(kMaxPrincipalName, letter), wide);
   Bytes initials;
   for (Principals page{{{}}, true}; page.more;) {

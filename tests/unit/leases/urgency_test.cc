@@ -39,6 +39,11 @@ TEST(Classify, BytesAndWorkCostMore) {
   EXPECT_GT(class_of(Watch{}).cost, class_of(Get{"printer"}).cost);
 }
 
+TEST(Classify, TheUsualRateFitsThreeTimesThePeakEvenIfEveryCallIsAnAcquire) {
+  const Acquire acquire{"machine/399999", {}, {30s, kExclusive, Bytes(64, 'v')}};
+  EXPECT_LE(3 * 250'000 * class_of_write(acquire).cost, kUsualQuota.rate);
+}
+
 TEST(Classify, NothingThatFitsADatagramCostsMoreThanTheMaximum) {
   AcquireAll too_many;
   too_many.members.resize(wire::kMaxMessage / 9);

@@ -43,7 +43,10 @@ class Timings {
     fmt::print(
         "{:17} {:6} calls {:7.1f} ms; us each: mean {:.1f}, p99 {:.0f}, p99.9 {:.0f}, max {:.0f}",
         what, micros_.size(), total / 1000, total / micros_.size(), at(0.99), at(0.999), at(1));
-    if (requests > 0) fmt::print("; {:.0f} ns a request", 1000 * total / micros_.size() / requests);
+    if (requests > 0) {
+      fmt::print("; {:.0f} ns a request, {:.0f} in the median batch",
+                 1000 * total / micros_.size() / requests, 1000 * at(0.5) / requests);
+    }
     fmt::print("\n");
     micros_.clear();
   }

@@ -5,8 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <span>
 #include <utility>
-#include <vector>
 
 #include "leases/containers/hash.h"
 #include "leases/containers/prefetch.h"
@@ -65,7 +66,7 @@ class HashIndex {
   class Shard {
    public:
     void insert(Entry entry) {
-      if (++size_ * 4 > capacity() * 3) grow();
+      if (std::size_t{++size_} * 4 > capacity() * 3) grow();
       place(entry);
     }
 
@@ -94,7 +95,7 @@ class HashIndex {
       prefetch_line(&slots_[wrap(hash + kCacheLine / sizeof(Entry))]);
     }
 
-    [[nodiscard]] std::size_t capacity() const { return slots_.size(); }
+    [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
    private:
     [[nodiscard]] std::size_t wrap(std::uint64_t at) const { return at & (capacity() - 1); }
@@ -106,14 +107,18 @@ class HashIndex {
     }
 
     void grow() {
-      std::vector<Entry> larger(std::max<std::size_t>(2 * capacity(), 2));
-      for (const Entry& entry : std::exchange(slots_, std::move(larger))) {
+      const std::size_t old_capacity = std::exchange(capacity_, std::max(2 * capacity_, 2U));
+      const Slots old = std::exchange(slots_, Slots(new Entry[capacity_]));
+      for (const Entry& entry : std::span(old.get(), old_capacity)) {
         if (entry.row != nullptr) place(entry);
       }
     }
 
-    std::vector<Entry> slots_;  // A power of two of them.
-    std::size_t size_ = 0;
+    // Sixteen bytes in all, half of what a vector needs, since every lookup reads one Shard.
+    using Slots = std::unique_ptr<Entry[]>;  // NOLINT(modernize-avoid-c-arrays)
+    Slots slots_;
+    std::uint32_t capacity_ = 0;  // A power of two.
+    std::uint32_t size_ = 0;
   };
 
   static Key key_of(const Row& row) { return std::invoke(kKeyOf, row); }

@@ -12,7 +12,7 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kMaxPlaces = 128;
+constexpr std::size_t kMaxPlaces = 256;
 constexpr std::size_t kWorthSplitting = kMaxPlaces * 5 / 8;
 
 void refill(NameBucket& bucket, std::span<Name* const> names) {

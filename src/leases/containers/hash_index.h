@@ -20,29 +20,30 @@ namespace tidelock::leases {
 template <class Key, class Row, auto kKeyOf>
 class HashIndex {
  public:
-  // Its key must not be here yet.
-  void insert(Row& row) {
-    const std::uint64_t hash = hash_of(key_of(row));
-    shards_[shard_of(hash)].insert({hash, &row});
-  }
+  // Its key must not be here yet. A caller that has the hash of the key already can pass it.
+  void insert(Row& row) { insert(row, hash_of(key_of(row))); }
+  void insert(Row& row, std::uint64_t hash) { shards_[shard_of(hash)].insert({hash, &row}); }
 
   void erase(Row& row) {
     const std::uint64_t hash = hash_of(key_of(row));
     shards_[shard_of(hash)].erase({hash, &row});
   }
 
-  [[nodiscard]] Row* find(const Key& key) const {
-    return search(key, [&](const Row& row) { return key_of(row) == key; });
+  [[nodiscard]] Row* find(const Key& key) const { return find(key, hash_of(key)); }
+  [[nodiscard]] Row* find(const Key& key, std::uint64_t hash) const {
+    return shards_[shard_of(hash)].search(hash, [&](const Row& row) { return key_of(row) == key; });
   }
 
-  // Starts to load what guess() will read.
-  void prefetch(const Key& key) const {
+  // Starts to load what guess() will read, and returns the hash of the key.
+  std::uint64_t prefetch(const Key& key) const {  // NOLINT(modernize-use-nodiscard)
     const std::uint64_t hash = hash_of(key);
     shards_[shard_of(hash)].prefetch(hash);
+    return hash;
   }
   // Almost surely what find() would give, but without waiting for the row.
-  [[nodiscard]] Row* guess(const Key& key) const {
-    return search(key, [](const Row&) { return true; });
+  [[nodiscard]] Row* guess(const Key& key) const { return guess_by_hash(hash_of(key)); }
+  [[nodiscard]] Row* guess_by_hash(std::uint64_t hash) const {
+    return shards_[shard_of(hash)].search(hash, [](const Row&) { return true; });
   }
 
   // Frees a few tables. Returns true once none is left.
@@ -124,11 +125,6 @@ class HashIndex {
   static Key key_of(const Row& row) { return std::invoke(kKeyOf, row); }
   // By the top bits, since the tables themselves use the bottom ones.
   static std::size_t shard_of(std::uint64_t hash) { return hash >> (64 - kShardBits); }
-
-  [[nodiscard]] Row* search(const Key& key, auto matches) const {
-    const std::uint64_t hash = hash_of(key);
-    return shards_[shard_of(hash)].search(hash, matches);
-  }
 
   std::array<Shard, 1 << kShardBits> shards_;
   std::size_t dismantled_ = 0;

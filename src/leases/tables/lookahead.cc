@@ -50,8 +50,8 @@ void Lookahead::note(Token token, std::vector<Token>& list) {
   claims_.by_token().prefetch(list.emplace_back(token));
 }
 
-void Lookahead::note(ByteView name, std::vector<ByteView>& list) {
-  claims_.names().by_text().prefetch(list.emplace_back(name));
+void Lookahead::note(ByteView name, std::vector<HashedName>& list) {
+  list.push_back({name, claims_.names().by_text().prefetch(name)});
 }
 
 void Lookahead::fetch_rest(Token revision) {
@@ -68,10 +68,10 @@ void Lookahead::fetch_rest(Token revision) {
 void Lookahead::fetch_second_links() {
   const auto& names = claims_.names().by_text();
   for (const Token token : keys_.examined) fetch(claims_.by_token().guess(token), rows_.claims);
-  for (const ByteView text : keys_.acquired) {
-    if (!fetch(names.guess(text), rows_.names)) keys_.to_be_added.push_back(text);
+  for (const auto& [text, hash] : keys_.acquired) {
+    if (!fetch(names.guess_by_hash(hash), rows_.names)) keys_.to_be_added.push_back(text);
   }
-  for (const ByteView text : keys_.read) fetch(names.guess(text), rows_.names);
+  for (const auto& [text, hash] : keys_.read) fetch(names.guess_by_hash(hash), rows_.names);
   for (const Token token : keys_.extended) prefetch_line(claims_.by_token().guess(token));
   for (const ClientId id : keys_.writers) fetch(clients_.by_id().guess(id), rows_.clients);
 }

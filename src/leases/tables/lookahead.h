@@ -23,9 +23,14 @@ class Lookahead {
   void fetch_rest(Token revision);
 
  private:
+  struct HashedName {
+    ByteView text;
+    std::uint64_t hash = 0;
+  };
+
   void note(const Operation& operation);
   void note(Token token, std::vector<Token>& list);
-  void note(ByteView name, std::vector<ByteView>& list);
+  void note(ByteView name, std::vector<HashedName>& list);
   void fetch_second_links();
   void fetch_third_links();
   void fetch_fourth_links();
@@ -37,8 +42,8 @@ class Lookahead {
     std::vector<ClientId> writers;
     std::vector<Token> extended;  // Claims whose first cache line is enough.
     std::vector<Token> examined;  // Claims that are needed whole, with their names.
-    std::vector<ByteView> read;
-    std::vector<ByteView> acquired;
+    std::vector<HashedName> read;
+    std::vector<HashedName> acquired;
     std::vector<ByteView> to_be_added;  // Of those.
   } keys_;
   struct {

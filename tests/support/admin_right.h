@@ -5,9 +5,11 @@
 
 namespace tidelock::support {
 
-// Lets the cluster's client key revoke leases, which at first it may not. Throws if that fails.
+// Lets the cluster's client key revoke leases and hold them for up to a day, which at first it may
+// not. Throws if that fails.
 inline void give_admin_right(const config::Config& config) {
-  const leases::Policy policy{{{leases::Right::kAdmin, ""}}, leases::kUsualQuota};
+  leases::Policy policy{{{leases::Right::kAdmin, ""}}, leases::kUsualQuota};
+  policy.quota.ttl = 24h;
   api::Administrator(config, seal::read_keyring(config.cluster_key), 60s)
       .change({Bytes(leases::kDefaultPrincipal), leases::Administer::Amend{policy}})
       .value();

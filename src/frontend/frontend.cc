@@ -125,20 +125,18 @@ Call& Frontend::enqueue(Flow& flow, const nopaxos::Request& request, leases::Req
   return call;
 }
 
-// The client is told to wait on. We tell it again in time, unless the call is by then so old that
-// the client may be dead; from then on only its copies are deferred.
+// Tells the client to go on waiting, and sets a deadline for telling it again.
 void Frontend::defer(Call& call, Instant now) {
   if (stalled_) return;
   ++counts_.deferrals;
-  const Duration age = now - call.began_at;
-  const Duration delay = advisor_.deferral(age);
+  const Duration delay = advisor_.deferral(now - call.began_at);
   const bool over_rate = call.stage == Call::Stage::kQueued && call.flow->account->over_rate;
   replies_.defer(call.key, call.latest,
                  over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kInProgress, delay);
   // A deadline that is still in the heap stays there, so a client's copies cannot fill the heap.
-  if (call.defer_at > now && call.defer_at != kNever) return;
-  call.defer_at = age < Advisor::kLongestDeferral ? now + delay : kNever;
-  if (call.defer_at != kNever) deadlines_.push({call.defer_at, &call});
+  if (call.defer_at > now) return;
+  call.defer_at = now + delay;
+  deadlines_.push({call.defer_at, &call});
 }
 
 void Frontend::defer_overdue(Instant now) {

@@ -15,10 +15,9 @@ constexpr Duration kWindowSlack = 4ms;
 constexpr Duration kLongestRoundTrip = 100ms;
 // With each answer, so that the least round trip follows a disk or a route that has become slower.
 constexpr Duration kLeastRoundTripCreep = 100ns;
-// A lost call is forwarded again only if its client has asked for it this recently. A client that
-// still waits will send another copy. Otherwise a request that can never reach the replicas would
-// be stamped for ever.
-constexpr Duration kAbandonAfter = kMaxWait;
+// A call is forwarded again for only this long, unless its client sends another copy. Otherwise a
+// request that can never reach the replicas would be stamped for ever.
+constexpr Duration kAbandonAfter = 500ms;
 
 }  // namespace
 
@@ -125,7 +124,7 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
   for (const Sent& lost : lost_) {
     if (!lost.current()) continue;
     Call& call = *lost.call;
-    if (now - call.latest.at > kAbandonAfter) {
+    if (now - std::max(call.latest.at, call.forwarded_at) > kAbandonAfter) {
       backlog.finish(call);
       calls.forget(call);
       continue;

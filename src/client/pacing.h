@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/experiment.h"
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 
@@ -22,9 +23,19 @@ class Pacing {
     last_round_trip_ = round_trip;
     wait_ = std::min<Duration>(wait, nopaxos::kMaxWait);
   }
-  [[nodiscard]] Duration wait() const { return wait_; }
+  // The rival design: the client estimates its own timeout as in RFC 6298, and wants no deferrals.
+  static inline const bool kEstimates = experiment("TL_CLIENT_ESTIMATES", 0) != 0;
+  void on_latency(Duration latency) {
+    const Duration error = std::min(latency, 2 * timeout()) - mean_;
+    mean_ += error / 8;
+    deviation_ += (std::chrono::abs(error) - deviation_) / 4;
+  }
+  [[nodiscard]] Duration wait() const { return kEstimates ? nopaxos::kMaxWait : wait_; }
   [[nodiscard]] Duration margin() const { return 2 * round_trip_; }
-  [[nodiscard]] Duration timeout() const { return wait_ + margin(); }
+  [[nodiscard]] Duration timeout() const {
+    if (kEstimates) return std::min<Duration>(mean_ + 4 * deviation_, nopaxos::kMaxWait);
+    return wait_ + margin();
+  }
 
   // Rule 3.
   [[nodiscard]] Duration spacing() const { return timeout() / 3; }
@@ -47,6 +58,8 @@ class Pacing {
   static constexpr int kCallsPerRetry = 4;
   static constexpr int kMaxBudget = 16 * kCallsPerRetry;
 
+  Duration mean_ = 10ms;
+  Duration deviation_ = 2ms;
   Duration wait_ = 10ms;
   Duration round_trip_ = 5ms;
   Duration last_round_trip_ = nopaxos::kMaxWait;

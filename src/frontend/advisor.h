@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/experiment.h"
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 
@@ -43,9 +44,10 @@ class Advisor {
 
   // About the 95th percentile.
   [[nodiscard]] Duration estimate() const {
-    return std::max(mean_ + 2 * deviation_, kShortestWait);
+    return std::max(mean_ + deviation_ * quarters_ / 4, kShortestWait);
   }
 
+  int quarters_ = static_cast<int>(4 * experiment("TL_DEVIATIONS", 2));
   Duration mean_ = 2ms;
   Duration deviation_{};
 };

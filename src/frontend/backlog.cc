@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/experiment.h"
 
 namespace tidelock::frontend {
 namespace {
@@ -13,8 +14,8 @@ constexpr std::size_t kSmallestShare = 64;
 
 // A queue whose first call has waited this long takes no more, unless the queue is short. So an
 // outage does not turn away a runner's few renewals.
-constexpr Duration kRefuseAfter = 2s;
-constexpr std::uint32_t kShortQueue = 64;
+const Duration kRefuseAfter = 1ms * static_cast<int>(experiment("TL_REFUSE_AFTER_MS", 2000));
+const auto kShortQueue = static_cast<std::uint32_t>(experiment("TL_SHORT_QUEUE", 64));
 
 // A second's worth may go at once, as it does when a stall ends.
 constexpr Duration kBurst = 1s;

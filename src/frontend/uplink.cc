@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
 #include "leases/urgency.h"
 
 namespace tidelock::frontend {
@@ -39,6 +40,8 @@ void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& gra
     least_round_trip_.reset();
   }
   session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
+  static const auto percent = static_cast<int>(experiment("TL_LINGER_PERCENT", 100));
+  session_->linger = session_->linger * percent / 100;
 }
 
 void Uplink::mark_lost(const Sent& sent) {
@@ -71,6 +74,8 @@ void Uplink::on_answered(const Call& call, bool had_backlog, Instant now) {
 
 Window Uplink::window() const {
   if (!session_) return {};
+  static const auto fixed = static_cast<std::uint32_t>(experiment("TL_FIXED_WINDOW", 0));
+  if (fixed > 0) return {fixed, fixed};
   const auto cost_in = [&](Duration time) {
     const auto cost = static_cast<std::uint64_t>(session_->rate) * (time / 1us) / 1'000'000;
     return static_cast<std::uint32_t>(std::max<std::uint64_t>(cost, 1));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/experiment.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -9,7 +10,7 @@ namespace {
 
 constexpr std::size_t kStampsPerRound = 32;
 constexpr Duration kTimeToSaveNearby = 500us;
-constexpr Duration kLongestLinger = 1ms;
+const Duration kLongestLinger = 1us * static_cast<int>(experiment("TL_LONGEST_LINGER_US", 1000));
 
 }  // namespace
 

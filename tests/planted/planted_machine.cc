@@ -118,6 +118,8 @@ void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> r
       if (!fate.executed) continue;
       request.body = bodies_.emplace_back(wire::encode(fate.request));
     }
+    // The extra hour is above the longest TTL of the clients' own principal.
+    if (bug_ == keep_leases_an_extra_hour) request.caller.credential = kOperator;
     executed_.push_back(request);
   }
   ExtraLifeHider hider(out);

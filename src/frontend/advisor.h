@@ -30,7 +30,7 @@ class Advisor {
   // `delay` is how long the oldest call in flight has waited. In a stall no latency is recorded,
   // and the delay tells clients to space their datagrams all the same.
   [[nodiscard]] Duration wait(Duration delay) const {
-    const Duration stall = delay > kShortestDeferral ? delay : 0ns;
+    const Duration stall = delay > kShortestDeferral ? std::min(delay, kLongestStall) : 0ns;
     return std::min<Duration>(std::max(estimate(), stall), nopaxos::kMaxWait);
   }
 
@@ -41,6 +41,8 @@ class Advisor {
 
  private:
   static constexpr int kSamples = 128;
+  // The fault may be this frontend's. A client needs a few of its timeouts to find another.
+  static constexpr Duration kLongestStall = 50ms;
 
   // About the 95th percentile.
   [[nodiscard]] Duration estimate() const {

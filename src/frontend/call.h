@@ -34,6 +34,12 @@ struct Call {
 
   [[nodiscard]] bool open() const { return stage == Stage::kQueued || stage == Stage::kForwarded; }
 
+  // How long it has waited for room in the window. Lingering is shorter, and counts as no wait.
+  [[nodiscard]] Duration time_in_backlog(Instant now) const {
+    const Duration waited = (stage == Stage::kQueued ? now : forwarded_at) - began_at;
+    return waited > 4ms ? waited : 0ns;
+  }
+
   CallKey key;
   Stage stage = Stage::kFree;
   bool urgent = false;

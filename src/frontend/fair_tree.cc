@@ -1,5 +1,7 @@
 #include "frontend/fair_tree.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tidelock::frontend {
@@ -10,7 +12,10 @@ void FairNode::set_parent(FairNode& parent) {
 }
 
 void FairNode::activate(FairNode& parent) {
-  if (parent_ != &parent) deactivate();
+  if (parent_ != nullptr && parent_ != &parent) {
+    deactivate();
+    round_ += parent.childrens_round_ - parent_->childrens_round_;
+  }
   parent_ = &parent;
   link();
 }
@@ -18,8 +23,11 @@ void FairNode::activate(FairNode& parent) {
 void FairNode::link() {
   for (FairNode* node = this; node->parent_ != nullptr; node = node->parent_) {
     if (node->is_linked() || node->suspended_) return;
-    if (node->credit_ >= 0) node->credit_ = node->quantum_;
-    node->parent_->children_.push_back(*node);
+    if (node->round_ < node->parent_->childrens_round_) {
+      node->round_ = node->parent_->childrens_round_;
+      node->credit_ = std::min(node->credit_, 0) + node->quantum_;
+    }
+    node->parent_->children_in(node->round_).push_back(*node);
   }
 }
 
@@ -43,14 +51,15 @@ void FairNode::resume() {
 FairNode& FairNode::pick() {
   FairNode* node = this;
   while (node->has_work()) {
-    FairNode& first = node->children_.front();
+    if (node->children_in(node->childrens_round_).empty()) ++node->childrens_round_;
+    FairNode& first = node->children_in(node->childrens_round_).front();
     if (first.credit_ > 0) {
       node = &first;
       continue;
     }
     first.credit_ += first.quantum_;
     first.unlink();
-    node->children_.push_back(first);
+    node->children_in(++first.round_).push_back(first);
   }
   return *node;
 }

@@ -13,6 +13,8 @@ namespace {
 
 using nopaxos::Deferral;
 
+constexpr std::uint32_t kLongQueue = 64;  // In units of cost.
+
 // The preamble, if `messages` is a preamble and then valid calls, which go to `calls`.
 std::optional<nopaxos::Preamble> parse(ByteView messages, std::vector<nopaxos::Call>& calls) {
   calls.clear();
@@ -109,7 +111,8 @@ void Frontend::on_copy(Call& call, const Arrival& arrival) {
 void Frontend::refuse(const CallKey& key, const Arrival& arrival, Deferral::Reason reason) {
   ++(reason == Deferral::Reason::kOverRate ? counts_.refused_over_rate
                                            : counts_.refused_overloaded);
-  if (!stalled_) replies_.defer(key, arrival, reason, advisor_.deferral(Advisor::kLongestDeferral));
+  if (!stalled_)
+    replies_.refuse(key, arrival, reason, advisor_.deferral(Advisor::kLongestDeferral));
 }
 
 Call& Frontend::enqueue(Flow& flow, const nopaxos::Request& request, leases::RequestClass kind,
@@ -129,12 +132,19 @@ Call& Frontend::enqueue(Flow& flow, const nopaxos::Request& request, leases::Req
 void Frontend::defer(Call& call, Instant now) {
   if (stalled_) return;
   ++counts_.deferrals;
-  const Duration delay = advisor_.deferral(now - call.began_at);
-  const bool over_rate = call.stage == Call::Stage::kQueued && call.flow->account->over_rate;
-  replies_.defer(call.key, call.latest,
-                 over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kInProgress, delay);
+  // A queued call will wait about as long as the first in its queue has.
+  const bool queued = call.stage == Call::Stage::kQueued;
+  const Flow::Queue& queue = call.flow->queues[call.urgent];
+  const Duration age = now - (queued ? *queue.first : call).began_at;
+  const Duration delay = advisor_.deferral(age);
+  const bool over_rate = queued && call.flow->account->over_rate;
+  replies_.defer(call, over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kInProgress,
+                 delay);
   // A deadline that is still in the heap stays there, so a client's copies cannot fill the heap.
   if (call.defer_at > now) return;
+  // A host with a long, standing queue must ask again. Otherwise a flood would draw many times its
+  // own datagrams in deferrals.
+  if (queued && queue.cost >= kLongQueue && age >= Advisor::kLongestDeferral) return;
   call.defer_at = now + delay;
   deadlines_.push({call.defer_at, &call});
 }
@@ -201,7 +211,8 @@ void Frontend::on_output(const nopaxos::Output& output, Instant now) {
     accounts_.on_listed(output.body, now);
   } else {
     counts_.latencies.add(now - call->began_at);
-    advisor_.record(now - call->began_at);
+    // Each host has its own queue, so a wait in it says nothing of what other hosts should expect.
+    if (call->time_in_backlog(now) == 0ns) advisor_.record(now - call->began_at);
     replies_.answer(*call, output.body);
   }
   calls_.mark_answered(*call);

@@ -34,7 +34,7 @@ void Replies::answer(Call& call, ByteView result) {
   call.encoded = certified_;
   wire::put(call.encoded, ToClient(Answer{call.key.id, result}));
   Buffer& buffer = buffer_for(call.key.connection, call.encoded.size());
-  buffer.arrival = call.latest;
+  note_call(buffer, call);
   add_certified(buffer, ByteView(call.encoded).substr(certified_.size()));
 }
 
@@ -52,18 +52,32 @@ void Replies::add_certified(Buffer& buffer, ByteView answer) {
 
 void Replies::repeat_answer(const Call& call) {
   Buffer& buffer = buffer_for(call.key.connection, call.encoded.size());
-  buffer.arrival = call.latest;
+  note_call(buffer, call);
   buffer.messages += call.encoded;
   buffer.certified = 0;
 }
 
-void Replies::defer(const CallKey& key, const Arrival& arrival, Deferral::Reason reason,
-                    Duration delay) {
+void Replies::defer(const Call& call, Deferral::Reason reason, Duration delay) {
+  note_call(add_deferral(call.key, reason, delay), call);
+}
+
+void Replies::refuse(const CallKey& key, const Arrival& arrival, Deferral::Reason reason,
+                     Duration delay) {
+  add_deferral(key, reason, delay).arrival = arrival;
+}
+
+Replies::Buffer& Replies::add_deferral(const CallKey& key, Deferral::Reason reason,
+                                       Duration delay) {
   encoded_.clear();
   wire::put(encoded_, ToClient(Deferral{key.id, reason, std::chrono::ceil<Micros>(delay)}));
   Buffer& buffer = buffer_for(key.connection, encoded_.size());
-  buffer.arrival = arrival;
   buffer.messages += encoded_;
+  return buffer;
+}
+
+void Replies::note_call(Buffer& buffer, const Call& call) const {
+  buffer.arrival = call.latest;
+  buffer.time_in_backlog = std::max(buffer.time_in_backlog, call.time_in_backlog(now_));
 }
 
 Replies::Buffer& Replies::buffer_for(ConnectionId connection, std::size_t room) {
@@ -85,7 +99,8 @@ void Replies::send(Buffer& buffer) {
   datagram_.clear();
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
     const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival->at, 0ns));
-    const Advice advice{arrival->preamble.timestamp + held, std::chrono::ceil<Micros>(wait_)};
+    const auto wait = std::chrono::ceil<Micros>(wait_ + std::exchange(buffer.time_in_backlog, 0ns));
+    const Advice advice{arrival->preamble.timestamp + held, std::min(wait, kMaxWait)};
     wire::put(datagram_, ToClient(advice));
     if (!in_service_.frontends.empty() && arrival->preamble.route != in_service_.digest) {
       wire::put(datagram_, ToClient(route_for(buffer.connection)));

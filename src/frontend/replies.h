@@ -24,8 +24,9 @@ class Replies {
   void answer(Call& call, ByteView result);
   void repeat_answer(const Call& call);
   void notify(nopaxos::ConnectionId connection, ByteView notice);
-  void defer(const CallKey& key, const Arrival& arrival, nopaxos::Deferral::Reason reason,
-             Duration delay);
+  void defer(const Call& call, nopaxos::Deferral::Reason reason, Duration delay);
+  void refuse(const CallKey& key, const Arrival& arrival, nopaxos::Deferral::Reason reason,
+              Duration delay);
   void flush();
 
  private:
@@ -33,11 +34,14 @@ class Replies {
   struct Buffer {
     nopaxos::ConnectionId connection;
     std::optional<Arrival> arrival;
+    Duration time_in_backlog{};  // The longest of its calls. It adds to the advised wait.
     Bytes messages;
     std::uint64_t certified = 0;  // The number of the certificate that covers the next Answer.
   };
 
   [[nodiscard]] Buffer& buffer_for(nopaxos::ConnectionId connection, std::size_t room);
+  Buffer& add_deferral(const CallKey& key, nopaxos::Deferral::Reason reason, Duration delay);
+  void note_call(Buffer& buffer, const Call& call) const;
   void add_certified(Buffer& buffer, ByteView answer);
   void send(Buffer& buffer);
   [[nodiscard]] nopaxos::Route route_for(nopaxos::ConnectionId connection) const;

@@ -13,6 +13,10 @@ using namespace nopaxos;
 // The window covers the least round trip, and this much for lingering, repairs and jitter. It is
 // also about the longest that calls can queue at the sequencer.
 constexpr Duration kWindowSlack = 4ms;
+// A longer round trip may be a queue of our own calls, or else a slower disk or a queue in this
+// machine's network. The window covers a part of the excess. So it keeps a third of the rate in
+// the second case, and stays bounded in the first.
+constexpr int kExcessDivisor = 3;
 constexpr Duration kLongestRoundTrip = 100ms;
 // With each answer, so that the least round trip follows a disk or a route that has become slower.
 constexpr Duration kLeastRoundTripCreep = 100ns;
@@ -81,7 +85,8 @@ Window Uplink::window() const {
     return static_cast<std::uint32_t>(std::max<std::uint64_t>(cost, 1));
   };
   const Duration least = least_round_trip_.value_or(0ns);
-  return {.full = cost_in(least + kWindowSlack),
+  const Duration excess = std::max(usual_round_trip_ - least, 0ns);
+  return {.full = cost_in(least + kWindowSlack + excess / kExcessDivisor),
           .without_queue = cost_in(least + std::min(least / 2, kWindowSlack))};
 }
 

@@ -40,7 +40,7 @@ struct Endpoint {
   friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
 };
 
-// A hash of the set of frontends that are in service. Zero means that none is known.
+// Names one list of the frontends that are in service. Zero means that none is known.
 using RouteDigest = Ordinal<struct RouteDigestTag>;
 
 using Micros = std::chrono::microseconds;

@@ -22,7 +22,7 @@ client::Topology topology_of(const Plan& plan) {
 
 struct ClientHost::Running {
   Running(ClientHost& host, World& world)
-      : id{world.random.bits()},
+      : id{world.random.bits(), world.random.bits()},
         connection(topology_of(world.plan), host, world.random.entropy(), &host),
         client(connection, host.settings_) {}
 
@@ -116,6 +116,10 @@ ClientHost::Holdings& ClientHost::holdings() { return running_->holdings; }
 
 std::size_t ClientHost::open_calls() const { return running_->open_calls; }
 
+Address ClientHost::frontend() const {
+  return Address::at(running_->connection.frontends().current());
+}
+
 std::shared_ptr<Call> ClientHost::open_call() {
   ++running_->open_calls;
   wake();
@@ -132,8 +136,9 @@ client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
 }
 
 client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto_renew) {
-  const auto on_change = [this, last = client::Standing::kHeld](
+  const auto on_change = [this, call, last = client::Standing::kHeld](
                              client::Holding&, client::Standing standing, Instant) mutable {
+    call->worst_standing = std::max(call->worst_standing, standing);
     if (std::exchange(last, standing) == client::Standing::kLapsed &&
         standing < client::Standing::kLapsed) {
       world_.probes.hit("lapsed lease renewed");
@@ -159,10 +164,13 @@ void ClientHost::receive(const Packet& packet, Instant now) {
 Instant ClientHost::advance(Instant now) { return running_->connection.advance(now); }
 
 void ClientHost::send(const nopaxos::Endpoint& to, ByteView datagram) {
-  send_bytes(Address::at(to), Bytes(datagram), running_->id);
+  ++datagrams_sent_;
+  world_.network.send({address(), Address::at(to), std::make_shared<const Bytes>(datagram),
+                       running_->id, credential_});
 }
 
 void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, Instant) {
+  ++calls_begun_;
   world_.trace("called", address(), call, request);
   world_.invariants.on_call(running_->id, call);
 }

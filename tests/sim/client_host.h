@@ -11,8 +11,9 @@ namespace tidelock::sim {
 
 // A call, as its caller sees it.
 struct Call {
-  std::optional<client::Reply> reply;                    // Once it has ended.
-  std::vector<std::weak_ptr<client::Holding>> holdings;  // What it won.
+  std::optional<client::Reply> reply;                         // Once it has ended.
+  std::vector<std::weak_ptr<client::Holding>> holdings;       // What it won.
+  client::Standing worst_standing = client::Standing::kHeld;  // Of those, at any time.
 
   [[nodiscard]] bool ended() const { return reply.has_value(); }
   [[nodiscard]] bool granted() const { return !holdings.empty(); }
@@ -43,6 +44,8 @@ class ClientHost final : public Process, private client::Link, private client::O
   // It forgets everything, and comes back at once as a stranger.
   void restart();
 
+  void use_key(nopaxos::Credential credential) { credential_ = credential; }
+
   CallPtr acquire(Bytes name, const Wish& wish = {});
   CallPtr acquire_all(std::vector<Bytes> names, const Wish& wish);
   CallPtr redeem(leases::Handle ticket, const client::Belief& former, leases::Millis ttl);
@@ -60,6 +63,10 @@ class ClientHost final : public Process, private client::Link, private client::O
     return call.granted() && call.holding().believes(now());
   }
   [[nodiscard]] std::size_t open_calls() const;
+  // These two count across restarts. A call is one request, however often it is sent.
+  [[nodiscard]] std::uint64_t calls_begun() const { return calls_begun_; }
+  [[nodiscard]] std::uint64_t datagrams_sent() const { return datagrams_sent_; }
+  [[nodiscard]] Address frontend() const;  // Where its next datagram would go.
   [[nodiscard]] bool up() const override { return true; }
 
  private:
@@ -78,6 +85,9 @@ class ClientHost final : public Process, private client::Link, private client::O
   void on_belief(const client::Belief& belief, Instant now) override;
 
   client::Settings settings_;
+  nopaxos::Credential credential_ = kDefaultCredential;
+  std::uint64_t calls_begun_ = 0;
+  std::uint64_t datagrams_sent_ = 0;
   std::unique_ptr<Running> running_;
 };
 

@@ -105,6 +105,13 @@ Probes Cluster::probes() const {
   };
   add_the_living(replicas_);
   add_the_living(sequencers_);
+  const auto add_frontends = [&](const auto& hosts) {
+    for (const FrontendHost& host : hosts) {
+      if (host.up()) probes.add(host.stats());
+    }
+  };
+  add_frontends(sequencers_);
+  add_frontends(proxies_);
   return probes;
 }
 

@@ -3,11 +3,6 @@
 #include "sim/world.h"
 
 namespace tidelock::sim {
-namespace {
-
-constexpr nopaxos::Credential kDefaultCredential{1};
-
-}  // namespace
 
 void FrontendHost::start_frontend() {
   nopaxos::Settings settings = world_.plan.settings;
@@ -20,6 +15,7 @@ void FrontendHost::start_frontend() {
 }
 
 void FrontendHost::stop_frontend() {
+  world_.probes.add(stats());
   frontend_.reset();
   clients_.clear();
 }
@@ -29,8 +25,7 @@ void FrontendHost::receive_from_client(const Packet& packet, Instant now) {
   client.address = packet.from;
   const frontend::Host host{1, static_cast<std::uint8_t>(packet.from.index >> 8),
                             static_cast<std::uint8_t>(packet.from.index)};
-  const auto key = packet.from == world_.operator_client ? leases::kOperator : kDefaultCredential;
-  const frontend::Sender sender{{packet.connection, key}, host, client.bucket};
+  const frontend::Sender sender{{packet.connection, packet.credential}, host, client.bucket};
   require(frontend_->from_client(sender, *packet.bytes, now), "a client's datagram is valid",
           packet);
 }

@@ -14,6 +14,8 @@ class FrontendHost : public Server, private frontend::Outlet {
  public:
   using Server::Server;
 
+  virtual void drain() = 0;  // As on SIGTERM. Lost if it is not running.
+
   [[nodiscard]] frontend::Stats stats() const { return frontend_->stats(now()); }
 
  protected:

@@ -1,5 +1,5 @@
-// Standbys that share the clients of a busy sequencer, and how stamps suit the distance.
-#include <ranges>
+// Clients and their frontends, when the links of either fail and when frontends come and go.
+#include <gmock/gmock.h>
 
 #include "sim/story.h"
 
@@ -7,24 +7,213 @@ namespace tidelock::sim {
 namespace {
 
 using namespace nopaxos;
+using client::Standing;
 
-// Counts the stamps for one call every 50 us.
-std::uint64_t slots_for_a_stream(Duration delay) {
-  Plan plan;
-  plan.weather.delay = delay;
-  Cluster cluster(plan);
-  ClientHost& client = cluster.add_client();
-  const auto stream = [&](int calls) {
-    for (int i = 0; i < calls; ++i, cluster.run_for(50us)) client.read(leases::Get{"printer"});
-  };
-  stream(20'000);
-  const Slot before = cluster.sequencer().status().stamped;
-  stream(1000);
-  return lead(cluster.sequencer().status().stamped, before);
+const Filter kWithClients{[](const Packet& packet) { return !packet.between_servers(); }};
+
+// Clients that each hold one lease, and renew it automatically.
+class Holders {
+ public:
+  Holders(Cluster& cluster, int count, leases::Millis ttl = 3s) {
+    for (int i = 0; i < count; ++i) {
+      clients_.push_back(&cluster.add_client({.retry_for = 1h}));
+      calls_.push_back(
+          clients_.back()->acquire(fmt::format("job/{}", i), {.ttl = ttl, .auto_renew = true}));
+      cluster.run_for(Duration(ttl) / 3 / count);
+    }
+    cluster.run_for(ttl);  // By now each follows its route.
+  }
+
+  [[nodiscard]] Standing worst_standing() const {
+    EXPECT_TRUE(std::ranges::all_of(calls_, &Call::granted));
+    return std::ranges::max(calls_, {}, &Call::worst_standing)->worst_standing;
+  }
+  [[nodiscard]] std::vector<Address> frontends() const {
+    std::vector<Address> all;
+    for (const ClientHost* client : clients_) all.push_back(client->frontend());
+    return all;
+  }
+  [[nodiscard]] std::size_t at(const Server& server) const {
+    return std::ranges::count(frontends(), server.address());
+  }
+  [[nodiscard]] ClientHost& one_at(const Server& server) const {
+    return *clients_.at(std::ranges::find(clients_, server.address(), &ClientHost::frontend) -
+                        clients_.begin());
+  }
+  [[nodiscard]] std::uint64_t extra_datagrams() const {
+    std::uint64_t extra = 0;
+    for (const ClientHost* client : clients_) {
+      extra += client->datagrams_sent() - std::min(client->calls_begun(), client->datagrams_sent());
+    }
+    return extra;
+  }
+
+ private:
+  std::vector<ClientHost*> clients_;
+  std::vector<CallPtr> calls_;
+};
+
+TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
+  for (const std::uint8_t hosts : {1, 2}) {
+    Cluster cluster({.settings = {.sequencer_hosts = hosts}});
+    const Holders holders(cluster, 20);
+    cluster.trap(touching(cluster.sequencer()) && kWithClients);
+    cluster.run_for(30s);
+
+    EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+    EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+  }
 }
 
-TEST(Linger, StampsAreFullerWhereTheReplicasAreFarAway) {
-  EXPECT_LT(4 * slots_for_a_stream(1500us), slots_for_a_stream(20us));
+TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
+  Cluster cluster({.proxies = 4});
+  const Holders holders(cluster, 20);
+  for (const ProxyHost& proxy : cluster.proxies()) cluster.trap(touching(proxy) && kWithClients);
+  cluster.run_for(30s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+TEST(Frontends, ClientsLeaveAProxyThatIsCutOffFromTheSequencers) {
+  for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
+    Cluster cluster({.proxies = 2});
+    const Holders holders(cluster, 40);
+    const ProxyHost& proxy = cluster.proxies()[0];
+    ASSERT_GT(holders.at(proxy), 0);
+    cluster.trap(direction(proxy) && !kWithClients);
+    cluster.run_for(10s);
+
+    EXPECT_EQ(holders.at(proxy), 0);
+    EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+  }
+}
+
+TEST(Frontends, ClientsLeaveADeposedSequencerThatDoesNotKnowIt) {
+  Cluster cluster;
+  const Holders holders(cluster, 40);
+  const SequencerHost& deposed = cluster.sequencer();
+  ASSERT_EQ(holders.at(deposed), 40);
+  cluster.trap(touching(deposed) && !kWithClients);
+  cluster.run_for(10s);
+
+  EXPECT_TRUE(deposed.active());
+  EXPECT_EQ(holders.at(deposed), 0);
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+// Its heartbeats and its small calls pass, so it seems well.
+TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
+  const Filter large{[](const Packet& packet) { return packet.bytes->size() > 400; }};
+  for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
+    Cluster cluster({.proxies = 2});
+    const Holders holders(cluster, 40);
+    const ProxyHost& proxy = cluster.proxies()[0];
+    const Bytes name(200, 'n');
+    const Wish wish{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
+    cluster.await(cluster.add_client().acquire(name, wish));
+    const Trap& trap = cluster.trap(direction(proxy) && large && !kWithClients);
+
+    for (int round = 0; round < 3; ++round) {
+      cluster.eventually("it has clients", [&] { return holders.at(proxy) > 0; });
+      const CallPtr refused = holders.one_at(proxy).acquire(name, wish);  // Both ways it is large.
+      cluster.eventually(
+          "the call ends", [&] { return refused->ended(); }, 1s);
+      cluster.run_for(6s);
+    }
+    EXPECT_TRUE(trap.sprung());
+    EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+  }
+}
+
+TEST(Frontends, ClientsSendNothingExtraDuringAFailover) {
+  for (const bool of_the_leader : {false, true}) {
+    Cluster cluster({.proxies = 2});
+    const Holders holders(cluster, 200, 1s);
+    const std::uint64_t before = holders.extra_datagrams();
+    of_the_leader ? cluster.leader().pause() : cluster.sequencer().pause();
+    cluster.run_for(2s);
+
+    EXPECT_GT(cluster.proxies()[0].stats().deferrals, 0);
+    EXPECT_EQ(holders.extra_datagrams(), before);
+    EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+  }
+}
+
+TEST(Frontends, AWaiterHearsOfItsTurnThroughAnyFrontend) {
+  Cluster cluster({.sequencers = 3, .proxies = 2});
+  ClientHost& ada = cluster.add_client();
+  for (const Server* frontend : cluster.servers()) {
+    if (frontend->address().kind == Address::Kind::kReplica) continue;
+    const CallPtr held = cluster.await(ada.acquire("printer"));
+    ClientHost& bob = cluster.add_client();
+    cluster.trap(touching(bob) && !touching(*frontend));
+    const CallPtr waiting = bob.acquire("printer", {.wait = 1h});
+    cluster.run_for(2s);
+    const std::uint64_t calls = bob.calls_begun();
+    cluster.run_until("Bob polls", [&] { return bob.calls_begun() > calls; });
+    cluster.run_for(10ms);
+
+    ada.release(held->holding());
+    cluster.run_for(client::Settings().poll_interval / 10);
+    ASSERT_TRUE(waiting->granted()) << describe(frontend->address());
+    cluster.await(bob.release(waiting->holding()));
+  }
+}
+
+TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
+  Cluster cluster({.proxies = 4});
+  ProxyHost& newcomer = cluster.proxies()[3];
+  newcomer.crash();
+  cluster.run_for(1s);
+  const Holders holders(cluster, 400);
+  const std::vector<Address> before = holders.frontends();
+  newcomer.start();
+  cluster.run_for(2s);
+
+  EXPECT_NEAR(holders.at(newcomer), 100, 50);
+  const std::vector<Address> after = holders.frontends();
+  for (std::size_t i = 0; i < after.size(); ++i) {
+    EXPECT_THAT(after[i], testing::AnyOf(before[i], newcomer.address()));
+  }
+}
+
+TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
+  Cluster cluster({.proxies = 3});
+  const Holders holders(cluster, 100);
+  ProxyHost& proxy = cluster.proxies()[0];
+  ASSERT_GT(holders.at(proxy), 0);
+  const std::uint64_t before = holders.extra_datagrams();
+  proxy.drain();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.at(proxy), 0);
+
+  proxy.crash();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.extra_datagrams(), before);
+}
+
+// In an outage clients try every frontend, and stay with the first that answers.
+TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 100);
+  const std::vector<Address> before = holders.frontends();
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(2s);
+  ASSERT_GT(holders.at(cluster.sequencer()), 0);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.frontends(), before);
+}
+
+// An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.
+TEST(Frontends, ShortLeasesSurviveHeavyLossAfterAnOutage) {
+  Cluster cluster;
+  const Holders holders(cluster, 50, 1s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(3s);
+  cluster.calm();
+  cluster.world().network.set_weather({.loss = 0.1});
+  cluster.run_for(5s);
+  EXPECT_LT(holders.worst_standing(), Standing::kLost);
 }
 
 }  // namespace

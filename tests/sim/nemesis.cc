@@ -23,6 +23,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"flood of requests", &Nemesis::flood},
       {"needless take-over", &Nemesis::take_over},
       {"handover", &Nemesis::hand_over},
+      {"restart of a proxy", &Nemesis::restart_proxy},
       {"slow sequencer clock", &Nemesis::slow_sequencer_clock},
       {"ambush", &Nemesis::ambush},
       {"wipe", &Nemesis::wipe},
@@ -180,6 +181,19 @@ void Nemesis::hand_over() {
   world_.timeline.after(random_.spread(1ms, 50ms), [&sequencer] {
     sequencer.crash();
     sequencer.start();
+  });
+}
+
+// With or without draining first. Datagrams of its last incarnation may still be on their way.
+void Nemesis::restart_proxy() {
+  if (cluster_.proxies().empty()) return;
+  ProxyHost& proxy = random_.pick(cluster_.proxies());
+  if (random_.chance(0.5)) proxy.drain();
+  // Even if the storm is over by then: it would never be in service again.
+  world_.timeline.after(random_.spread(1ms, 200ms), [&proxy] {
+    if (!proxy.up()) return;
+    proxy.crash();
+    proxy.start();
   });
 }
 

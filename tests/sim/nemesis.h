@@ -41,6 +41,7 @@ class Nemesis {
   void flood();
   void take_over();
   void hand_over();
+  void restart_proxy();
   void slow_sequencer_clock();
   void ambush();
   // Disks.

@@ -31,11 +31,15 @@ struct Address {
   friend auto operator<=>(Address, Address) = default;
 };
 
+// The key of the principal "default".
+inline constexpr nopaxos::Credential kDefaultCredential{1};
+
 struct Packet {
   Address from;
   Address to;
   std::shared_ptr<const Bytes> bytes;
   nopaxos::ConnectionId connection;  // To or from a client: whose key would have sealed it.
+  nopaxos::Credential credential = kDefaultCredential;  // From a client: its principal's key.
 
   [[nodiscard]] bool between_servers() const { return from.is_server() && to.is_server(); }
   // Which alternative of nopaxos::Message it holds, if it is between servers.

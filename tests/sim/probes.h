@@ -7,6 +7,7 @@
 #include <map>
 #include <string_view>
 
+#include "frontend/stats.h"
 #include "nopaxos/events.h"
 
 namespace tidelock::sim {
@@ -34,6 +35,15 @@ inline constexpr std::array<std::string_view, 21> kProbeNames{"restarted verifie
                                                               "campaign won",
                                                               "new leader observed"};
 
+inline constexpr auto kFrontendProbes =
+    std::to_array<std::pair<std::string_view, std::uint64_t frontend::Stats::*>>({
+        {"frontend absorbed a copy", &frontend::Stats::copies_absorbed},
+        {"frontend answered from memory", &frontend::Stats::copies_answered},
+        {"frontend deferred a call", &frontend::Stats::deferrals},
+        {"frontend refused a call", &frontend::Stats::refused_overloaded},
+        {"frontend forwarded a call again", &frontend::Stats::resent},
+    });
+
 class Probes {
  public:
   void hit(std::string_view name, std::uint64_t times = 1) { counts_[name] += times; }
@@ -41,6 +51,9 @@ class Probes {
     for (std::size_t i = 0; i < events.counts.size(); ++i) {
       hit(nopaxos::kEventNames[i], events.counts[i]);
     }
+  }
+  void add(const frontend::Stats& stats) {
+    for (const auto& [name, counter] : kFrontendProbes) hit(name, stats.*counter);
   }
   void add(const Probes& other) {
     for (const auto& [name, times] : other.counts_) hit(name, times);

@@ -10,7 +10,7 @@ class ProxyHost final : public FrontendHost {
 
   void start() override;
   void crash() override;
-  void drain();  // Lost if it is not running.
+  void drain() override;
 
   [[nodiscard]] bool up() const override { return has_frontend(); }
 

@@ -13,8 +13,8 @@ void SequencerHost::start() {
   if (up()) return;
   world_.trace("started", address());
   nopaxos::Network& network = *this;
-  sequencer_ =
-      std::make_unique<Sequencer>(world_.plan.settings, index(), network, world_.random.entropy());
+  sequencer_ = std::make_unique<Sequencer>(world_.plan.settings, index(), network,
+                                           world_.random.entropy(), [this] { return now(); });
   start_frontend();
   wake();
 }
@@ -59,7 +59,7 @@ Instant SequencerHost::advance(Instant now) {
   for (const Bytes& letter : std::exchange(mailbox_, {})) {
     dispatch(address().node(), *wire::decode<Message>(letter), now);
   }
-  const Instant next = std::min(frontend().advance(now), sequencer_->advance(now));
+  const Instant next = std::min(frontend().advance(now), sequencer_->advance());
   return mailbox_.empty() ? next : now;
 }
 

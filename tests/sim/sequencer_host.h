@@ -17,6 +17,7 @@ class SequencerHost final : public FrontendHost {
   // Lost if it is not running.
   void take_over(nopaxos::SessionNumber replaces);
   void retire();
+  void drain() override { retire(); }
 
   [[nodiscard]] bool up() const override { return sequencer_ != nullptr; }
   [[nodiscard]] bool active() const { return up() && status().active; }

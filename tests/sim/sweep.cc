@@ -96,6 +96,7 @@ Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads) {
 std::vector<std::string_view> Sweep::silent_probes() const {
   std::vector<std::string_view> names(kProbeNames.begin(), kProbeNames.end());
   names.insert(names.end(), nopaxos::kEventNames.begin(), nopaxos::kEventNames.end());
+  for (const auto& [name, counter] : kFrontendProbes) names.push_back(name);
   for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
   for (const Trial& trial : trials()) names.push_back(trial.name);
   std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });

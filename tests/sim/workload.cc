@@ -16,7 +16,7 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     }));
     think(*clients_.back());
   }
-  world_.operator_client = clients_.back()->address();
+  clients_.back()->use_key(leases::kOperator);
   onlookers_.emplace_back(world_, *clients_.front(),
                           leases::Watch{random_.one_of<Bytes>({"", "n0"})});
   onlookers_.emplace_back(world_, *clients_.back(), leases::Get{"n0"});

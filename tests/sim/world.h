@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "sim/invariants.h"
 #include "sim/network.h"
 #include "sim/plan.h"
@@ -29,7 +27,6 @@ struct World {
   Random random{plan.seed};
   Timeline timeline;
   Probes probes;
-  std::optional<Address> operator_client;  // It has the cluster key, and the others `default`'s.
   Network network{*this};
   Invariants invariants{plan, timeline, probes};
 };

@@ -13,9 +13,11 @@ namespace {
 constexpr std::size_t kMaxAllowances = 128;  // So that a Grant fits a datagram.
 
 // Four bytes on the wire, and never zero.
-RouteDigest digest_of(const std::vector<Endpoint>& frontends) {
+RouteDigest digest_of(const std::vector<Endpoint>& frontends, Instant since) {
   const Bytes encoded = wire::encode(frontends);
-  return {1 + XXH3_64bits(encoded.data(), encoded.size()) % ((1U << 28) - 1)};
+  const std::uint64_t hash =
+      XXH3_64bits_withSeed(encoded.data(), encoded.size(), since.time_since_epoch().count());
+  return {1 + hash % ((1U << 28) - 1)};
 }
 
 // The max-min fair share of `limit`: no rate above it, and all rates together at the limit.
@@ -53,8 +55,9 @@ void FrontendDirectory::update(Instant now, bool stalled) {
     candidates_since_ = now;
   }
   const bool settled = now - candidates_since_ >= 2 * settings_.failure_timeout;
-  if (settled && !candidates_.empty() && candidates_ != in_service_.frontends) {
-    in_service_ = {digest_of(candidates_), candidates_};
+  // Even the same list then gets a new digest, so that the clients that have strayed return to it.
+  if (settled && !candidates_.empty()) {
+    in_service_ = {digest_of(candidates_, candidates_since_), candidates_};
   }
 }
 

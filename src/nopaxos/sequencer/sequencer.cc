@@ -17,10 +17,11 @@ bool is_valid(const FrontendHeartbeat& heartbeat) {
 }  // namespace
 
 Sequencer::Sequencer(const Settings& settings, std::uint8_t index, Network& network,
-                     Entropy entropy)
+                     Entropy entropy, Clock clock)
     : settings_(settings),
       network_(network),
       entropy_(std::move(entropy)),
+      clock_(std::move(clock)),
       id_{entropy_()},
       directory_(settings_, sequencer_node(index)) {}
 
@@ -78,7 +79,8 @@ bool Sequencer::stalled(Instant now) const {
          now - stamper_->relay().oldest_stamped_at() > settings_.failure_timeout;
 }
 
-Instant Sequencer::advance(Instant now) {
+Instant Sequencer::advance() {
+  const Instant now = clock_();
   agenda_.set_time(now);
   if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + kNewsArrivesWithin)) {
     urgently_replacing_.reset();

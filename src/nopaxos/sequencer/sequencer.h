@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/entropy.h"
@@ -14,14 +15,18 @@ namespace tidelock::nopaxos {
 // group saves another's session. Like Replica, it has no I/O and no thread of its own.
 class Sequencer {
  public:
-  Sequencer(const Settings& settings, std::uint8_t index, Network& network, Entropy entropy);
+  using Clock = std::function<Instant()>;
+
+  Sequencer(const Settings& settings, std::uint8_t index, Network& network, Entropy entropy,
+            Clock clock);
   Sequencer(const Sequencer&) = delete;
   Sequencer& operator=(const Sequencer&) = delete;
 
   // Messages from and to the frontends inside this process have the sequencer's own Node.
   void receive(Node from, const Message& message, Instant now);
-  // Returns when to call again. `now` must have been read after every received request arrived.
-  Instant advance(Instant now);
+  // Returns when to call again. It reads the clock itself, so that no host can pass a time from
+  // before a request was sent. That request's lease would end before its holder's belief.
+  Instant advance();
 
   // Asks the group to replace session `replaces` with ours, even if its sequencer seems to work.
   void take_over(SessionNumber replaces);
@@ -42,6 +47,7 @@ class Sequencer {
   Settings settings_;
   Network& network_;
   Entropy entropy_;
+  Clock clock_;
   Agenda agenda_;
   Events events_;
 

@@ -38,7 +38,7 @@ class SequencerServer final : PeerPort::Listener, nopaxos::Network {
         self_(node_of(setup.self())),
         port_(setup, self_, poller_, kPeers),
         nameplate_(address_of(setup.self(), setup.config)),
-        sequencer_(setup.config.protocol, self_.index, *this, net::system_entropy) {
+        sequencer_(setup.config.protocol, self_.index, *this, net::system_entropy, net::now) {
     poller_.watch(bell_.waker().fd(), kBell);
     // The kernel steers each connection's datagrams to one thread, so frontends share nothing.
     const net::Address address = client_address_of(setup.self(), setup.config);
@@ -55,9 +55,9 @@ class SequencerServer final : PeerPort::Listener, nopaxos::Network {
       wait_until(std::min(next, port_.deadline()), busy);
       port_.drain(*this);
       busy = read_frontends();
-      const Instant now = net::now();  // Only now: no stamp's time may precede its requests.
+      const Instant now = net::now();
       if (departure_.requested(now) && is_ready_to_leave(now)) return;
-      next = sequencer_.advance(now);
+      next = sequencer_.advance();
       for (FrontendThread& frontend : frontends_) frontend.downstream().post();
       port_.flush();
       heap_.keep_ahead(now);

@@ -1,0 +1,78 @@
+// What one host or principal that sends too much can do to the others.
+#include "sim/flooder.h"
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// The flood is of 20,000 calls a second, and the group is sent a tenth of that.
+struct Flooded : testing::Test {
+  static constexpr std::uint32_t kMaxBacklog = 3000;
+
+  Duration time_to_answer(ClientHost& client) {
+    const TrueTime began = cluster.world().now();
+    EXPECT_TRUE(cluster.await(client.read(leases::Get{"printer"}))->as<leases::Lease>());
+    return cluster.world().now() - began;
+  }
+
+  Cluster cluster{{.settings = {.capacity = 2000, .max_backlog = kMaxBacklog}}};
+  SequencerHost& frontend = cluster.sequencer();
+  Flooder flooder{cluster, {.targets = {frontend.address()}}};
+};
+
+TEST_F(Flooded, AnotherHostWithTheSameKeyIsAnsweredPromptlyAndKeepsItsLease) {
+  ClientHost& ada = cluster.add_client();
+  const CallPtr held = ada.acquire("job", {.ttl = 3s, .auto_renew = true});
+  for (int i = 0; i < 200; ++i, cluster.run_for(20ms)) ASSERT_LT(time_to_answer(ada), 10ms);
+
+  EXPECT_GT(frontend.stats().refused_overloaded, 0);
+  EXPECT_TRUE(ada.believes(*held));
+  EXPECT_EQ(held->worst_standing, client::Standing::kHeld);
+}
+
+TEST_F(Flooded, TheOperatorGetsThroughFromTheFloodingHost) {
+  cluster.run_for(1s);
+  ClientHost& admin = cluster.clients()[flooder.address().index];
+  admin.use_key(leases::kOperator);
+  EXPECT_LT(time_to_answer(admin), 10ms);
+}
+
+TEST_F(Flooded, NoQueueGrowsBeyondItsBoundEvenWhileTheGroupIsStopped) {
+  const auto run_within_bounds = [&] {
+    for (int i = 0; i < 200; ++i, cluster.run_for(10ms)) {
+      const frontend::Stats stats = frontend.stats();
+      ASSERT_LE(stats.backlog, kMaxBacklog);
+      ASSERT_LE(frontend.status().requests_in_flight, 100);
+    }
+  };
+  run_within_bounds();
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  run_within_bounds();
+  cluster.calm();
+  run_within_bounds();
+}
+
+TEST(Fairness, APrincipalsRateHoldsAcrossAllFrontends) {
+  constexpr std::uint32_t kRate = 3000;
+  Cluster cluster({.proxies = 4});
+  ClientHost& admin = cluster.add_client();
+  admin.use_key(leases::kOperator);
+  const leases::Policy policy{.permits = {{leases::Right::kHold}}, .quota = {.rate = kRate}};
+  const CallPtr added =
+      cluster.await(admin.write(leases::Administer{"runners", leases::Administer::Add{policy}}));
+  Flood flood{.credential = added->as<leases::Principal>()->credential};
+  for (const ProxyHost& proxy : cluster.proxies()) flood.targets.push_back(proxy.address());
+  const Flooder flooder(cluster, flood);
+  cluster.run_for(2s);
+
+  const std::uint64_t before = cluster.count(Event::kRequestStamped);
+  cluster.run_for(3s);
+  // Six renewals pass for each Get, which costs 2.
+  const double cost = 8.0 / 7 * (cluster.count(Event::kRequestStamped) - before);
+  EXPECT_NEAR(cost / 3, kRate, kRate / 10);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,1 @@
+tidelock_test(frontend tidelock_frontend)

@@ -1,0 +1,119 @@
+// The principals' rates, and keys that are not in force.
+#include "unit/frontend/rig.h"
+
+namespace tidelock::frontend {
+namespace {
+
+using nopaxos::Credential;
+
+class Rates : public Rig {
+ protected:
+  Rates() {
+    principals = {
+        {.credential = kDefault},
+        {.credential = kRunners, .policy = {.quota = {.rate = 100, .connection_rate = 40}}}};
+    learn_principals();
+  }
+
+  void learn_principals() {
+    served(kDefault, 1);
+    run_for(300ms);
+  }
+  // Of calls at one moment on a new connection. A rate may be overdrawn by one call.
+  std::size_t served(Credential credential, int calls = 5000) {
+    Client client{++clients_, credential};
+    call(client, calls);
+    return count(serve(), client);
+  }
+
+  static constexpr Credential kDefault{1};
+  static constexpr Credential kOldRunners{2};
+  static constexpr Credential kRunners = kOldRunners + leases::kGeneration;
+
+ private:
+  std::uint8_t clients_ = 10;
+};
+
+TEST_F(Rates, ARunawayGetsItsOwnShareAndThePrincipalNoMoreThanItsRate) {
+  EXPECT_EQ(served(kRunners), 40);
+  EXPECT_EQ(served(kRunners), 40);
+  EXPECT_EQ(served(kRunners), 21);
+  EXPECT_EQ(served(kDefault), 5000);
+  run_for(100ms);
+  EXPECT_EQ(serve().size(), 10);
+}
+
+TEST_F(Rates, RenewalsKeepTheirThreePartsOfARateThatIsUsedUp) {
+  principals[1].policy.quota = {.rate = 1000};
+  learn_principals();
+  served(kRunners);
+  Client holder{3, kRunners};
+  call(holder, 1000, kRenewal);
+
+  std::size_t renewals = 0;
+  for (int i = 0; i < 400; ++i, renewals += count(serve(), holder)) run_for(1ms);
+  EXPECT_NEAR(renewals, 300, 15);
+}
+
+TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
+  Client runner{3, kRunners};
+  call(runner, 41);
+  EXPECT_THAT(heard(runner), ElementsAre("over rate 41"));
+  serve();
+  served(kRunners);
+  served(kRunners);
+
+  Client late{4, kRunners};
+  call(late);
+  run_for(10ms);
+  EXPECT_THAT(heard(late), ElementsAre("over rate 1"));
+}
+
+TEST_F(Rates, KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing) {
+  EXPECT_EQ(served(kOldRunners), Accounts::kStrangersRate + 1);
+  EXPECT_EQ(served(Credential{99}), 0);
+  EXPECT_EQ(served(kRunners), 40);
+  EXPECT_EQ(served(leases::kOperator), 5000);
+
+  int hellos = 0;
+  while (frontend.admit_hello(kOldRunners, now)) ++hellos;
+  EXPECT_EQ(hellos, 20);
+  EXPECT_TRUE(frontend.admit_hello(kRunners, now));
+}
+
+TEST_F(Rates, TheKeyBeforeARotationCountsDuringItsGrace) {
+  principals[1].grace = 1h;
+  learn_principals();
+  EXPECT_EQ(served(kOldRunners), 40);
+}
+
+TEST_F(Rates, APrincipalThatAListLeavesOutIsAStranger) {
+  principals.erase(principals.begin());
+  learn_principals();
+  EXPECT_EQ(served(kDefault), Accounts::kStrangersRate + 1);
+}
+
+// The list is old after an idle time, and a key that is newer than it gets only the trickle.
+TEST_F(Rates, ANewPrincipalsFirstCallsMakeTheFrontendListThePrincipalsAgain) {
+  run_for(10s);
+  principals.push_back({.credential = {3}});
+  served({3}, 1);
+  run_for(1ms);
+  EXPECT_EQ(served({3}), 5000);
+}
+
+TEST_F(Rates, WhatIsQueuedIsReportedAsDemandAndTheAllowanceReplacesTheRate) {
+  for (int i = 0; i < 5; ++i) served(kRunners);
+  grant->allowances = {{leases::principal_of(kRunners), 20}};
+  run_for(250ms);
+  ASSERT_EQ(heartbeat.demands.size(), 1);
+  EXPECT_EQ(heartbeat.demands[0].rate, 100);
+
+  serve();
+  std::size_t in_a_second = 0;
+  for (int i = 0; i < 10; ++i, in_a_second += serve().size()) run_for(100ms);
+  EXPECT_EQ(in_a_second, 20);
+}
+
+}  // namespace
+}  // namespace tidelock::frontend

@@ -1,0 +1,195 @@
+// One frontend. The test plays its clients and its sequencer.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+
+#include "base/overloaded.h"
+#include "frontend/frontend.h"
+#include "wire/codec.h"
+#include "wire/limits.h"
+
+namespace tidelock::frontend {
+
+using nopaxos::CallId;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+inline const Bytes kRead = wire::encode<leases::Request>(leases::Validate{"printer", {}});
+inline const Bytes kRenewal =
+    wire::encode<leases::Request>(leases::Write{{}, {}, {}, leases::Renew{}});
+
+struct Client {
+  explicit Client(std::uint8_t number, nopaxos::Credential key = {1})
+      : caller{{number, number}, key}, host{number} {}
+
+  nopaxos::Caller caller;
+  Host host;
+  nopaxos::Preamble preamble{.wait = 10ms};
+  RateLimit bucket;
+  CallId last_call;
+};
+
+class Rig : public testing::Test, private Outlet {
+ protected:
+  struct Forwarded {
+    nopaxos::ConnectionId connection;
+    CallId call;
+    Bytes body;
+  };
+
+  explicit Rig(const nopaxos::Settings& settings = {})
+      : frontend(settings, kSelf, {"self", 1}, *this, std::identity{},
+                 [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; }) {
+    run_for(0s);
+  }
+
+  // ---- The clients
+
+  static Bytes encoded(std::uint64_t id, const Bytes& body = kRead) {
+    return wire::encode(nopaxos::ToFrontend(nopaxos::Call{CallId{id}, body}));
+  }
+  bool send_raw(Client& client, const Bytes& datagram) {
+    return frontend.from_client({client.caller, client.host, client.bucket}, datagram, now);
+  }
+  bool send(Client& client, const Bytes& calls) {
+    return send_raw(client, wire::encode(nopaxos::ToFrontend(client.preamble)) + calls);
+  }
+  // New calls, numbered from 1. They wait for the frontend's next turn.
+  void call(Client& client, int count = 1, const Bytes& body = kRead) {
+    while (count-- > 0) send(client, encoded((++client.last_call).value, body));
+  }
+  void retry(Client& client, std::uint64_t id) { send(client, encoded(id)); }
+  // What the client has been sent since the last time: a line for each datagram.
+  std::vector<std::string> heard(const Client& client) {
+    frontend.advance(now);
+    return std::exchange(heard_[client.caller.connection], {});
+  }
+
+  // ---- The sequencer
+
+  void from_sequencer(const auto& body) {
+    frontend.from_sequencer(sequencer, {0, session, body}, now);
+  }
+  void set_window(std::uint32_t cost) {
+    grant->rate = cost * 250;  // A window covers 4 ms, if the round trip takes no time.
+    run_for(0s);
+  }
+  // The clients' calls that have been forwarded since the last time.
+  std::vector<Forwarded> forwarded() {
+    take_turn();
+    const std::deque<Forwarded> calls = std::exchange(forwarded_, {});
+    return {calls.begin(), calls.end()};
+  }
+  std::vector<std::uint64_t> forwarded_ids() {
+    std::vector<std::uint64_t> ids;
+    for (const Forwarded& each : forwarded()) ids.push_back(each.call.value);
+    return ids;
+  }
+  void answer(const Forwarded& call, std::uint64_t slot = 1, const Bytes& result = "ok") {
+    const CallId id = call.call == CallId{} ? CallId{} : nopaxos::through(kSelf, call.call);
+    const Bytes output = wire::encode(nopaxos::SlotOutput{{slot}, {call.connection, id, result}});
+    from_sequencer(nopaxos::Answers{.outputs = output});
+  }
+  void answer(const Client& client, std::uint64_t id, std::uint64_t slot = 1,
+              const Bytes& result = "ok") {
+    answer({client.caller.connection, CallId{id}}, slot, result);
+  }
+  // Answers at once whatever is forwarded, up to `most` calls, and returns those in order.
+  std::vector<Forwarded> serve(std::size_t most = 1'000'000) {
+    std::vector<Forwarded> served;
+    for (take_turn(); served.size() < most && !forwarded_.empty(); take_turn()) {
+      while (served.size() < most && !forwarded_.empty()) {
+        answer(served.emplace_back(std::move(forwarded_.front())));
+        forwarded_.pop_front();
+      }
+    }
+    return served;
+  }
+  static std::size_t count(const std::vector<Forwarded>& calls, const Client& client) {
+    return std::ranges::count(calls, client.caller.connection, &Forwarded::connection);
+  }
+
+  // The sequencer goes on sending `grant`.
+  void run_for(Duration duration) {
+    for (const Instant end = now + duration;; now = std::min(now + 1ms, end)) {
+      if (grant) from_sequencer(*grant);
+      take_turn();
+      if (now == end) return;
+    }
+  }
+
+  static constexpr nopaxos::FrontendId kSelf{3};
+  Instant now{1h};
+  std::uint8_t sequencer = 0;
+  nopaxos::SessionNumber session{5};
+  std::optional<nopaxos::Grant> grant{{.rate = 1'000'000}};
+  std::vector<leases::Principal> principals{{.credential = {1}}, {.credential = {2}}};
+
+  // The latest of each that the frontend has sent.
+  nopaxos::ForwardNumber last_forward;
+  std::uint8_t forwarded_to = 0;
+  nopaxos::FrontendHeartbeat heartbeat;
+  std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
+  std::optional<nopaxos::Route> route;
+
+ private:
+  // The frontend's own requests for the principals are answered at once.
+  void take_turn() {
+    for (frontend.advance(now); listing_; frontend.advance(now)) {
+      answer(*std::exchange(listing_, std::nullopt), 1,
+             wire::encode<leases::Result>(leases::Principals{principals}));
+    }
+  }
+
+  void to_client(nopaxos::ConnectionId connection, ByteView messages) override {
+    EXPECT_LE(messages.size(), wire::kMaxMessage);
+    std::vector<std::string> words;
+    const auto say = [&](std::string_view word, std::uint64_t number) {
+      words.push_back(fmt::format("{} {}", word, number));
+    };
+    const Overloaded note{[&](nopaxos::Certified& it) { say("slot", it.certificate.slot.value); },
+                          [&](nopaxos::Answer& it) { say("answer", it.call.value); },
+                          [&](nopaxos::Deferral& it) {
+                            constexpr std::array kReasons{"wait", "overloaded", "over rate"};
+                            say(kReasons.at(static_cast<std::size_t>(it.reason)), it.call.value);
+                          },
+                          [&](nopaxos::Advice& it) { advice[connection] = it; },
+                          [&](nopaxos::Route& it) { route = it; }};
+    wire::decode_each<nopaxos::ToClient>(messages, [&](auto& each) { std::visit(note, each); });
+    heard_[connection].push_back(fmt::to_string(fmt::join(words, ", ")));
+  }
+
+  void to_sequencer(std::uint8_t to, const nopaxos::Upstream& message) override {
+    EXPECT_LE(wire::encode(message).size(), wire::kMaxMessage);
+    const auto* forward = std::get_if<nopaxos::Forward>(&message.body);
+    if (forward == nullptr) {
+      heartbeat = std::get<nopaxos::FrontendHeartbeat>(message.body);
+      return;
+    }
+    last_forward = forward->number;
+    forwarded_to = to;
+    wire::decode_each<nopaxos::Request>(forward->requests, [&](const nopaxos::Request& request) {
+      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body)};
+      if (call.connection == nopaxos::kFrontendsConnection) {
+        listing_ = call;
+      } else {
+        forwarded_.push_back(std::move(call));
+      }
+    });
+  }
+
+  std::map<nopaxos::ConnectionId, std::vector<std::string>> heard_;
+  std::deque<Forwarded> forwarded_;
+  std::optional<Forwarded> listing_;
+
+ protected:
+  Client ada{1};
+  Client bob{2};
+  Frontend frontend;
+};
+
+}  // namespace tidelock::frontend

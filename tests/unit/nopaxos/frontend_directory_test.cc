@@ -1,0 +1,112 @@
+#include "nopaxos/sequencer/frontend_directory.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+namespace tidelock::nopaxos {
+namespace {
+
+using testing::ElementsAre;
+
+// It is the directory of sequencer 0. A frontend's port tells which process it is in.
+class Directory : public testing::Test {
+ protected:
+  static FrontendId proxy(std::uint8_t index) { return *FrontendId::of(proxy_node(index), 0); }
+  static FrontendId sequencer(std::uint8_t index, std::uint8_t thread = 0) {
+    return *FrontendId::of(sequencer_node(index), thread);
+  }
+
+  Directory() {
+    add(sequencer(0), 100);
+    add(sequencer(0, 1), 100);
+    add(sequencer(1), 101);
+    add(proxy(0), 0);
+    add(proxy(1), 1);
+    run_for(kSettled);
+  }
+
+  void add(FrontendId frontend, std::uint16_t port) {
+    alive[frontend] = {.endpoint = {"host", port}, .in_service = true};
+  }
+  void run_for(Duration duration, bool stalled = false) {
+    for (const Instant end = now + duration; now < end; now += settings.heartbeat_interval) {
+      for (const auto& [frontend, heartbeat] : alive) directory.record(frontend, heartbeat, now);
+      directory.update(now, stalled);
+    }
+  }
+  [[nodiscard]] std::vector<int> ports() const {
+    std::vector<int> ports;
+    for (const Endpoint& each : directory.in_service().frontends) ports.push_back(each.port);
+    return ports;
+  }
+
+  static constexpr Duration kSettled = 1s;
+  Settings settings{.sequencer_hosts = 2, .capacity = 6000};
+  FrontendDirectory directory{settings, sequencer_node(0)};
+  std::map<FrontendId, FrontendHeartbeat> alive;
+  Instant now{1h};
+};
+
+TEST_F(Directory, ProxiesServeWhileThereIsAnyAndThenTheSequencers) {
+  EXPECT_THAT(ports(), ElementsAre(0, 1));
+  alive[proxy(0)].in_service = false;
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(1));
+  alive.erase(proxy(1));
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(100, 101));
+}
+
+TEST_F(Directory, OnOneMachineOnlyTheStampingSequencerServesWhileItCan) {
+  settings.sequencer_hosts = 1;
+  alive.erase(proxy(0));
+  alive.erase(proxy(1));
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(100));
+  alive[sequencer(0)].in_service = alive[sequencer(0, 1)].in_service = false;
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(101));
+}
+
+TEST_F(Directory, TheFirstFrontendToRecoverFromAStallIsNotSentAllTheClients) {
+  for (auto& [frontend, heartbeat] : alive) heartbeat.in_service = frontend == sequencer(1);
+  run_for(kSettled, /*stalled=*/true);
+  EXPECT_THAT(ports(), ElementsAre(0, 1));
+  for (auto& [frontend, heartbeat] : alive) {
+    heartbeat.in_service = true;
+    run_for(settings.failure_timeout);
+    EXPECT_THAT(ports(), ElementsAre(0, 1));
+  }
+}
+
+TEST_F(Directory, TheDigestChangesAfterAStallAndNotBefore) {
+  const RouteDigest before = directory.in_service().digest;
+  run_for(kSettled);
+  run_for(kSettled, /*stalled=*/true);
+  EXPECT_EQ(directory.in_service().digest, before);
+  run_for(kSettled);
+  EXPECT_NE(directory.in_service().digest, before);
+}
+
+TEST_F(Directory, TheCapacityIsSharedAmongTheBusyFrontends) {
+  alive[proxy(0)].in_flight = 1000;
+  alive[proxy(1)].in_flight = 700;
+  alive[sequencer(1)].in_flight = 3;
+  run_for(kSettled);
+  EXPECT_EQ(directory.grant(proxy(0), 0s).rate, 3000);
+}
+
+TEST_F(Directory, APrincipalOverItsRateIsSharedOutMaxMinFairly) {
+  alive[proxy(0)].demands = {{7, 100, 100}, {8, 100, 60}};
+  alive[proxy(1)].demands = {{7, 100, 10}, {8, 100, 40}};
+  alive[sequencer(1)].demands = {{7, 100, 80}};
+  run_for(kSettled);
+  const std::vector<Allowance> allowances = directory.grant(proxy(0), 0s).allowances;
+  ASSERT_EQ(allowances.size(), 1);
+  EXPECT_EQ(allowances[0].principal, 7);
+  EXPECT_EQ(allowances[0].rate, 45);
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

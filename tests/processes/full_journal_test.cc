@@ -58,6 +58,9 @@ TEST_F(FullJournals, AllReplicasRestartOverTheDefaultBoundAndServeAgain) {
   config.layout.max_segments *= 16;
   config.protocol.snapshot_after_bytes = 4 * bound;
   start();
+  ASSERT_THAT(tidelock("set-principal default --rate unlimited --connection-rate unlimited "
+                       "--timeout 60s"),
+              Exits(0, ""));
   auto lease = client->acquire("printer", {.ttl = 1h}).wait();
   load_until(each_journal([&](nopaxos::JournalSpace journal) { return journal.used > bound; }));
 

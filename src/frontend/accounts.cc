@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "frontend/flow_table.h"
 #include "wire/codec.h"
 
 namespace tidelock::frontend {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kListInterval = 250ms;
 constexpr Duration kListIntervalPerPage = 20ms;
 constexpr Duration kDemandPeriod = 100ms;
+constexpr Duration kRankingPeriod = 1s;
 
 constexpr std::uint32_t kCallsPerHello = 50;
 constexpr std::uint32_t kLeastHellos = 10;
@@ -82,13 +84,9 @@ void Accounts::measure_demands(Instant now) {
   measured_at_ = now;
 
   demands_.clear();
-  busiest_.clear();
   const auto per_second = [&](std::uint64_t cost) { return cost * 1000 / (period / 1ms); };
   for (auto& [id, account] : accounts_) {
     const std::uint64_t arrived = std::exchange(account.arrived, 0);
-    if (id != leases::principal_of(leases::kOperator)) {
-      rank(busiest_, {.principal = id, .rate = per_second(arrived)});
-    }
     const std::uint64_t demand = per_second(arrived + account.queued);
     if (demand == 0 || account.rate == leases::kUnlimited) continue;
     demands_.push_back({id, account.rate,
@@ -100,6 +98,19 @@ void Accounts::measure_demands(Instant now) {
   };
   std::ranges::stable_sort(demands_, nearer_its_limit);
   demands_.resize(nopaxos::kMaxDemands);
+}
+
+void Accounts::rank_busiest(Instant now) {
+  if (!ranked_at_) ranked_at_ = now;
+  const Duration period = now - *ranked_at_;
+  if (period < kRankingPeriod) return;
+  ranked_at_ = now;
+
+  busiest_.clear();
+  for (auto& [id, account] : accounts_) {
+    const std::uint64_t rate = std::exchange(account.asked, 0) * 1000 / (period / 1ms);
+    if (!is_operator(account)) rank(busiest_, {.principal = id, .rate = rate});
+  }
 }
 
 void Accounts::allow(const std::vector<nopaxos::Allowance>& allowances) {

@@ -34,6 +34,8 @@ class Accounts {
   void measure_demands(Instant now);
   [[nodiscard]] const std::vector<nopaxos::Demand>& demands() const { return demands_; }
   void allow(const std::vector<nopaxos::Allowance>& allowances);
+
+  void rank_busiest(Instant now);  // Once in a second.
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
 
  private:
@@ -50,6 +52,7 @@ class Accounts {
 
   std::optional<Instant> measured_at_;
   std::vector<nopaxos::Demand> demands_;
+  std::optional<Instant> ranked_at_;
   std::vector<Usage> busiest_;
 };
 

@@ -41,6 +41,7 @@ struct Account {
 
   std::uint64_t queued = 0;   // In units of cost.
   std::uint64_t arrived = 0;  // The same, since demands were last measured.
+  std::uint64_t asked = 0;    // The same with all refused calls, since the last ranking.
   std::array<ByUrgency<FairNode>, kTiers> nodes;
 };
 

@@ -47,7 +47,9 @@ void FlowTable::scan(Instant now) {
 void FlowTable::visit(Flow& flow) {
   if (flow.account == nullptr) return;
   const std::uint64_t arrived = std::exchange(flow.arrived, 0);
-  if (flow.host != Host{}) rank(ranking_, {flow.account->id, flow.host, arrived});
+  if (flow.host != Host{} && !is_operator(*flow.account)) {
+    rank(ranking_, {flow.account->id, flow.host, arrived});
+  }
   if (arrived > 0 || flow.open_calls > 0) return;
 
   index_.erase(Key{flow.account->id, flow.host});

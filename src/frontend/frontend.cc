@@ -75,6 +75,7 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   const leases::RequestClass kind = class_of(call.body);
   Account& account = *flow.account;
   flow.arrived += kind.cost;
+  account.asked += kind.cost;
   const std::uint32_t limit = account.connection_rate;
   const Rate connection_rate{.per_second = limit, .burst = std::max(limit, kind.cost)};
   if (limit != leases::kUnlimited &&
@@ -91,6 +92,7 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
                   account.over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kOverloaded);
   }
   ++counts_.calls;
+  if (account.over_rate) ++counts_.delayed_over_rate;
   const ByteView body = leases::hash_secrets(call.body, hash_, hashed_);
   Call& added = enqueue(flow, {sender.caller, call.id, body}, kind, arrival.at);
   added.latest = arrival;
@@ -251,6 +253,7 @@ void Frontend::list_principals(Instant now) {
 
 void Frontend::send_heartbeat(Instant now) {
   accounts_.measure_demands(now);
+  accounts_.rank_busiest(now);
   backlog_.flows().scan(now);
   const nopaxos::Upstream heartbeat{
       self_.thread(), nopaxos::FrontendHeartbeat{.endpoint = endpoint_,

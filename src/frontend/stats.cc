@@ -31,6 +31,7 @@ Stats& Stats::operator+=(const Stats& other) {
   deferrals += other.deferrals;
   refused_overloaded += other.refused_overloaded;
   refused_over_rate += other.refused_over_rate;
+  delayed_over_rate += other.delayed_over_rate;
   resent += other.resent;
   backlog += other.backlog;
   in_flight += other.in_flight;

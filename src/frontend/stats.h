@@ -35,7 +35,8 @@ struct Stats {
   std::uint64_t deferrals = 0;        // Of calls that it had taken on.
   std::uint64_t refused_overloaded = 0;
   std::uint64_t refused_over_rate = 0;
-  std::uint64_t resent = 0;  // To a sequencer, after a loss or a change of session.
+  std::uint64_t delayed_over_rate = 0;  // Taken on, to wait for their principal's rate.
+  std::uint64_t resent = 0;             // To a sequencer, after a loss or a change of session.
 
   std::uint64_t backlog = 0;  // These three are in units of cost.
   std::uint64_t in_flight = 0;

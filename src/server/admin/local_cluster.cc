@@ -122,6 +122,10 @@ void LocalCluster::kill(Member member) {
   if (const auto process = find(member)) process->kill();
 }
 
+void LocalCluster::terminate(Member member) {
+  if (const auto process = find(member)) process->signal(SIGTERM);
+}
+
 void LocalCluster::pause(Member member) {
   auto process = find(member);
   if (!process) return;
@@ -179,6 +183,11 @@ void LocalCluster::block(Member from, Member to, bool on) {
 
 void LocalCluster::withhold_answers(bool on) {
   for (const Member from : members_of(config_)) board().block(station_of(from), kClientStation, on);
+}
+
+void LocalCluster::cut_off_clients(Member member, bool on) {
+  board().block(station_of(member), kClientStation, on);
+  board().block(kClientStation, station_of(member), on);
 }
 
 void LocalCluster::cut(Member one, Member other, bool on) {

@@ -32,7 +32,7 @@ class LocalCluster {
                                                      std::size_t proxies = 0);
 
   // Saves `config` as `file` and initializes the cluster, unless that file exists. Then starts the
-  // replicas and controllers, which log to files beside it. Throws Error.
+  // replicas, controllers and proxies, which log to files beside it. Throws Error.
   LocalCluster(const config::Path& file, const config::Config& config, const Options& options);
   ~LocalCluster();
 
@@ -47,8 +47,9 @@ class LocalCluster {
   [[nodiscard]] config::Path log_file(Member member) const;
   [[nodiscard]] std::string last_words(Member member) const;  // The last line of its log.
 
-  void start(Member member);  // Unless it runs. Sequencers are left to their controllers.
-  void kill(Member member);   // SIGKILL; returns when it is gone.
+  void start(Member member);      // Unless it runs. Sequencers are left to their controllers.
+  void kill(Member member);       // SIGKILL; returns when it is gone.
+  void terminate(Member member);  // SIGTERM; returns at once.
   void pause(Member member);
   void resume(Member member);  // Does nothing if the paused process has been killed.
 
@@ -61,8 +62,9 @@ class LocalCluster {
   void set_weather(const net::Weather& weather);
   void isolate(Member member, bool on = true);
   void deafen(Member member, bool on = true);
-  void block(Member from, Member to, bool on = true);  // One direction of one link.
-  void withhold_answers(bool on = true);               // Clients are heard, but hear nothing.
+  void block(Member from, Member to, bool on = true);   // One direction of one link.
+  void withhold_answers(bool on = true);                // Clients are heard, but hear nothing.
+  void cut_off_clients(Member member, bool on = true);  // Both ways.
   void cut(Member one, Member other, bool on = true);
   void delay_syncs(std::uint8_t replica, Duration delay);
 

@@ -16,7 +16,9 @@ constexpr std::size_t kTolerated = 2;
 
 bool Episode::tolerable() const {
   const std::size_t replicas = std::ranges::count(harmed_, Member::Role::kReplica, &Member::role);
-  return !outage_ && replicas <= kTolerated && harmed_.size() - replicas <= 1;
+  // Any number of proxies may fail, since clients fall back on the sequencers.
+  return !outage_ && replicas <= kTolerated &&
+         std::ranges::count(harmed_, Member::Role::kSequencer, &Member::role) <= 1;
 }
 
 std::string Episode::victims() const {
@@ -34,7 +36,9 @@ void Episode::heal() {
   std::ranges::rotate(members, members.begin() + std::ssize(members) * dice_.below(10) / 10);
   for (const Member member : members) {
     // One that has exited by itself stays down, and so fails the audit.
-    if (!outage_ && !harmed_.contains(member) && member.role == Member::Role::kReplica) continue;
+    const bool watched =
+        member.role == Member::Role::kReplica || member.role == Member::Role::kProxy;
+    if (!outage_ && !harmed_.contains(member) && watched) continue;
     cluster_.start(member);
     dice_.sleep_up_to(20ms);
   }
@@ -53,6 +57,10 @@ Member Episode::a_sequencer() {
   std::uint8_t index = dice_.below(cluster_.config().sequencers.size());
   if (!dice_.one_in(5)) index = cluster_.status(30ms).active_sequencer().value_or(index);
   return *harmed_.insert(sequencer_member(index)).first;
+}
+
+Member Episode::a_proxy() {
+  return *harmed_.insert(server::proxy_member(dice_.below(cluster_.config().proxies.size()))).first;
 }
 
 // So that it also recovers in the midst of the other faults.

@@ -26,6 +26,7 @@ class Episode {
   struct Fault {
     std::string_view name;
     void (Episode::*inflict)();
+    bool needs_proxies = false;
   };
   static std::span<const Fault> faults();
 
@@ -42,6 +43,7 @@ class Episode {
   // Each chooses one, and counts it as harmed.
   Member a_replica();
   Member a_sequencer();
+  Member a_proxy();
   Member a_server() { return dice_.one_in(3) ? a_sequencer() : a_replica(); }
   void harm_a_disk(const std::function<void(std::uint8_t)>& harm);
   void perhaps_restart(Member member);
@@ -49,7 +51,7 @@ class Episode {
   void pause(const server::Process& client);
   void block(Member from, Member to);
 
-  // In faults.cc.
+  // In faults.cc and proxy_faults.cc.
   void kill_replica();
   void reboot_replica();
   void pause_replica();
@@ -72,6 +74,11 @@ class Episode {
   void make_zombie();
   void kill_controllers();
   void pause_controller();
+  void kill_proxy();
+  void kill_all_proxies();
+  void drain_proxy();
+  void pause_proxy();
+  void cut_proxy_link();
   void pause_client();
   void strike_in_a_lull();
 

@@ -35,6 +35,11 @@ std::span<const Episode::Fault> Episode::faults() {
       {"zombie", &Episode::make_zombie},
       {"no-controller", &Episode::kill_controllers},
       {"pause-controller", &Episode::pause_controller},
+      {"kill-proxy", &Episode::kill_proxy, true},
+      {"kill-all-proxies", &Episode::kill_all_proxies, true},
+      {"drain-proxy", &Episode::drain_proxy, true},
+      {"pause-proxy", &Episode::pause_proxy, true},
+      {"cut-proxy-link", &Episode::cut_proxy_link, true},
       {"pause-client", &Episode::pause_client},
       {"lull", &Episode::strike_in_a_lull},
   });
@@ -162,7 +167,8 @@ void Episode::mute() {
 // Between a replica and another server, in one direction or both.
 void Episode::cut_link() {
   const Member one = a_replica();
-  const std::vector<nopaxos::Node> nodes = server::nodes_of(cluster_.config());
+  std::vector<nopaxos::Node> nodes = server::nodes_of(cluster_.config());
+  std::erase_if(nodes, [](nopaxos::Node node) { return node.role == nopaxos::Role::kProxy; });
   const Member other = server::member_at(nodes[dice_.below(nodes.size())]);
   const auto directions = dice_.below(3);
   if (directions != 0) block(one, other);

@@ -16,11 +16,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kRecorders = 3;
+constexpr std::size_t kProxies = 3;
 constexpr std::size_t kMostFaultsAtOnce = 3;
 constexpr Duration kTimeToRecover = 60s;
 
 config::Config config_for(const Ordeal& ordeal) {
-  config::Config config = server::LocalCluster::scratch_config(ordeal.folder);
+  config::Config config =
+      server::LocalCluster::scratch_config(ordeal.folder, ordeal.seed % 2 == 0 ? kProxies : 0);
   if (ordeal.seed % 2 == 1) {
     const net::HostPort first = config.controllers[0].address;
     config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
@@ -42,9 +44,11 @@ config::Config config_for(const Ordeal& ordeal) {
 class Paths {
  public:
   void note(const server::ClusterStatus& status) {
-    for (const auto& report : status.sequencers) {
+    const auto note_one = [&](const auto& report) {
       if (report) by_process_[report->process.pid] = report->frontend.stats;
-    }
+    };
+    std::ranges::for_each(status.sequencers, note_one);
+    std::ranges::for_each(status.proxies, note_one);
   }
 
   void print() const {
@@ -76,6 +80,8 @@ class Nemesis {
 
   void round() {
     std::vector deck(Episode::faults().begin(), Episode::faults().end());
+    if (cluster_.config().proxies.empty())
+      std::erase_if(deck, std::mem_fn(&Episode::Fault::needs_proxies));
     for (std::size_t i = 1; i < deck.size(); ++i) std::swap(deck[i], deck[dice_.below(i + 1)]);
     for (std::span rest(deck); !rest.empty();) {
       const std::size_t count = std::min(rest.size(), 1 + dice_.below(kMostFaultsAtOnce));

@@ -14,7 +14,7 @@ install-library: all
 	@cmake --install build --component library $(PREFIX:%=--prefix %)
 
 up: all
-	@exec build/tidelock up
+	@exec build/tidelock up $(if $(PROXIES),--proxies $(PROXIES))
 
 deb: all
 	@deploy/debian/make-package build

@@ -28,6 +28,16 @@ groups:
           summary: "If its one sequencer's machine fails, {{ $labels.cluster_id }} stops."
           runbook: docs/runbook.md#tidelocknostandby
 
+      - alert: TidelockFewProxies
+        expr: |
+          2 * max by (cluster_id) (tidelock_proxies_in_service) < max by (cluster_id) (tidelock_proxies_listed)
+          and on (cluster_id) tidelock_serving == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Fewer than half of the proxies of {{ $labels.cluster_id }} are in service."
+          runbook: docs/runbook.md#tidelockfewproxies
+
       - alert: TidelockUnmonitored
         expr: absent(up{job="tidelock"} == 1)
         for: 1m
@@ -54,6 +64,24 @@ groups:
           summary: "{{ $labels.server }} is running but does not vote."
           runbook: docs/runbook.md#tidelockreplicanotvoting
 
+      - alert: TidelockFrontendStalled
+        expr: |
+          max by (cluster_id, server) (tidelock_frontend_in_service) == 0
+          and on (cluster_id) tidelock_serving == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.server }} is running but cannot serve clients."
+          runbook: docs/runbook.md#tidelockfrontendstalled
+
+      - alert: TidelockUnlistedProxy
+        expr: max by (cluster_id) (tidelock_proxies_unlisted) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A proxy of {{ $labels.cluster_id }} is not in the monitor's configuration."
+          runbook: docs/runbook.md#tidelockunlistedproxy
+
       - alert: TidelockFrequentFailovers
         expr: max by (cluster_id) (changes(tidelock_view[15m])) > 10
         labels: {severity: ticket}
@@ -73,7 +101,7 @@ groups:
 
       - alert: TidelockOverloaded
         expr: |
-          max by (cluster_id) (rate(tidelock_calls_refused_total[1m])) > 100
+          sum by (cluster_id) (max by (cluster_id, server) (rate(tidelock_calls_refused_total[1m]))) > 100
         for: 2m
         labels: {severity: page}
         annotations:
@@ -81,11 +109,12 @@ groups:
           runbook: docs/runbook.md#tidelockoverloaded
 
       - alert: TidelockPrincipalOverRate
-        expr: max by (cluster_id) (rate(tidelock_calls_over_rate_total[1m])) > 10
-        for: 5m
-        labels: {severity: ticket}
+        expr: |
+          sum by (cluster_id) (max by (cluster_id, server) (rate(tidelock_calls_over_rate_total[1m]))) > 10
+        for: 2m
+        labels: {severity: page}
         annotations:
-          summary: "Some client of {{ $labels.cluster_id }} is being held to its rate."
+          summary: "A principal of {{ $labels.cluster_id }} is held to its rate, and may lose leases."
           runbook: docs/runbook.md#tidelockprincipaloverrate
 
       - alert: TidelockHeavyLoss

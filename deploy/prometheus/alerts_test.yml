@@ -115,11 +115,13 @@ tests:
         eval_time: 14m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
 
-  - name: A burst of refusals is not overload
+  - name: A burst of refusals is not overload, but a steady sum over the proxies is
     interval: 15s
     input_series:
       - series: 'tidelock_calls_refused_total{cluster_id="c",server="proxy-0"}'
-        values: 0 50000x12 60000+10000x20
+        values: 0 50000x12 51000+1000x20
+      - series: 'tidelock_calls_refused_total{cluster_id="c",server="proxy-1"}'
+        values: 0x13 1000+1000x20
     promql_expr_test:
       - expr: &TidelockOverloaded count by (cluster_id) (ALERTS{alertname="TidelockOverloaded",alertstate="firing"})
         eval_time: 3m
@@ -127,13 +129,15 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
 
-  - name: A client that stays over its rate
+  - name: A principal that stays over its rate, summed over the proxies, pages
     interval: 15s
     input_series:
-      - series: 'tidelock_calls_over_rate_total{cluster_id="c"}'
-        values: 0+15x28 1000+1000x32
+      - series: 'tidelock_calls_over_rate_total{cluster_id="c",server="proxy-0"}'
+        values: 0+15x28 520+100x32
+      - series: 'tidelock_calls_over_rate_total{cluster_id="c",server="proxy-1"}'
+        values: 0+15x28 520+100x32
     promql_expr_test:
-      - expr: &TidelockPrincipalOverRate count by (cluster_id) (ALERTS{alertname="TidelockPrincipalOverRate",alertstate="firing"})
+      - expr: &TidelockPrincipalOverRate count by (cluster_id) (ALERTS{alertname="TidelockPrincipalOverRate",alertstate="firing",severity="page"})
         eval_time: 7m
       - expr: *TidelockPrincipalOverRate
         eval_time: 14m
@@ -225,4 +229,52 @@ tests:
         eval_time: 3m
       - expr: *TidelockSequencerClock
         eval_time: 4m
+        exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
+  - name: Half of the proxies are enough, and a cluster need have none
+    interval: 15s
+    input_series:
+      - series: 'tidelock_proxies_listed{cluster_id="c"}'
+        values: 4x25
+      - series: 'tidelock_proxies_in_service{cluster_id="c"}'
+        values: 2x12 1x12
+      - series: 'tidelock_serving{cluster_id="c"}'
+        values: 1x25
+      - series: 'tidelock_proxies_listed{cluster_id="small"}'
+        values: 0x25
+      - series: 'tidelock_proxies_in_service{cluster_id="small"}'
+        values: 0x25
+      - series: 'tidelock_serving{cluster_id="small"}'
+        values: 1x25
+    promql_expr_test:
+      - expr: &TidelockFewProxies count by (cluster_id) (ALERTS{alertname="TidelockFewProxies",alertstate="firing"})
+        eval_time: 3m
+      - expr: *TidelockFewProxies
+        eval_time: 5m
+        exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
+  - name: No frontend is blamed for stalling during an outage
+    interval: 15s
+    input_series:
+      - series: 'tidelock_frontend_in_service{cluster_id="c",server="proxy-3"}'
+        values: 0x40
+      - series: 'tidelock_serving{cluster_id="c"}'
+        values: 0x20 1x20
+    promql_expr_test:
+      - expr: &TidelockFrontendStalled count by (server) (ALERTS{alertname="TidelockFrontendStalled",alertstate="firing"})
+        eval_time: 5m
+      - expr: *TidelockFrontendStalled
+        eval_time: 8m
+        exp_samples: [{labels: '{server="proxy-3"}', value: 1}]
+
+  - name: A new proxy's entry gets a quarter of an hour to reach the monitors
+    interval: 15s
+    input_series:
+      - series: 'tidelock_proxies_unlisted{cluster_id="c"}'
+        values: 1x70
+    promql_expr_test:
+      - expr: &TidelockUnlistedProxy count by (cluster_id) (ALERTS{alertname="TidelockUnlistedProxy",alertstate="firing"})
+        eval_time: 14m
+      - expr: *TidelockUnlistedProxy
+        eval_time: 16m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]

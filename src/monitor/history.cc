@@ -48,12 +48,14 @@ Sample between(const ClusterStatus& before, const ClusterStatus& after, Duration
     return static_cast<double>(count) / std::chrono::duration<double>(elapsed).count();
   };
   Latencies latencies;
-  each_pair(before.sequencers, after.sequencers, [&](const auto& one, const auto& other) {
+  const auto add_latencies = [&](const auto& one, const auto& other) {
     for (std::size_t i = 0; i < latencies.counts.size(); ++i) {
       latencies.counts[i] +=
           growth(one.frontend.stats.latencies.counts[i], other.frontend.stats.latencies.counts[i]);
     }
-  });
+  };
+  each_pair(before.sequencers, after.sequencers, add_latencies);
+  each_pair(before.proxies, after.proxies, add_latencies);
   return {.serving = after.serving(),
           .requests = rate(before.sequencers, after.sequencers, Event::kRequestStamped),
           .leader_gaps = rate(before.replicas, after.replicas, Event::kLeaderGap),
@@ -91,6 +93,7 @@ void History::note_comings_and_goings(const ClusterStatus& status, WallTime at) 
   };
   compare(server::replica_member(0), last_->replicas, status.replicas);
   compare(server::sequencer_member(0), last_->sequencers, status.sequencers);
+  compare(server::proxy_member(0), last_->proxies, status.proxies);
   if (last_->serving() && !status.serving()) note({at, kTrouble, "the cluster stopped serving"});
   if (!last_->serving() && status.serving()) note({at, kRecovery, "the cluster is serving again"});
 }

@@ -5,6 +5,8 @@
 
 #include <map>
 
+#include "monitor/busiest.h"
+
 namespace tidelock::monitor {
 namespace {
 
@@ -112,13 +114,24 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
 
 void add_frontend(const Series& series, const server::FrontendReport& report) {
   const frontend::Stats& stats = report.stats;
-  series.gauge("sequencer_connections", report.connections, "Clients that it remembers.");
+  series.gauge("frontend_in_service", stats.in_service,
+               "Whether it gets answers from the sequencer, and is not draining.");
+  series.gauge("frontend_draining", stats.draining, "Whether it has been told to stop.");
+  series.gauge("frontend_connections", report.connections, "Clients that it remembers.");
+  series.gauge("frontend_backlog", stats.backlog, "The cost of the calls that it has queued.");
+  series.gauge("frontend_forwarded", stats.in_flight,
+               "The cost of the calls that it has forwarded, and that are not answered yet.");
+  series.gauge("frontend_window", stats.window, "The most cost that it may have forwarded.");
+  series.counter("calls_total", stats.calls, "Calls that the frontend took on.");
+  series.counter("deferrals_total", stats.deferrals, "Replies that told a client to wait on.");
+  series.counter("resends_total", stats.resent,
+                 "Calls that it forwarded again, after a loss or a failover.");
   series.counter("retries_total", stats.copies_absorbed + stats.copies_answered,
                  "Repeated calls that the frontend dealt with by itself.");
   series.counter("calls_refused_total", stats.refused_overloaded,
                  "Calls that were turned away because their host's backlog was too long.");
-  series.counter("calls_over_rate_total", stats.refused_over_rate,
-                 "Calls that were turned away because of a principal's rate.");
+  series.counter("calls_over_rate_total", stats.refused_over_rate + stats.delayed_over_rate,
+                 "Calls that were delayed or turned away because of a principal's rate.");
   series.histogram("request_duration_seconds", stats.latencies,
                    "Time from a call's arrival at the frontend to its saved answer.");
 }
@@ -157,6 +170,10 @@ void add_cluster(const Series& series, const Sighting& sighting) {
   series.gauge("serving", status.serving(), "Whether it has a leader, a majority and a sequencer.");
   series.gauge("voters", status.voters(), "Replicas that vote in the leader's view.");
   series.gauge("majority", sighting.config.protocol.group.majority(), "Voters that it needs.");
+  series.gauge("proxies_listed", status.proxies.size(), "Proxies in the monitor's configuration.");
+  series.gauge("proxies_in_service", status.proxies_in_service(), "Those that are in service.");
+  series.gauge("proxies_unlisted", status.unlisted_proxies().size(),
+               "Running proxies that the monitor's configuration lacks.");
   series.gauge("probe_success", sighting.probe.has_value(),
                "Whether the monitor's last read, made as a client, was answered.");
   if (sighting.probe) {
@@ -176,12 +193,30 @@ void add_cluster(const Series& series, const Sighting& sighting) {
   table("clients", leader.clients, sighting.config.limits.max_clients);
 }
 
+void add_busiest(const Series& series, const Busiest& busiest) {
+  // Among thousands of equally quiet hosts, each scrape would name new ones, and so make new
+  // series.
+  constexpr std::uint64_t kLeastHostRate = 100;
+  for (const Busy& busy : busiest.principals) {
+    const Series one = series.with("principal", busy.principal);
+    one.gauge("busiest_principal_rate", busy.rate, "The cost that it asks for in a second.");
+    if (busy.limit) one.gauge("busiest_principal_limit", *busy.limit, "The rate of its quota.");
+  }
+  for (const Busy& busy : busiest.hosts) {
+    if (busy.rate < kLeastHostRate) continue;
+    series.with("principal", busy.principal)
+        .with("host", busy.host)
+        .gauge("busiest_host_rate", busy.rate, "The cost that it asks for in a second.");
+  }
+}
+
 }  // namespace
 
-std::string metrics_text(const Sighting& sighting) {
+std::string metrics_text(const Sighting& sighting, const Viewer& viewer) {
   Series::Families families;
   const Series cluster = Series(families).with("cluster_id", sighting.config.cluster_id);
   add_cluster(cluster, sighting);
+  if (viewer.is_operator()) add_busiest(cluster, busiest_in(sighting.status, sighting.principals));
   for (const server::Member member : server::members_of(sighting.config)) {
     add_server(cluster.with("role", member.role_name()).with("server", member.label()), member,
                sighting);

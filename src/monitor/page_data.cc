@@ -46,10 +46,12 @@ Json array_of(const auto& items) {
 }  // namespace
 
 Json overview_json(const Sighting& sighting, const Viewer& viewer) {
+  const Busiest busiest = busiest_in(sighting.status, sighting.principals);
   return {{"cluster_id", sighting.config.cluster_id},
           {"viewer", {{"name", viewer.name}, {"readable", viewer.readable}}},
           {"ready", sighting.ready()},
           {"status", status_json(sighting.status, sighting.config)},
+          {"busiest", viewer.is_operator() ? busiest_json(busiest) : Json()},
           {"samples", array_of(sighting.history.samples())},
           {"incidents", array_of(sighting.history.incidents())}};
 }

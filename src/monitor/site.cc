@@ -50,6 +50,10 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
   if (path == "/readyz/all") return sighting.ready() && sighting.status.healthy();
   for (const server::Member member : server::members_of(sighting.config)) {
     if (path != "/readyz/" + member.label()) continue;
+    if (member.role == server::Member::Role::kProxy) {
+      const server::FrontendReport* frontend = sighting.status.frontend(member);
+      return frontend != nullptr && frontend->stats.in_service;
+    }
     return member.role == server::Member::Role::kReplica
                ? sighting.status.votes(member.index)
                : sighting.status.process(member) != nullptr;
@@ -79,7 +83,9 @@ Answer Site::answer(const Visit& visit) {
     return {kUnauthorized,
             "this needs a pass that has not expired, from a key in force; see `tidelock pass`\n"};
   }
-  if (visit.path == "/metrics") return {kOk, metrics_text(*sighting), "text/plain; version=0.0.4"};
+  if (visit.path == "/metrics") {
+    return {kOk, metrics_text(*sighting, *viewer), "text/plain; version=0.0.4"};
+  }
   if (viewer->scope == Pass::Scope::kMetrics)
     return {kUnauthorized, "this pass is only for /metrics\n"};
   if (visit.path == "/api/overview") return json_answer(overview_json(*sighting, *viewer));

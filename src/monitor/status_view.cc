@@ -56,17 +56,29 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
 }
 
 Json sequencer_json(const server::SequencerReport& report) {
-  Json counters = to_json(report.status.events);
-  counters["retries_held_back"] = report.frontend.stats.copies_absorbed;
-  counters["retries_answered"] = report.frontend.stats.copies_answered;
-  counters["calls_over_rate"] = report.frontend.stats.refused_over_rate;
   return {{"state", report.status.active ? "stamping" : "standby"},
           {"session", report.status.session.number.value},
           {"stamped", report.status.stamped.value},
           {"saved", report.status.saved.value},
           {"in_flight", report.status.requests_in_flight},
-          {"connections", report.frontend.connections},
-          {"counters", std::move(counters)}};
+          {"counters", to_json(report.status.events)}};
+}
+
+Json frontend_json(const server::FrontendReport& report) {
+  const frontend::Stats& stats = report.stats;
+  return {{"frontend", report.state()},
+          {"connections", report.connections},
+          {"backlog", stats.backlog},
+          {"forwarded", stats.in_flight},
+          {"window", stats.window},
+          {"counters",
+           {{"calls", stats.calls},
+            {"deferrals", stats.deferrals},
+            {"refusals", stats.refused_overloaded},
+            {"calls_over_rate", stats.refused_over_rate + stats.delayed_over_rate},
+            {"resends", stats.resent},
+            {"retries_held_back", stats.copies_absorbed},
+            {"retries_answered", stats.copies_answered}}}};
 }
 
 Json member_json(Member member, const ClusterStatus& status, const config::Config& config) {
@@ -80,40 +92,49 @@ Json member_json(Member member, const ClusterStatus& status, const config::Confi
     json.update(replica_json(status, member.index));
   } else if (member.role == Member::Role::kSequencer) {
     json.update(sequencer_json(*status.sequencers[member.index]));
+  } else if (member.role == Member::Role::kProxy) {
+    json["state"] = status.frontend(member)->state();
   } else {
     json["counters"] = {
         {"sequencers_started", status.controllers[member.index]->sequencers_started}};
   }
+  if (const auto* frontend = status.frontend(member)) json.update(frontend_json(*frontend), true);
   json["dropped"] = to_json(process->drops);
   return json;
 }
 
 std::string cell(const Json& object, const std::string& key) {
-  const Json value = object.value(key, Json());
+  const Json value = object.value(key, object.value("counters", Json::object()).value(key, Json()));
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_null()) return "-";
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-std::string table(const Json& servers, const std::string& role, std::vector<std::string> keys) {
-  keys.insert(keys.begin(), {"index", "address", "pid", "state"});
-  std::vector<std::string> lines(1 + servers.size());
+// `title` heads the first column, and its key heads each of the others.
+std::string table(const Json& rows, const std::string& title,
+                  const std::vector<std::string>& keys) {
+  std::vector<std::string> lines(1 + rows.size());
   for (const std::string& key : keys) {
     std::size_t indent = 0;
     for (const std::string& line : lines)
       indent = std::max(indent, line.empty() ? 0 : line.size() + 2);
     for (std::size_t row = 0; row < lines.size(); ++row) {
       lines[row].resize(indent, ' ');
-      lines[row] += row > 0 ? cell(servers[row - 1], key) : key == "index" ? role : key;
+      lines[row] += row > 0 ? cell(rows[row - 1], key) : key == keys.front() ? title : key;
     }
   }
-  return servers.empty() ? "" : fmt::format("\n\n{}", fmt::join(lines, "\n"));
+  return rows.empty() ? "" : fmt::format("\n\n{}", fmt::join(lines, "\n"));
+}
+
+std::string servers(const Json& cluster, Member::Role role, std::vector<std::string> keys) {
+  keys.insert(keys.begin(), {"index", "address", "pid", "state"});
+  return table(cluster[Member{role}.role_plural()], Member{role}.role_name(), keys);
 }
 
 // One line for each sum, over all servers, that is not zero.
 std::string totals(const Json& cluster, const std::string& group) {
   std::map<std::string, std::uint64_t> sums;
-  for (const char* role : {"replicas", "sequencers", "controllers"}) {
+  for (const char* role : {"replicas", "sequencers", "controllers", "proxies"}) {
     for (const Json& server : cluster[role]) {
       if (!server.contains(group)) continue;
       for (const auto& [name, count] : server[group].items())
@@ -143,19 +164,21 @@ Json status_json(const ClusterStatus& status, const config::Config& config) {
             {"view", leading ? Json(leading->standing.last_normal.number.value) : Json()},
             {"sequencer", sequencer ? Json(*sequencer) : Json()},
             {"session", leading ? Json(leading->session.number.value) : Json()}};
-  for (const char* list : {"findings", "replicas", "sequencers", "controllers"}) {
+  for (const char* list : {"findings", "replicas", "sequencers", "controllers", "proxies"}) {
     json[list] = Json::array();
   }
   for (const server::Finding& finding : diagnose(status, config)) {
     json["findings"].push_back({{"problem", finding.problem}, {"advice", finding.advice}});
   }
   for (const Member member : server::members_of(config)) {
-    json[member.role_name() + "s"].push_back(member_json(member, status, config));
+    json[member.role_plural()].push_back(member_json(member, status, config));
   }
   return json;
 }
 
-std::string status_text(const ClusterStatus& status, const config::Config& config) {
+std::string status_text(const ClusterStatus& status, const config::Config& config,
+                        const Busiest& busiest) {
+  using enum Member::Role;
   const Json json = status_json(status, config);
   std::string text = "NOT SERVING";
   if (status.serving()) {
@@ -167,9 +190,14 @@ std::string status_text(const ClusterStatus& status, const config::Config& confi
     text += fmt::format("\n  ! {}\n    {}", cell(finding, "problem"), cell(finding, "advice"));
   }
   if (status.silent()) return text;
-  text += table(json["replicas"], "replica", {"trust", "voting", "lag", "leases", "incarnation"});
-  text += table(json["sequencers"], "sequencer", {"session", "in_flight", "connections"});
-  text += table(json["controllers"], "controller", {});
+  text += servers(json, kReplica, {"trust", "voting", "lag", "leases", "incarnation"});
+  text += servers(json, kSequencer, {"session", "in_flight", "frontend", "connections", "backlog"});
+  text += servers(json, kController, {});
+  text += servers(json, kProxy,
+                  {"connections", "backlog", "window", "deferrals", "refusals", "resends"});
+  const Json busy = busiest_json(busiest);
+  text += table(busy["principals"], "busiest principals", {"principal", "rate", "limit"});
+  text += table(busy["hosts"], "busiest hosts", {"host", "principal", "rate"});
   return text + totals(json, "counters") + totals(json, "dropped");
 }
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "monitor/busiest.h"
 #include "server/admin/cluster_status.h"
 
 namespace tidelock::monitor {
@@ -11,7 +12,7 @@ namespace tidelock::monitor {
 [[nodiscard]] nlohmann::ordered_json status_json(const server::ClusterStatus& status,
                                                  const config::Config& config);
 [[nodiscard]] std::string status_text(const server::ClusterStatus& status,
-                                      const config::Config& config);
+                                      const config::Config& config, const Busiest& busiest);
 
 [[nodiscard]] std::string text_of(nopaxos::Incarnation incarnation);
 

@@ -15,6 +15,9 @@ struct Viewer {
   nopaxos::Credential credential;
   Pass::Scope scope = Pass::Scope::kEverything;
   std::vector<std::string> readable;  // Prefixes, in order, of which none begins with another.
+
+  // Only an operator is told the names and addresses of other principals and their hosts.
+  [[nodiscard]] bool is_operator() const { return credential == leases::kOperator; }
 };
 
 // Nothing unless `pass` is good, and the key that signed it was in force when the cluster last

@@ -1,5 +1,7 @@
 #include "server/member.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
@@ -29,9 +31,16 @@ std::string Member::role_name() const {
       static_cast<std::size_t>(role));
 }
 
+std::string Member::role_plural() const { return role == kProxy ? "proxies" : role_name() + "s"; }
+
 std::string Member::name() const { return fmt::format("{} {}", role_name(), index); }
 
 std::string Member::label() const { return fmt::format("{}-{}", role_name(), index); }
+
+std::string names_of(Member::Role role, const std::vector<std::uint8_t>& indexes) {
+  if (indexes.size() == 1) return Member{role, indexes.front()}.name();
+  return fmt::format("{} {}", Member{role}.role_plural(), fmt::join(indexes, ", "));
+}
 
 bool exists(Member member, const config::Config& config) {
   return member.index < count_of(member.role, config);

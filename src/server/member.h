@@ -20,8 +20,9 @@ struct Member {
   std::uint8_t index = 0;
 
   [[nodiscard]] std::string role_name() const;  // Also the command that runs it.
-  [[nodiscard]] std::string name() const;       // "replica 3"
-  [[nodiscard]] std::string label() const;      // "replica-3", for files, logs and metrics.
+  [[nodiscard]] std::string role_plural() const;
+  [[nodiscard]] std::string name() const;   // "replica 3"
+  [[nodiscard]] std::string label() const;  // "replica-3", for files, logs and metrics.
 
   friend constexpr auto operator<=>(Member, Member) = default;
 };
@@ -51,6 +52,9 @@ constexpr net::Station station_of(Member member) {
 }
 using net::kClientStation;
 static_assert(station_of(proxy_member(nopaxos::kMaxProxies - 1)) < kClientStation);
+
+// "replica 3", or "proxies 0, 2".
+[[nodiscard]] std::string names_of(Member::Role role, const std::vector<std::uint8_t>& indexes);
 
 [[nodiscard]] bool exists(Member member, const config::Config& config);
 void require_member(Member member, const config::Config& config);  // Throws Error unless it exists.

@@ -1,5 +1,7 @@
 #include "server/peer_port.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "net/clock.h"
 #include "server/process/log.h"
@@ -59,13 +61,18 @@ void PeerPort::on_datagram(const net::Datagram& datagram, Instant now, Listener&
   const auto opened = channel_.open(datagram.bytes, now, opened_);
   if (const auto* peer = std::get_if<seal::FromPeer>(&opened)) {
     const bool from_proxy = peer->from && peer->from->role == nopaxos::Role::kProxy;
-    if (from_proxy) proxies_[peer->from->index] = datagram.peer;
+    if (from_proxy) note_proxy(peer->from->index, datagram.peer);
     return peer->from ? on_message(*peer->from, peer->message, now, listener)
                       : on_order(datagram.peer, *peer, now, listener);
   }
   const auto& dropped = std::get<seal::Dropped>(opened);
   drops_.count(dropped.why);
   if (!dropped.rejection.empty()) outbox_.add(datagram.peer, dropped.rejection);
+}
+
+void PeerPort::note_proxy(std::uint8_t index, const net::Address& address) {
+  if (std::exchange(proxies_[index], address) == address) return;
+  log::info("proxy found", {{"proxy", index}, {"address", address.text()}});
 }
 
 void PeerPort::on_message(nopaxos::Node from, ByteView framed, Instant now, Listener& listener) {

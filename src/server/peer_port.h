@@ -55,6 +55,7 @@ class PeerPort final : public nopaxos::Network {
   void follow_key_file();
   void send_copies();
   void on_datagram(const net::Datagram& datagram, Instant now, Listener& listener);
+  void note_proxy(std::uint8_t index, const net::Address& address);
   void on_message(nopaxos::Node from, ByteView framed, Instant now, Listener& listener);
   void on_order(const net::Address& from, const seal::FromPeer& order, Instant now,
                 Listener& listener);

@@ -15,6 +15,11 @@ Drops& Drops::operator+=(const Drops& more) {
   return *this;
 }
 
+std::string_view FrontendReport::state() const {
+  if (stats.draining) return "draining";
+  return stats.in_service ? "in-service" : "stalled";
+}
+
 FrontendReport& FrontendReport::operator+=(const FrontendReport& other) {
   stats += other.stats;
   connections += other.connections;

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -59,6 +60,7 @@ struct FrontendReport {
   std::uint64_t connections = 0;
   Duration old_key_unused_for = Duration::max();  // By clients, during a rotation.
 
+  [[nodiscard]] std::string_view state() const;  // "in-service", "draining" or "stalled".
   FrontendReport& operator+=(const FrontendReport& other);
 };
 
@@ -67,7 +69,9 @@ struct SequencerReport {
   nopaxos::SequencerStatus status;
   FrontendReport frontend;
   std::vector<ControllerReport> controllers;  // Those heard from just now.
+  std::uint64_t proxies = 0;                  // The same, as one bit for each index.
 };
+static_assert(nopaxos::kMaxProxies <= 64);
 
 struct ProxyReport {
   ProcessReport process;

@@ -8,6 +8,8 @@ from running import Running, eventually
 
 
 class Page(Running):
+    proxies = 2
+
     def setUp(self):
         super().setUp()
         options = webdriver.ChromeOptions()
@@ -66,6 +68,17 @@ class Page(Running):
         monitor.terminate()
         self.sees("#state", "Out of touch")
 
+    def test_it_shows_each_proxy_and_the_busiest_principal(self):
+        self.load("runners")
+        self.browser.get(self.link)
+        self.sees("#totals", "Proxies2 of 2")
+        self.sees("#frontend-proxy-1", "in-service")
+        self.sees("#busiest td", "runners")
+
+        self.kill(1, role="proxies")
+        self.sees("#frontends tr:first-child", "proxy 1silent")
+        self.sees("#incidents li", "proxy 1 fell silent")
+
     def test_a_search_shows_holders_and_waiters_and_a_value_is_never_markup(self):
         self.acquire("machine/7", "--value", "<img src=x>runner-7")
         self.spawn("acquire", "machine/7", "--wait", "1h")
@@ -92,6 +105,7 @@ class Page(Running):
         self.type("pass", runners + "\n")
         self.sees("#viewer", "runners · may read machine/")
         eventually(lambda: self.texts("#leases td:first-child") == ["machine/7"])
+        self.sees("#busiest-note", "Only an operator")
         self.type("prefix", "pay")
         self.sees("#search-note", "no right to read")
 

@@ -23,6 +23,8 @@ class Rules(unittest.TestCase):
 
 
 class Scraped(Running):
+    proxies = 2
+
     def setUp(self):
         super().setUp()
         shutil.copy(RULES / "alerts.yml", self.folder)
@@ -46,11 +48,12 @@ class Scraped(Running):
             self.acquire(name)
         eventually(lambda: self.query('tidelock_table_entries{table="leases"} == 3'))
         eventually(lambda: self.query("sum(tidelock_request_duration_seconds_count) >= 3"))
-        eventually(lambda: self.query("sum(tidelock_up) == 8"))
+        eventually(lambda: self.query("sum(tidelock_up) == 10"))
         eventually(lambda: self.query(
             f'tidelock_replica_leading{{server="replica-{self.status()["leader"]}"}} == 1'))
 
     def test_every_panel_has_data_and_every_rule_reads_series_that_exist(self):
+        self.load("runners")
         for panel in json.loads((ROOT / "deploy/grafana/tidelock.json").read_text())["panels"]:
             for target in panel["targets"]:
                 asked = target["expr"].replace("$cluster", "fleet").replace("$__rate_interval", "1m")

@@ -86,8 +86,14 @@ class Configured(unittest.TestCase):
 
 
 class Running(Configured):
+    proxies = 0
+
     def setUp(self):
         super().setUp()
+        with self.config.open("a") as config:
+            for port in range(7410, 7410 + 2 * self.proxies, 2):
+                config.write(f'[[proxies]]\nclient_address = "{self.host}:{port}"\n'
+                             f'peer_address = "{self.host}:{port + 1}"\n')
         self.up = self.spawn("up", "--json", stdout=subprocess.PIPE)
         self.link = json.loads(self.up.stdout.readline())["page"]
         self.url, self.operator = self.link.split("#")
@@ -100,15 +106,21 @@ class Running(Configured):
     def status(self):
         return json.loads(self.tidelock("status", "--json").stdout)
 
-    def kill(self, *replicas):
-        for index in replicas:
-            pid = eventually(lambda: self.status()["replicas"][index].get("pid"))
+    def kill(self, *indexes, role="replicas"):
+        for index in indexes:
+            pid = eventually(lambda: self.status()[role][index].get("pid"))
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
 
     def acquire(self, name, *flags):
         return json.loads(
             self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
+
+    def load(self, principal):
+        """Adds it, and has it make calls until the test ends."""
+        self.must("add-principal", principal, "load.key", "--read", "", "--rate", "2000")
+        for _ in range(4):
+            self.spawn("watch", "", "--interval", "10ms", "--key", "load.key")
 
     def principal(self, name, *rights):
         """Adds one, and returns a pass of its own once the monitor has heard of it."""

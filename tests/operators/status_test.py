@@ -56,5 +56,7 @@ class Status(Running):
             return subprocess.check_output(["bash", "-c", script], text=True).split()
 
         self.assertEqual(complete("stat"), ["status"])
+        self.assertEqual(complete("prox"), ["proxy"])
+        self.assertEqual(complete("up", "--p"), ["--proxies"])
         self.assertEqual(complete("acq"), ["acquire", "acquire-all"])
         self.assertEqual(complete("monitor", "--c"), ["--config", "--certificate", "--certificate-key"])

@@ -155,6 +155,7 @@ struct Replace {
   static std::optional<server::Member> spread_addresses(server::Operator& admin,
                                                         const config::Config& config) {
     for (const nopaxos::Node node : server::nodes_of(config)) {
+      if (node.role == nopaxos::Role::kProxy) continue;  // It sends nothing to replicas.
       const auto knows = [&](const ClusterStatus& status) {
         const server::ProcessReport* process = status.process(server::member_at(node));
         return !process || process->replica_addresses == server::digest_addresses(config);

@@ -1,8 +1,10 @@
 // The commands that look at a running cluster, or step in.
 #include <fmt/core.h>
 
+#include "api/administrator.h"
 #include "cli/cluster/operating.h"
 #include "monitor/status_view.h"
+#include "seal/key_file.h"
 #include "server/admin/operator.h"
 
 namespace tidelock::cli {
@@ -18,8 +20,20 @@ struct Status {
   static Exit run(const Options& options) {
     const config::Config config = options.load_config();
     const ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
-    answer(options, monitor::status_json(status, config), monitor::status_text(status, config));
+    const monitor::Busiest busiest = monitor::busiest_in(status, principals_of(status, config));
+    Json json = monitor::status_json(status, config);
+    json["busiest"] = monitor::busiest_json(busiest);
+    answer(options, json, monitor::status_text(status, config, busiest));
     return status.serving() ? Exit::kDone : Exit::kUnavailable;
+  }
+
+  // Frontends know principals by number. Their names take a read through the log.
+  static std::vector<leases::Principal> principals_of(const ClusterStatus& status,
+                                                      const config::Config& config) {
+    constexpr Millis kTimeout = 1s;
+    if (!status.serving() || monitor::busiest_in(status, {}).empty()) return {};
+    auto all = api::Administrator(config, seal::read_keyring(config.cluster_key), kTimeout).list();
+    return all ? std::move(all).value() : std::vector<leases::Principal>();
   }
 };
 

@@ -24,8 +24,8 @@ constexpr Duration kExplainAfter = 10s;
 
 class Session {
  public:
-  explicit Session(const Options& options)
-      : options_(options), cluster_(options.config_file, config_for(options), {}) {}
+  Session(const Options& options, std::optional<std::size_t> proxies)
+      : options_(options), cluster_(options.config_file, config_for(options, proxies), {}) {}
 
   void run() {
     if (!await_service()) return;
@@ -35,9 +35,11 @@ class Session {
   }
 
  private:
-  static config::Config config_for(const Options& options) {
+  static config::Config config_for(const Options& options, std::optional<std::size_t> proxies) {
     const config::Path file = options.config_file;
-    return exists(file) ? options.load_config() : server::default_config(file);
+    if (!exists(file)) return server::default_config(file, proxies.value_or(0));
+    if (proxies) server::set_local_proxies(file, *proxies);
+    return options.load_config();
   }
 
   // False if we were told to stop first.
@@ -78,8 +80,13 @@ class Session {
       print(options_,
             {{"serving", true}, {"config", options_.config_file}, {"page", link_to_page()}});
     } else {
-      fmt::print("Tidelock is up: {} replicas, {} sequencers and their controller.\n",
-                 cluster_.config().replicas.size(), cluster_.config().sequencers.size());
+      const config::Config& config = cluster_.config();
+      const std::size_t proxies = config.proxies.size();
+      fmt::print(
+          "Tidelock is up: {} replicas, {}{} sequencers and their controller.\n",
+          config.replicas.size(),
+          proxies == 0 ? "" : fmt::format("{} prox{}, ", proxies, proxies == 1 ? "y" : "ies"),
+          config.sequencers.size());
       fmt::print("Its status page is at {}\n", link_to_page());
       fmt::print("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
                  absolute(cluster_.config_file()).parent_path().string());
@@ -123,12 +130,17 @@ class Session {
 };
 
 struct Up {
-  static void declare(CLI::App& app) {
-    app.footer("Makes the cluster on first use. A replica that you kill stays down.");
+  std::optional<std::size_t> proxies;
+
+  void declare(CLI::App& app) {
+    app.add_option("--proxies", proxies, "Run this many proxies, now and in later runs")
+        ->type_name("N")
+        ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxProxies));
+    app.footer("Makes the cluster on first use. A replica or proxy that you kill stays down.");
   }
 
-  static Exit run(const Options& options) {
-    Session(options).run();
+  [[nodiscard]] Exit run(const Options& options) const {
+    Session(options, proxies).run();
     return Exit::kDone;
   }
 };

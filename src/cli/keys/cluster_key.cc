@@ -53,6 +53,10 @@ class Rollout {
       const server::ProcessReport* process = latest.process(member);
       if (!process || process->keys != keyring.fingerprint()) names.push_back(member.name());
     }
+    // We cannot ask these, and a proxy that lacks the key would be cut off with its clients.
+    for (const std::uint8_t index : latest.unlisted_proxies()) {
+      names.push_back(server::proxy_member(index).name() + " (which this configuration lacks)");
+    }
     return names;
   }
 
@@ -118,8 +122,8 @@ struct Retire : Rollout {
   }
 
   [[nodiscard]] bool old_key_in_use() const {
-    return std::ranges::any_of(status.sequencers, [&](const auto& report) {
-      return report && report->frontend.old_key_unused_for < unused_for;
+    return std::ranges::any_of(status.frontends(), [&](const server::FrontendReport* frontend) {
+      return frontend->old_key_unused_for < unused_for;
     });
   }
 };

@@ -1,4 +1,4 @@
-import { drawChart, drawTopology, html, whole } from "./charts.js";
+import { compact, drawChart, drawTopology, html, whole } from "./charts.js";
 
 const kOverviewEveryMs = 1000;
 const kSearchEveryMs = 5000;
@@ -24,6 +24,7 @@ const kCharts = {
 };
 
 const $ = (id) => document.getElementById(id);
+const cell = (kind, ...content) => html("td", { class: kind }, ...content);
 
 // Throws the monitor's own explanation, unless it answers 200.
 async function ask(path) {
@@ -40,7 +41,7 @@ async function ask(path) {
 
 function signOut(why) {
   delete sessionStorage.pass;
-  for (const id of ["cluster", "viewer", "leases"]) $(id).replaceChildren();
+  for (const id of ["cluster", "viewer", "leases", "busiest"]) $(id).replaceChildren();
   $("refusal").textContent = why;
   $("overview").hidden = true;
   $("sign-in").hidden = false;
@@ -61,7 +62,7 @@ function showVerdict(tone, state, summary, findings = []) {
     html("li", {}, html("strong", {}, problem), html("span", { class: "muted" }, advice))));
 }
 
-function showStatus(ready, { serving, healthy, leader, view, sequencer, session, findings, replicas }) {
+function showStatus(ready, { serving, healthy, leader, view, sequencer, session, findings, replicas, proxies }) {
   const who = `Replica ${leader} leads view ${view}, and sequencer ${sequencer} stamps session ${session}.`;
   if (!serving) {
     showVerdict("bad", "Not serving", "Requests wait or are refused. None is answered wrongly.", findings);
@@ -72,18 +73,47 @@ function showStatus(ready, { serving, healthy, leader, view, sequencer, session,
   }
   const { leases, waiters, clients } = replicas[leader] ?? {};
   const voters = `${replicas.filter(({ voting }) => voting).length} of ${replicas.length}`;
-  const totals = { Voters: voters, Leases: whole(leases), Waiters: whole(waiters), Clients: whole(clients) };
+  const inService = `${proxies.filter(({ state }) => state === "in-service").length} of ${proxies.length}`;
+  const totals = {
+    Voters: voters, ...(proxies.length > 0 && { Proxies: inService }),
+    Leases: whole(leases), Waiters: whole(waiters), Clients: whole(clients),
+  };
   $("totals").replaceChildren(...Object.entries(totals).map(([name, value]) =>
     html("div", {}, html("dt", {}, name), html("dd", {}, value))));
 }
 
-function showOverview({ cluster_id, viewer, ready, status, samples, incidents }) {
+// Those in trouble come first, since there may be more proxies than fit.
+function showFrontends({ proxies, sequencers }) {
+  const all = [...proxies.map((one) => ({ ...one, role: "proxy" })),
+               ...sequencers.map((one) => ({ ...one, role: "sequencer" }))];
+  all.sort((one, other) => (one.frontend === "in-service") - (other.frontend === "in-service"));
+  $("frontends").replaceChildren(...all.map(({ role, index, frontend = "silent", counters = {}, ...one }) =>
+    html("tr", { id: `frontend-${role}-${index}`, class: "name" },
+      cell("", `${role} ${index}`), cell(`state ${frontend}`, frontend),
+      ...[one.connections, one.backlog, one.window, counters.calls, counters.deferrals, counters.refusals,
+          counters.resends].map((count) => cell(count ? "number" : "number muted", compact(count))))));
+}
+
+function showBusiest(busiest) {
+  const all = busiest ? [...busiest.principals, ...busiest.hosts] : [];
+  $("busiest").replaceChildren(...all.map(({ host, principal, rate, limit }) =>
+    html("tr", { class: "name" },
+      host ? cell("mono", host, html("span", { class: "muted" }, ` ${principal}`)) : cell("", principal),
+      cell(rate > (limit ?? Infinity) ? "number bad-text" : "number",
+           `${compact(rate)}${limit ? ` of ${compact(limit)}` : ""} / s`))));
+  $("busiest-note").textContent =
+    !busiest ? "Only an operator's pass shows these." : all.length === 0 ? "No client has called just now." : "";
+}
+
+function showOverview({ cluster_id, viewer, ready, status, busiest, samples, incidents }) {
   const rights = viewer.readable.includes("") ? "all names" : viewer.readable.join(", ") || "no names";
   $("cluster").textContent = cluster_id;
   $("viewer").textContent = `${viewer.name} · may read ${rights}`;
   showStatus(ready, status);
   for (const [id, chart] of Object.entries(kCharts)) drawChart($(id), chart, samples, incidents);
   drawTopology($("topology"), status);
+  showFrontends(status);
+  showBusiest(busiest);
   $("incidents").replaceChildren(...[...incidents].reverse().map(({ at, kind, text }) =>
     html("li", { class: kind }, text, html("time", {}, new Date(1000 * at).toLocaleTimeString("en-GB")))));
 }
@@ -108,7 +138,6 @@ function timeText(ms) {
 // One row for each holder. A name that has only waiters has one too.
 function leaseRows({ name, holder_count, waiter_count, holders }) {
   const tag = (wanted, tone, text) => (wanted ? html("span", { class: `tag ${tone}` }, text) : "");
-  const cell = (kind, ...content) => html("td", { class: kind }, ...content);
   return (holders.length > 0 ? holders : [null]).map((holder, place) =>
     html("tr", { class: place === 0 ? "name" : "" },
       place === 0 ? cell("mono", name, tag(holder_count > 1, "first", `${holder_count} holders`)) : cell(""),

@@ -35,6 +35,7 @@ class Sequencer {
   void retire();
 
   [[nodiscard]] SequencerStatus status() const;
+  [[nodiscard]] std::vector<FrontendId> frontends() const { return directory_.frontends(); }
 
  private:
   void receive_from_frontend(Node from, const Upstream& message, Instant now);

@@ -101,9 +101,42 @@ std::size_t ClusterStatus::voters() const {
   return count;
 }
 
+const FrontendReport* ClusterStatus::frontend(Member member) const {
+  const auto in = [&](const auto& reports) {
+    return reports.at(member.index) ? &reports[member.index]->frontend : nullptr;
+  };
+  if (member.role == Member::Role::kProxy) return in(proxies);
+  return member.role == Member::Role::kSequencer ? in(sequencers) : nullptr;
+}
+
+std::vector<const FrontendReport*> ClusterStatus::frontends() const {
+  std::vector<const FrontendReport*> all;
+  const auto add = [&](const auto& report) {
+    if (report) all.push_back(&report->frontend);
+  };
+  std::ranges::for_each(sequencers, add);
+  std::ranges::for_each(proxies, add);
+  return all;
+}
+
+std::size_t ClusterStatus::proxies_in_service() const {
+  return std::ranges::count_if(
+      proxies, [](const auto& report) { return report && report->frontend.stats.in_service; });
+}
+
+std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
+  std::set<std::uint8_t> unlisted;
+  for (const std::optional<SequencerReport>& report : sequencers) {
+    for (std::size_t index = proxies.size(); report && index < nopaxos::kMaxProxies; ++index) {
+      if ((report->proxies >> index & 1) != 0) unlisted.insert(index);
+    }
+  }
+  return unlisted;
+}
+
 bool ClusterStatus::silent() const {
   const auto answered = [](const auto& report) { return report.has_value(); };
-  return std::ranges::none_of(replicas, answered) && std::ranges::none_of(sequencers, answered);
+  return std::ranges::none_of(replicas, answered) && frontends().empty();
 }
 
 bool ClusterStatus::serving() const {
@@ -114,7 +147,7 @@ bool ClusterStatus::serving() const {
 
 bool ClusterStatus::healthy() const {
   return serving() && voters() == replicas.size() && all_answered(sequencers) &&
-         all_answered(controllers) && all_answered(proxies);
+         all_answered(controllers) && proxies_in_service() == proxies.size();
 }
 
 }  // namespace tidelock::server

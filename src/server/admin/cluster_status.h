@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,13 @@ struct ClusterStatus {
   [[nodiscard]] bool has_quorum() const;
   // Whether they could be, with an empty disk for each replica that is silent or replaced.
   [[nodiscard]] bool empty_disks_would_make_a_quorum() const;
+
+  // Of a sequencer or a proxy that answered; otherwise null.
+  [[nodiscard]] const FrontendReport* frontend(Member member) const;
+  [[nodiscard]] std::vector<const FrontendReport*> frontends() const;  // All that answered.
+  [[nodiscard]] std::size_t proxies_in_service() const;
+  // Proxies that a sequencer hears from, and that our configuration does not list.
+  [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
 
   [[nodiscard]] bool silent() const;  // No server answered.
   // There is a leader, a majority votes in its view, and its session's sequencer is active.

@@ -4,16 +4,13 @@
 
 #include <algorithm>
 
+#include "server/admin/proxy_diagnosis.h"
+
 namespace tidelock::server {
 namespace {
 
 using enum Member::Role;
 using Indexes = std::vector<std::uint8_t>;
-
-std::string list(Member::Role role, const Indexes& indexes) {
-  return fmt::format("{}{} {}", Member{role}.role_name(), indexes.size() == 1 ? "" : "s",
-                     fmt::join(indexes, ", "));
-}
 
 class Diagnosis {
  public:
@@ -36,6 +33,7 @@ class Diagnosis {
     note_absences();
     note_unresolved_names();
     if (status_.serving()) note_laggards();
+    std::ranges::move(diagnose_proxies(status_, config_), std::back_inserter(findings_));
     return std::move(findings_);
   }
 
@@ -54,7 +52,7 @@ class Diagnosis {
     const Indexes down = absent(kReplica);
     if (status_.replicas.size() - down.size() < majority) {
       add(fmt::format("{} replicas are needed, so the group waits for {}", majority,
-                      list(kReplica, down)),
+                      names_of(kReplica, down)),
           fmt::format("bring back {} of them", majority + down.size() - status_.replicas.size()));
     } else if (status_.voters() < majority) {
       explain_lack_of_view(down);
@@ -85,9 +83,9 @@ class Diagnosis {
       }
     }
     if (status_.has_quorum()) {
-      return add(unheard.empty()
-                     ? "the replicas are changing view or catching up"
-                     : "there is no leader, and an election waits for " + list(kReplica, unheard),
+      return add(unheard.empty() ? "the replicas are changing view or catching up"
+                                 : "there is no leader, and an election waits for " +
+                                       names_of(kReplica, unheard),
                  "if this lasts, check that the replicas can reach each other, and their disks");
     }
     const std::string otherwise =
@@ -97,15 +95,15 @@ class Diagnosis {
     if (!replaced.empty()) {
       add(fmt::format("the group waits for another disk than the one that answers as {}, which "
                       "has been replaced or was made by a second `init`",
-                      list(kReplica, replaced)),
+                      names_of(kReplica, replaced)),
           "run the disk that had the place last; if that disk is gone for good, " + otherwise);
     }
     add(fmt::format("{} may have forgotten saved writes, so the group waits for {}",
-                    list(kReplica, unverified),
-                    down.empty() ? "an operator" : list(kReplica, down)),
+                    names_of(kReplica, unverified),
+                    down.empty() ? "an operator" : names_of(kReplica, down)),
         fmt::format("{}; only if a disk is gone for good, {}",
                     down.empty() ? "see that each replica runs on its own latest disk"
-                                 : "bring back " + list(kReplica, down),
+                                 : "bring back " + names_of(kReplica, down),
                     otherwise));
   }
 

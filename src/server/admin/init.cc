@@ -4,6 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
+#include <limits>
+#include <sstream>
 
 #include "base/error.h"
 #include "net/entropy.h"
@@ -29,10 +32,45 @@ constexpr Duration kSurveyPatience = 200ms;
 
 bool has_free_ports(const config::Config& config) {
   return std::ranges::all_of(members_of(config), [&](Member member) {
+    const bool serves_clients =
+        member.role == Member::Role::kSequencer || member.role == Member::Role::kProxy;
     return net::UdpSocket::is_free(address_of(member, config).resolve()) &&
-           (member.role != Member::Role::kSequencer ||
-            net::UdpSocket::is_free(config.sequencers[member.index].client_address.resolve()));
+           (!serves_clients || net::UdpSocket::is_free(client_address_of(member, config)));
   });
+}
+
+std::uint16_t highest_port(const config::Config& config) {
+  std::uint16_t highest = 0;
+  for (const Member member : members_of(config)) {
+    highest = std::max(highest, address_of(member, config).port());
+  }
+  return highest;
+}
+
+net::Address next_free_after(net::Address address) {
+  while (address.port() < std::numeric_limits<std::uint16_t>::max()) {
+    address = address.with_port(address.port() + 1);
+    if (net::UdpSocket::is_free(address)) return address;
+  }
+  throw Error("there is no free UDP port for a proxy on {}", address.host());
+}
+
+std::string text_of(const config::Path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+// The file must not exist.
+void write_new(const config::Path& file, const std::string& text) {
+  const std::string action = "write " + file.string();
+  const net::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644),
+                            action);
+  if (::write(out.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(out.get()) < 0) {
+    const std::string reason = net::last_error();
+    fs::remove(file);
+    throw Error("cannot {}: {}", action, reason);
+  }
 }
 
 // Whether `file` has yet to be made. If so, its folder now exists.
@@ -44,27 +82,48 @@ bool prepare_for(const config::Path& file) {
 
 }  // namespace
 
-config::Config default_config(const config::Path& file) {
+config::Config default_config(const config::Path& file, std::size_t proxies) {
   const net::Address loopback = net::Address::resolve("127.0.0.1:0");
   for (std::uint16_t port = kFirstPort; port < kLastPort; port += kPortsEach) {
-    config::Config config = config::on_one_machine(file.parent_path(), loopback.with_port(port));
+    config::Config config =
+        config::on_one_machine(file.parent_path(), loopback.with_port(port), proxies);
     if (has_free_ports(config)) return config;
   }
-  throw Error("there are no {} free UDP ports in a row from {} to {} on 127.0.0.1", kPortsEach,
-              kFirstPort, kLastPort);
+  throw Error("there are no {} free UDP ports in a row from {} to {} on 127.0.0.1",
+              kPortsEach + 2 * proxies, kFirstPort, kLastPort);
+}
+
+void set_local_proxies(const config::Path& file, std::size_t count) {
+  config::Config config = config::load(file);
+  if (config.proxies.size() == count) return;
+  if (text_of(file) != config::format(config, file)) {
+    throw Error(
+        "{} has been edited by hand, and lists {} proxies; change its [[proxies]] yourself (see "
+        "docs/operate.md), and leave out --proxies",
+        file.string(), config.proxies.size());
+  }
+  if (!has_free_ports(config)) {
+    throw Error("the ports of {} are in use; stop that cluster first", file.string());
+  }
+  net::Address last =
+      client_address_of(sequencer_member(0), config).with_port(highest_port(config));
+  while (config.proxies.size() < count) {
+    const net::Address for_clients = next_free_after(last);
+    last = next_free_after(for_clients);
+    config.proxies.push_back({for_clients, last});
+  }
+  config.proxies.resize(count);
+
+  const config::Path draft = file.string() + ".new";
+  fs::remove(draft);
+  write_new(draft, config::format(config, file));
+  fs::rename(draft, file);
+  storage::sync_directory(fs::absolute(file).parent_path());
 }
 
 bool create_config(const config::Path& file, const config::Config& config) {
   if (!prepare_for(file)) return false;
-  const std::string text = config::format(config, file);
-  const std::string action = "write " + file.string();
-  const net::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644),
-                            action);
-  if (::write(out.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(out.get()) < 0) {
-    const std::string reason = net::last_error();
-    fs::remove(file);
-    throw Error("cannot {}: {}", action, reason);
-  }
+  write_new(file, config::format(config, file));
   storage::sync_directory(fs::absolute(file).parent_path());
   return true;
 }

@@ -1,4 +1,4 @@
-// Making a cluster. Nothing here overwrites anything, and each step may be repeated.
+// Making a cluster. Nothing here overwrites keys or data, and each step may be repeated.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,11 @@
 namespace tidelock::server {
 
 // A cluster on 127.0.0.1 with its data beside `file`, on the first free ports from 7400.
-[[nodiscard]] config::Config default_config(const config::Path& file);
+[[nodiscard]] config::Config default_config(const config::Path& file, std::size_t proxies = 0);
+
+// Gives the cluster in `file` that many proxies, on this machine. Throws Error, and changes
+// nothing, if the cluster is running or if a person has edited the file.
+void set_local_proxies(const config::Path& file, std::size_t count);
 
 // These return false if it was there already, and throw Error if they fail.
 bool create_config(const config::Path& file, const config::Config& config);

@@ -33,7 +33,7 @@ class ProxyServer final : PeerPort::Listener {
 
       const Instant now = net::now();
       heap_.keep_ahead(now);
-      log_.observe(now, [&] { return describe(now); });
+      log_.observe(now, [&] { return log::Fields{{"state", clients_.report().state()}}; });
       if (!departure_.requested(now)) continue;
       clients_.frontend().drain();
       if (has_drained(now)) return;
@@ -47,11 +47,6 @@ class ProxyServer final : PeerPort::Listener {
     const frontend::Frontend& frontend = clients_.frontend();
     const bool quiet = frontend.last_call_at() < now - setup_.config.protocol.frontend_timeout();
     return (quiet && !frontend.has_open_calls()) || departure_.overdue(now);
-  }
-
-  [[nodiscard]] log::Fields describe(Instant now) {
-    const frontend::Stats stats = clients_.frontend().stats(now);
-    return {{"state", stats.draining ? "draining" : stats.in_service ? "in service" : "stalled"}};
   }
 
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {

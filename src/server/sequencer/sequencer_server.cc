@@ -151,6 +151,10 @@ class SequencerServer final : PeerPort::Listener, nopaxos::Network {
       const bool recent = now - visit.at < 4 * setup_.config.protocol.failure_timeout;
       if (recent) report.controllers.push_back(visit.controller);
     }
+    for (const nopaxos::FrontendId frontend : sequencer_.frontends()) {
+      const nopaxos::Node node = frontend.node();
+      if (node.role == nopaxos::Role::kProxy) report.proxies |= std::uint64_t{1} << node.index;
+    }
     return report;
   }
 

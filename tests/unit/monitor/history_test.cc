@@ -42,6 +42,14 @@ TEST_F(Surveys, RatesAndQuantilesAreOfTheLastIntervalAlone) {
   EXPECT_EQ(history.samples().back().p99, std::nullopt);
 }
 
+TEST_F(Surveys, LatencyIncludesTheProxies) {
+  status.proxies = {server::ProxyReport{}};
+  survey();
+  status.proxies[0]->frontend.stats.latencies.add(2s);
+  survey();
+  EXPECT_EQ(history.samples().back().median, 1s);
+}
+
 TEST_F(Surveys, AServerThatMissedASurveyBringsNoSpike) {
   server::SequencerReport report = *std::exchange(status.sequencers[0], std::nullopt);
   survey();

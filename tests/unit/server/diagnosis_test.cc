@@ -37,6 +37,19 @@ TEST_F(Diagnosing, AHealthyClusterHasNoFindings) {
   EXPECT_TRUE(diagnose(status, config).empty());
 }
 
+TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage) {
+  config.proxies = config::on_one_machine("", net::Address::resolve("127.0.0.1:1"), 3).proxies;
+  status.proxies.assign(3, ProxyReport{{.charter = charter_of(config)}});
+  status.proxies[1]->frontend.stats.in_service = true;
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(first().problem, HasSubstr("proxies 0, 2 are stalled"));
+
+  restart_all(Trust::kVerified);
+  for (const Finding& finding : diagnose(status, config)) {
+    EXPECT_THAT(finding.problem, testing::Not(HasSubstr("prox")));
+  }
+}
+
 TEST_F(Diagnosing, TwoReplicasMayBeDownButNotThree) {
   status.replicas[3] = status.replicas[4] = std::nullopt;
   EXPECT_TRUE(status.serving());

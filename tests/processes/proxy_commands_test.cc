@@ -1,0 +1,76 @@
+// The operator's commands, on a cluster that has proxies.
+#include "processes/proxies.h"
+
+namespace tidelock::server {
+namespace {
+
+TEST_F(Proxies, ARotationWaitsForEachOneListedOrNot) {
+  start_with(2);
+  cluster->kill(proxy_member(1));
+  EXPECT_THAT(tidelock("rotate-cluster-key --timeout 1s"), Exits(3, "proxy 1"));
+  cluster->start(proxy_member(1));
+
+  add_proxy();
+  ASSERT_TRUE(status_says("proxy 2 is running"));
+  EXPECT_THAT(tidelock("rotate-cluster-key --timeout 0"), Exits(3, "proxy 2 (which this"));
+  std::ignore = save(config, "tidelock.toml");
+  EXPECT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, "use the new cluster key"));
+}
+
+TEST_F(Proxies, TheOldKeyIsNotRetiredWhileTheirClientsUseIt) {
+  start_with(2);
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  const Fleet fleet(file, 2);
+  EXPECT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, "use the new cluster key"));
+  fleet.await_more_calls();
+  EXPECT_THAT(tidelock("retire-cluster-key --unused-for 1h --timeout 60s"),
+              Exits(1, "clients still use"));
+}
+
+TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
+  start_with(2);
+  const Fleet fleet(file, 8);
+  cluster->kill(proxy_member(1));
+  config::Config other = config;
+  other.cluster_id = "another";
+  run_proxy(1, other);
+  EXPECT_TRUE(status_says("proxy 1 runs with another configuration"));
+  fleet.outlast_the_ttl();
+  EXPECT_FALSE(stats_of(proxy_member(1)).in_service);
+}
+
+TEST_F(Proxies, APrincipalWhoseCallsAreRefusedStillCountsAsBusy) {
+  start_with(1);
+  const config::Path key = folder.path() / "runaway.key";
+  ASSERT_THAT(
+      tidelock(fmt::format("add-principal runaway {} --read '' --connection-rate 1 --timeout 60s",
+                           key.string())),
+      Exits(0, ""));
+  Client runaway({file, key, 200ms, 200ms});
+  // Until the proxy has read the quota, it lets every call through.
+  ASSERT_TRUE(eventually([&] {
+    std::ignore = runaway.validate("x", 1).wait();
+    return stats_of(proxy_member(0)).refused_over_rate > 0;
+  }));
+  std::this_thread::sleep_for(2s);
+  EXPECT_TRUE(eventually([&] {
+    for (int i = 0; i < 50; ++i) std::ignore = runaway.validate("x", 1);
+    const frontend::Stats stats = stats_of(proxy_member(0));
+    return !stats.busiest_principals.empty() && stats.busiest_principals[0].rate > 20;
+  }));
+}
+
+TEST_F(Proxies, TheyNeedNotKnowOfAReplacedReplicaAndABackupNeedsNoneOfThem) {
+  start_with(1);
+  cluster->kill(proxy_member(0));
+  EXPECT_THAT(tidelock("backup " + (folder.path() / "monday").string()), Exits(0, ""));
+
+  config::Config stale = config;
+  stale.replicas[4].address = stale.replicas[4].address.with_port(7599);
+  run_proxy(0, stale);
+  EXPECT_THAT(tidelock("wait-healthy"), Exits(0, "any one server"));
+  EXPECT_THAT(tidelock("replace 4"), Exits(0, "replica 4 votes"));
+}
+
+}  // namespace
+}  // namespace tidelock::server

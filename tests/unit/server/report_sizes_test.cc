@@ -1,0 +1,74 @@
+// A server would stop if it had to send a message that does not fit a datagram.
+#include <gtest/gtest.h>
+
+#include <boost/pfr/core.hpp>
+#include <limits>
+
+#include "server/reports.h"
+#include "wire/codec.h"
+#include "wire/limits.h"
+
+namespace tidelock::server {
+namespace {
+
+// What a process counts in 17 years, at a million a second.
+constexpr std::uint64_t kLargeCount = (std::uint64_t{1} << 49) - 1;
+
+// Gives each number in `value` its longest encoding. Lists keep their lengths.
+template <class T>
+void inflate(T& value) {
+  if constexpr (std::unsigned_integral<T>) {
+    value = static_cast<T>(std::min<std::uint64_t>(std::numeric_limits<T>::max(), kLargeCount));
+  } else if constexpr (requires { value.time_since_epoch(); } ||
+                       wire::detail::kIs<T, std::chrono::duration>) {
+    value = T::max();
+  } else if constexpr (requires { value.begin(); }) {
+    for (auto& element : value) inflate(element);
+  } else if constexpr (wire::detail::kIs<T, std::optional>) {
+    inflate(value.emplace());
+  } else if constexpr (std::is_class_v<T>) {
+    boost::pfr::for_each_field(value, [](auto& field) { inflate(field); });
+  }
+}
+
+FrontendReport busy_frontend() {
+  FrontendReport report;
+  report.stats.busiest_principals.resize(frontend::kBusiest);
+  report.stats.busiest_hosts.resize(frontend::kBusiest);
+  inflate(report);
+  report.stats.latencies.total_us = std::numeric_limits<std::uint64_t>::max();
+  for (frontend::Usage& usage : report.stats.busiest_principals) usage.host = {};
+  return report;
+}
+
+std::size_t size_of(const Report& report) {
+  Numbered<Report> numbered{{kLargeCount}, report};
+  numbered.challenge = {std::numeric_limits<std::uint64_t>::max(), Instant::max()};
+  return wire::encode(numbered).size();
+}
+
+TEST(ReportSizes, TheLargestOfASequencerFits) {
+  SequencerReport report;
+  report.controllers.resize(config::kMaxControllers);
+  inflate(report);
+  report.frontend = busy_frontend();
+  report.proxies = std::numeric_limits<std::uint64_t>::max();
+  EXPECT_LE(size_of(report), wire::kMaxMessage);
+}
+
+TEST(ReportSizes, TheLargestOfAProxyFits) {
+  ProxyReport report;
+  inflate(report);
+  report.frontend = busy_frontend();
+  EXPECT_LE(size_of(report), wire::kMaxMessage);
+}
+
+TEST(ReportSizes, TheListOfAllProxiesFitsWithIpv6) {
+  const nopaxos::Endpoint endpoint{Bytes(16, '\xff'), 65535};
+  const nopaxos::InService list{{1U << 28}, std::vector(nopaxos::kMaxProxies, endpoint)};
+  const nopaxos::Message message = nopaxos::Downstream{255, {kLargeCount}, list};
+  EXPECT_LE(wire::encode(message).size(), wire::kMaxMessage);
+}
+
+}  // namespace
+}  // namespace tidelock::server

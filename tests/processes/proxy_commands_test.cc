@@ -39,27 +39,6 @@ TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
   EXPECT_FALSE(stats_of(proxy_member(1)).in_service);
 }
 
-TEST_F(Proxies, APrincipalWhoseCallsAreRefusedStillCountsAsBusy) {
-  start_with(1);
-  const config::Path key = folder.path() / "runaway.key";
-  ASSERT_THAT(
-      tidelock(fmt::format("add-principal runaway {} --read '' --connection-rate 1 --timeout 60s",
-                           key.string())),
-      Exits(0, ""));
-  Client runaway({file, key, 200ms, 200ms});
-  // Until the proxy has read the quota, it lets every call through.
-  ASSERT_TRUE(eventually([&] {
-    std::ignore = runaway.validate("x", 1).wait();
-    return stats_of(proxy_member(0)).refused_over_rate > 0;
-  }));
-  std::this_thread::sleep_for(2s);
-  EXPECT_TRUE(eventually([&] {
-    for (int i = 0; i < 50; ++i) std::ignore = runaway.validate("x", 1);
-    const frontend::Stats stats = stats_of(proxy_member(0));
-    return !stats.busiest_principals.empty() && stats.busiest_principals[0].rate > 20;
-  }));
-}
-
 TEST_F(Proxies, TheyNeedNotKnowOfAReplacedReplicaAndABackupNeedsNoneOfThem) {
   start_with(1);
   cluster->kill(proxy_member(0));

@@ -69,6 +69,22 @@ TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
   EXPECT_THAT(heard(late), ElementsAre("over rate 1"));
 }
 
+TEST_F(Rates, CallsThatOnlyWaitForTheRateAreCountedToo) {
+  for (int i = 0; i < 3; ++i) served(kRunners, 40);
+  EXPECT_EQ(frontend.stats(now).delayed_over_rate, 0);
+  served(kRunners, 7);
+  EXPECT_EQ(frontend.stats(now).delayed_over_rate, 7);
+  EXPECT_EQ(frontend.stats(now).refused_over_rate, 0);
+}
+
+TEST_F(Rates, APrincipalIsAsBusyAsAllThatItAskedInASecondRefusedOrNot) {
+  served(kRunners, 5000);
+  run_for(1s);
+  const Usage busiest = frontend.stats(now).busiest_principals.at(0);
+  EXPECT_EQ(busiest.principal, leases::principal_of(kRunners));
+  EXPECT_NEAR(busiest.rate, 5000, 100);
+}
+
 TEST_F(Rates, KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing) {
   EXPECT_EQ(served(kOldRunners), Accounts::kStrangersRate + 1);
   EXPECT_EQ(served(Credential{99}), 0);

@@ -95,6 +95,8 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 |---|---|---|---|
 | After an outage, 10% loss killed leases of up to a second. | An answer that had waited out the outage was taken for a queue, and the next retry came a second later. | No test had loss after an outage. | The frontend's echo leaves its own delay out of the round trip, and a backoff ends at 250 ms. |
 | Go and Python sent a write that found no room again every 10 ms, and their backlogs had no bound. | Two fixes were made in C++ alone. | The shared vectors covered only the arithmetic of delays. | Both are ported. All three clients play [the same scenarios](../tests/clients/scenarios.txt) of retries, and each has the same tests of its window. |
+| A burst of 1,000 unanswered calls got 1,000 early retries from a budget of 16. | The budget was checked when a call was first sent, and spent only later. | A scenario expected exactly that, as "the budget never goes below nothing". | The budget is checked and spent when the copy falls due. |
+| A client that had been paused could wait 1.5 s to retry. | It read old datagrams, and took their age for the round trip. | The scenario checked the cap of 500 ms, and not what that leaves of a TTL of 3 s. | A round trip counts as 100 ms at most and a wait as 250 ms, which gives a renewal five tries. |
 
 ## Waiters, costs and keys that a review found
 

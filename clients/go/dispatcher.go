@@ -33,7 +33,6 @@ type dispatcher struct {
 	latestEcho  Instant
 	moveAt      Instant // Set by a retry, and cleared when a frontend is heard.
 	probing     bool    // We have moved, and have heard nothing since.
-	silentSince Instant // While probing.
 	lastRefusal *refusal
 }
 
@@ -43,7 +42,7 @@ type pendingCall struct {
 	onAnswer  func(result)
 	firstSent Instant
 	dueAt     Instant // Of the next copy.
-	early     bool    // The next copy is the one that comes before any backoff.
+	early     bool    // The next copy comes before any backoff, so it needs budget.
 }
 
 // A refusal is a frontend's reason for not taking a call, or for holding it back.

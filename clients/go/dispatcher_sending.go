@@ -1,6 +1,10 @@
 package tidelock
 
-import "tidelock/internal/seal"
+import (
+	"time"
+
+	"tidelock/internal/seal"
+)
 
 // advance sends all that is due, in as few datagrams as it can, and says when more will be.
 func (d *dispatcher) advance(now Instant) Instant {
@@ -45,35 +49,34 @@ func (d *dispatcher) sendNew(datagrams *packer, now Instant) {
 		c := d.calls[d.out]
 		datagrams.add(c.message)
 		d.pacing.earn()
-		c.firstSent, c.early, c.dueAt = now, d.pacing.canAffordRetry(), now.Add(d.pacing.timeout())
-		if !c.early {
-			c.dueAt = now.Add(d.pacing.backoff(0, d.random()))
-		}
+		c.firstSent, c.early, c.dueAt = now, true, now.Add(d.pacing.timeout())
 	}
 }
 
 // Rule 5. A live frontend replies to a retry within the timeout, so the retry starts rule 7's clock.
 func (d *dispatcher) sendDue(datagrams *packer, now Instant) {
+	random := d.random() // One for all, so that a burst's retries stay together.
 	for _, c := range d.calls[:d.out] {
 		if c.dueAt > now {
 			continue
 		}
-		datagrams.add(c.message)
-		if c.early {
-			d.pacing.spend()
+		c.dueAt = now.Add(d.pacing.backoff(now.Sub(c.firstSent), random))
+		if !c.early || d.pacing.trySpend() {
+			datagrams.add(c.message)
+			d.moveAt = least(d.moveAt, c.dueAt)
 		}
-		c.early, c.dueAt = false, now.Add(d.pacing.backoff(now.Sub(c.firstSent), d.random()))
-		d.moveAt = least(d.moveAt, c.dueAt)
+		c.early = false
 	}
 }
 
 // Rule 7. An outage costs one datagram for each backoff, however many calls pile up.
 func (d *dispatcher) probeNextFrontend(datagram *packer, now Instant) {
-	if !d.probing {
-		d.probing, d.silentSince = true, now.Add(-shortestBackoff)
+	var waited time.Duration
+	if d.out > 0 {
+		waited = now.Sub(d.calls[0].firstSent)
 	}
 	d.frontends.moveOn(now)
-	d.moveAt = now.Add(d.pacing.backoff(now.Sub(d.silentSince), d.random()))
+	d.probing, d.moveAt = true, now.Add(d.pacing.backoff(waited, d.random()))
 	for i, c := range d.calls {
 		if !datagram.fits(c.message) {
 			break

@@ -3,9 +3,10 @@ package tidelock
 import "time"
 
 const (
-	shortestBackoff = 20 * time.Millisecond
-	longestBackoff  = 200 * time.Millisecond
-	maxAdvice       = 500 * time.Millisecond // No round trip, wait or delay counts as longer.
+	shortestBackoff  = 20 * time.Millisecond
+	longestBackoff   = 200 * time.Millisecond
+	longestRoundTrip = 100 * time.Millisecond
+	maxAdvice        = 250 * time.Millisecond // No wait or delay counts as longer.
 
 	callsPerRetry = 4
 	maxBudget     = 16 * callsPerRetry
@@ -19,12 +20,13 @@ type pacing struct {
 
 func newPacing() pacing {
 	return pacing{wait: 10 * time.Millisecond, roundTrip: 5 * time.Millisecond,
-		lastRoundTrip: maxAdvice, budget: maxBudget}
+		lastRoundTrip: longestRoundTrip, budget: maxBudget}
 }
 
 // Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
+// So does a pause of this process, which the cap keeps from delaying retries for long.
 func (p *pacing) onAdvice(roundTrip, wait time.Duration) {
-	roundTrip = least(roundTrip, maxAdvice)
+	roundTrip = least(roundTrip, longestRoundTrip)
 	p.wait, p.roundTrip, p.lastRoundTrip = wait, least(roundTrip, p.lastRoundTrip), roundTrip
 }
 
@@ -48,10 +50,10 @@ func (p *pacing) earn() {
 	}
 }
 
-func (p *pacing) spend() {
-	if p.budget -= callsPerRetry; p.budget < 0 {
-		p.budget = 0
+func (p *pacing) trySpend() bool {
+	if p.budget < callsPerRetry {
+		return false
 	}
+	p.budget -= callsPerRetry
+	return true
 }
-
-func (p *pacing) canAffordRetry() bool { return p.budget >= callsPerRetry }

@@ -205,8 +205,8 @@ void Connection::send_new(Packer& packer, Instant now) {
     ever_sent_ = std::max(ever_sent_, last_sent_);
     pacing_.earn();
     call.first_sent = now;
-    call.early = pacing_.can_afford_retry();
-    call.due_at = now + (call.early ? pacing_.timeout() : pacing_.backoff(0ns, entropy_()));
+    call.early = true;
+    call.due_at = now + pacing_.timeout();
     due_at_ = std::min(due_at_, call.due_at);
   }
 }
@@ -214,14 +214,16 @@ void Connection::send_new(Packer& packer, Instant now) {
 // Rule 5. A live frontend replies to a retry within the timeout, so the retry starts rule 7's
 // clock.
 void Connection::send_due(Packer& packer, Instant now) {
+  const std::uint64_t random = entropy_();  // One for all, so that a burst's retries stay together.
   due_at_ = kNever;
   for (auto& [id, call] : calls_) {
     if (id > last_sent_) break;
     if (call.due_at <= now) {
-      packer.add(call.message);
-      if (std::exchange(call.early, false)) pacing_.spend();
-      call.due_at = now + pacing_.backoff(now - call.first_sent, entropy_());
-      move_at_ = std::min(move_at_, call.due_at);
+      call.due_at = now + pacing_.backoff(now - call.first_sent, random);
+      if (!std::exchange(call.early, false) || pacing_.try_spend()) {
+        packer.add(call.message);
+        move_at_ = std::min(move_at_, call.due_at);
+      }
     }
     due_at_ = std::min(due_at_, call.due_at);
   }
@@ -229,9 +231,10 @@ void Connection::send_due(Packer& packer, Instant now) {
 
 // Rule 7. An outage costs one datagram for each backoff, however many calls pile up.
 void Connection::probe_next_frontend(Instant now) {
-  if (!std::exchange(probing_, true)) silent_since_ = now - Pacing::kShortestBackoff;
+  const Duration waited = calls_out_ == 0 ? 0ns : now - calls_.begin()->second.first_sent;
+  probing_ = true;
   frontends_.move_on(now);
-  move_at_ = now + pacing_.backoff(now - silent_since_, entropy_());
+  move_at_ = now + pacing_.backoff(waited, entropy_());
 
   Packer packer(*this, now);
   for (auto& [id, call] : calls_) {

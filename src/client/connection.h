@@ -88,7 +88,7 @@ class Connection {
     AnswerHandler on_answer;
     Instant first_sent;
     Instant due_at;      // Of the next copy.
-    bool early = false;  // The next copy is the one that comes before any backoff.
+    bool early = false;  // The next copy comes before any backoff, so it needs budget.
   };
   class Packer;
 
@@ -123,7 +123,6 @@ class Connection {
   Instant latest_echo_ = Instant::min();
   Instant move_at_ = kNever;  // Set by a retry, and cleared when a frontend is heard.
   bool probing_ = false;      // We have moved, and have heard nothing since.
-  Instant silent_since_;      // While probing.
   std::optional<Refusal> last_refusal_;
   FrontendList frontends_;
 };

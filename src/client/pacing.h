@@ -13,12 +13,10 @@ namespace tidelock::client {
 
 class Pacing {
  public:
-  static constexpr Duration kShortestBackoff = 20ms;
-  static constexpr Duration kLongestBackoff = 200ms;
-
   // Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
+  // So does a pause of this process, which the cap keeps from delaying retries for long.
   void on_advice(Duration round_trip, Duration wait) {
-    round_trip = std::min<Duration>(round_trip, nopaxos::kMaxWait);
+    round_trip = std::min(round_trip, kLongestRoundTrip);
     round_trip_ = std::min(round_trip, last_round_trip_);
     last_round_trip_ = round_trip;
     wait_ = std::min<Duration>(wait, nopaxos::kMaxWait);
@@ -51,10 +49,16 @@ class Pacing {
 
   // Rule 4: each new call earns a quarter of an early retry.
   void earn() { budget_ = std::min(budget_ + 1, kMaxBudget); }
-  void spend() { budget_ = std::max(budget_ - kCallsPerRetry, 0); }
-  [[nodiscard]] bool can_afford_retry() const { return budget_ >= kCallsPerRetry; }
+  [[nodiscard]] bool try_spend() {
+    if (budget_ < kCallsPerRetry) return false;
+    budget_ -= kCallsPerRetry;
+    return true;
+  }
 
  private:
+  static constexpr Duration kShortestBackoff = 20ms;
+  static constexpr Duration kLongestBackoff = 200ms;
+  static constexpr Duration kLongestRoundTrip = 100ms;
   static constexpr int kCallsPerRetry = 4;
   static constexpr int kMaxBudget = 16 * kCallsPerRetry;
 
@@ -62,7 +66,7 @@ class Pacing {
   Duration deviation_ = 2ms;
   Duration wait_ = 10ms;
   Duration round_trip_ = 5ms;
-  Duration last_round_trip_ = nopaxos::kMaxWait;
+  Duration last_round_trip_ = kLongestRoundTrip;
   int budget_ = kMaxBudget;
 };
 

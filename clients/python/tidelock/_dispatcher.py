@@ -8,7 +8,7 @@ from ._calls import Advice, Answer, Call, Certificate, Deferral, Deferred, Pream
 from ._codec import decode, decode_each, encode
 from ._frontend_list import Address, FrontendList, KnownFrontends
 from ._messages import Result, YourTurn
-from ._pacing import MAX_ADVICE, MICROSECOND, NEVER, SECOND, SHORTEST_BACKOFF, Pacing
+from ._pacing import MAX_ADVICE, MICROSECOND, NEVER, SECOND, Pacing
 from ._seal import MAX_MESSAGES
 
 _MAX_CALLS_OUT = 1024  # The rest wait here, where waiting costs nothing.
@@ -20,7 +20,7 @@ class _Pending:
     on_answer: Callable[[Result], None]
     first_sent: int = NEVER
     due_at: int = NEVER  # Of the next copy.
-    early: bool = False  # The next copy is the one that comes before any backoff.
+    early: bool = False  # The next copy comes before any backoff, so it needs budget.
 
 
 @dataclass(frozen=True)
@@ -57,7 +57,6 @@ class Dispatcher:
         self._sent_at = self._latest_echo = -NEVER
         self._move_at = NEVER  # Set by a retry, and cleared when a frontend is heard.
         self._probing = False  # We have moved, and have heard nothing since.
-        self._silent_since = NEVER  # While probing.
 
     def call(self, body: bytes, on_answer: Callable[[Result], None]) -> int:
         """Returns the new call's id. `on_answer` runs inside `receive`, at most once."""
@@ -136,8 +135,8 @@ class Dispatcher:
             return NEVER
         if now >= self._move_at:
             self._probe_next_frontend(now)
-        elif now >= self._next_send():
-            self._transmit(self._take_due(now) + self._take_new(now), now)
+        elif now >= self._next_send() and (calls := self._take_due(now) + self._take_new(now)):
+            self._transmit(calls, now)
         return min(self._next_send(), self._move_at)
 
     def _next_send(self) -> int:
@@ -157,26 +156,27 @@ class Dispatcher:
         new = [self._put_out(id, now) for id in ids]
         for call in new:
             self._pacing.earn()
-            call.early = self._pacing.can_afford_retry
-            call.due_at = now + (self._pacing.timeout if call.early else self._backoff(0))
+            call.early, call.due_at = True, now + self._pacing.timeout
         return new
 
     def _take_due(self, now: int) -> list[_Pending]:
         """Rule 5. A live frontend replies to a retry in time, so a retry starts rule 7's clock."""
-        due = [call for call in self._out.values() if call.due_at <= now]
-        for call in due:
-            if call.early:
-                self._pacing.spend()
-            call.early, call.due_at = False, now + self._backoff(now - call.first_sent)
-            self._move_at = min(self._move_at, call.due_at)
-        return due
+        retries, random = [], self._random()  # One for all, so that retries stay together.
+        for call in self._out.values():
+            if call.due_at > now:
+                continue
+            call.due_at = now + self._pacing.backoff(now - call.first_sent, random)
+            if not call.early or self._pacing.try_spend():
+                retries.append(call)
+                self._move_at = min(self._move_at, call.due_at)
+            call.early = False
+        return retries
 
     def _probe_next_frontend(self, now: int) -> None:
         """Rule 7. An outage costs one datagram for each backoff, however many calls pile up."""
-        if not self._probing:
-            self._probing, self._silent_since = True, now - SHORTEST_BACKOFF
+        waited = now - next((call.first_sent for call in self._out.values()), now)
         self._frontends.move_on(now)
-        self._move_at = now + self._backoff(now - self._silent_since)
+        self._probing, self._move_at = True, now + self._pacing.backoff(waited, self._random())
         oldest, room = [], MAX_MESSAGES - len(self._preamble(now))
         for id, call in (self._out | self._unsent).items():
             if (room := room - len(call.message)) < 0:
@@ -191,9 +191,6 @@ class Dispatcher:
         call = self._out[id] = self._unsent.pop(id)
         call.first_sent = now
         return call
-
-    def _backoff(self, waited: int) -> int:
-        return self._pacing.backoff(waited, self._random())
 
     def _preamble(self, now: int) -> bytes:
         """Rule 1."""

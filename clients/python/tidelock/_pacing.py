@@ -8,9 +8,10 @@ MILLISECOND = 1_000_000
 SECOND = 1_000_000_000
 NEVER = 2**63
 
-SHORTEST_BACKOFF = 20 * MILLISECOND
+_SHORTEST_BACKOFF = 20 * MILLISECOND
 _LONGEST_BACKOFF = 200 * MILLISECOND
-MAX_ADVICE = 500 * MILLISECOND  # No round trip, wait or delay counts as longer.
+_LONGEST_ROUND_TRIP = 100 * MILLISECOND
+MAX_ADVICE = 250 * MILLISECOND  # No wait or delay counts as longer.
 
 _CALLS_PER_RETRY = 4
 _MAX_BUDGET = 16 * _CALLS_PER_RETRY
@@ -20,12 +21,15 @@ class Pacing:
     def __init__(self) -> None:
         self.wait = 10 * MILLISECOND
         self._round_trip = 5 * MILLISECOND
-        self._last_round_trip = MAX_ADVICE
+        self._last_round_trip = _LONGEST_ROUND_TRIP
         self._budget = _MAX_BUDGET  # In quarters of a retry.
 
     def on_advice(self, round_trip: int, wait: int) -> None:
-        """Rule 2. A stall makes one sample late, and a queue in the network makes them all late."""
-        round_trip = min(round_trip, MAX_ADVICE)
+        """Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
+
+        So does a pause of this process, which the cap keeps from delaying retries for long.
+        """
+        round_trip = min(round_trip, _LONGEST_ROUND_TRIP)
         self._round_trip = min(round_trip, self._last_round_trip)
         self._last_round_trip = round_trip
         self.wait = min(wait, MAX_ADVICE)
@@ -46,16 +50,15 @@ class Pacing:
     def backoff(self, waited: int, random: int) -> int:
         """Rule 5. `random` spreads a fleet out, by up to a quarter either way."""
         steps = 1024
-        usual = min(max(waited, SHORTEST_BACKOFF), _LONGEST_BACKOFF)
+        usual = min(max(waited, _SHORTEST_BACKOFF), _LONGEST_BACKOFF)
         return max(usual * 3 // 4 + usual * (random % steps) // (2 * steps), self.timeout)
 
     def earn(self) -> None:
         """Rule 4: each new call earns a quarter of an early retry."""
         self._budget = min(self._budget + 1, _MAX_BUDGET)
 
-    def spend(self) -> None:
-        self._budget = max(self._budget - _CALLS_PER_RETRY, 0)
-
-    @property
-    def can_afford_retry(self) -> bool:
-        return self._budget >= _CALLS_PER_RETRY
+    def try_spend(self) -> bool:
+        if self._budget < _CALLS_PER_RETRY:
+            return False
+        self._budget -= _CALLS_PER_RETRY
+        return True

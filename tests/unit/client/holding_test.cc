@@ -118,7 +118,7 @@ TEST(Upkeep, AHolderThatIsCutOffStopsBelievingBeforeTheNextBegins) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
   EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLapsed));
   ada.mute = false;
-  world.run_for(200ms);
+  world.run_for(250ms + 1ms);  // The longest backoff, and a round trip.
   EXPECT_THAT(ada.changes, ElementsAre(kInDoubt, kLapsed, kLost));
 }
 

@@ -49,7 +49,8 @@ struct ServerFigures {
   std::uint64_t gaps = 0;
   std::uint64_t noops = 0;
   std::uint64_t views = 0;
-  std::uint64_t dropped = 0;    // Datagrams that were forged, malformed or replayed.
+  std::vector<std::string> view_reasons;  // One for each of those views.
+  std::uint64_t dropped = 0;              // Datagrams that were forged, malformed or replayed.
   double flood_per_second = 0;  // Datagrams that the flooding runner sent, over the whole run.
   Duration cpu{};               // Of the sequencers and replicas.
   Duration controller_cpu{};

@@ -130,6 +130,7 @@ void add_servers(const Report& report, Json& out) {
       {"flood_datagrams_per_second", rounded(servers.flood_per_second)},
       {"noops", servers.noops},
       {"view_changes", servers.views},
+      {"view_change_reasons", servers.view_reasons},
       {"server_cpu_us_per_op", per(in_seconds(servers.cpu) * 1e6, report.load.completed)},
       {"cluster_cpu_percent",
        rounded(100 * in_seconds(servers.cpu + servers.controller_cpu) / seconds)},

@@ -40,7 +40,15 @@ void Meter::read(const server::ClusterStatus& status, bool measured) {
     if (!report) continue;
     const nopaxos::Events& now = report->status.events;
     const nopaxos::Events before = std::exchange(events_[report->status.incarnation], now);
+    const nopaxos::Changes& views = report->status.view_changes;
+    const nopaxos::Changes earlier =
+        std::exchange(view_changes_[report->status.incarnation], views);
     if (!measured) continue;
+    for (std::size_t i = 0; i < views.by_reason.size(); ++i) {
+      figures_.view_reasons.insert(figures_.view_reasons.end(),
+                                   views.by_reason[i] - earlier.by_reason[i],
+                                   std::string(nopaxos::kReasonNames[i]));
+    }
     figures_.gaps += now[Event::kLeaderGap] - before[Event::kLeaderGap];
     figures_.noops += now[Event::kNoOpDecided] - before[Event::kNoOpDecided];
     figures_.views += now[Event::kViewStarted] - before[Event::kViewStarted];

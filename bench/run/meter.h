@@ -23,6 +23,7 @@ class Meter {
  private:
   server::LocalCluster& cluster_;
   std::map<nopaxos::Incarnation, nopaxos::Events> events_;
+  std::map<nopaxos::Incarnation, nopaxos::Changes> view_changes_;
   std::map<pid_t, Duration> cpu_;
   std::map<std::uint32_t, std::uint64_t> dropped_;  // By pid.
   ServerFigures figures_;

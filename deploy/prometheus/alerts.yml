@@ -21,7 +21,8 @@ groups:
 
       - alert: TidelockNoStandby
         expr: |
-          count by (cluster_id) (max by (cluster_id, server) (tidelock_up{role="sequencer"}) == 1) == 1
+          count by (cluster_id) (max by (cluster_id, server) (tidelock_up{role="sequencer"}) == 1
+            unless max by (cluster_id, server) (tidelock_sequencer_ready) == 0) == 1
         for: 2m
         labels: {severity: page}
         annotations:

@@ -45,6 +45,22 @@ tests:
         eval_time: 6m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
 
+  - name: A standby that could not take over is none
+    interval: 15s
+    input_series:
+      - series: 'tidelock_up{cluster_id="c",role="sequencer",server="sequencer-0"}'
+        values: 1x30
+      - series: 'tidelock_up{cluster_id="c",role="sequencer",server="sequencer-1"}'
+        values: 1x30
+      - series: 'tidelock_sequencer_ready{cluster_id="c",role="sequencer",server="sequencer-1"}'
+        values: 1x8 0x22
+    promql_expr_test:
+      - expr: *TidelockNoStandby
+        eval_time: 2m30s
+      - expr: *TidelockNoStandby
+        eval_time: 6m
+        exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
   - name: One monitor is enough
     interval: 15s
     input_series:

@@ -260,7 +260,8 @@ void Frontend::send_heartbeat(Instant now) {
                                                  .in_service = !stalled_ && !draining_,
                                                  .in_flight = backlog_.in_flight(),
                                                  .route = replies_.route_digest(),
-                                                 .demands = accounts_.demands()}};
+                                                 .demands = accounts_.demands(),
+                                                 .cut_off = uplink_.cut_off(now)}};
   for (std::uint8_t sequencer = 0; sequencer < settings_.sequencers; ++sequencer) {
     outlet_.to_sequencer(sequencer, heartbeat);
   }

@@ -21,8 +21,9 @@ constexpr Duration kLongestRoundTrip = 100ms;
 // With each answer, so that the least round trip follows a disk or a route that has become slower.
 constexpr Duration kLeastRoundTripCreep = 100ns;
 // A call is forwarded again for only this long, unless its client sends another copy. Otherwise a
-// request that can never reach the replicas would be stamped for ever.
-constexpr Duration kAbandonAfter = 500ms;
+// request that can never reach the replicas would be stamped for ever. The time covers a
+// client's longest wait and a deferral, or we would drop the call and never notice our own stall.
+constexpr Duration kAbandonAfter = 750ms;
 
 }  // namespace
 
@@ -97,6 +98,12 @@ Duration Uplink::delay(Instant now) const {
   return std::max({oldest == waiting_.end() ? 0ns : now - oldest->since, ungranted, 0ns});
 }
 
+// A slow group stalls a frontend too, but it goes on granting, and loses no calls.
+bool Uplink::cut_off(Instant now) const {
+  const auto recent = [&](Instant time) { return time > now - settings_.failure_timeout; };
+  return stalled(now) && (!session_ || !recent(session_->granted_at) || recent(resent_at_));
+}
+
 void Uplink::advance(Backlog& backlog, CallTable& calls, Agenda& agenda) {
   const Instant now = agenda.now();
   while (!waiting_.empty() && !waiting_.front().current()) waiting_.pop_front();
@@ -141,6 +148,7 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
     }
     call.resent = true;
     ++resent_;
+    resent_at_ = now;
     pack(call);
   }
   lost_.clear();

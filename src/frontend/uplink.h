@@ -36,6 +36,8 @@ class Uplink {
   [[nodiscard]] bool stalled(Instant now) const {
     return delay(now) > settings_.frontend_timeout();
   }
+  // Whether it is stalled because messages to or from the sequencer keep being lost.
+  [[nodiscard]] bool cut_off(Instant now) const;
   [[nodiscard]] std::uint64_t resent() const { return resent_; }
 
  private:
@@ -85,6 +87,7 @@ class Uplink {
   std::vector<Sent> lost_;       // To be forwarded again.
   std::deque<Waiting> waiting_;  // In the order in which they were first forwarded.
   std::uint64_t resent_ = 0;
+  Instant resent_at_ = Instant::min();
 
   Duration usual_round_trip_{};
   std::optional<Duration> least_round_trip_;

@@ -39,6 +39,10 @@ std::optional<Duration> quantile(const Latencies& latencies, double share) {
   return floor;
 }
 
+std::string reason_for(const nopaxos::Changes& changes) {
+  return changes.last ? fmt::format(" ({})", name(*changes.last)) : "";
+}
+
 Sample between(const ClusterStatus& before, const ClusterStatus& after, Duration elapsed) {
   const auto rate = [&](const auto& reports_before, const auto& reports_after, Event event) {
     std::uint64_t count = 0;
@@ -104,13 +108,13 @@ void History::note_failovers(const ClusterStatus& status, WallTime at) {
   const Reign before = std::exchange(reign_, now).value_or(now);
   if (now.view.leader != before.view.leader) {
     note({at, kFailover,
-          fmt::format("replica {} took the lead from replica {}, in view {}", now.view.leader,
-                      before.view.leader, now.view.number.value)});
+          fmt::format("replica {} took the lead from replica {}, in view {}{}", now.view.leader,
+                      before.view.leader, now.view.number.value, reason_for(leader.view_changes))});
   }
   if (now.session != before.session) {
     note({at, kFailover,
-          fmt::format("sequencer {} took over, with session {}", now.session.sequencer_index,
-                      now.session.number.value)});
+          fmt::format("sequencer {} took over, with session {}{}", now.session.sequencer_index,
+                      now.session.number.value, reason_for(leader.session_changes))});
   }
 }
 

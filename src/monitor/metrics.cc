@@ -109,6 +109,13 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
     series.gauge("replica_lag_slots", lead(cluster.replicas[*leader]->status.end, status.end),
                  "Slots that it is behind the leader.");
   }
+  for (std::size_t i = 0; i < nopaxos::kReasonNames.size(); ++i) {
+    const Series reason = series.with("reason", std::string(nopaxos::kReasonNames[i]));
+    reason.counter("view_changes_total", status.view_changes.by_reason[i],
+                   "Views that this replica started, by reason.");
+    reason.counter("session_changes_total", status.session_changes.by_reason[i],
+                   "Sessions that this replica opened, by reason.");
+  }
   add_events(series, status.events);
 }
 
@@ -155,6 +162,8 @@ void add_server(const Series& series, server::Member member, const Sighting& sig
     case server::Member::Role::kReplica:
       return add_replica(series, status, member.index);
     case server::Member::Role::kSequencer:
+      series.gauge("sequencer_ready", status.sequencer_ready(member.index),
+                   "Whether it gets requests answered or, as a standby, could take over.");
       return add_sequencer(series, *status.sequencers[member.index]);
     case server::Member::Role::kProxy:
       return add_frontend(series, status.proxies[member.index]->frontend);
@@ -167,7 +176,10 @@ void add_server(const Series& series, server::Member member, const Sighting& sig
 
 void add_cluster(const Series& series, const Sighting& sighting) {
   const server::ClusterStatus& status = sighting.status;
-  series.gauge("serving", status.serving(), "Whether it has a leader, a majority and a sequencer.");
+  series.gauge("serving", status.serving(),
+               "Whether it has a leader, a majority and a sequencer, and answers requests.");
+  series.gauge("healthy", status.healthy(),
+               "Whether it grants leases, and could lose any one server.");
   series.gauge("voters", status.voters(), "Replicas that vote in the leader's view.");
   series.gauge("majority", sighting.config.protocol.group.majority(), "Voters that it needs.");
   series.gauge("proxies_listed", status.proxies.size(), "Proxies in the monitor's configuration.");

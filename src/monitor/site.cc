@@ -54,9 +54,10 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
       const server::FrontendReport* frontend = sighting.status.frontend(member);
       return frontend != nullptr && frontend->stats.in_service;
     }
-    return member.role == server::Member::Role::kReplica
-               ? sighting.status.votes(member.index)
-               : sighting.status.process(member) != nullptr;
+    using enum server::Member::Role;
+    if (member.role == kReplica) return sighting.status.votes(member.index);
+    if (member.role == kSequencer) return sighting.status.sequencer_ready(member.index);
+    return sighting.status.process(member) != nullptr;
   }
   return std::nullopt;
 }

@@ -31,6 +31,18 @@ Json to_json(const server::Drops& drops) {
   return json;
 }
 
+Json to_json(const nopaxos::Changes& changes) {
+  Json json;
+  for (std::size_t i = 0; i < changes.by_reason.size(); ++i) {
+    json[std::string(nopaxos::kReasonNames[i])] = changes.by_reason[i];
+  }
+  return json;
+}
+
+Json to_json(std::optional<nopaxos::Reason> reason) {
+  return reason ? Json(name(*reason)) : Json();
+}
+
 Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
   const server::ReplicaReport& report = *cluster.replicas[index];
   const nopaxos::ReplicaStatus& status = report.status;
@@ -52,14 +64,19 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"leases", report.leases},
           {"waiters", report.waiters},
           {"clients", report.clients},
+          {"view_changes", to_json(status.view_changes)},
+          {"session_changes", to_json(status.session_changes)},
           {"counters", to_json(status.events)}};
 }
 
-Json sequencer_json(const server::SequencerReport& report) {
+Json sequencer_json(const ClusterStatus& cluster, std::uint8_t index) {
+  const server::SequencerReport& report = *cluster.sequencers[index];
   return {{"state", report.status.active ? "stamping" : "standby"},
+          {"ready", cluster.sequencer_ready(index)},
           {"session", report.status.session.number.value},
           {"stamped", report.status.stamped.value},
           {"saved", report.status.saved.value},
+          {"answered", report.status.answered.value},
           {"in_flight", report.status.requests_in_flight},
           {"counters", to_json(report.status.events)}};
 }
@@ -91,7 +108,7 @@ Json member_json(Member member, const ClusterStatus& status, const config::Confi
   if (member.role == Member::Role::kReplica) {
     json.update(replica_json(status, member.index));
   } else if (member.role == Member::Role::kSequencer) {
-    json.update(sequencer_json(*status.sequencers[member.index]));
+    json.update(sequencer_json(status, member.index));
   } else if (member.role == Member::Role::kProxy) {
     json["state"] = status.frontend(member)->state();
   } else {
@@ -163,7 +180,9 @@ Json status_json(const ClusterStatus& status, const config::Config& config) {
             {"leader", leader ? Json(*leader) : Json()},
             {"view", leading ? Json(leading->standing.last_normal.number.value) : Json()},
             {"sequencer", sequencer ? Json(*sequencer) : Json()},
-            {"session", leading ? Json(leading->session.number.value) : Json()}};
+            {"session", leading ? Json(leading->session.number.value) : Json()},
+            {"view_reason", leading ? to_json(leading->view_changes.last) : Json()},
+            {"session_reason", leading ? to_json(leading->session_changes.last) : Json()}};
   for (const char* list : {"findings", "replicas", "sequencers", "controllers", "proxies"}) {
     json[list] = Json::array();
   }
@@ -190,15 +209,21 @@ std::string status_text(const ClusterStatus& status, const config::Config& confi
     text += fmt::format("\n  ! {}\n    {}", cell(finding, "problem"), cell(finding, "advice"));
   }
   if (status.silent()) return text;
+  if (status.leader()) {
+    text += fmt::format("\n\nreason for the last view change: {}; for the last session change: {}",
+                        cell(json, "view_reason"), cell(json, "session_reason"));
+  }
   text += servers(json, kReplica, {"trust", "voting", "lag", "leases", "incarnation"});
-  text += servers(json, kSequencer, {"session", "in_flight", "frontend", "connections", "backlog"});
+  text += servers(json, kSequencer,
+                  {"ready", "session", "in_flight", "frontend", "connections", "backlog"});
   text += servers(json, kController, {});
   text += servers(json, kProxy,
                   {"connections", "backlog", "window", "deferrals", "refusals", "resends"});
   const Json busy = busiest_json(busiest);
   text += table(busy["principals"], "busiest principals", {"principal", "rate", "limit"});
   text += table(busy["hosts"], "busiest hosts", {"host", "principal", "rate"});
-  return text + totals(json, "counters") + totals(json, "dropped");
+  return text + totals(json, "view_changes") + totals(json, "session_changes") +
+         totals(json, "counters") + totals(json, "dropped");
 }
 
 }  // namespace tidelock::monitor

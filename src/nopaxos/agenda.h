@@ -26,6 +26,7 @@ class Agenda {
     next_turn_ = std::min(next_turn_, next);
     return true;
   }
+  void continue_by(Instant deadline) { next_turn_ = std::min(next_turn_, deadline); }
   void continue_at_once() { next_turn_ = now_; }
 
   // Ends a turn, and says how long to wait for the next.

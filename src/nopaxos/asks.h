@@ -39,6 +39,7 @@ class Asks {
   bool close(std::uint64_t item, std::size_t bytes);
   // Whether `attempts` requests for it have all had time to be answered.
   [[nodiscard]] bool in_vain(std::uint64_t item, unsigned attempts, Instant now) const;
+  [[nodiscard]] bool awaits_answers() const { return !open_.empty(); }
   void clear() { open_.clear(); }
 
  private:

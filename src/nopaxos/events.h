@@ -20,6 +20,7 @@ namespace tidelock::nopaxos {
   EVENT(kNoOpOverwroteRequest, "noops_over_requests")                \
   EVENT(kSyncMismatch, "sync_mismatches")                            \
   EVENT(kStoodForElection, "candidacies")                            \
+  EVENT(kElectionFailed, "candidacies_failed")                       \
   EVENT(kViewStarted, "views_started")                               \
   EVENT(kViewRenewed, "views_renewed")                               \
   EVENT(kViewFromUnverified, "views_from_unverified_disks")          \
@@ -31,7 +32,6 @@ namespace tidelock::nopaxos {
   EVENT(kFoundReplaced, "found_replaced")                            \
   EVENT(kHandedOver, "handovers")                                    \
   EVENT(kSessionOpened, "sessions_opened")                           \
-  EVENT(kSequencerClockDoubted, "sequencer_clocks_doubted")          \
   EVENT(kSnapshotTaken, "snapshots_taken")                           \
   EVENT(kJournalFilled, "journals_filled")                           \
   EVENT(kSnapshotFetched, "snapshots_fetched")                       \

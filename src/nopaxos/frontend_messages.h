@@ -38,6 +38,7 @@ struct FrontendHeartbeat {
   std::uint64_t in_flight = 0;  // The cost of its calls that are forwarded and not answered.
   RouteDigest route;            // Of the last InService that it received.
   std::vector<Demand> demands;
+  bool cut_off = false;  // Its messages to or from the sequencer that stamps keep being lost.
 };
 
 struct Upstream {

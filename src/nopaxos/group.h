@@ -1,6 +1,8 @@
 // Who takes part in the protocol.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -14,6 +16,7 @@ inline constexpr std::size_t kMaxSequencers = 4;
 inline constexpr std::size_t kMaxProxies = 64;
 
 using ReplicaIndex = std::uint8_t;
+using ReplicaSet = std::array<bool, kMaxReplicas>;
 
 // One run of a replica's process, drawn at random when it starts.
 using Incarnation = Opaque<struct IncarnationTag>;
@@ -37,6 +40,9 @@ struct Group {
 
   [[nodiscard]] constexpr std::size_t tolerated_failures() const { return replicas / 2; }
   [[nodiscard]] constexpr std::size_t majority() const { return tolerated_failures() + 1; }
+  [[nodiscard]] constexpr bool is_majority(const ReplicaSet& set) const {
+    return static_cast<std::size_t>(std::ranges::count(set, true)) >= majority();
+  }
 };
 
 }  // namespace tidelock::nopaxos

@@ -14,6 +14,7 @@
 #include "nopaxos/entry.h"
 #include "nopaxos/frontend_messages.h"
 #include "nopaxos/journal.h"
+#include "nopaxos/reason.h"
 #include "nopaxos/view.h"
 
 namespace tidelock::nopaxos {
@@ -33,7 +34,8 @@ struct Stamp {
   Slot slot;
   Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
   ByteView batch;
-  Slot answered{};         // As in a Heartbeat. Zero in a repair.
+  Slot answered{};  // As in a Heartbeat. Zero in a repair.
+  ReplicaSet reaches{};
   Duration stood_still{};  // How far the batch's clock is behind the one in heartbeats.
 };
 
@@ -42,9 +44,13 @@ struct Heartbeat {
   SessionNumber session;
   Slot stamped;
   Slot saved;
-  Slot answered;  // Up to here, the sequencer has passed the results on to the clients.
+  Slot answered;  // Up to here, clients have had their results, and no batch keeps being lost.
+  ReplicaSet reaches{};  // The replicas whose Pings it has just had.
   Duration clock{};
 };
+
+// A replica tells a sequencer, standby or not, that it hears that sequencer.
+struct Ping {};
 
 // Replica to sequencer: one vote for each of the slots from `first` on.
 struct Votes {
@@ -55,7 +61,8 @@ struct Votes {
   JournalSpace journal;
 };
 
-// Leader to sequencer: one part of what a slot's execution gave, as concatenated Outputs.
+// Leader to sequencer: one part of what a slot's execution gave, as concatenated Outputs. Zero
+// parts mean that the slot became a no-op, or that a new leader has not kept its outputs.
 struct Results {
   View view;
   SessionNumber session;
@@ -98,6 +105,13 @@ struct Sync {
   bool upheld = false;  // A majority has voted in this view, so every later one builds on it.
 };
 
+// What a replica tells the failure detectors of its peers.
+struct Health {
+  Duration write_time{};           // Of its recent writes to disk, a pending one included.
+  bool reaches_sequencer = false;  // It is in a majority that has two-way links with a sequencer.
+  bool doubts_sequencer_clock = false;
+};
+
 struct SyncReply {
   View promised;
   Incarnation incarnation;
@@ -106,19 +120,19 @@ struct SyncReply {
   std::optional<Mark> vote;
   Slot end;
   Slot last_noop;  // It knows of every no-op up to this one.
-  bool hears_sequencer = false;
-  bool doubts_sequencer_clock = false;
+  Health health;
   Instant sync_sent_at;  // Echoed, so that a leader that was paused can tell old replies.
 };
 
 // ---- View change
 
-// "I have no working leader." It binds nobody; a replica stands only once a quorum says so.
+// The pre-vote: "I have no working leader." It binds nobody; a replica stands only once a quorum
+// says so.
 struct Suspicion {
   View promised;
   Incarnation incarnation;
   Trust trust = Trust::kLost;
-  Slot executed;
+  Reason reason = Reason::kStartup;
 };
 
 using Round = Ordinal<struct RoundTag>;
@@ -152,6 +166,7 @@ struct StartView {
   Roster roster{};  // Installing the view verifies these, unless they are lost.
   Generations generations{};
   Roster newcomers{};  // Lost, and given a new generation. They are verified once it is upheld.
+  ViewReasons reasons{};
 };
 
 // Asks for LogEntries, no-ops included. They count only as part of a log with a known digest.
@@ -171,7 +186,9 @@ struct LogEntry {
 struct SessionRequest {
   SessionNumber replaces;
   SequencerId sequencer;
-  bool urgent = false;  // Do not wait for the present sequencer to fail.
+  std::optional<Reason> urgent;    // Do not wait for the present sequencer to fail.
+  ReplicaSet reaches{};            // As in a Heartbeat.
+  bool frontends_cut_off = false;  // Frontends say that they cannot work with that sequencer.
 };
 
 // The latest saved session: a grant to its owner, and news to every other sequencer.
@@ -182,19 +199,6 @@ struct SessionSaved {
 // A sequencer is about to stop, and asks to be replaced first.
 struct SessionEnding {
   SessionNumber session;
-};
-
-// ---- Survey
-
-struct Ping {};  // A sequencer, standby or not, sends it straight back.
-
-using Sequencers = std::array<bool, kMaxSequencers>;
-
-// "Nothing is being saved, and these are my links."
-struct Links {
-  std::array<bool, kMaxReplicas> hears{};
-  Sequencers reaches{};    // They return its Pings.
-  bool can_serve = false;  // It has links both ways with a sequencer and a majority that reach it.
 };
 
 // ---- Catch-up
@@ -226,10 +230,10 @@ struct Chunk {
   ByteView bytes;
 };
 
-using Message = std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest,
-                             GapCommit, Sync, SyncReply, Suspicion, StartViewChange, DoViewChange,
-                             StartView, LogRequest, LogEntry, SessionRequest, SessionSaved,
-                             SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk,
-                             SessionEnding, Ping, Links, Upstream, Downstream>;
+using Message =
+    std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
+                 SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
+                 LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream>;
 
 }  // namespace tidelock::nopaxos

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "nopaxos/group.h"
+#include "nopaxos/timing.h"
 
 namespace tidelock::nopaxos {
 
@@ -41,6 +43,12 @@ struct Settings {
   // A sequencer is replaced if its clock gains or loses this much, over this long, on a majority.
   double max_clock_disagreement = 0.005;
   Duration clock_check_interval = 4s;
+
+  std::optional<Timing> varied_timing;  // The simulator's, in place of the derived table.
+
+  [[nodiscard]] Timing timing() const {
+    return varied_timing.value_or(Timing{heartbeat_interval, failure_timeout});
+  }
 
   // A frontend whose calls wait this long for an answer lets its clients try other frontends. It is
   // long enough for a failover. A sequencer forgets a frontend that is silent for as long.

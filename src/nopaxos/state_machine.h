@@ -27,6 +27,9 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
+  // While this is false, the replica goes on logging and voting but executes nothing.
+  [[nodiscard]] virtual bool ready() const { return true; }
+
   // A new sequencer takes over. Its clock has nothing to do with the last one's.
   virtual void begin_session() = 0;
   // Moves time to `clock`, then runs the requests. Their bodies are untrusted.

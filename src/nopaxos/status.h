@@ -8,6 +8,7 @@
 #include "nopaxos/entry.h"
 #include "nopaxos/events.h"
 #include "nopaxos/journal.h"
+#include "nopaxos/reason.h"
 
 namespace tidelock::nopaxos {
 
@@ -36,6 +37,9 @@ struct ReplicaStatus {
   std::uint8_t fetched_percent = 0;       // If catching up.
   std::vector<ReplicaIndex> waiting_for;  // If leaderless: who has not joined the call for a view.
   Events events;
+  Changes view_changes;
+  Changes session_changes;
+  bool stalled_lately = false;  // The group has just failed over, because no request was answered.
 };
 
 struct SequencerStatus {
@@ -45,6 +49,8 @@ struct SequencerStatus {
   Slot saved;
   Slot answered;
   std::uint64_t requests_in_flight = 0;  // Queued or stamped, and not yet answered.
+  bool stalled = false;  // It has answered nothing yet, or nothing for Timing::outage.
+  ReplicaSet reaches{};  // The replicas with which it has had a two-way link lately.
   Events events;
 };
 

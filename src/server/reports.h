@@ -45,6 +45,8 @@ struct ReplicaReport {
   std::uint64_t waiters = 0;
   std::uint64_t clients = 0;
   std::uint64_t last_token = 0;
+  Duration grants_in{};  // After a restore, no lease is granted for this much longer.
+  bool leases_full = false;
 };
 
 // A controller answers nobody. It tells the sequencers that it is there, and they pass that on.
@@ -92,6 +94,7 @@ struct Inquire {
 };
 struct TakeOver {
   nopaxos::SessionNumber replaces;
+  nopaxos::Reason reason = nopaxos::Reason::kFailover;
 };
 struct Vouch {
   nopaxos::Incarnation incarnation;

@@ -39,6 +39,15 @@ class Status(Running):
         self.await_answer("readyz", 200)
         self.await_answer("readyz/replica-3", 200)
 
+    def test_it_says_why_the_group_failed_over_and_so_do_the_logs_and_the_metrics(self):
+        self.must("failover")
+        self.glance(r"(?s)session_changes, summed.*1  failover")
+        self.assertRegex(self.await_answer("metrics", 200, self.operator),
+                         r'tidelock_view_changes_total\{.*reason="failover"\}')
+        logs = [self.folder / f"replica-{i}.log" for i in range(5)]
+        eventually(lambda: any(re.search(r'"session changed" .*reason=failover', log.read_text())
+                               for log in logs))
+
     def test_every_line_of_every_servers_log_is_structured(self):
         self.must("failover")
         self.kill(self.status()["leader"])

@@ -49,8 +49,8 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
   for (const char* key :
        {"offered", "completed", "ops_per_second", "p50_us", "p99_us", "p999_us", "max_us",
         "longest_stall_ms", "recovery_ms", "handover_p99_us", "expiry_lag_p99_ms", "catch_up_s",
-        "gaps_per_second", "view_changes", "client_datagrams_per_op", "server_cpu_us_per_op",
-        "peak_rss_mb", "peak_disk_mb"}) {
+        "gaps_per_second", "view_changes", "view_change_reasons", "client_datagrams_per_op",
+        "server_cpu_us_per_op", "peak_rss_mb", "peak_disk_mb"}) {
     EXPECT_GT(result.at(key), 0) << key;
   }
 

@@ -6,8 +6,7 @@ Cluster::Cluster(const Plan& plan) : world_(plan) {
   for (std::uint8_t i = 0; i < plan.settings.group.replicas; ++i) replicas_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.sequencers; ++i) sequencers_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.proxies; ++i) proxies_.emplace_back(world_, i);
-  for (std::uint8_t i = 0; i < plan.controllers; ++i)
-    controllers_.emplace_back(world_, sequencers_);
+  for (std::uint8_t i = 0; i < plan.controllers; ++i) controllers_.emplace_back(*this, i);
   heal();
   settle();
 }
@@ -40,7 +39,10 @@ void Cluster::calm() {
   world_.trace("calm");
   world_.network.lift_all_traps();
   world_.network.set_weather(world_.plan.weather);
-  for (ReplicaHost& replica : replicas_) replica.mend_disk();
+  for (ReplicaHost& replica : replicas_) {
+    replica.mend_disk();
+    replica.block_executor(false);
+  }
   for (SequencerHost& sequencer : sequencers_) {
     Clock& clock = sequencer.clock();
     if (std::abs(clock.rate() - 1) > 2 * world_.plan.drift) clock.set_rate(1, world_.now());
@@ -119,6 +121,8 @@ std::uint64_t Cluster::count(nopaxos::Event event) const {
   return probes()[nopaxos::kEventNames[static_cast<std::size_t>(event)]];
 }
 
+std::uint64_t Cluster::count(nopaxos::Reason reason) const { return world_.probes[name(reason)]; }
+
 void Cluster::give_up(std::string_view what) const {
   std::string report = fmt::format("no progress: {} | at {}", what, describe(world_.now()));
   const auto add = [&](const auto& hosts, auto details) {
@@ -134,8 +138,8 @@ void Cluster::give_up(std::string_view what) const {
                        describe(is.failure_timeout));
   });
   add(sequencers_, [](const nopaxos::SequencerStatus& is) {
-    return fmt::format("active {} session {} stamped {} saved {}", is.active, describe(is.session),
-                       is.stamped.value, is.saved.value);
+    return fmt::format("active {} session {} stamped {} saved {} answered {}", is.active,
+                       describe(is.session), is.stamped.value, is.saved.value, is.answered.value);
   });
   violated(report);
 }

@@ -56,6 +56,8 @@ class Cluster {
   [[nodiscard]] const Log& saved() const { return world_.invariants.logs().saved(); }
   [[nodiscard]] Probes probes() const;
   [[nodiscard]] std::uint64_t count(nopaxos::Event event) const;
+  // The views that have begun for this reason.
+  [[nodiscard]] std::uint64_t count(nopaxos::Reason reason) const;
 
  private:
   [[noreturn]] void give_up(std::string_view what) const;

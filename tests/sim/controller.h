@@ -1,26 +1,35 @@
 #pragma once
 
-#include <deque>
+#include <vector>
 
-#include "sim/sequencer_host.h"
+#include "nopaxos/health/watchdog.h"
+#include "sim/process.h"
 
 namespace tidelock::sim {
 
-// Stands in for the controller: when no sequencer is seen at work, it kills the last one and tells
-// a standby to take over. It acts a little after it looked, so two of them get in each other's way.
-class Controller {
+class Cluster;
+
+// A controller that runs the real Watchdog. Its probes and orders are delayed and lost like other
+// datagrams, but no trap catches them. It restarts only the sequencers that it has killed itself,
+// so that a test can keep a sequencer dead.
+class Controller final : private nopaxos::Watchdog::Actions {
  public:
-  Controller(World& world, std::deque<SequencerHost>& sequencers);
+  Controller(Cluster& cluster, std::uint8_t index);
   Controller(const Controller&) = delete;
 
  private:
-  void look();
-  void replace(const nopaxos::Session& session);
+  void run_round();
+  void after_delivery(std::function<void()> action);
 
+  void probe(nopaxos::Node node) override;
+  void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces,
+                       nopaxos::Reason reason) override;
+  void kill(std::uint8_t sequencer) override;
+
+  Cluster& cluster_;
   World& world_;
-  std::deque<SequencerHost>& sequencers_;
-  nopaxos::Session latest_;
-  TrueTime seen_at_{};
+  std::vector<std::uint8_t> ours_;
+  nopaxos::Watchdog watchdog_;
 };
 
 }  // namespace tidelock::sim

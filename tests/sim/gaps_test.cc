@@ -25,6 +25,22 @@ TEST(Gaps, NothingIsSavedAfterANoOpThatTheFollowersLack) {
   EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
 }
 
+// Any follower's vote can stand in for another's, but nothing is saved without the leader's.
+TEST(Gaps, TheLeaderRepeatsItsVoteWithoutBeingAsked) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.read(leases::Get{"scanner"}));
+  cluster.run_for(11ms);
+  cluster.trap(carrying<Heartbeat>() || (from(ada) && all_but_the_first_with("printer")));
+  Trap& vote = cluster.trap(from(cluster.leader()) && carrying<Votes>());
+  const CallPtr call = ada.read(leases::Get{"printer"});
+  run_until_sprung(cluster, vote);
+  vote.lift();
+
+  cluster.run_for(Settings().heartbeat_interval + 1ms);
+  EXPECT_TRUE(call->ended());
+}
+
 TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
   Cluster cluster;
   Trap& lost_stamp = cluster.trap(stamp_of("Ada"));

@@ -1,4 +1,5 @@
 // Ways in which a replica once caught up too slowly, or never. See journal/bugs-found.md.
+#include "nopaxos/asks.h"
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -93,7 +94,58 @@ TEST(Laggard, KeepsToThePeerThatAnswers) {
   cluster.follower(0).crash();
   cluster.run_for(3s);
 
+  std::size_t asked_in_vain = 0;
+  std::size_t asked_the_living = 0;
+  const auto count_asks = [&](const Filter& whom, std::size_t& count) {
+    cluster.trap(from(laggard) && whom && carrying<GapRequest>([&](const GapRequest& request) {
+                   count += count_items(request.slots);
+                   return false;
+                 }));
+  };
+  count_asks(to(cluster.follower(0)), asked_in_vain);
+  count_asks(to(cluster.follower(1), cluster.follower(2), cluster.leader()), asked_the_living);
+
   EXPECT_LT(time_to_catch_up(cluster, laggard), 500ms);
+  EXPECT_LT(asked_in_vain, asked_the_living / 2);
+}
+
+TEST(Laggard, IsNotLimitedToOneBufferForEachHeartbeat) {
+  Cluster cluster({.settings = {.max_buffered_bytes = 4096}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);  // Some forty buffers.
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 20 * Settings().heartbeat_interval);
+}
+
+TEST(Laggard, DoesNotBlameTheDonorForItsOwnSlowPace) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 4096 << 10,
+                                .log_tail_bytes = 0,
+                                .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+  cluster.eventually(
+      "the log is trimmed", [&] { return cluster.leader().status().trimmed > Slot{400}; }, 1min);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 2s);
+  EXPECT_EQ(laggard.status().events[Event::kDonorChanged], 0);
+}
+
+// At the usual pace the peers have trimmed what follows each snapshot before it has arrived.
+TEST(Laggard, FetchesFasterAfterASnapshotThatCameTooLate) {
+  Cluster cluster({.settings = {.tick_interval = 2ms,
+                                .repair_window_slots = 8,
+                                .max_buffered_bytes = 4096,
+                                .snapshot_after_bytes = 16 << 10,
+                                .log_tail_bytes = 0,
+                                .catch_up_bytes_per_second = kSlowPace}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 3s);
+  EXPECT_GT(laggard.status().events[Event::kSnapshotFetched], 1);
 }
 
 TEST(Laggard, DoesNotAskTheSequencerForWhatItCannotHaveKept) {

@@ -52,7 +52,7 @@ TEST(LeaseTime, ASequencerThatHeldItBackIsNotTakenForOneWithASlowClock) {
       cluster.run_for(10ms);
     }
   }
-  EXPECT_EQ(cluster.count(Event::kSequencerClockDoubted), 0U);
+  EXPECT_EQ(cluster.count(nopaxos::Reason::kSequencerClock), 0U);
 }
 
 // Counterexample 11.

@@ -12,6 +12,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"partial partition", &Nemesis::cut_links},
       {"deaf or mute server", &Nemesis::deafen_or_mute},
       {"one kind of message lost", &Nemesis::lose_one_kind_of_message},
+      {"large datagrams lost", &Nemesis::lose_large_datagrams},
       {"leader starved of stamps", &Nemesis::starve_leader},
       {"leader alone with stamps", &Nemesis::strand_leader},
       {"false hint of death", &Nemesis::lie_about_death},
@@ -19,6 +20,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"pause", &Nemesis::pause},
       {"crash", &Nemesis::crash},
       {"power cut", &Nemesis::cut_power},
+      {"stuck executor", &Nemesis::block_executor},
       {"client restart", &Nemesis::restart_client},
       {"flood of requests", &Nemesis::flood},
       {"needless take-over", &Nemesis::take_over},
@@ -101,6 +103,12 @@ void Nemesis::lose_one_kind_of_message() {
   block(random_.one_of({kind, kind && to(server), kind && !to(server), kind && from(server)}));
 }
 
+void Nemesis::lose_large_datagrams() {
+  const Server& server = any_server();
+  block(larger_than(random_.one_of({100, 400, 900})) &&
+        random_.one_of({to(server), from(server), touching(server)}));
+}
+
 // The leader decides no-ops for stamps that the others hold, and some may not hear of them.
 void Nemesis::starve_leader() {
   const auto unlucky = [phase = random_.bits(), period = 2 + random_.below(10)](
@@ -152,6 +160,12 @@ void Nemesis::cut_power() {
     replica.cut_power();
     restart_later(replica);
   }
+}
+
+void Nemesis::block_executor() {
+  ReplicaHost& replica = any_replica();
+  replica.block_executor(true);
+  for_a_while([&replica] { replica.block_executor(false); });
 }
 
 void Nemesis::restart_client() { random_.pick(cluster_.clients()).restart(); }

@@ -29,6 +29,7 @@ class Nemesis {
   void cut_links();
   void deafen_or_mute();
   void lose_one_kind_of_message();
+  void lose_large_datagrams();
   void starve_leader();
   void strand_leader();
   void lie_about_death();
@@ -37,6 +38,7 @@ class Nemesis {
   void pause();
   void crash();
   void cut_power();
+  void block_executor();
   void restart_client();
   void flood();
   void take_over();

@@ -42,6 +42,7 @@ class Network {
 
   void attach(Process& process);
   void send(Packet packet);
+  [[nodiscard]] const Weather& weather() const { return weather_; }
   void set_weather(const Weather& weather) { weather_ = weather; }
 
   // The trap lives as long as the network.

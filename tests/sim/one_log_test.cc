@@ -135,6 +135,7 @@ TEST(OneLog, AHandoverStartsNoViewWithoutPromises) {
 
 TEST(OneLog, AStampOfAnEndedSessionFillsNoSlotOfTheNext) {
   Cluster cluster;
+  cluster.run_for(200ms);  // Until clients are routed to the sequencer that stamps.
   SequencerHost& old_sequencer = cluster.sequencer();
   ClientHost& ada = cluster.add_client();
   cluster.await(ada.acquire("scanner"));

@@ -82,6 +82,12 @@ inline Filter carrying(std::size_t message_index) {
   }};
 }
 
+inline Filter larger_than(std::size_t bytes) {
+  return {[=](const Packet& packet) {
+    return packet.between_servers() && packet.bytes->size() > bytes;
+  }};
+}
+
 template <class Message>
 Filter carrying() {
   return carrying(nopaxos::Message(Message{}).index());

@@ -1,19 +1,32 @@
 #include "sim/plan.h"
 
+#include <boost/pfr/core.hpp>
+
 #include "sim/random.h"
 
 namespace tidelock::sim {
 namespace {
 
+// No rule may depend on the exact ratio of two durations, so each is moved by up to a fifth.
+nopaxos::Timing draw_timing(Random& random, Duration heartbeat, Duration timeout) {
+  nopaxos::Timing timing{heartbeat, timeout};
+  boost::pfr::for_each_field(timing, [&](Duration& duration) {
+    if (&duration == &timing.heartbeat || &duration == &timing.timeout) return;
+    duration = random.between(duration * 4 / 5, duration * 6 / 5);
+  });
+  return timing;
+}
+
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
   const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
+  const Duration timeout = heartbeat * random.one_of({5, 6, 8});
   const auto unanswered = random.one_of<std::size_t>({2, 8, 64, 4096});
   return {
       .group = {random.one_of<std::uint8_t>({3, 3, 3, 3, 5, 5, 5, 5, 7})},
       .sequencer_hosts = random.one_of<std::uint8_t>({1, sequencers}),
       .heartbeat_interval = heartbeat,
-      .failure_timeout = heartbeat * random.one_of({5, 6, 8}),
+      .failure_timeout = timeout,
       .min_retry = random.one_of<Duration>({300us, 1ms, 3ms}),
       .asks_before_noop = random.one_of({1U, 1U, 2U, 3U, 6U}),
       .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),
@@ -29,6 +42,7 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .log_tail_bytes = random.one_of<std::size_t>({0, 512, 4 << 10}),
       .catch_up_bytes_per_second = random.one_of<std::uint64_t>({200 << 10, 80 << 20}),
       .clock_check_interval = random.one_of<Duration>({2s, 4s}),
+      .varied_timing = draw_timing(random, heartbeat, timeout),
   };
 }
 

@@ -12,13 +12,14 @@
 
 namespace tidelock::sim {
 
-// The simulator's own. Every nopaxos::Event, fault and trial is a probe too.
-inline constexpr std::array<std::string_view, 21> kProbeNames{"restarted verified",
+// The simulator's own. Every nopaxos::Event and Reason, fault and trial is a probe too.
+inline constexpr std::array<std::string_view, 22> kProbeNames{"restarted verified",
                                                               "restarted unproven",
                                                               "restarted lost",
                                                               "stopped by its disk",
                                                               "vouched for",
                                                               "controller stepped in",
+                                                              "controller killed a sequencer",
                                                               "served by a bare majority",
                                                               "write repeated",
                                                               "write not executed",

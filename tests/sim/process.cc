@@ -56,6 +56,7 @@ void Process::exited() {
   socket_.clear();
   hints_.clear();
   next_turn_.reset();
+  if (on_exit_) on_exit_();
 }
 
 void Process::take_turn_by(TrueTime time) {

@@ -27,6 +27,8 @@ class Process {
   void pause();
   void resume();
 
+  void on_exit(std::function<void()> observer) { on_exit_ = std::move(observer); }
+
   void enqueue(const Packet& packet);
   void hint_unreachable(Address peer);
 
@@ -54,6 +56,7 @@ class Process {
   std::vector<Packet> socket_;
   std::vector<Address> hints_;
   std::optional<TrueTime> next_turn_;
+  std::function<void()> on_exit_;
 };
 
 // A replica's, a sequencer's or a proxy's process.

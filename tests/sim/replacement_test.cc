@@ -24,6 +24,20 @@ bool forms_a_view(Cluster& cluster) {
   return cluster.world().invariants.newest_view() != view;
 }
 
+TEST(Replacement, AViewWaitsAMomentForTheNewcomerThatItIsFor) {
+  Cluster cluster;
+  ReplicaHost& newcomer = cluster.follower(0);
+  move_to_other_machine(newcomer);
+  run_until_counted(cluster, Event::kViewRenewed);
+  const ViewNumber renewed = cluster.leader().status().standing.promised.number;
+  Trap& distance = cluster.trap(from(newcomer));
+  cluster.run_for(5ms);
+  distance.release();
+
+  cluster.settle();
+  EXPECT_EQ(newcomer.status().standing.last_normal.number, renewed);
+}
+
 // The leader, and then the returned old machine, install a view that admits the new one. Nobody
 // else hears of that view.
 void return_just_too_late(Cluster& cluster, ReplicaHost& moved) {

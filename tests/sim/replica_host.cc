@@ -41,6 +41,17 @@ class WatchedJournal final : public Journal {
   ReplicaIndex replica_;
 };
 
+class BlockableMachine final : public leases::LeaseMachine {
+ public:
+  BlockableMachine(const leases::Limits& limits, const bool& blocked)
+      : LeaseMachine(limits), blocked_(blocked) {}
+
+  [[nodiscard]] bool ready() const override { return !blocked_; }
+
+ private:
+  const bool& blocked_;
+};
+
 }  // namespace
 
 // All that dies with the process.
@@ -48,7 +59,7 @@ struct ReplicaHost::Running {
   Running(ReplicaHost& host, World& world)
       : storage(host.disk_, owner_of(host.index()), world.random.entropy(), world.plan.layout),
         journal(storage, world, host.index()),
-        machine(world.plan.limits),
+        machine(world.plan.limits, host.executor_blocked_),
         replica(host.index(), world.plan.settings,
                 {host, journal, storage.snapshots(), machine, world.random.entropy()},
                 recover(host, world), host.now()) {}
@@ -64,7 +75,7 @@ struct ReplicaHost::Running {
 
   storage::Storage storage;
   WatchedJournal journal;
-  leases::LeaseMachine machine;
+  BlockableMachine machine;
   Replica replica;
 };
 
@@ -168,6 +179,12 @@ void ReplicaHost::mend_disk() {
   if (disk_failing_) crash();
 }
 
+void ReplicaHost::block_executor(bool blocked) {
+  if (std::exchange(executor_blocked_, blocked) == blocked) return;
+  world_.trace(blocked ? "executor blocked" : "executor unblocked", address());
+  wake();
+}
+
 void ReplicaHost::vouch() {
   check(up() && !has_forgotten(), "an operator vouches only for a disk that has forgotten nothing");
   world_.trace("vouched for", address());
@@ -257,6 +274,10 @@ Instant ReplicaHost::advance(Instant now) {
 
 void ReplicaHost::on_sending(const Message& message) {
   world_.invariants.on_send(index(), message);
+  const auto* start = std::get_if<StartView>(&message);
+  if (start == nullptr || std::exchange(last_started_, start->view) == start->view) return;
+  world_.trace(fmt::format("view started: {}", name(start->reasons.view)), start->view);
+  world_.probes.hit(name(start->reasons.view));
 }
 
 void ReplicaHost::keep_disk_busy() {

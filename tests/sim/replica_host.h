@@ -40,6 +40,7 @@ class ReplicaHost final : public Server {
   void slow_snapshots(Duration extra);  // Likewise, but for the writes of snapshots alone.
   void fail_disk_after(std::size_t writes);
   void mend_disk();
+  void block_executor(bool blocked);  // Restarts do not unblock it.
   void vouch();
   void pardon();
   // The two orders of an operator who accepts the loss of saved writes. Each may need repeating.
@@ -75,6 +76,8 @@ class ReplicaHost final : public Server {
   std::array<bool, storage::kLanes> writing_{};
   std::uint64_t disk_epoch_ = 0;
   bool disk_failing_ = false;
+  bool executor_blocked_ = false;
+  nopaxos::View last_started_;
   bool changed_machine_ = false;                         // And has not voted since.
   nopaxos::Trust deserved_ = nopaxos::Trust::kUnproven;  // The least that a restart may find.
   // The highest view that it has promised while lost, since it last voted by right.

@@ -29,10 +29,10 @@ void SequencerHost::crash() {
   exited();
 }
 
-void SequencerHost::take_over(SessionNumber replaces) {
+void SequencerHost::take_over(SessionNumber replaces, Reason reason) {
   if (!up() || paused()) return;
   world_.trace("told to take over", address(), replaces);
-  sequencer_->take_over(replaces);
+  sequencer_->take_over(replaces, reason);
   wake();
 }
 

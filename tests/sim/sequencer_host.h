@@ -15,7 +15,8 @@ class SequencerHost final : public FrontendHost {
   void start() override;
   void crash() override;
   // Lost if it is not running.
-  void take_over(nopaxos::SessionNumber replaces);
+  void take_over(nopaxos::SessionNumber replaces,
+                 nopaxos::Reason reason = nopaxos::Reason::kFailover);
   void retire();
   void drain() override { retire(); }
 

@@ -97,6 +97,7 @@ std::vector<std::string_view> Sweep::silent_probes() const {
   std::vector<std::string_view> names(kProbeNames.begin(), kProbeNames.end());
   names.insert(names.end(), nopaxos::kEventNames.begin(), nopaxos::kEventNames.end());
   for (const auto& [name, counter] : kFrontendProbes) names.push_back(name);
+  names.insert(names.end(), nopaxos::kReasonNames.begin(), nopaxos::kReasonNames.end());
   for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
   for (const Trial& trial : trials()) names.push_back(trial.name);
   std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });

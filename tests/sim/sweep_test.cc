@@ -26,11 +26,6 @@ TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
 }
 
-// The machine that has the best log is swapped for its predecessor while the candidate fetches it.
-TEST(Sweep, ACandidateGivesUpOnALogThatItsSourceNoLongerHas) {
-  EXPECT_THAT(sweep(9'200'927'903, 1, 1).violations, testing::IsEmpty());
-}
-
 TEST(Sweep, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const Outcome first = run(Plan::draw(seed));

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "sim/lasting_faults.h"
+
 namespace tidelock::sim {
 namespace {
 
@@ -120,6 +122,39 @@ void troubled_leader(Cluster& cluster) {
 void troubled_sequencer(Cluster& cluster) {
   trouble(cluster, cluster.sequencer());
   expect_steady_service(cluster, "a troubled sequencer");
+}
+
+void lasting_fault(Cluster& cluster) {
+  // The promise is for one fault in a healthy cluster, and the storm may have ended in a stall.
+  cluster.eventually(
+      "the last stall is forgotten", [&] { return !cluster.leader().status().stalled_lately; },
+      2 * cluster.world().plan.settings.timing().probation);
+  Random& random = cluster.world().random;
+  ReplicaHost& replica = random.chance(0.7) ? cluster.leader() : random.pick(cluster.replicas());
+  const Server& server = random.one_of<std::reference_wrapper<Server>>(
+      {replica, replica, replica, cluster.sequencer(), cluster.sequencer(), cluster.standby()});
+  std::vector<LastingFault> faults =
+      random.chance(0.2) ? local_faults(cluster, replica) : network_faults(cluster, server);
+  const LastingFault& fault = random.pick(faults);
+  cluster.world().trace(fault.name);
+  fault.inject();
+
+  // Each of a failover's steps takes so many timeouts, so longer timeouts get a longer bound.
+  const Duration timeout = cluster.world().plan.settings.failure_timeout;
+  const Duration within = kBackWithin + 16 * (timeout - nopaxos::Settings().failure_timeout);
+  expect_large_calls(cluster, fault.name, within);
+  cluster.run_for(8 * timeout);
+  expect_large_calls(cluster, fault.name, within);
+}
+
+void equally_slow_disks(Cluster& cluster) {
+  World& world = cluster.world();
+  const nopaxos::View view = world.invariants.newest_view();
+  const Duration write_time = world.plan.settings.failure_timeout * world.random.one_of({2, 4});
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(write_time);
+  cluster.run_for(4 * write_time);
+  expect_service(cluster, "equally slow disks", 6 * kProgressBound);
+  require(world.invariants.only_leader_since(view), "equally slow disks never change the leader");
 }
 
 // A majority and a sequencer can all talk to each other. Any other link between servers may be cut.
@@ -266,6 +301,8 @@ std::span<const Trial> trials() {
       {"trial: troubled leader", troubled_leader, 6},
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
+      {"trial: lasting fault", lasting_fault, 12},
+      {"trial: equally slow disks", equally_slow_disks, 1},
       {"trial: steady loss", steady_loss, 2},
       {"trial: slow majority", slow_majority, 1},
       {"trial: very slow majority", very_slow_majority, 1, Trial::Load::kNever},

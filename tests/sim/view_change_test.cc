@@ -68,6 +68,54 @@ TEST(ViewChange, ADeposedLeaderUndoesWhatOnlyItExecuted) {
   EXPECT_EQ(leader.status().events[Event::kSpeculationUndone], 1);
 }
 
+// Rebuilding a large state takes seconds, and an ordinary handover should not cause it.
+TEST(ViewChange, ADeposedLeaderKeepsWhatTheNextViewIsAboutToExecuteToo) {
+  Cluster cluster({.settings = {.asks_before_noop = 1000}});
+  ReplicaHost& leader = cluster.leader();
+  Trap& late = cluster.trap(stamp_of("Ada") && !to(leader));
+  cluster.trap(from(leader) && carrying<DoViewChange>());
+  const CallPtr ada = cluster.add_client().acquire("printer", {.value = "Ada"});
+  run_until_sprung(cluster, late);
+  cluster.run_for(1ms);
+  leader.hand_over();
+  cluster.run_until("it follows", [&] { return leader.status().phase == Phase::kFollowing; });
+
+  late.release();
+  EXPECT_TRUE(cluster.await(ada)->granted());
+  EXPECT_EQ(leader.status().events[Event::kSpeculationUndone], 0);
+}
+
+TEST(ViewChange, ACandidateGivesUpOnALogThatItsSourceNoLongerHas) {
+  Cluster cluster;
+  const ReplicaHost& candidate = cluster.follower(0);
+  ReplicaHost& source = cluster.follower(1);
+  cluster.follower(3).crash();
+
+  // The leader makes a no-op of Ada's stamp. Only the source learns that, and so has the best log.
+  cluster.trap(to(cluster.leader()) && stamp_of("Ada"));
+  cluster.trap(carrying<GapCommit>() && !to(source));
+  Trap& news = cluster.trap(carrying<GapCommit>());
+  const SingleAttempt ada(cluster, cluster.add_client(), "Ada");
+  run_until_counted(cluster, Event::kNoOpDecided);
+  cluster.run_for(50ms);
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  cluster.run_for(5ms);
+  const ReplicaHost::DiskImage without_the_noop = source.copy_disk();
+  news.release();
+  cluster.run_for(5ms);
+
+  // Every fetch from the old disk goes well until its last digest, and then begins again.
+  cluster.leader().crash();
+  Trap& fetch = cluster.trap(from(candidate) && carrying<LogRequest>());
+  run_until_sprung(cluster, fetch);
+  source.roll_back(without_the_noop);
+  source.start();
+  fetch.release();
+  cluster.run_for(4 * Settings().failure_timeout);
+  ASSERT_GT(candidate.status().events[Event::kLogDiverged], 1);
+  EXPECT_EQ(candidate.status().events[Event::kElectionFailed], 1);
+}
+
 // Counterexample 13.
 TEST(ViewChange, ALeaderThatSleptForThreeTtlsExpiresNothingAndAnswersNobody) {
   constexpr leases::Millis kTtl = 600ms;

@@ -191,7 +191,7 @@ struct MoveIn {
 
 void add_maintenance(Commands& commands) {
   commands.add<Handover>("handover", "Have another replica lead from now on");
-  commands.add<WaitHealthy>("wait-healthy", "Wait until every server is up and has caught up");
+  commands.add<WaitHealthy>("wait-healthy", "Wait until any one server could be stopped");
   commands.add<Replace>("replace", "Take in a replica's new machine, at its new address");
   commands.add<MoveIn>("move-in", "Let a replica's own disk run at another address or machine");
 }

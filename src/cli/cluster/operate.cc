@@ -47,14 +47,15 @@ struct Failover {
     server::Operator admin(config);
     const ClusterStatus before = admin.survey(kSurveyPatience);
     if (!before.serving()) return fail_unserved(options, before, config);
-    const auto standby = std::ranges::find_if(
-        before.sequencers, [](const auto& report) { return report && !report->status.active; });
-    if (standby == before.sequencers.end()) {
-      return fail(options, Exit::kRefused, "no standby sequencer answers; see `tidelock status`");
+    std::uint8_t standby = 0;
+    while (standby < before.sequencers.size() && !before.could_take_over(standby)) ++standby;
+    if (standby == before.sequencers.size()) {
+      return fail(options, Exit::kRefused,
+                  "no standby sequencer could take over; see `tidelock status`");
     }
 
     const nopaxos::SessionNumber old = session_of(before).number;
-    const nopaxos::Node heir = nopaxos::sequencer_node(standby - before.sequencers.begin());
+    const nopaxos::Node heir = nopaxos::sequencer_node(standby);
     const auto replaced = [&](const ClusterStatus& status) {
       return status.serving() && session_of(status).number > old;
     };

@@ -206,7 +206,8 @@ Census LeaseMachine::census() const {
           .waiters = state_->claims.waiters(),
           .clients = state_->clients.size(),
           .results = state_->clients.results(),
-          .principals = state_->principals.size()};
+          .principals = state_->principals.size(),
+          .grants_in = std::max<Duration>(state_->registrar.grants_from() - state_->clock.now, 0s)};
 }
 
 std::uint64_t LeaseMachine::fingerprint() const { return fingerprint_of(*state_); }

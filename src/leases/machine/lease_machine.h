@@ -28,9 +28,10 @@ struct Census {
   std::size_t clients = 0;
   std::size_t results = 0;
   std::size_t principals = 0;
+  Duration grants_in{};  // After a restore, no lease is granted for this much longer.
 };
 
-class LeaseMachine final : public nopaxos::StateMachine {
+class LeaseMachine : public nopaxos::StateMachine {
  public:
   explicit LeaseMachine(const Limits& limits = {});
   ~LeaseMachine() override;

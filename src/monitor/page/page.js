@@ -62,8 +62,11 @@ function showVerdict(tone, state, summary, findings = []) {
     html("li", {}, html("strong", {}, problem), html("span", { class: "muted" }, advice))));
 }
 
-function showStatus(ready, { serving, healthy, leader, view, sequencer, session, findings, replicas, proxies }) {
-  const who = `Replica ${leader} leads view ${view}, and sequencer ${sequencer} stamps session ${session}.`;
+function showStatus(ready, { serving, healthy, leader, view, sequencer, session, findings, replicas,
+                              proxies, view_reason, session_reason }) {
+  const why = (reason) => (reason ? ` (${reason.replaceAll("_", " ")})` : "");
+  const who = `Replica ${leader} leads view ${view}${why(view_reason)}, ` +
+    `and sequencer ${sequencer} stamps session ${session}${why(session_reason)}.`;
   if (!serving) {
     showVerdict("bad", "Not serving", "Requests wait or are refused. None is answered wrongly.", findings);
   } else if (!ready) {

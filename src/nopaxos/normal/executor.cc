@@ -36,6 +36,7 @@ void Executor::advance(bool leading) {
   }
   in_step_at_ = context_.now();
   if (restoring_) return restore_some();
+  if (!machine_.ready()) return;
 
   const Slot target = leading ? log.end() : ledger_.sync_point();
   // Clients wait for a follower's votes, and not for what it executes.
@@ -80,7 +81,7 @@ void Executor::execute_next(bool leading) {
   const bool awaited = leading && executed_.slot > log.session().opened_at &&
                        lead(log.end(), executed_.slot) < context_.settings.max_unanswered_slots;
   if (!awaited) return apply(next.entry, nullptr);
-  results_.begin(executed_.slot);
+  if (!std::holds_alternative<NoOp>(next.entry)) results_.begin(executed_.slot);
   apply(next.entry, &results_);
   results_.send(executed_.slot, ledger_.view(), log.session());
 }

@@ -11,9 +11,8 @@ constexpr int kAppendedPerTurn = 256;
 
 }  // namespace
 
-Follower::Follower(Context& context, Ledger& ledger, GapRepair& gaps,
-                   const SequencerWatch& sequencer)
-    : context_(context), ledger_(ledger), gaps_(gaps), sequencer_(sequencer), watch_(context) {}
+Follower::Follower(Context& context, Ledger& ledger, GapRepair& gaps)
+    : context_(context), ledger_(ledger), gaps_(gaps) {}
 
 void Follower::receive(const GapCommit& commit) {
   // Taking a no-op out of order would let this log outrank one that holds more that is saved.
@@ -32,7 +31,7 @@ void Follower::receive(const GapCommit& commit) {
 
 void Follower::receive(const Sync& sync) {
   const Log& log = ledger_.log();
-  watch_.heard(sync, ledger_.installed() ? ledger_.durable_end() : Slot{});
+  established_ = true;
   leader_end_ = sync.end;
   sync_sent_at_ = sync.sent_at;
   // A follower that missed a no-op sees no gap, so only the digest can tell it what is saved.
@@ -67,11 +66,11 @@ void Follower::extend_log() {
   context_.agenda.continue_at_once();
 }
 
-void Follower::advance() {
+void Follower::advance(bool probe_leader) {
   const bool first_vote = first_vote_owed_ && ledger_.may_vote();
   if (first_vote) first_vote_owed_ = false;
-  const Duration interval = context_.settings.heartbeat_interval;
-  if (first_vote || (watch_.overdue() && context_.agenda.every(interval, probe_at_))) {
+  const Duration interval = context_.timing().heartbeat;
+  if (first_vote || (probe_leader && context_.agenda.every(interval, probe_at_))) {
     report(ledger_.view().leader);
   }
 }
@@ -89,8 +88,7 @@ void Follower::report(ReplicaIndex leader) const {
                   .normal = ledger_.installed(),
                   .end = log.end(),
                   .last_noop = last_known_noop(),
-                  .hears_sequencer = sequencer_.hears_any(),
-                  .doubts_sequencer_clock = sequencer_.doubts_clock(),
+                  .health = context_.detector.health(),
                   .sync_sent_at = sync_sent_at_};
   // The leader can compare digests only as far as its own log goes.
   const Slot voted = std::min(ledger_.durable_end(), leader_end_);

@@ -5,15 +5,13 @@
 #include "nopaxos/normal/gap_repair.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/ledger.h"
-#include "nopaxos/views/leader_watch.h"
-#include "nopaxos/views/sequencer_watch.h"
 
 namespace tidelock::nopaxos {
 
 // A replica's part in a view that another leads, from its promise on.
 class Follower {
  public:
-  Follower(Context& context, Ledger& ledger, GapRepair& gaps, const SequencerWatch& sequencer);
+  Follower(Context& context, Ledger& ledger, GapRepair& gaps);
 
   // Both only for the promised view.
   void receive(const GapCommit& commit);
@@ -21,12 +19,12 @@ class Follower {
 
   // Only once the view is installed.
   void extend_log();
-  void advance();
+  void advance(bool probe_leader);
   // The view starts with the log as it is now; the leader is waiting to hear that it is on disk.
   void installed();
 
-  [[nodiscard]] LeaderWatch& watch() { return watch_; }
-  [[nodiscard]] const LeaderWatch& watch() const { return watch_; }
+  // Whether the leader has been seen to lead, rather than only to ask for promises.
+  [[nodiscard]] bool established() const { return established_; }
   [[nodiscard]] Slot leader_end() const { return leader_end_; }
   // Tells `leader`, which need not be ours, where we stand.
   void report(ReplicaIndex leader) const;
@@ -37,13 +35,12 @@ class Follower {
   Context& context_;
   Ledger& ledger_;
   GapRepair& gaps_;
-  const SequencerWatch& sequencer_;
-  LeaderWatch watch_;
   std::deque<Slot> coming_noops_;  // Decided, and beyond the end of our log.
   Slot leader_end_;
   Slot reported_when_full_;
   Instant sync_sent_at_;
   Instant probe_at_;
+  bool established_ = false;
   bool first_vote_owed_ = false;
 };
 

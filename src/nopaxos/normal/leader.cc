@@ -9,9 +9,6 @@ namespace {
 constexpr std::size_t kNoOpsPerMessage = 128;
 constexpr std::uint64_t kSlotsPerSync = 32;
 constexpr std::uint64_t kCaughtUpWithin = 1024;  // In slots.
-// In timeouts.
-constexpr int kStepDownAfter = 3;
-constexpr int kBetweenRenewals = 2;
 
 }  // namespace
 
@@ -74,7 +71,7 @@ void Leader::sync() {
   });
   const Slot end = ledger_.log().end();
   if (lead(end, end_at_last_sync_) >= kSlotsPerSync) heartbeat_at_ = {};
-  if (!context_.agenda.every(context_.settings.heartbeat_interval, heartbeat_at_)) return;
+  if (!context_.agenda.every(context_.timing().heartbeat, heartbeat_at_)) return;
   end_at_last_sync_ = end;
   context_.for_each_peer([&](ReplicaIndex peer) { send_sync(peer); });
 }
@@ -146,17 +143,11 @@ bool Leader::upheld() const {
   return ledger_.may_vote() && voters + 1 >= context_.settings.group.majority();
 }
 
-bool Leader::lost_majority() const {
-  const std::size_t supporters = count_peers([&](ReplicaIndex, const Peer& peer) {
-    return context_.now() - peer.supported_at < kStepDownAfter * context_.timeout();
-  });
-  return supporters + 1 < context_.settings.group.majority();
-}
-
-bool Leader::peer_hears_sequencer() const {
-  return 0 < count_peers([&](ReplicaIndex, const Peer& peer) {
-           return recently(peer.heard_at) && peer.reply.hears_sequencer;
-         });
+Instant Leader::acknowledged_at() const {
+  std::array<Instant, kMaxReplicas> times{};
+  context_.for_each_peer([&](ReplicaIndex peer) { times[peer] = peers_[peer].supported_at; });
+  std::ranges::sort(times, std::greater());
+  return times[context_.settings.group.majority() - 2];
 }
 
 bool Leader::may_renew() const {
@@ -168,7 +159,7 @@ bool Leader::may_renew() const {
 }
 
 bool Leader::keeps_someone_out() const {
-  if (context_.now() - started_at_ < kBetweenRenewals * context_.timeout()) return false;
+  if (context_.now() - started_at_ < context_.timing().rejoin_interval) return false;
   return 0 < count_peers([&](ReplicaIndex index, const Peer& peer) {
            return recently(peer.heard_at) &&
                   (peer.reply.promised > start_.view || awaits_verification(index));
@@ -185,14 +176,6 @@ Roster Leader::newcomers() const {
     }
   });
   return newcomers;
-}
-
-bool Leader::majority_doubts_clock(bool own_doubt) const {
-  const std::size_t doubters = count_peers([&](ReplicaIndex, const Peer& peer) {
-    return peer.reply.promised == start_.view && peer.reply.normal &&
-           peer.reply.doubts_sequencer_clock;
-  });
-  return doubters + (own_doubt ? 1 : 0) >= context_.settings.group.majority();
 }
 
 ViewNumber Leader::next_view_number() const {

@@ -17,8 +17,8 @@ class Leader {
   void extend_log();
   void sync();
 
-  [[nodiscard]] bool lost_majority() const;
-  [[nodiscard]] bool peer_hears_sequencer() const;
+  // When a majority, this replica included, had last answered a new sync.
+  [[nodiscard]] Instant acknowledged_at() const;
   // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
   // must not use a renewal to depose its successor.
   [[nodiscard]] bool may_renew() const;
@@ -26,7 +26,6 @@ class Leader {
   [[nodiscard]] bool keeps_someone_out() const;
   // The lost replicas that have caught up, and that a renewal would admit.
   [[nodiscard]] Roster newcomers() const;
-  [[nodiscard]] bool majority_doubts_clock(bool own_doubt) const;
   [[nodiscard]] ViewNumber next_view_number() const;
 
  private:

@@ -31,10 +31,9 @@ void ResultsWindow::send(Slot slot, const View& view, const Session& session) co
   const Node sequencer = sequencer_node(session.sequencer_index);
   Results results{view, session.number, slot};
   const auto kept = std::ranges::lower_bound(slots_, slot, {}, &Kept::slot);
-  if (kept == slots_.end() || kept->slot != slot || kept->parts.empty()) {
-    return context_.network.send(sequencer, results);
-  }
-  results.parts = static_cast<std::uint16_t>(kept->parts.size());
+  if (kept == slots_.end() || kept->slot != slot) return context_.network.send(sequencer, results);
+  results.parts = static_cast<std::uint16_t>(std::max<std::size_t>(kept->parts.size(), 1));
+  if (kept->parts.empty()) return context_.network.send(sequencer, results);
   for (const Bytes& part : kept->parts) {
     results.outputs = part;
     context_.network.send(sequencer, results);

@@ -15,7 +15,8 @@ class ResultsWindow : public OutputSink {
 
   void begin(Slot slot);
   void emit(const Output& output) override;
-  // For a slot that it does not hold it sends no outputs; those clients will retry.
+  // For a slot that it does not hold it sends zero parts, and the frontends forward its requests
+  // again.
   void send(Slot slot, const View& view, const Session& session) const;
   void clear() { slots_.clear(); }
 

@@ -7,19 +7,6 @@ namespace {
 
 constexpr std::uint64_t kVotingWithin = 4096;  // Slots behind the leader.
 
-Context make_context(ReplicaIndex self, const Settings& settings, const Surroundings& surroundings,
-                     Instant now) {
-  Context context{.self = self,
-                  .incarnation = {surroundings.entropy()},
-                  .settings = settings,
-                  .network = surroundings.network,
-                  .entropy = surroundings.entropy,
-                  .patience = Patience(settings.failure_timeout),
-                  .real_time = now};
-  context.agenda.set_time(Instant(24h));  // So that a zero Instant means long ago.
-  return context;
-}
-
 Prefix latest_prefix(SnapshotStore& snapshots) {
   const std::shared_ptr<Snapshot> latest = snapshots.latest();
   return latest ? latest->prefix() : Prefix{};
@@ -29,7 +16,12 @@ Prefix latest_prefix(SnapshotStore& snapshots) {
 
 Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surroundings,
                  Recovered recovered, Instant now)
-    : context_(make_context(self, settings, surroundings, now)),
+    : context_{.self = self,
+               .incarnation = {surroundings.entropy()},
+               .settings = settings,
+               .network = surroundings.network,
+               .entropy = surroundings.entropy,
+               .real_time = now},
       snapshots_(surroundings.snapshots),
       ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
       gaps_(context_, ledger_.log()),
@@ -37,28 +29,30 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
       executor_(context_, ledger_, snapshots_, surroundings.machine, surroundings.skipped_requests),
       snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
       donor_(context_, snapshots_, snapshotter_),
-      sequencer_(context_, ledger_),
-      survey_(context_),
-      election_(context_) {
+      pre_vote_(context_) {
+  context_.agenda.set_time(Instant(24h * 365));  // So that a zero Instant means long ago.
   heard_[self] = context_.incarnation;
-  follower_.emplace(context_, ledger_, gaps_, sequencer_);
-  if (ledger_.view() == View{} || ledger_.view().leader == self) follower_->watch().resigned();
+  follower_.emplace(context_, ledger_, gaps_);
+  context_.detector.promised(ledger_.view());
+  observe_session();
+  if (ledger_.view() == View{}) {
+    context_.detector.leader_resigned(Reason::kStartup);
+  } else if (ledger_.view().leader == self) {
+    context_.detector.leader_resigned(Reason::kLeaderExited);
+  }
   leave_earlier_histories();
 }
 
 void Replica::unreachable(Node node, Instant now) {
   set_time(now);
-  if (node.role == Role::kSequencer) return sequencer_.unreachable(node.index);
-  if (follower_ && node.index == ledger_.view().leader) follower_->watch().unreachable();
+  context_.detector.port_closed(node);
 }
 
 Instant Replica::advance(Instant now) {
   set_time(now);
-  context_.patience.advance(has_working_leader() && !sequencer_.saves_slowly(), context_.now());
   ledger_.note_syncs();
-  sequencer_.advance();
-  if (follower_ || adoption_) sequencer_.excuse_stall();
-  survey_.advance(sequencer_.held_up(), ledger_.standing().counts_as());
+  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced());
+  observe_session();
 
   if (follower_) advance_as_follower();
   if (leader_) advance_as_leader();
@@ -67,20 +61,24 @@ Instant Replica::advance(Instant now) {
   // The disk is the slowest step, so it starts before the leader executes.
   if (normal()) extend_log();
   ledger_.write();
-  if (normal()) voter_.advance(sequencer_.saved());
+  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced());
+  if (normal()) voter_.advance(context_.detector.seen().sequencer.saved);
+  // The order matters. A fetched snapshot replaces the log, which the snapshotter and the executor
+  // must both see in this turn; and the snapshotter must drop a draft of an undone state before
+  // the executor rebuilds that state.
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
   leave_earlier_histories();
   executor_.advance(leader_.has_value());
 
-  return now + context_.agenda.end_turn(context_.settings.heartbeat_interval);
+  return now + context_.agenda.end_turn(context_.timing().heartbeat);
 }
 
 void Replica::hand_over(const View& view, Instant now) {
   if (!leader_ || view != ledger_.view()) return;
   set_time(now);
   context_.events.count(Event::kHandedOver);
-  resign();
+  resign(Reason::kHandover);
 }
 
 // A replica never lends to itself, so its own place among the loans is free for the operator.
@@ -96,8 +94,7 @@ std::optional<Bytes> Replica::read_backup(SnapshotId id, std::uint64_t chunk) {
 void Replica::set_time(Instant now) {
   const Duration passed = now - context_.real_time;
   // A turn comes at least once a heartbeat, so after two the process was not running.
-  const Duration awake =
-      std::clamp(passed, Duration::zero(), 2 * context_.settings.heartbeat_interval);
+  const Duration awake = std::clamp(passed, Duration::zero(), 2 * context_.timing().heartbeat);
   context_.agenda.set_time(context_.now() + awake);
   context_.real_time = now;
 }
@@ -130,13 +127,13 @@ ReplicaStatus::Phase Replica::phase() const {
   using enum ReplicaStatus::Phase;
   if (leader_) return kLeading;
   if (fetch_) return kCatchingUp;
-  if (follower_ && follower_->watch().suspects()) return kLeaderless;
+  if (follower_ && context_.detector.suspects_leader()) return kLeaderless;
   return normal() ? kFollowing : kChangingView;
 }
 
 bool Replica::voting() const {
   const bool close_behind =
-      leader_ || (phase() == ReplicaStatus::Phase::kFollowing && follower_->watch().established() &&
+      leader_ || (phase() == ReplicaStatus::Phase::kFollowing && follower_->established() &&
                   lead(follower_->leader_end(), ledger_.log().end()) < kVotingWithin);
   return close_behind && ledger_.may_vote();
 }
@@ -156,8 +153,12 @@ ReplicaStatus Replica::status() const {
                        .end = log.end(),
                        .journal = ledger_.journal_space(),
                        .fetched_percent = fetch_ ? fetch_->percent() : std::uint8_t{0},
-                       .events = context_.events};
-  if (status.phase == ReplicaStatus::Phase::kLeaderless) status.waiting_for = election_.absent();
+                       .events = context_.events,
+                       .view_changes = view_changes_,
+                       .session_changes = session_changes_,
+                       .stalled_lately = stalled_lately(context_.detector.seen(), context_.timing(),
+                                                        context_.now())};
+  if (status.phase == ReplicaStatus::Phase::kLeaderless) status.waiting_for = pre_vote_.absent();
   return status;
 }
 

@@ -11,8 +11,7 @@
 #include "nopaxos/status.h"
 #include "nopaxos/views/adoption.h"
 #include "nopaxos/views/candidacy.h"
-#include "nopaxos/views/election.h"
-#include "nopaxos/views/survey.h"
+#include "nopaxos/views/pre_vote.h"
 
 namespace tidelock::nopaxos {
 
@@ -61,6 +60,8 @@ class Replica {
 
   [[nodiscard]] ReplicaStatus status() const;
   [[nodiscard]] const Execution& execution() const { return executor_.execution(); }
+  // The last view that it has installed since it started. Cheap enough to call at every turn.
+  [[nodiscard]] const StartView& installed() const { return installed_; }
   // The entry at `slot`, or null if the log does not hold it.
   [[nodiscard]] const LoggedEntry* logged(Slot slot) const { return ledger_.log().find(slot); }
 
@@ -77,6 +78,7 @@ class Replica {
   void from_sequencer(Node from, const Message& message);
   void from_replica(ReplicaIndex from, const Message& message);
   void on_heartbeat(Node from, const Heartbeat& heartbeat);
+  void acknowledge(std::uint8_t sequencer_index);
   void on_sync(ReplicaIndex from, const Sync& sync);
   void announce_session(std::uint8_t sequencer_index, SessionNumber known_there);
   void fetch_snapshot(Slot at_least, Slot newest);
@@ -90,11 +92,14 @@ class Replica {
   void on_start_view(const StartView& start);
   void advance_as_leader();
   void advance_as_candidate();
+  void start_view();
   void advance_as_follower();
+  void observe_session();
+  [[nodiscard]] Verdict ask_detector(OwnState own);
   [[nodiscard]] bool has_working_leader() const;
   void promise(const View& view);
-  void stand(ViewNumber number, const Roster& newcomers);
-  void resign();
+  void stand(ViewNumber number, const Roster& newcomers, Reason reason);
+  void resign(Reason reason);
   void install(const StartView& start);
   [[nodiscard]] DoViewChange describe_log(Round round) const;
 
@@ -106,12 +111,16 @@ class Replica {
   Executor executor_;
   Snapshotter snapshotter_;
   SnapshotDonor donor_;
-  SequencerWatch sequencer_;
-  Survey survey_;
-  Election election_;
+  PreVote pre_vote_;
   Roster heard_{};  // The last incarnation heard from each replica.
   SessionNumber announced_;
   bool journal_was_full_ = false;
+  std::array<Instant, kMaxSequencers> pinged_at_{};
+  Instant probe_at_;
+  Reason standing_because_ = Reason::kStartup;  // While it is a candidate.
+  StartView installed_;
+  Changes view_changes_;
+  Changes session_changes_;
 
   // Its part in the promised view. Exactly one is set.
   std::optional<Follower> follower_;

@@ -13,7 +13,8 @@ Heartbeat heartbeat_in(const Stamp& stamp) {
   wire::Cursor batch(stamp.batch);
   BatchHeader header;
   wire::get(batch, header);
-  return {stamp.session, stamp.slot, stamp.saved, stamp.answered, header.clock + stamp.stood_still};
+  return {stamp.session,  stamp.slot,    stamp.saved,
+          stamp.answered, stamp.reaches, header.clock + stamp.stood_still};
 }
 
 }  // namespace
@@ -31,28 +32,29 @@ void Replica::receive(Node from, const Message& message, Instant now) {
 }
 
 void Replica::from_sequencer(Node from, const Message& message) {
-  survey_.note_sequencer(from.index);
+  acknowledge(from.index);
   const auto handlers = Overloaded{
       [&](const Stamp& stamp) {
         if (stamp.session < ledger_.log().session().number) {
           context_.events.count(Event::kOldSessionStamp);
         }
         gaps_.add(from, stamp);
-        if (stamp.saved != Slot{}) sequencer_.heard(heartbeat_in(stamp));
+        if (stamp.saved != Slot{}) {
+          context_.detector.heard_sequencer(from.index, heartbeat_in(stamp), context_.real_time);
+        }
       },
       [&](const Heartbeat& heartbeat) { on_heartbeat(from, heartbeat); },
       [&](const ResultsRequest& request) {
         if (leader_) executor_.answer(request);
       },
       [&](const SessionRequest& request) {
-        sequencer_.offered(from.index, request);
+        context_.detector.heard_standby(from.index, request);
         announce_session(from.index, request.replaces);
       },
       [&](const SessionEnding& ending) {
-        sequencer_.ending(ending.session);
+        context_.detector.sequencer_stopping(ending.session);
         announce_session(from.index, ending.session);
       },
-      [&](const Ping&) { survey_.note_echo(from.index); },
       [&](const auto&) { context_.events.count(Event::kMessageDropped); },
   };
   std::visit(handlers, message);
@@ -71,16 +73,17 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
       [&](const Sync& sync) { on_sync(from, sync); },
       [&](const SyncReply& reply) {
         heard_[from] = reply.incarnation;
+        context_.detector.heard_peer(from, reply.health);
         if (leader_) leader_->receive(from, reply);
         if (candidacy_) candidacy_->record(from, reply);
       },
       [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
-      [&](const Links& links) { survey_.record(from, links); },
       [&](const StartViewChange& question) {
         if (question.view.leader == from) on_start_view_change(question);
       },
       [&](const DoViewChange& promise) {
         heard_[from] = promise.incarnation;
+        context_.detector.heard_peer(from, std::nullopt);
         if (candidacy_) candidacy_->record(from, promise);
       },
       [&](const StartView& start) {
@@ -102,9 +105,18 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
 
 void Replica::on_heartbeat(Node from, const Heartbeat& heartbeat) {
   gaps_.note_stamped(heartbeat.session, heartbeat.stamped);
-  sequencer_.heard(heartbeat);
+  context_.detector.heard_sequencer(from.index, heartbeat, context_.real_time);
   announce_session(from.index, heartbeat.session);
   if (heartbeat.saved < heartbeat.stamped) voter_.repeat();
+}
+
+// Pings follow the sequencer's own messages, so they cost an idle replica no turn of their own.
+void Replica::acknowledge(std::uint8_t sequencer_index) {
+  const Timing& timing = context_.timing();
+  Instant& pinged_at = pinged_at_[sequencer_index];
+  if (context_.now() - pinged_at < timing.offer_interval - timing.heartbeat / 2) return;
+  pinged_at = context_.now();
+  context_.network.send(sequencer_node(sequencer_index), Ping{});
 }
 
 void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
@@ -122,13 +134,10 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
     context_.events.count(Event::kVerified);
   }
 
+  context_.detector.heard_leader();
   follower_->receive(sync);
   if (adoption_) adoption_->keep_up_with(sync.end);
-  // The leader's first sync may name a mark beyond our log, and the next one within it.
-  const bool may_match_soon =
-      sync.saved.slot > ledger_.log().end() && ledger_.log().end() >= sync.trimmed;
-  if (ledger_.sync_point() < sync.trimmed && !may_match_soon)
-    fetch_snapshot(sync.trimmed, sync.end);
+  if (ledger_.sync_point() < sync.trimmed) fetch_snapshot(sync.trimmed, sync.end);
 }
 
 // Tells a sequencer of a later saved session than it knows: a grant, or that it has been replaced.
@@ -144,7 +153,6 @@ void Replica::fetch_snapshot(Slot at_least, Slot newest) {
   const Slot wish{newest.value - std::min(newest.value, context_.settings.fetch_window)};
   if (context_.now() - fetched_at_ >= kFetchedInVainWithin) lesson_ = {};
   fetch_.emplace(context_, ledger_, snapshots_, SnapshotRequest{at_least, wish}, lesson_);
-  snapshotter_.advance(/*yield=*/true);
 }
 
 }  // namespace tidelock::nopaxos

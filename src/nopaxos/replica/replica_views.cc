@@ -11,24 +11,13 @@
 #include "nopaxos/replica/replica.h"
 
 namespace tidelock::nopaxos {
-namespace {
-
-constexpr int kCandidacyTimeouts = 2;
-
-}  // namespace
 
 void Replica::on_suspicion(ReplicaIndex from, const Suspicion& suspicion) {
   heard_[from] = suspicion.incarnation;
-  election_.record(from, suspicion);
+  pre_vote_.record(from, suspicion);
   const View& view = ledger_.view();
   if (!follower_ || from != view.leader || suspicion.promised < view) return;
-  // All learn from a candidacy that timed out, or each in turn would have to fail in the same way.
-  LeaderWatch& watch = follower_->watch();
-  if (!ledger_.installed() && !watch.established() && !watch.known_to_be_gone() &&
-      watch.watched_for() > context_.settings.failure_timeout) {
-    context_.patience.note_failed_candidacy(context_.now());
-  }
-  watch.resigned();
+  context_.detector.leader_resigned(suspicion.reason);
 }
 
 void Replica::on_start_view_change(const StartViewChange& question) {
@@ -38,7 +27,7 @@ void Replica::on_start_view_change(const StartViewChange& question) {
     promise(question.view);
   }
   if (ledger_.installed()) return;
-  follower_->watch().heard();
+  context_.detector.heard_leader();
   promise_owed_ = std::max(promise_owed_.value_or(Round{}), question.round);
   // The candidate waits for a slow disk if it must, but for a newcomer only until it shows up.
   if (!ledger_.promise_is_durable() || ledger_.standing().counts_as() == Trust::kLost) {
@@ -54,9 +43,9 @@ void Replica::on_start_view(const StartView& start) {
   // That view was decided without the new history. A higher promise makes its leader renew it.
   if (start.log.slot < ledger_.log().tip().origin) {
     promise({start.view.number.next(), context_.self, context_.incarnation});
-    return resign();
+    return resign(Reason::kReplicaRejoined);
   }
-  follower_->watch().heard();
+  context_.detector.heard_leader();
   adoption_.emplace(context_, ledger_, start.view.leader, start.log);
   adopted_ = start;
 }
@@ -70,14 +59,14 @@ void Replica::advance_as_follower() {
     install(adopted_);
     follower_->installed();
   }
-  follower_->advance();
+  const Verdict verdict = ask_detector({.office = Office::kFollower});
+  follower_->advance(/*probe_leader=*/verdict.action != Action::kNone);
 
-  if (!follower_->watch().suspects()) return election_.withdraw();
-  // A replica with a slow disk would make a slow leader, however far it has executed.
-  const Slot readiness = std::min(executor_.executed(), ledger_.durable_end());
-  const std::optional<ViewNumber> number = election_.advance(
-      {ledger_.view(), context_.incarnation, ledger_.standing().counts_as(), readiness});
-  if (number && !fetch_ && !survey_.outdone()) stand(*number, {});
+  if (verdict.action != Action::kPreVote) return pre_vote_.withdraw();
+  const std::optional<ViewNumber> number = pre_vote_.advance(
+      {ledger_.view(), context_.incarnation, ledger_.standing().counts_as(), verdict.reason},
+      context_.detector.election_delay());
+  if (number && !fetch_) stand(*number, {}, verdict.reason);
 }
 
 void Replica::advance_as_candidate() {
@@ -87,44 +76,41 @@ void Replica::advance_as_candidate() {
     const DoViewChange& promise = best->promise;
     if (trust_in(own, context_.self, promise.generations) == Trust::kLost) {
       context_.events.count(Event::kFoundReplaced);
-      election_.stand_back();
-      return resign();
+      return resign(Reason::kElectionFailed);
     }
     if (!ledger_.log().holds(promise.log.mark) && ledger_.sync_point() < promise.trimmed) {
-      resign();
+      resign(Reason::kElectionFailed);
       return fetch_snapshot(promise.trimmed, promise.log.mark.slot);
     }
     // Only a later view can have saved more than the best log holds.
-    if (ledger_.sync_point() > promise.log.mark.slot) return resign();
+    if (ledger_.sync_point() > promise.log.mark.slot) return resign(Reason::kElectionFailed);
     adoption_.emplace(context_, ledger_, best->holder, promise.log.mark);
   }
 
-  if (adoption_ && adoption_->advance()) {
-    const StartView start = candidacy_->start();
-    candidacy_.reset();
-    sequencer_.advance();
-    // Our own doubt is enough while a new session costs nothing. Later it would cost another view.
-    if (sequencer_.doubts_clock()) sequencer_.condemn();
-    if (const std::optional<Session> session = sequencer_.successor(survey_.usable())) {
-      ledger_.append(*session);
-      context_.events.count(Event::kSessionOpened);
-    }
-    install(start);
-    check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
-    leader_.emplace(context_, ledger_, gaps_, start);
-    context_.events.count(Event::kViewStarted);
-    return context_.agenda.continue_at_once();
+  if (adoption_ && adoption_->advance()) return start_view();
+  const Verdict verdict = ask_detector(
+      {.office = Office::kCandidate,
+       .progressed_at = adoption_ ? adoption_->progressed_at() : candidacy_->began_at(),
+       .promises = candidacy_->promises()});
+  if (verdict.action == Action::kResign) resign(verdict.reason);
+}
+
+void Replica::start_view() {
+  StartView start = candidacy_->start();
+  start.reasons.view = standing_because_;
+  candidacy_.reset();
+  observe_session();  // The adopted log may end in another session.
+  if (const auto next = context_.detector.next_session(ledger_.log().end().next())) {
+    ledger_.append(next->first);
+    start.reasons.session = next->second;
+    context_.events.count(Event::kSessionOpened);
   }
-  const Instant progressed_at = adoption_ ? adoption_->progressed_at() : candidacy_->began_at();
-  const auto overdue = [&] {
-    return context_.agenda.reached(progressed_at + kCandidacyTimeouts * context_.timeout());
-  };
-  if (!overdue()) return;
-  context_.patience.note_failed_candidacy(context_.now());
-  // Another candidate would have to wait for the same disks, and for one more write.
-  if (candidacy_->waits_for_disks() && !overdue()) return;
-  election_.stand_back();
-  resign();
+  install(start);
+  check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
+  leader_.emplace(context_, ledger_, gaps_, start);
+  context_.detector.began_to_lead(standing_because_);
+  context_.events.count(Event::kViewStarted);
+  context_.agenda.continue_at_once();
 }
 
 void Replica::advance_as_leader() {
@@ -133,59 +119,68 @@ void Replica::advance_as_leader() {
   if (announced_ < session.number && ledger_.sync_point() >= session.opened_at) {
     announce_session(session.sequencer_index, std::exchange(announced_, session.number));
   }
-  // With no sequencer to be had, no other leader could do better. Otherwise one may: this one may
-  // be cut off from the sequencers, or from the followers that can reach them.
-  if (!sequencer_.hears_any() && !leader_->peer_hears_sequencer()) sequencer_.excuse_stall();
-  if (leader_->lost_majority() || sequencer_.stalled() || survey_.long_outdone()) {
+  const Verdict verdict = ask_detector({.office = Office::kLeader,
+                                        .acknowledged_at = leader_->acknowledged_at(),
+                                        .may_renew = leader_->may_renew(),
+                                        .replica_waits = leader_->keeps_someone_out()});
+  if (verdict.action == Action::kResign) {
     context_.events.count(Event::kSteppedDown);
-    if (sequencer_.stalled()) election_.stand_back();
-    return resign();
-  }
-  const bool bad_clock = leader_->majority_doubts_clock(sequencer_.doubts_clock());
-  if (bad_clock) sequencer_.condemn();
-  if ((sequencer_.successor(survey_.usable()) || leader_->keeps_someone_out()) &&
-      leader_->may_renew()) {
-    if (bad_clock) context_.events.count(Event::kSequencerClockDoubted);
-    // The renewal gives the sequencer's progress a fresh start, which must not acquit it.
-    if (sequencer_.failing()) sequencer_.condemn();
+    resign(verdict.reason);
+  } else if (verdict.action == Action::kRenewView) {
     context_.events.count(Event::kViewRenewed);
-    stand(leader_->next_view_number(), leader_->newcomers());
+    stand(leader_->next_view_number(), leader_->newcomers(), verdict.reason);
+  } else if (verdict.action == Action::kProbe &&
+             context_.agenda.every(context_.timing().heartbeat, probe_at_)) {
+    // Any datagram would do. This one asks for nothing.
+    context_.network.send(sequencer_node(session.sequencer_index), GapRequest{});
   }
+}
+
+// A sequencer keeps silent until the entry that opens its session is saved.
+void Replica::observe_session() {
+  const Session& session = ledger_.log().session();
+  context_.detector.observe_session(
+      session, /*may_speak=*/ledger_.sync_point() >= session.opened_at || !ledger_.installed());
+}
+
+Verdict Replica::ask_detector(OwnState own) {
+  own.leader = ledger_.view().leader;
+  own.executed = executor_.executed();
+  const Verdict verdict = context_.detector.decide(own);
+  context_.agenda.continue_by(verdict.deadline);
+  return verdict;
 }
 
 bool Replica::has_working_leader() const {
-  return leader_ ||
-         (follower_ && follower_->watch().established() && !follower_->watch().suspects());
+  return leader_ || (follower_ && follower_->established() && !context_.detector.suspects_leader());
 }
 
 void Replica::promise(const View& view) {
-  if (follower_ && view.leader != ledger_.view().leader && follower_->watch().established() &&
-      !follower_->watch().known_to_be_gone()) {
-    context_.patience.note_unproven_failure(context_.now());
-  }
   ledger_.promise(view);
   leader_.reset();
   candidacy_.reset();
   adoption_.reset();
   promise_owed_.reset();
-  election_.withdraw();
-  sequencer_.view_started();
-  follower_.emplace(context_, ledger_, gaps_, sequencer_);
+  pre_vote_.withdraw();
+  context_.detector.promised(view);
+  follower_.emplace(context_, ledger_, gaps_);
 }
 
-void Replica::stand(ViewNumber number, const Roster& newcomers) {
+void Replica::stand(ViewNumber number, const Roster& newcomers, Reason reason) {
   promise({number, context_.self, context_.incarnation});
   follower_.reset();
+  standing_because_ = reason;
   candidacy_.emplace(context_, ledger_.view(), heard_, newcomers);
   context_.events.count(Event::kStoodForElection);
 }
 
-void Replica::resign() {
+void Replica::resign(Reason reason) {
+  if (candidacy_) context_.events.count(Event::kElectionFailed);
   leader_.reset();
   candidacy_.reset();
   adoption_.reset();
-  follower_.emplace(context_, ledger_, gaps_, sequencer_);
-  follower_->watch().resigned();
+  follower_.emplace(context_, ledger_, gaps_);
+  context_.detector.resigned(reason);
   context_.agenda.continue_at_once();
 }
 
@@ -201,8 +196,11 @@ void Replica::install(const StartView& start) {
     ledger_.verify();
     context_.events.count(Event::kVerified);
   }
-  sequencer_.advance();
-  sequencer_.view_started();
+  installed_ = start;
+  context_.detector.installed(start.reasons.view);
+  const bool led = start.view.leader == context_.self;
+  view_changes_.record(start.reasons.view, led);
+  if (start.reasons.session) session_changes_.record(*start.reasons.session, led);
 }
 
 DoViewChange Replica::describe_log(Round round) const {

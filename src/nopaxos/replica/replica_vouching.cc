@@ -37,7 +37,7 @@ void Replica::leave_earlier_histories() {
   const ViewNumber first{ledger_.log().tip().origin.value};
   if (ledger_.view().number >= first) return;
   promise({first, context_.self, context_.incarnation});
-  resign();
+  resign(Reason::kReplicaRejoined);
 }
 
 }  // namespace tidelock::nopaxos

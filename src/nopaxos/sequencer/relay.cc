@@ -48,29 +48,30 @@ void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   close_answered();
 }
 
-void Relay::receive(const Results& results, Instant now) {
-  if (results.session != session_ || !enter(results.view)) return;
-  if (results.slot <= answered_ || results.slot > stamped()) return;
+bool Relay::receive(const Results& results, Instant now) {
+  if (results.session != session_ || !enter(results.view)) return false;
+  if (results.slot <= answered_ || results.slot > stamped()) return false;
   if (results.slot > executed_) {
     executed_ = results.slot;
     executed_at_ = now;
   }
   Open& open = at(results.slot);
-  if (open.has_results()) return;
+  if (open.has_results()) return false;
 
   if (results.parts == 0) {
     open.has_part = {true};
   } else {
     if (open.has_part.empty()) open.has_part.resize(results.parts);
-    if (results.part >= open.has_part.size() || open.has_part[results.part]) return;
+    if (results.part >= open.has_part.size() || open.has_part[results.part]) return false;
     open.has_part[results.part] = true;
-    open.undelivered.emplace_back(results.outputs);
+    if (!results.outputs.empty()) open.undelivered.emplace_back(results.outputs);
   }
   if (open.has_results()) asks_.arrived(results.slot.value, results.outputs.size(), now);
   if (results.slot <= saved_) {
     deliver(results.slot);
     close_answered();
   }
+  return true;
 }
 
 void Relay::ask(Network& network, Agenda& agenda, Events& events) {

@@ -20,7 +20,7 @@ class Relay {
 
   void open(std::size_t requests, Instant now);  // The next slot has been stamped.
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
-  void receive(const Results& results, Instant now);
+  bool receive(const Results& results, Instant now);  // False if they are stale or known.
   // Asks for results that are overdue.
   void ask(Network& network, Agenda& agenda, Events& events);
 

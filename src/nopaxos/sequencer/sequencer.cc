@@ -5,10 +5,6 @@
 namespace tidelock::nopaxos {
 namespace {
 
-// An order may name a session that we have yet to hear of, but must not lie in wait for a later
-// one.
-constexpr Duration kNewsArrivesWithin = 1s;
-
 // Anything larger would not fit the datagrams that repeat it.
 bool is_valid(const FrontendHeartbeat& heartbeat) {
   return heartbeat.endpoint.valid() && heartbeat.demands.size() <= kMaxDemands;
@@ -42,7 +38,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
       [&](const GapRequest& request) {
         if (stamper_) stamper_->answer(from, request);
       },
-      [&](const Ping& ping) { network_.send(from, ping); },
+      [&](Ping) { pinged_at_[from.index] = now; },
       [&](const SessionSaved& saved) { learn(saved.session, now); },
       [&](const auto&) { events_.count(Event::kMessageDropped); },
   };
@@ -60,6 +56,7 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
       [&](const FrontendHeartbeat& heartbeat) {
         if (!is_valid(heartbeat)) return events_.count(Event::kMessageDropped);
         directory_.record(*frontend, heartbeat, now);
+        if (heartbeat.cut_off) complaints_.record(from, now);
         if (!stamper_) return;
         grant(*frontend);
         const InService& in_service = directory_.in_service();
@@ -82,20 +79,22 @@ bool Sequencer::stalled(Instant now) const {
 Instant Sequencer::advance() {
   const Instant now = clock_();
   agenda_.set_time(now);
-  if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + kNewsArrivesWithin)) {
+  // An order may name a session that we have yet to hear of, but must not wait for a later one.
+  if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + timing_.calm)) {
     urgently_replacing_.reset();
   }
   directory_.update(now, stalled(now));
   if (stamper_) {
     links_->flush(stamper_->relay().answered());
-    stamper_->advance(agenda_, events_);
+    stamper_->advance(agenda_, events_, pinged_within(timing_.fresh_for));
   }
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
-  return now + agenda_.end_turn(2 * settings_.heartbeat_interval);
+  return now + agenda_.end_turn(timing_.offer_interval);
 }
 
-void Sequencer::take_over(SessionNumber replaces) {
+void Sequencer::take_over(SessionNumber replaces, Reason reason) {
+  urged_because_ = reason;
   urgently_replacing_ = replaces;
   urged_at_ = agenda_.now();
   apply_at_ = {};
@@ -104,11 +103,15 @@ void Sequencer::take_over(SessionNumber replaces) {
 void Sequencer::retire() { retiring_ = true; }
 
 SequencerStatus Sequencer::status() const {
-  SequencerStatus status{.active = stamper_.has_value(), .session = latest_, .events = events_};
+  SequencerStatus status{.active = stamper_.has_value(),
+                         .session = latest_,
+                         .reaches = pinged_within(timing_.outage),
+                         .events = events_};
   if (stamper_) {
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
-    status.answered = stamper_->relay().answered();
+    status.answered = stamper_->answered();
+    status.stalled = stamper_->has_outage(timing_.outage, agenda_.now());
     status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
   }
   return status;
@@ -117,6 +120,7 @@ SequencerStatus Sequencer::status() const {
 void Sequencer::learn(const Session& session, Instant now) {
   if (session.number <= latest_.number) return;
   latest_ = session;
+  complaints_.begin_session(now);
   apply_at_ = {};
   if (stamper_) {
     events_.count(Event::kSequencerSuperseded);
@@ -131,16 +135,26 @@ void Sequencer::learn(const Session& session, Instant now) {
   }
 }
 
+ReplicaSet Sequencer::pinged_within(Duration time) const {
+  ReplicaSet replicas{};
+  std::ranges::transform(pinged_at_, replicas.begin(),
+                         [&](const std::optional<Instant>& pinged_at) {
+                           return pinged_at && agenda_.now() - *pinged_at < time;
+                         });
+  return replicas;
+}
+
 void Sequencer::apply_for_session() {
   const bool urgent = urgently_replacing_ == latest_.number;
-  const Duration interval =
-      urgent ? settings_.heartbeat_interval / 4 : settings_.heartbeat_interval * 2;
+  const Duration interval = urgent ? timing_.resend_interval : timing_.offer_interval;
   if (!agenda_.every(interval, apply_at_)) return;
-  network_.multicast(SessionRequest{latest_.number, id_, urgent});
+  network_.multicast(
+      SessionRequest{latest_.number, id_, urgent ? std::optional(urged_because_) : std::nullopt,
+                     pinged_within(timing_.fresh_for), complaints_.blame_sequencer(agenda_.now())});
 }
 
 void Sequencer::ask_to_be_replaced() {
-  if (!agenda_.every(settings_.heartbeat_interval / 8, apply_at_)) return;
+  if (!agenda_.every(timing_.resend_interval, apply_at_)) return;
   network_.multicast(SessionEnding{latest_.number});
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/entropy.h"
+#include "nopaxos/sequencer/frontend_complaints.h"
 #include "nopaxos/sequencer/frontend_directory.h"
 #include "nopaxos/sequencer/frontend_links.h"
 #include "nopaxos/sequencer/stamper.h"
@@ -29,7 +30,7 @@ class Sequencer {
   Instant advance();
 
   // Asks the group to replace session `replaces` with ours, even if its sequencer seems to work.
-  void take_over(SessionNumber replaces);
+  void take_over(SessionNumber replaces, Reason reason);
 
   // Asks to be replaced, and stamps until it is. It never applies for a session again.
   void retire();
@@ -42,10 +43,12 @@ class Sequencer {
   void grant(FrontendId to);
   [[nodiscard]] bool stalled(Instant now) const;
   void learn(const Session& session, Instant now);
+  [[nodiscard]] ReplicaSet pinged_within(Duration time) const;
   void apply_for_session();
   void ask_to_be_replaced();
 
   Settings settings_;
+  Timing timing_ = settings_.timing();
   Network& network_;
   Entropy entropy_;
   Clock clock_;
@@ -55,7 +58,10 @@ class Sequencer {
   SequencerId id_;
   Session latest_;  // The latest session known to be saved.
   std::optional<SessionNumber> urgently_replacing_;
+  Reason urged_because_ = Reason::kFailover;
   Instant urged_at_;
+  FrontendComplaints complaints_{settings_};
+  std::array<std::optional<Instant>, kMaxReplicas> pinged_at_{};
   Instant apply_at_;
   bool retiring_ = false;
   FrontendDirectory directory_;

@@ -6,8 +6,9 @@
 
 namespace tidelock::nopaxos {
 
-// The clock that a sequencer puts in its batches. It stands still while nothing is being saved: the
-// stamps of an outage are saved in the end, and their readings would count against every lease.
+// The clock that a sequencer puts in its batches. It stands still while nothing is saved and
+// answered: the stamps of an outage are saved in the end, and their readings would count against
+// every lease.
 class ServiceClock {
  public:
   // Several ticks, so that a late save does not stop the clock.

@@ -18,10 +18,14 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
                  Courier& courier, Instant now)
     : settings_(settings),
       session_(session.number),
+      opened_at_(session.opened_at),
+      loss_interval_(settings.timing().loss_interval),
       network_(network),
       began_at_(now),
       clock_(now),
       relay_(settings, session, courier),
+      answered_(session.opened_at),
+      answered_at_(now),
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
@@ -31,26 +35,56 @@ Slot Stamper::submit(ByteView requests, Events& events) {
 }
 
 void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
-  const Slot saved = relay_.saved();
   relay_.receive(from, votes, now);
   backpressure_.note(from, votes, now);
-  if (relay_.saved() > saved) clock_.note_save(now);
+  note_answers(now);
 }
 
-void Stamper::receive(const Results& results, Instant now) { relay_.receive(results, now); }
+void Stamper::receive(const Results& results, Instant now) {
+  if (!relay_.receive(results, now)) return;
+  if (results.parts > 0) executed_at_ = now;
+  if (const Bytes* batch = find_recent(results.slot)) {
+    results.parts == 0 ? lost_.note_lost(results.slot, batch->size(), now)
+                       : lost_.note_executed(batch->size());
+  }
+  note_answers(now);
+}
+
+Slot Stamper::answered() const {
+  return lost_.first() ? std::min(relay_.answered(), lost_.first()->previous()) : relay_.answered();
+}
+
+bool Stamper::has_outage(Duration outage, Instant now) const {
+  return answered() == opened_at_ || !executed_at_ ||
+         now - std::min(answered_at_, *executed_at_) > outage + settings_.tick_interval;
+}
+
+void Stamper::note_answers(Instant now) {
+  if (answered() <= answered_) return;
+  answered_ = answered();
+  answered_at_ = now;
+  clock_.note_save(now);
+}
+
+const Bytes* Stamper::find_recent(Slot slot) const {
+  const std::uint64_t age = lead(relay_.stamped(), slot);
+  if (slot > relay_.stamped() || age >= recent_.size()) return nullptr;
+  return &recent_[recent_.size() - 1 - age];
+}
 
 void Stamper::answer(Node to, const GapRequest& request) {
   if (request.session != session_) return;
   for_each_item(request.slots, [&](std::uint64_t number) {
     const Slot slot{number};
-    const std::uint64_t age = lead(relay_.stamped(), slot);
-    if (slot > relay_.stamped() || age >= recent_.size()) return;
-    network_.send(to, Stamp{session_, slot, {}, recent_[recent_.size() - 1 - age]});
+    if (const Bytes* batch = find_recent(slot))
+      network_.send(to, Stamp{session_, slot, {}, *batch});
   });
 }
 
-void Stamper::advance(Agenda& agenda, Events& events) {
+void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches) {
   const Instant now = agenda.now();
+  lost_.forget_if_none_since(now - loss_interval_);
+  note_answers(now);
   const auto next_round_at = [&] {
     if (queue_.empty()) return stamped_at_ + settings_.tick_interval;
     const Duration rest = queue_.packs() >= kStampsPerRound ? 0ns : linger();
@@ -59,14 +93,14 @@ void Stamper::advance(Agenda& agenda, Events& events) {
   if (may_stamp(now) && agenda.reached(next_round_at())) {
     std::size_t stamps = 0;
     do {
-      stamp(now, events);
+      stamp(now, events, reaches);
     } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now) &&
              backpressure_.next_stamp_at() <= now);
     if (agenda.reached(next_round_at())) agenda.continue_at_once();
   }
   if (agenda.reached(spoke_at_ + heartbeat_interval())) {
-    network_.multicast(
-        Heartbeat{session_, relay_.stamped(), relay_.saved(), relay_.answered(), now - began_at_});
+    network_.multicast(Heartbeat{session_, relay_.stamped(), relay_.saved(), answered(), reaches,
+                                 now - began_at_});
     spoke_at_ = now;
     ++heartbeats_since_stamp_;
     agenda.continue_at_once();
@@ -97,14 +131,14 @@ Duration Stamper::heartbeat_interval() const {
                   settings_.heartbeat_interval);
 }
 
-void Stamper::stamp(Instant now, Events& events) {
+void Stamper::stamp(Instant now, Events& events, const ReplicaSet& reaches) {
   const RequestQueue::Pack pack = queue_.pop();
   events.count(Event::kRequestStamped, pack.count);
   const Bytes& batch =
       recent_.emplace_back(wire::encode(BatchHeader{clock_.read(now)}) + pack.requests);
   relay_.open(pack.count, now);
   if (backpressure_.charge(batch.size(), now)) events.count(Event::kStampSlowed);
-  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch, relay_.answered(),
+  network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch, answered(), reaches,
                            now - began_at_ - clock_.read(now)});
 
   if (recent_.size() > settings_.repair_window_slots) recent_.pop_front();

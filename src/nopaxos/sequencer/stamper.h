@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "nopaxos/sequencer/backpressure.h"
+#include "nopaxos/sequencer/lost_batches.h"
 #include "nopaxos/sequencer/relay.h"
 #include "nopaxos/sequencer/request_queue.h"
 #include "nopaxos/sequencer/service_clock.h"
@@ -20,19 +21,27 @@ class Stamper {
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
   void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
-  void advance(Agenda& agenda, Events& events);
+  void advance(Agenda& agenda, Events& events, const ReplicaSet& reaches);
 
   [[nodiscard]] const Relay& relay() const { return relay_; }
+  // The end-to-end signal for the failure detector. It stands still while batches keep being lost.
+  [[nodiscard]] Slot answered() const;
+  // For operators: whether nothing has been answered yet, or nothing for `outage`.
+  [[nodiscard]] bool has_outage(Duration outage, Instant now) const;
   [[nodiscard]] Duration linger() const;
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
  private:
   [[nodiscard]] bool may_stamp(Instant now) const;
   [[nodiscard]] Duration heartbeat_interval() const;
-  void stamp(Instant now, Events& events);
+  [[nodiscard]] const Bytes* find_recent(Slot slot) const;
+  void note_answers(Instant now);
+  void stamp(Instant now, Events& events, const ReplicaSet& reaches);
 
   const Settings& settings_;
   SessionNumber session_;
+  Slot opened_at_;
+  Duration loss_interval_;
   Network& network_;
   Instant began_at_;
   ServiceClock clock_;
@@ -40,6 +49,10 @@ class Stamper {
   Relay relay_;
   Backpressure backpressure_{settings_};
   std::deque<Bytes> recent_;  // The batches up to the last one stamped.
+  LostBatches lost_;
+  Slot answered_;
+  Instant answered_at_;
+  std::optional<Instant> executed_at_;  // When a slot that was no no-op last had results.
   Instant stamped_at_;
   Instant spoke_at_;
   unsigned heartbeats_since_stamp_ = 0;

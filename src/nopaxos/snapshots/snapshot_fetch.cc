@@ -7,8 +7,6 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr int kAnswerWithin = 2;  // In heartbeats.
-constexpr int kSilentTimeouts = 4;
 constexpr int kMostHaste = 16;
 constexpr Duration kLongestPending = 20s;
 
@@ -57,19 +55,18 @@ bool SnapshotFetch::advance() {
     return true;
   }
   // A peer that can help says so at once, and nothing is lost by passing over one that has not.
-  const Settings& settings = context_.settings;
-  const Instant give_up_at = heard_at_
-                                 ? *heard_at_ + kSilentTimeouts * settings.failure_timeout
-                                 : donor_chosen_at_ + kAnswerWithin * settings.heartbeat_interval;
+  const Timing& timing = context_.timing();
+  const Instant give_up_at =
+      heard_at_ ? *heard_at_ + timing.donor_timeout : donor_chosen_at_ + timing.donor_reply;
   if (context_.agenda.reached(give_up_at)) try_next_donor();
   if (offer_) {
     pull();
     return false;
   }
-  if (context_.agenda.every(settings.heartbeat_interval / 2, ask_at_)) {
+  if (context_.agenda.every(timing.resend_interval, ask_at_)) {
     context_.send(donor_, wanted_);
   }
-  const bool everyone_asked = attempt_ + 1 >= settings.group.replicas;
+  const bool everyone_asked = attempt_ + 1 >= context_.settings.group.replicas;
   return everyone_asked || ledger_.sync_point() >= wanted_.at_least;
 }
 
@@ -101,6 +98,8 @@ void SnapshotFetch::pull() {
     publishing_ = true;
     return context_.agenda.continue_at_once();
   }
+  // A donor is not silent while our own pace keeps us from asking.
+  if (!asks_.awaits_answers()) heard_at_ = context_.now();
   const auto have = [&](std::uint64_t index) { return early_.contains(index); };
   for (Asks::Request& request : asks_.due(next_chunk_, last_chunk(), have, context_.agenda)) {
     context_.send(donor_, ChunkRequest{offer_->id, std::move(request.items)});

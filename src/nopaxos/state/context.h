@@ -4,9 +4,9 @@
 #include "base/entropy.h"
 #include "nopaxos/agenda.h"
 #include "nopaxos/events.h"
+#include "nopaxos/health/failure_detector.h"
 #include "nopaxos/network.h"
 #include "nopaxos/settings.h"
-#include "nopaxos/state/patience.h"
 
 namespace tidelock::nopaxos {
 
@@ -17,15 +17,16 @@ struct Context {
   Settings settings;
   Network& network;
   Entropy entropy;
-  Patience patience;
   // Its time stands still while the process does not run, so that a replica that was paused does
   // not blame the silence on others.
   Agenda agenda;
   Instant real_time;
   Events events;
+  FailureDetector detector{self, settings, agenda, entropy};
 
   [[nodiscard]] Instant now() const { return agenda.now(); }
-  [[nodiscard]] Duration timeout() const { return patience.timeout(); }
+  [[nodiscard]] const Timing& timing() const { return detector.timing(); }
+  [[nodiscard]] Duration timeout() const { return timing().timeout; }
 
   void for_each_peer(auto visit) const {
     for (ReplicaIndex peer = 0; peer < settings.group.replicas; ++peer) {

@@ -153,6 +153,11 @@ void Ledger::rewind(Slot keep) {
   must_write_ = true;
 }
 
+WriteNumber Ledger::last_needed() const {
+  const WriteNumber begun = in_flight_.empty() ? durable_.number : in_flight_.back().number;
+  return must_write_ || written_ != log_.end() ? begun.next() : begun;
+}
+
 void Ledger::note_syncs() {
   while (!in_flight_.empty() && in_flight_.front().number <= journal_.synced()) {
     durable_ = in_flight_.front();

@@ -23,6 +23,9 @@ class Ledger {
   [[nodiscard]] bool installed() const;  // It has the starting log of the view that it promised.
 
   [[nodiscard]] Slot durable_end() const { return durable_.end; }
+  [[nodiscard]] WriteNumber last_synced() const { return durable_.number; }
+  // The write that has to be synced before all changes so far are on disk.
+  [[nodiscard]] WriteNumber last_needed() const;
   [[nodiscard]] bool promise_is_durable() const;
   // The one condition for any vote: verified, and installed in the promised view, all on disk.
   [[nodiscard]] bool may_vote() const;

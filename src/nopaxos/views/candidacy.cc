@@ -39,23 +39,12 @@ void Candidacy::record(ReplicaIndex from, const DoViewChange& promise) {
 
 void Candidacy::record(ReplicaIndex from, const SyncReply& report) {
   if (report.promised != view_) return;
-  syncing_at_[from] = context_.now();
   if (report.incarnation == invited_[from]) newcomers_[from] = report.incarnation;
 }
 
-bool Candidacy::waits_for_disks() const {
-  std::size_t promised = 0;
-  std::size_t syncing = 0;
-  for (ReplicaIndex from = 0; from < kMaxReplicas; ++from) {
-    const Duration silence = context_.now() - syncing_at_[from];
-    if (promisers_[from]) {
-      ++promised;
-    } else if (from == context_.self || silence < context_.settings.failure_timeout) {
-      ++syncing;
-    }
-  }
-  const std::size_t majority = context_.settings.group.majority();
-  return promised < majority && promised + syncing >= majority;
+std::size_t Candidacy::promises() const {
+  return std::ranges::count_if(promisers_,
+                               [](const auto& promiser) { return promiser.has_value(); });
 }
 
 bool Candidacy::confirmed(const Promiser& promiser) const {
@@ -95,7 +84,7 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
     if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
     return best;
   }
-  bool ask = context_.agenda.every(context_.settings.heartbeat_interval / 4, ask_at_);
+  bool ask = context_.agenda.every(context_.timing().resend_interval, ask_at_);
   if (!start_ && !sure.is_quorum(group) && needs_new_round(own_log, ask)) {
     ++round_;
     roster_ = heard_;

@@ -40,8 +40,7 @@ class Candidacy {
   [[nodiscard]] StartViewChange question() const { return {view_, round_}; }
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
-  // Whether a majority has promised, but not without those whose disks hold them up.
-  [[nodiscard]] bool waits_for_disks() const;
+  [[nodiscard]] std::size_t promises() const;
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
  private:
@@ -67,7 +66,6 @@ class Candidacy {
   Roster newcomers_{};  // Those of the invited that have shown up.
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
-  std::array<Instant, kMaxReplicas> syncing_at_{};
   std::optional<StartView> start_;
 };
 

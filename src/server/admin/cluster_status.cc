@@ -134,20 +134,56 @@ std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
   return unlisted;
 }
 
+std::vector<std::uint8_t> ClusterStatus::unreached_by(std::uint8_t sequencer) const {
+  std::vector<std::uint8_t> unreached;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index] && !sequencers.at(sequencer)->status.reaches[index])
+      unreached.push_back(index);
+  }
+  return unreached;
+}
+
+bool ClusterStatus::could_take_over(std::uint8_t sequencer) const {
+  const auto leading = leader();
+  if (!leading || !sequencers.at(sequencer)) return false;
+  const nopaxos::SequencerStatus& standby = sequencers[sequencer]->status;
+  std::size_t reached = 0;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    reached += votes(index) && standby.reaches[index];
+  }
+  return !standby.active && standby.session == replicas[*leading]->status.session &&
+         standby.reaches[*leading] && 2 * reached > replicas.size();
+}
+
+bool ClusterStatus::sequencer_ready(std::uint8_t sequencer) const {
+  return could_take_over(sequencer) || (serving() && active_sequencer() == sequencer);
+}
+
 bool ClusterStatus::silent() const {
   const auto answered = [](const auto& report) { return report.has_value(); };
   return std::ranges::none_of(replicas, answered) && frontends().empty();
 }
 
-bool ClusterStatus::serving() const {
+bool ClusterStatus::has_every_role() const {
   const auto stamping = active_sequencer();
   return 2 * voters() > replicas.size() && stamping &&
          sequencers[*stamping]->status.session == replicas[*leader()]->status.session;
 }
 
+bool ClusterStatus::serving() const {
+  return has_every_role() && !sequencers[*active_sequencer()]->status.stalled;
+}
+
 bool ClusterStatus::healthy() const {
-  return serving() && voters() == replicas.size() && all_answered(sequencers) &&
-         all_answered(controllers) && proxies_in_service() == proxies.size();
+  if (!serving() || voters() < replicas.size() || !all_answered(controllers) ||
+      proxies_in_service() < proxies.size()) {
+    return false;
+  }
+  for (std::size_t index = 0; index < sequencers.size(); ++index) {
+    if (!sequencer_ready(index) || !unreached_by(index).empty()) return false;
+  }
+  const ReplicaReport& leading = *replicas[*leader()];
+  return !leading.status.stalled_lately && leading.grants_in == 0s && !leading.leases_full;
 }
 
 }  // namespace tidelock::server

@@ -50,10 +50,19 @@ struct ClusterStatus {
   // Proxies that a sequencer hears from, and that our configuration does not list.
   [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
 
+  // The replicas that answered us, but have no two-way link with this sequencer, which did too.
+  [[nodiscard]] std::vector<std::uint8_t> unreached_by(std::uint8_t sequencer) const;
+  // Whether it is a standby that knows the present session, and reaches the leader and a majority.
+  [[nodiscard]] bool could_take_over(std::uint8_t sequencer) const;
+  // Whether it could take over, or else is the sequencer that stamps.
+  [[nodiscard]] bool sequencer_ready(std::uint8_t sequencer) const;
+
   [[nodiscard]] bool silent() const;  // No server answered.
   // There is a leader, a majority votes in its view, and its session's sequencer is active.
+  [[nodiscard]] bool has_every_role() const;
+  // It has every role, and the sequencer gets requests answered.
   [[nodiscard]] bool serving() const;
-  // It is serving, and every server answers and every replica votes.
+  // It is serving and grants leases, it has not just stalled, and any one server could be stopped.
   [[nodiscard]] bool healthy() const;
 };
 

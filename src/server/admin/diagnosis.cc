@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/table.h"
 #include "server/admin/proxy_diagnosis.h"
 
 namespace tidelock::server {
@@ -11,6 +12,10 @@ namespace {
 
 using enum Member::Role;
 using Indexes = std::vector<std::uint8_t>;
+
+constexpr const char* kUnansweredAdvice =
+    "if this lasts, check the disks, that all servers run the same version, and that datagrams of "
+    "1500 bytes pass between them";
 
 class Diagnosis {
  public:
@@ -32,7 +37,11 @@ class Diagnosis {
     if (!status_.serving()) explain_outage();
     note_absences();
     note_unresolved_names();
-    if (status_.serving()) note_laggards();
+    if (status_.serving()) {
+      note_laggards();
+      note_refusals();
+    }
+    if (status_.leader()) note_sequencers();
     std::ranges::move(diagnose_proxies(status_, config_), std::back_inserter(findings_));
     return std::move(findings_);
   }
@@ -62,6 +71,8 @@ class Diagnosis {
       add("a sequencer remembers a saved session that the replicas' log lacks",
           "if this lasts, a disk that was vouched for had forgotten saved writes, and tokens could "
           "repeat; take a backup, stop the cluster, and `tidelock restore`");
+    } else if (status_.has_every_role()) {
+      add("the sequencer stamps requests, but none is answered", kUnansweredAdvice);
     } else {
       add("no sequencer has the group's session",
           "a standby takes over within a second, unless it cannot reach the replicas");
@@ -138,6 +149,38 @@ class Diagnosis {
       if (!status_.replicas[index] || status_.votes(index)) continue;
       add(fmt::format("replica {} does not vote yet", index),
           "it catches up by itself; if its lag grows instead, check its network and its disk");
+    }
+  }
+
+  void note_refusals() {
+    const ReplicaReport& leader = *status_.replicas[*status_.leader()];
+    if (leader.status.stalled_lately) {
+      add("the group has just failed over because no request was answered", kUnansweredAdvice);
+    }
+    if (leader.grants_in > 0s) {
+      add(fmt::format(
+              "no lease is granted for another {}, because the cluster was restored",
+              config::duration_text(std::chrono::ceil<std::chrono::seconds>(leader.grants_in))),
+          "holders from before the restore may still believe in their leases; wait, or see "
+          "`tidelock restore --help`");
+    }
+    if (leader.leases_full) {
+      add("no lease is granted, because there are `max_leases` already",
+          "find who holds them with `tidelock list`, and revoke what is not needed");
+    }
+  }
+
+  void note_sequencers() {
+    for (std::size_t index = 0; index < status_.sequencers.size(); ++index) {
+      if (!status_.sequencers[index]) continue;
+      const bool unready = status_.active_sequencer() != index && !status_.could_take_over(index);
+      const Indexes unreached = status_.unreached_by(index);
+      if (!unready && unreached.empty()) continue;
+      add(fmt::format("sequencer {} {}{}", index, unready ? "could not take over: it " : "",
+                      unreached.empty()
+                          ? "is not in step with the group"
+                          : "has no two-way link with " + names_of(kReplica, unreached)),
+          "if this lasts, check the firewall, and that every server has its present address");
     }
   }
 

@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "net/clock.h"
 #include "net/poller.h"
-#include "server/controller/watchdog.h"
+#include "nopaxos/health/watchdog.h"
 #include "server/operator_port.h"
 #include "server/process/log.h"
 #include "server/process/nameplate.h"
@@ -17,19 +17,20 @@ namespace {
 
 constexpr Duration kLeastBetweenStarts = 500ms;  // One that cannot start must not make us spin.
 
-class ControllerServer final : Watchdog::Actions {
+class ControllerServer final : nopaxos::Watchdog::Actions {
  public:
   explicit ControllerServer(const Setup& setup)
       : setup_(setup),
         port_(setup.config, setup.keys, setup.address, setup.peer_intake()),
-        watchdog_(setup.config, setup.self().index, *this) {
+        watchdog_(setup.config.protocol.group, setup.config.sequencers.size(),
+                  setup.config.controllers.at(setup.self().index).sequencers, *this) {
     poller_.watch(port_.socket().fd(), kPort);
     for (const auto index : setup.config.controllers[setup.self().index].sequencers) wards_[index];
     log::info("listening", {{"address", setup.address.text()}});
   }
 
   [[noreturn]] void run() {
-    const Duration round = setup_.config.protocol.failure_timeout / Watchdog::kRoundsPerTimeout;
+    const Duration round = setup_.config.protocol.timing().probe_interval;
     for (Instant next_round = net::now();;) {
       const auto all_ready = poller_.wait_until(std::min(next_round, port_.deadline()));
       port_.drain([&](std::uint8_t index, const Numbered<Report>& report) {
@@ -89,10 +90,12 @@ class ControllerServer final : Watchdog::Actions {
     port_.send(node, {.body = Inquire{us}});
   }
 
-  void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) override {
-    port_.send(nopaxos::sequencer_node(standby), {.body = TakeOver{replaces}});
+  void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces,
+                       nopaxos::Reason reason) override {
+    port_.send(nopaxos::sequencer_node(standby), {.body = TakeOver{replaces, reason}});
     if (std::exchange(last_replaced_, replaces) == replaces) return;
-    log::warn("ordering a takeover", {{"sequencer", standby}, {"old_session", replaces.value}});
+    log::warn("ordering a takeover",
+              {{"sequencer", standby}, {"old_session", replaces.value}, {"reason", name(reason)}});
   }
 
   void kill(std::uint8_t sequencer) override {
@@ -106,7 +109,7 @@ class ControllerServer final : Watchdog::Actions {
   const Setup& setup_;
   net::Poller poller_;
   OperatorPort port_;
-  Watchdog watchdog_;
+  nopaxos::Watchdog watchdog_;
   std::map<std::uint8_t, Ward> wards_;
   std::uint64_t sequencers_started_ = 0;
   nopaxos::SessionNumber last_replaced_;

@@ -80,6 +80,7 @@ class ReplicaServer final : PeerPort::Listener {
       next = replica_.advance(now);
       port_.flush();
       heap_.keep_ahead(now);
+      log_view_change();
       log_.observe(now, [&] { return describe(replica_.status()); });
     }
   }
@@ -93,6 +94,19 @@ class ReplicaServer final : PeerPort::Listener {
       if (!ready.error) continue;
       while (const auto node = port_.take_unreachable()) replica_.unreachable(*node, net::now());
     }
+  }
+
+  void log_view_change() {
+    const nopaxos::StartView& start = replica_.installed();
+    if (std::exchange(logged_view_, start.view) == start.view) return;
+    log::info("view changed", {{"view", start.view.number.value},
+                               {"leader", start.view.leader},
+                               {"reason", name(start.reasons.view)}});
+    if (!start.reasons.session) return;
+    const nopaxos::Session session = replica_.status().session;
+    log::info("session changed", {{"session", session.number.value},
+                                  {"sequencer", session.sequencer_index},
+                                  {"reason", name(*start.reasons.session)}});
   }
 
   // A leader resigns, and then stays to help elect its successor.
@@ -120,8 +134,11 @@ class ReplicaServer final : PeerPort::Listener {
     if (const auto* vouch = std::get_if<Vouch>(&order)) obey(*vouch, now);
     if (const auto* start_over = std::get_if<StartOver>(&order)) obey(*start_over);
     const leases::Census census = machine_.census();
-    return ReplicaReport{port_.report(), replica_.status(), census.leases,
-                         census.waiters, census.clients,    census.revision};
+    return ReplicaReport{
+        port_.report(),   replica_.status(),
+        census.leases,    census.waiters,
+        census.clients,   census.revision,
+        census.grants_in, census.leases + census.waiters >= setup_.config.limits.max_leases};
   }
 
   void obey(const Vouch& vouch, Instant now) {
@@ -157,6 +174,7 @@ class ReplicaServer final : PeerPort::Listener {
   leases::LeaseMachine machine_;
   nopaxos::Replica replica_;
   ChangeLog log_;
+  nopaxos::View logged_view_;
   Departure departure_;
 };
 

@@ -138,7 +138,7 @@ class SequencerServer final : PeerPort::Listener, nopaxos::Network {
 
   Report on_order(const Order& order, Instant now) override {
     if (const auto* take_over = std::get_if<TakeOver>(&order)) {
-      sequencer_.take_over(take_over->replaces);
+      sequencer_.take_over(take_over->replaces, take_over->reason);
     }
     const auto* inquire = std::get_if<Inquire>(&order);
     if (inquire && inquire->from && inquire->from->index < config::kMaxControllers) {

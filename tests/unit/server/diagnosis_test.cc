@@ -9,6 +9,8 @@ using nopaxos::Trust;
 using testing::HasSubstr;
 using Phase = nopaxos::ReplicaStatus::Phase;
 
+constexpr nopaxos::ReplicaSet kAll{true, true, true, true, true};
+
 // Begins as a healthy cluster that replica 0 leads.
 class Diagnosing : public testing::Test {
  protected:
@@ -19,7 +21,8 @@ class Diagnosing : public testing::Test {
         {.phase = Phase::kFollowing, .standing = {.trust = Trust::kVerified}, .voting = true}};
     status.replicas.assign(5, follower);
     status.replicas[0]->status.phase = Phase::kLeading;
-    status.sequencers = {SequencerReport{process, {.active = true}}, SequencerReport{process}};
+    status.sequencers = {SequencerReport{process, {.active = true, .reaches = kAll}},
+                         SequencerReport{process, {.reaches = kAll}}};
     status.controllers = {ControllerReport{process}};
   }
 
@@ -48,6 +51,50 @@ TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage)
   for (const Finding& finding : diagnose(status, config)) {
     EXPECT_THAT(finding.problem, testing::Not(HasSubstr("prox")));
   }
+}
+
+TEST_F(Diagnosing, AClusterThatAnswersNothingIsNotServing) {
+  status.sequencers[0]->status.stalled = true;
+  EXPECT_FALSE(status.serving());
+  EXPECT_THAT(first().problem, HasSubstr("none is answered"));
+}
+
+TEST_F(Diagnosing, AClusterThatHasJustStalledIsNotHealthy) {
+  status.replicas[0]->status.stalled_lately = true;
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(first().problem, HasSubstr("no request was answered"));
+}
+
+TEST_F(Diagnosing, AClusterThatGrantsNothingIsNotHealthy) {
+  status.replicas[0]->grants_in = 2h;
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(first().problem, HasSubstr("no lease is granted for another 2h"));
+
+  status.replicas[0]->grants_in = 0s;
+  status.replicas[0]->leases_full = true;
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(first().problem, HasSubstr("max_leases"));
+}
+
+TEST_F(Diagnosing, AStandbyNeedsTheLeaderAMajorityAndThePresentSession) {
+  nopaxos::SequencerStatus& standby = status.sequencers[1]->status;
+  EXPECT_TRUE(status.could_take_over(1));
+  for (const nopaxos::SequencerStatus& unfit :
+       std::vector<nopaxos::SequencerStatus>{{.reaches = {false, true, true, true, true}},
+                                             {.reaches = {true, true}},
+                                             {.session = {.number = {7}}, .reaches = kAll}}) {
+    standby = unfit;
+    EXPECT_TRUE(status.serving());
+    EXPECT_FALSE(status.healthy());
+    EXPECT_THAT(first().problem, HasSubstr("sequencer 1 could not take over"));
+  }
+}
+
+TEST_F(Diagnosing, OneBrokenLinkLeavesNoSlack) {
+  status.sequencers[1]->status.reaches[4] = false;
+  EXPECT_TRUE(status.could_take_over(1));
+  EXPECT_FALSE(status.healthy());
+  EXPECT_EQ(first().problem, "sequencer 1 has no two-way link with replica 4");
 }
 
 TEST_F(Diagnosing, TwoReplicasMayBeDownButNotThree) {

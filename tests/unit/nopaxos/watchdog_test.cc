@@ -1,11 +1,11 @@
-#include "server/controller/watchdog.h"
+#include "nopaxos/health/watchdog.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <set>
 
-namespace tidelock::server {
+namespace tidelock::nopaxos {
 namespace {
 
 using testing::ElementsAre;
@@ -19,34 +19,38 @@ class Watching : public testing::Test, public Watchdog::Actions {
   void run(unsigned rounds) {
     for (; rounds > 0; --rounds) {
       watchdog.begin_round();
-      for (const nopaxos::Node node : std::exchange(probed, {})) {
-        if (node.role == nopaxos::Role::kReplica) {
+      for (const Node node : std::exchange(probed, {})) {
+        if (node.role == Role::kReplica) {
           if (replicas_answer) watchdog.heard_replica();
         } else if (!silent.contains(node.index)) {
-          watchdog.heard(node.index, {node.index == session.sequencer_index, session});
+          watchdog.heard(node.index, {.active = node.index == session.sequencer_index,
+                                      .session = session,
+                                      .reaches = reaches});
         }
       }
     }
   }
 
-  void probe(nopaxos::Node node) override { probed.push_back(node); }
-  void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) override {
-    deeds.push_back(fmt::format("{} replaces session {}", standby, replaces.value));
+  void probe(Node node) override { probed.push_back(node); }
+  void order_take_over(std::uint8_t standby, SessionNumber replaces, Reason reason) override {
+    deeds.push_back(
+        fmt::format("{} replaces session {}: {}", standby, replaces.value, name(reason)));
   }
   void kill(std::uint8_t sequencer) override { deeds.push_back(fmt::format("kill {}", sequencer)); }
 
-  Watchdog watchdog{config::on_one_machine("", net::Address::resolve("127.0.0.1:1")), 0, *this};
-  nopaxos::Session session{.number = {1}, .sequencer_index = 0};
+  Watchdog watchdog{Group{}, 2, std::array<std::uint8_t, 2>{0, 1}, *this};
+  Session session{.number = {1}, .sequencer_index = 0};
   std::set<std::uint8_t> silent;
+  ReplicaSet reaches{true, true, true};
   bool replicas_answer = true;
-  std::vector<nopaxos::Node> probed;
+  std::vector<Node> probed;
   std::vector<std::string> deeds;
 };
 
 TEST_F(Watching, AnExitBringsInTheStandbyAtOnceAndTheOrderIsRepeatedUntilItWorks) {
   silent = {0};
   watchdog.exited(0);
-  EXPECT_THAT(deeds, ElementsAre("1 replaces session 1"));
+  EXPECT_THAT(deeds, ElementsAre("1 replaces session 1: sequencer_exited"));
   run(1);
   EXPECT_EQ(deeds.size(), 2);
 
@@ -55,6 +59,14 @@ TEST_F(Watching, AnExitBringsInTheStandbyAtOnceAndTheOrderIsRepeatedUntilItWorks
   run(1);
   deeds.clear();
   run(1000);
+  EXPECT_THAT(deeds, IsEmpty());
+}
+
+TEST_F(Watching, AStandbyThatReachesNoMajorityIsNotBroughtIn) {
+  reaches = {true, true};
+  run(1);
+  silent = {0};
+  watchdog.exited(0);
   EXPECT_THAT(deeds, IsEmpty());
 }
 
@@ -70,7 +82,7 @@ TEST_F(Watching, ASilentSequencerIsReplacedFirstAndKilledLater) {
   EXPECT_THAT(deeds, IsEmpty());
   session = {.number = {2}, .sequencer_index = 1};
   run(1 + Watchdog::kRoundsBeforeKilling - Watchdog::kRoundsBeforeReplacing);
-  EXPECT_THAT(deeds, ElementsAre("1 replaces session 1", "kill 0"));
+  EXPECT_THAT(deeds, ElementsAre("1 replaces session 1: sequencer_silent", "kill 0"));
 }
 
 TEST_F(Watching, AControllerThatHearsNobodyBlamesNobody) {
@@ -98,4 +110,4 @@ TEST_F(Watching, WhereKillingDoesNotHelpItIsDoneEverMoreRarely) {
 }
 
 }  // namespace
-}  // namespace tidelock::server
+}  // namespace tidelock::nopaxos

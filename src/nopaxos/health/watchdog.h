@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "config/config.h"
 #include "nopaxos/status.h"
 
-namespace tidelock::server {
+namespace tidelock::nopaxos {
 
 // The controller's judgement, with no I/O: when to have a sequencer replaced, and when to kill one.
 //
@@ -18,20 +18,21 @@ class Watchdog {
   class Actions {
    public:
     virtual ~Actions() = default;
-    virtual void probe(nopaxos::Node node) = 0;
-    virtual void order_take_over(std::uint8_t standby, nopaxos::SessionNumber replaces) = 0;
+    virtual void probe(Node node) = 0;
+    virtual void order_take_over(std::uint8_t standby, SessionNumber replaces, Reason reason) = 0;
     virtual void kill(std::uint8_t sequencer) = 0;
   };
 
-  // The group replaces a silent sequencer after one failure timeout. We leave it the first word.
-  static constexpr unsigned kRoundsPerTimeout = 2;
-  static constexpr unsigned kRoundsBeforeReplacing = 4 * kRoundsPerTimeout;
-  static constexpr unsigned kRoundsBeforeKilling = 8 * kRoundsPerTimeout;
+  // The group replaces a silent sequencer after two rounds. We leave it the first word.
+  static constexpr unsigned kRoundsBeforeReplacing = 8;
+  static constexpr unsigned kRoundsBeforeKilling = 16;
 
-  Watchdog(const config::Config& config, std::uint8_t controller, Actions& actions);
+  // `ours` are the sequencers that this controller runs.
+  Watchdog(Group group, std::size_t sequencers, std::span<const std::uint8_t> ours,
+           Actions& actions);
 
-  void begin_round();
-  void heard(std::uint8_t sequencer, const nopaxos::SequencerStatus& status);
+  void begin_round();  // Every Timing::probe_interval.
+  void heard(std::uint8_t sequencer, const SequencerStatus& status);
   void heard_replica() { rounds_since_any_answer_ = 0; }
   void exited(std::uint8_t sequencer);
 
@@ -41,7 +42,7 @@ class Watchdog {
 
   struct Watched {
     bool ours = false;
-    std::optional<nopaxos::SequencerStatus> status;  // Nothing until this process has answered.
+    std::optional<SequencerStatus> status;  // Nothing until this process has answered.
     unsigned silent_rounds = 0;
     unsigned patience = 2 * kRoundsBeforeKilling;  // More for one that may be slow to start.
   };
@@ -50,11 +51,11 @@ class Watchdog {
   void press_for_take_over();
 
   Actions& actions_;
-  std::uint8_t replicas_;
+  Group group_;
   std::vector<Watched> sequencers_;
-  nopaxos::Session latest_;  // The latest session that any sequencer knows of.
-  bool latest_must_go_ = false;
+  Session latest_;  // The latest session that any sequencer knows of.
+  std::optional<Reason> latest_must_go_;
   unsigned rounds_since_any_answer_ = kRoundsBeforeDoubt;
 };
 
-}  // namespace tidelock::server
+}  // namespace tidelock::nopaxos

@@ -1,29 +1,28 @@
-#include "server/controller/watchdog.h"
+#include "nopaxos/health/watchdog.h"
 
 #include <algorithm>
 
-namespace tidelock::server {
+namespace tidelock::nopaxos {
 
-Watchdog::Watchdog(const config::Config& config, std::uint8_t controller, Actions& actions)
-    : actions_(actions), replicas_(config.replicas.size()), sequencers_(config.sequencers.size()) {
-  for (const std::uint8_t index : config.controllers.at(controller).sequencers) {
-    sequencers_[index].ours = true;
-  }
+Watchdog::Watchdog(Group group, std::size_t sequencers, std::span<const std::uint8_t> ours,
+                   Actions& actions)
+    : actions_(actions), group_(group), sequencers_(sequencers) {
+  for (const std::uint8_t index : ours) sequencers_.at(index).ours = true;
 }
 
 void Watchdog::begin_round() {
   // If no sequencer answers, the fault may be ours. Only an answer from elsewhere rules that out.
   const bool deaf = ++rounds_since_any_answer_ > kRoundsBeforeDoubt;
   if (rounds_since_any_answer_ > 1) {
-    for (std::uint8_t index = 0; index < replicas_; ++index)
-      actions_.probe(nopaxos::replica_node(index));
+    for (std::uint8_t index = 0; index < group_.replicas; ++index)
+      actions_.probe(replica_node(index));
   }
   for (std::size_t index = 0; index < sequencers_.size(); ++index) {
     Watched& watched = sequencers_[index];
     watched.silent_rounds =
         deaf ? std::min(watched.silent_rounds, kRoundsBeforeDoubt) : watched.silent_rounds + 1;
     if (watched.ours) judge(index);
-    actions_.probe(nopaxos::sequencer_node(index));
+    actions_.probe(sequencer_node(index));
   }
   press_for_take_over();
 }
@@ -32,7 +31,9 @@ void Watchdog::judge(std::uint8_t sequencer) {
   Watched& watched = sequencers_[sequencer];
   const bool stamping =
       watched.status && watched.status->active && watched.status->session == latest_;
-  if (stamping && watched.silent_rounds > kRoundsBeforeReplacing) latest_must_go_ = true;
+  if (stamping && watched.silent_rounds > kRoundsBeforeReplacing && !latest_must_go_) {
+    latest_must_go_ = Reason::kSequencerSilent;
+  }
   if (watched.silent_rounds <= watched.patience) return;
 
   // If its successor is silent too, then killing does not help, so do it ever more rarely.
@@ -41,13 +42,13 @@ void Watchdog::judge(std::uint8_t sequencer) {
   actions_.kill(sequencer);
 }
 
-void Watchdog::heard(std::uint8_t sequencer, const nopaxos::SequencerStatus& status) {
+void Watchdog::heard(std::uint8_t sequencer, const SequencerStatus& status) {
   Watched& watched = sequencers_.at(sequencer);
   watched = {.ours = watched.ours, .status = status, .patience = kRoundsBeforeKilling};
   rounds_since_any_answer_ = 0;
   if (status.session.number > latest_.number) {
     latest_ = status.session;
-    latest_must_go_ = false;
+    latest_must_go_.reset();
   }
 }
 
@@ -55,7 +56,7 @@ void Watchdog::exited(std::uint8_t sequencer) {
   Watched& watched = sequencers_.at(sequencer);
   // One that never answered may have found its port taken by the true owner of the session.
   if (watched.status && latest_.number.value > 0 && latest_.sequencer_index == sequencer) {
-    latest_must_go_ = true;
+    latest_must_go_ = Reason::kSequencerExited;
   }
   watched = {.ours = true, .patience = std::max(watched.patience, Watched().patience)};
   press_for_take_over();
@@ -63,11 +64,13 @@ void Watchdog::exited(std::uint8_t sequencer) {
 
 void Watchdog::press_for_take_over() {
   if (!latest_must_go_) return;
-  const auto standby = std::ranges::find_if(sequencers_, [](const Watched& watched) {
-    return watched.status && !watched.status->active && watched.silent_rounds < kRoundsBeforeDoubt;
+  const auto standby = std::ranges::find_if(sequencers_, [&](const Watched& watched) {
+    return watched.status && !watched.status->active &&
+           group_.is_majority(watched.status->reaches) &&
+           watched.silent_rounds < kRoundsBeforeDoubt;
   });
   if (standby == sequencers_.end()) return;
-  actions_.order_take_over(standby - sequencers_.begin(), latest_.number);
+  actions_.order_take_over(standby - sequencers_.begin(), latest_.number, *latest_must_go_);
 }
 
-}  // namespace tidelock::server
+}  // namespace tidelock::nopaxos

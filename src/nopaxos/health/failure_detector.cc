@@ -1,0 +1,148 @@
+#include "nopaxos/health/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr int kMaxBackoffs = 4;  // The longest backoff, in units of Timing::backoff.
+
+// The other reasons rest on evidence, and cannot be a false alarm.
+bool is_timeout(Reason reason) {
+  using enum Reason;
+  return reason == kLeaderSilent || reason == kSequencerSilent || reason == kQuorumLost ||
+         reason == kNoAnswers || reason == kElectionFailed;
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda,
+                                 Entropy entropy)
+    : settings_(settings),
+      agenda_(agenda),
+      entropy_(std::move(entropy)),
+      seen_{.group = settings.group, .self = self},
+      timeouts_(settings.timing()) {}
+
+void FailureDetector::heard_leader() {
+  seen_.leader.heard_at = now();
+  seen_.leader.port_closed = false;
+}
+
+void FailureDetector::heard_peer(ReplicaIndex peer, const std::optional<Health>& health) {
+  seen_.peers[peer] = {now(), health.value_or(seen_.peers[peer].health)};
+}
+
+void FailureDetector::heard_sequencer(std::uint8_t index, const Heartbeat& heartbeat,
+                                      Instant real_time) {
+  seen_.links[index] = {now(), heartbeat.reaches};
+  Observations::Sequencer& sequencer = seen_.sequencer;
+  if (heartbeat.session != sequencer.session.number) return;
+  if (heartbeat.answered > sequencer.answered || heartbeat.answered == heartbeat.stamped) {
+    seen_.answered_at = now();
+  }
+  clock_.sample(heartbeat.clock, real_time, settings_);
+  sequencer.heard_at = now();
+  sequencer.saved = heartbeat.saved;
+  sequencer.answered = std::max(sequencer.answered, heartbeat.answered);
+  sequencer.port_closed = false;
+  sequencer.clock_disagrees = clock_.disagrees();
+}
+
+void FailureDetector::heard_standby(std::uint8_t index, const SessionRequest& offer) {
+  seen_.links[index] = {now(), offer.reaches, offer};
+}
+
+void FailureDetector::sequencer_stopping(SessionNumber session) {
+  if (session == seen_.sequencer.session.number)
+    seen_.sequencer.must_go = Reason::kSequencerStopping;
+}
+
+void FailureDetector::port_closed(Node node) {
+  if (node == replica_node(seen_.own.leader)) seen_.leader.port_closed = true;
+  if (node == sequencer_node(seen_.sequencer.session.sequencer_index)) {
+    seen_.sequencer.port_closed = true;
+  }
+}
+
+void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced) {
+  disk_.observe(needed, synced, now());
+  seen_.pending_write = disk_.pending(now());
+  seen_.write_time = disk_.recent(now());
+}
+
+void FailureDetector::observe_session(const Session& session, bool may_speak) {
+  if (session != seen_.sequencer.session) {
+    seen_.sequencer = {.session = session, .heard_at = now(), .answered = session.opened_at};
+    clock_ = {};
+  }
+  if (!may_speak) seen_.sequencer.heard_at = now();
+}
+
+void FailureDetector::promised(const View& view) {
+  seen_.own = {.leader = view.leader};
+  seen_.leader = {.heard_at = now()};
+  if (view.leader != seen_.self) seen_.replaced_sequencer_at.reset();
+}
+
+// The backoff doubles with each failure. It is random, so that two replicas that have failed
+// equally often do not keep standing together.
+void FailureDetector::resigned(Reason reason) {
+  seen_.own.office = Office::kFollower;
+  seen_.leader.resigned = reason;
+  seen_.replaced_sequencer_at.reset();
+  if (reason == Reason::kHandover || reason == Reason::kReplicaRejoined) return;
+  const bool again = seen_.failed_at && now() - *seen_.failed_at < timing().probation;
+  const Duration least =
+      again ? std::min(2 * seen_.backoff, (kMaxBackoffs - 1) * timing().backoff) : timing().backoff;
+  seen_.backoff = least + Duration(entropy_() % timing().backoff.count());
+  seen_.failed_at = now();
+}
+
+void FailureDetector::installed(Reason reason) {
+  if (reason == Reason::kNoAnswers) seen_.stall_failover_at = now();
+}
+
+// A view that only admits a replica is no remedy for a stall, so it must not hide one.
+void FailureDetector::began_to_lead(Reason reason) {
+  if (reason != Reason::kReplicaRejoined) seen_.answered_at = now();
+}
+
+Verdict FailureDetector::decide(const OwnState& own) {
+  seen_.own = own;
+  timeouts_.advance(now());
+  if (own.office == Office::kLeader && !any_replica_reaches_sequencer(seen_, timing(), now())) {
+    seen_.answered_at = now();
+  }
+  const Verdict verdict = judge(seen_, timing(), now());
+
+  const bool acts = verdict.action != Action::kNone && verdict.action != Action::kProbe;
+  const bool timed_out = acts && is_timeout(verdict.reason) && !seen_.leader.resigned;
+  if (!std::exchange(timed_out_, timed_out) && timed_out) timeouts_.note_alarm(now());
+  if (verdict.action == Action::kRenewView && verdict.reason != Reason::kReplicaRejoined) {
+    seen_.sequencer.must_go = verdict.reason;
+    if (timed_out) seen_.replaced_sequencer_at = now();
+  }
+  return verdict;
+}
+
+bool FailureDetector::suspects_leader() const {
+  return judge(seen_, timing(), now()).action == Action::kPreVote;
+}
+
+std::optional<std::pair<Session, Reason>> FailureDetector::next_session(Slot slot) const {
+  const std::optional<Replacement> choice = choose_replacement(seen_, timing(), now());
+  if (!choice) return std::nullopt;
+  const SessionRequest& offer = *seen_.links[choice->standby].offer;
+  return std::pair(Session{offer.replaces.next(), slot, offer.sequencer, choice->standby},
+                   choice->reason);
+}
+
+Duration FailureDetector::election_delay() const {
+  return nopaxos::election_delay(seen_, timing(), now());
+}
+
+Health FailureDetector::health() const { return own_health(seen_, timing(), now()); }
+
+}  // namespace tidelock::nopaxos

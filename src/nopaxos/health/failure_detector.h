@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "base/entropy.h"
+#include "nopaxos/agenda.h"
+#include "nopaxos/health/adaptive_timeout.h"
+#include "nopaxos/health/clock_check.h"
+#include "nopaxos/health/disk_timer.h"
+#include "nopaxos/health/rules.h"
+
+namespace tidelock::nopaxos {
+
+// Keeps one replica's Observations, and applies the rules to them. It sends nothing and changes no
+// protocol state: the replica acts on its verdicts. It reads the time from `agenda`.
+class FailureDetector {
+ public:
+  FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda,
+                  Entropy entropy);
+
+  // ---- What the replica hears
+
+  void heard_leader();
+  void leader_resigned(Reason reason) { seen_.leader.resigned = reason; }
+  void heard_peer(ReplicaIndex peer, const std::optional<Health>& health);
+  // `real_time` differs from the agenda's time, which stands still while the process is paused.
+  void heard_sequencer(std::uint8_t index, const Heartbeat& heartbeat, Instant real_time);
+  void heard_standby(std::uint8_t index, const SessionRequest& offer);
+  void sequencer_stopping(SessionNumber session);
+  void port_closed(Node node);
+
+  // ---- What the replica does
+
+  void observe_disk(WriteNumber needed, WriteNumber synced);
+  // `session` is the last in the log. Its sequencer `may_speak` once that entry is saved.
+  void observe_session(const Session& session, bool may_speak);
+  void promised(const View& view);
+  void resigned(Reason reason);
+  void installed(Reason reason);
+  void began_to_lead(Reason reason);
+
+  // ---- What follows
+
+  // The replica must act on the verdict, since the detector remembers that it has been given.
+  [[nodiscard]] Verdict decide(const OwnState& own);
+  // Whether the leader or candidate of the promised view seems to have failed. For a follower.
+  [[nodiscard]] bool suspects_leader() const;
+  // The session to open at `slot`, and why, if the present one should end and a standby is at hand.
+  [[nodiscard]] std::optional<std::pair<Session, Reason>> next_session(Slot slot) const;
+  [[nodiscard]] Duration election_delay() const;
+  [[nodiscard]] Health health() const;
+  [[nodiscard]] const Timing& timing() const { return timeouts_.timing(); }
+  [[nodiscard]] const Observations& seen() const { return seen_; }
+
+ private:
+  [[nodiscard]] Instant now() const { return agenda_.now(); }
+
+  const Settings& settings_;
+  const Agenda& agenda_;
+  Entropy entropy_;
+  Observations seen_;
+  AdaptiveTimeout timeouts_;
+  DiskTimer disk_;
+  ClockCheck clock_;
+  bool timed_out_ = false;  // The last verdict came from a timeout.
+};
+
+}  // namespace tidelock::nopaxos

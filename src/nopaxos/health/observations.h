@@ -1,0 +1,86 @@
+// All that a replica knows about the health of its group. It is plain data: FailureDetector fills
+// it in, and the rules in rules.h read it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "nopaxos/messages.h"
+#include "nopaxos/reason.h"
+
+namespace tidelock::nopaxos {
+
+enum class Office : std::uint8_t { kFollower, kCandidate, kLeader };
+
+// What the replica's protocol state says, at each turn.
+struct OwnState {
+  Office office = Office::kFollower;
+  ReplicaIndex leader = 0;  // Of the view that it has promised.
+  Slot executed;
+
+  // As a candidate.
+  Instant progressed_at;     // When it stood, or last fetched a new part of the best log.
+  std::size_t promises = 0;  // Those that it has, its own included.
+
+  // As the leader.
+  Instant acknowledged_at;     // When a majority had last answered its heartbeats.
+  bool may_renew = false;      // A majority has answered just now, so no successor exists.
+  bool replica_waits = false;  // A replica has caught up, and can vote only in a new view.
+};
+
+struct Observations {
+  // The leader, or the candidate, of the view that this replica has promised.
+  struct Leader {
+    Instant heard_at;
+    bool port_closed = false;
+    std::optional<Reason> resigned;
+  };
+
+  // The sequencer of the log's last session.
+  struct Sequencer {
+    Session session;
+    Instant heard_at;
+    Slot saved;
+    Slot answered;
+    bool port_closed = false;
+    bool clock_disagrees = false;
+    std::optional<Reason> must_go;  // It is to be replaced, whatever it does from now on.
+  };
+
+  // The process at one sequencer's address, whether it stamps or stands by.
+  struct Link {
+    Instant heard_at;
+    ReplicaSet reaches{};
+    std::optional<SessionRequest> offer;
+  };
+
+  struct Peer {
+    Instant heard_at;
+    Health health;
+  };
+
+  Group group;
+  ReplicaIndex self = 0;
+  OwnState own;
+  Duration pending_write{};  // How long the write in progress has taken so far.
+  Duration write_time{};     // How long recent writes have taken, that one included.
+
+  Leader leader;
+  Sequencer sequencer;
+  std::array<Link, kMaxSequencers> links{};
+  std::array<Peer, kMaxReplicas> peers{};
+
+  // The end-to-end signal: when requests were last answered, or nothing waited for an answer.
+  Instant answered_at;
+  // When the group last failed over because requests were not answered.
+  std::optional<Instant> stall_failover_at;
+
+  // When this replica, in its present spell as leader, last replaced a sequencer on a timeout.
+  std::optional<Instant> replaced_sequencer_at;
+  // When this replica last failed as a leader or candidate, and the backoff that it drew then.
+  std::optional<Instant> failed_at;
+  Duration backoff{};
+};
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,221 @@
+#include "nopaxos/health/rules.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace tidelock::nopaxos {
+namespace {
+
+// A view change and the first request after it take four writes in a row. The rest is slack.
+constexpr int kWritesPerViewChange = 6;
+// Disks that are equally slow still differ from one write to the next.
+constexpr int kSlowerThanMajority = 3;
+// A leader that is this many slots behind must execute them all before it can answer a request.
+constexpr std::uint64_t kFarBehind = 1024;
+
+// One evaluation of the rules. It collects the earliest deadline that they have asked about.
+class Evaluation {
+ public:
+  Evaluation(const Observations& seen, const Timing& timing, Instant now)
+      : seen_(seen), timing_(timing), now_(now) {}
+
+  Verdict as_follower() {
+    const Observations::Leader& leader = seen_.leader;
+    if (leader.resigned) return verdict(Action::kPreVote, *leader.resigned);
+    if (!reached(leader.heard_at + timing_.overdue)) return verdict(Action::kNone);
+    if (leader.port_closed) return verdict(Action::kPreVote, Reason::kLeaderExited);
+    const bool silent = reached(leader.heard_at + timing_.timeout);
+    return verdict(silent ? Action::kPreVote : Action::kProbe, Reason::kLeaderSilent);
+  }
+
+  // Another candidate would have to wait for the same disks, so their time does not count.
+  Verdict as_candidate() {
+    const Duration disks = kWritesPerViewChange * write_time_of(seen_.own.promises + 1);
+    if (reached(seen_.own.progressed_at + timing_.election_timeout + disks)) {
+      return verdict(Action::kResign, Reason::kElectionFailed);
+    }
+    return verdict(Action::kNone);
+  }
+
+  Verdict as_leader() {
+    if (reached(seen_.own.acknowledged_at + timing_.quorum_timeout)) {
+      return verdict(Action::kResign, Reason::kQuorumLost);
+    }
+    const Duration write_time = write_time_of(seen_.group.majority());
+    const Duration allowed = timing_.disk_timeout + kSlowerThanMajority * write_time;
+    if (seen_.pending_write > 0s && reached(now_ - seen_.pending_write + allowed)) {
+      return verdict(Action::kResign, Reason::kSlowDisk);
+    }
+
+    const std::optional<std::uint8_t> standby = seen_.own.may_renew ? best_standby() : std::nullopt;
+    if (const auto failure = sequencer_failure(seen_.group.majority()); failure && standby) {
+      const bool timed_out = failure == Reason::kSequencerSilent && !seen_.sequencer.must_go;
+      const bool own_fault = timed_out && replaced_sequencer_just_before(seen_.sequencer.heard_at);
+      return verdict(own_fault ? Action::kResign : Action::kRenewView, *failure);
+    }
+    if (reached(seen_.answered_at + timing_.stall_timeout + kWritesPerViewChange * write_time)) {
+      const bool own_fault =
+          !standby || !is_usable(*standby) || replaced_sequencer_just_before(seen_.answered_at);
+      return verdict(own_fault ? Action::kResign : Action::kRenewView, Reason::kNoAnswers);
+    }
+    // If frontends complain of every sequencer, the fault is in their own links.
+    if (standby && is_usable(*standby) && frontends_complain() &&
+        !stalled_lately(seen_, timing_, now_)) {
+      return verdict(Action::kRenewView, Reason::kNoAnswers);
+    }
+    if (seen_.own.replica_waits && seen_.own.may_renew) {
+      return verdict(Action::kRenewView, Reason::kReplicaRejoined);
+    }
+    const bool overdue = reached(seen_.sequencer.heard_at + timing_.overdue);
+    return verdict(overdue ? Action::kProbe : Action::kNone, Reason::kSequencerSilent);
+  }
+
+  // Why the sequencer should be replaced, if it should. `doubters` replicas must fault its clock.
+  std::optional<Reason> sequencer_failure(std::size_t doubters) {
+    const Observations::Sequencer& sequencer = seen_.sequencer;
+    if (sequencer.session.number == SessionNumber{}) return Reason::kStartup;
+    if (sequencer.must_go) return sequencer.must_go;
+    for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
+      if (offers(index) && seen_.links[index].offer->urgent)
+        return seen_.links[index].offer->urgent;
+    }
+    // An offer from the sequencer's own address comes from a process that has taken its place.
+    if (offers(sequencer.session.sequencer_index) ||
+        (sequencer.port_closed && reached(sequencer.heard_at + timing_.overdue))) {
+      return Reason::kSequencerExited;
+    }
+    if (reached(sequencer.heard_at + timing_.timeout)) return Reason::kSequencerSilent;
+    if (count_replicas(&Health::doubts_sequencer_clock) >= doubters) return Reason::kSequencerClock;
+    return std::nullopt;
+  }
+
+  // Among equals it is the first after the present sequencer, so that each is tried in turn.
+  [[nodiscard]] std::optional<std::uint8_t> best_standby() const {
+    const auto rank = [&](std::uint8_t index) {
+      return std::tuple(seen_.links[index].offer->urgent.has_value(), is_usable(index));
+    };
+    std::optional<std::uint8_t> best;
+    for (std::size_t step = 1; step <= kMaxSequencers; ++step) {
+      const auto index = static_cast<std::uint8_t>(
+          (seen_.sequencer.session.sequencer_index + step) % kMaxSequencers);
+      if (offers(index) && (!best || rank(index) > rank(*best))) best = index;
+    }
+    return best;
+  }
+
+  [[nodiscard]] Health own_health() const {
+    bool reaches_sequencer = false;
+    for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
+      reaches_sequencer = reaches_sequencer || is_usable(index);
+    }
+    return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees};
+  }
+
+  // Counts this replica and the peers that it hears.
+  [[nodiscard]] std::size_t count_replicas(bool Health::*condition) const {
+    return (own_health().*condition ? 1 : 0) +
+           std::ranges::count_if(seen_.peers, [&](const Observations::Peer& peer) {
+             return is_recent(peer.heard_at) && peer.health.*condition;
+           });
+  }
+
+ private:
+  // How long a write takes on the fastest `replicas` disks, and at least on a majority.
+  [[nodiscard]] Duration write_time_of(std::size_t replicas) const {
+    absl::InlinedVector<Duration, kMaxReplicas + 1> times{seen_.write_time};
+    for (const Observations::Peer& peer : seen_.peers) {
+      if (is_recent(peer.heard_at)) times.push_back(peer.health.write_time);
+    }
+    if (times.size() < seen_.group.majority()) return 0s;
+    std::ranges::sort(times);
+    return times[std::clamp(replicas, seen_.group.majority(), times.size()) - 1];
+  }
+
+  [[nodiscard]] bool offers(std::uint8_t sequencer) const {
+    const Observations::Link& link = seen_.links[sequencer];
+    return is_recent(link.heard_at) && link.offer &&
+           link.offer->replaces == seen_.sequencer.session.number;
+  }
+
+  [[nodiscard]] bool frontends_complain() const {
+    for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
+      if (offers(index) && seen_.links[index].offer->frontends_cut_off) return true;
+    }
+    return false;
+  }
+
+  // Whether the sequencer has a two-way link with a majority that includes this replica.
+  [[nodiscard]] bool is_usable(std::uint8_t sequencer) const {
+    const Observations::Link& link = seen_.links[sequencer];
+    return is_recent(link.heard_at) && link.reaches[seen_.self] &&
+           seen_.group.is_majority(link.reaches);
+  }
+
+  [[nodiscard]] bool replaced_sequencer_just_before(Instant trouble_began) const {
+    return seen_.replaced_sequencer_at &&
+           trouble_began - *seen_.replaced_sequencer_at < timing_.probation;
+  }
+
+  [[nodiscard]] bool is_recent(Instant heard_at) const { return now_ - heard_at < timing_.timeout; }
+
+  bool reached(Instant deadline) {
+    if (now_ < deadline) deadline_ = std::min(deadline_, deadline);
+    return now_ >= deadline;
+  }
+
+  [[nodiscard]] Verdict verdict(Action action, Reason reason = {}) const {
+    return {action, reason, deadline_};
+  }
+
+  const Observations& seen_;
+  const Timing& timing_;
+  Instant now_;
+  Instant deadline_ = kNever;
+};
+
+}  // namespace
+
+Verdict judge(const Observations& seen, const Timing& timing, Instant now) {
+  Evaluation evaluation(seen, timing, now);
+  if (seen.own.office == Office::kLeader) return evaluation.as_leader();
+  if (seen.own.office == Office::kCandidate) return evaluation.as_candidate();
+  return evaluation.as_follower();
+}
+
+std::optional<Replacement> choose_replacement(const Observations& seen, const Timing& timing,
+                                              Instant now) {
+  Evaluation evaluation(seen, timing, now);
+  // A session costs nothing while a view starts anyway, so the candidate's own doubt is enough.
+  const std::size_t doubters = seen.sequencer.clock_disagrees ? 1 : seen.group.majority();
+  const std::optional<Reason> failure = evaluation.sequencer_failure(doubters);
+  const std::optional<std::uint8_t> standby = evaluation.best_standby();
+  if (!failure || !standby) return std::nullopt;
+  return Replacement{*standby, *failure};
+}
+
+Duration election_delay(const Observations& seen, const Timing& timing, Instant now) {
+  const int size = seen.group.replicas;
+  const int place_after_leader = (seen.self + size - seen.own.leader - 1) % size;
+  const bool poor_leader = !own_health(seen, timing, now).reaches_sequencer ||
+                           seen.write_time > timing.disk_timeout ||
+                           lead(seen.sequencer.answered, seen.own.executed) > kFarBehind;
+  const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
+  return place_after_leader * timing.stagger + (poor_leader ? timing.backoff : 0s) +
+         (failed_recently ? seen.backoff : 0s);
+}
+
+bool stalled_lately(const Observations& seen, const Timing& timing, Instant now) {
+  return seen.stall_failover_at && now - *seen.stall_failover_at < timing.probation;
+}
+
+Health own_health(const Observations& seen, const Timing& timing, Instant now) {
+  return Evaluation(seen, timing, now).own_health();
+}
+
+bool any_replica_reaches_sequencer(const Observations& seen, const Timing& timing, Instant now) {
+  return Evaluation(seen, timing, now).count_replicas(&Health::reaches_sequencer) > 0;
+}
+
+}  // namespace tidelock::nopaxos

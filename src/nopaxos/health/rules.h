@@ -1,0 +1,62 @@
+// When and why the group fails over. These functions are pure, and no verdict can break safety.
+//
+//   who         sees                                             and then
+//   follower    1. the leader is silent, gone or has resigned    joins the pre-vote
+//   candidate   2. its election makes no progress                gives up, and backs off
+//   leader      3. no majority answers its heartbeats            steps down, and backs off
+//   leader      4. its disk is much slower than a majority's     steps down, and backs off
+//   leader      5. the sequencer is silent, gone or unwanted     replaces the sequencer
+//   leader      6. no request is answered                        replaces the sequencer
+//   leader      7. frontends cannot work with the sequencer      replaces the sequencer
+//
+// A timeout cannot tell whose fault it is. So a leader that has just replaced a sequencer on a
+// timeout (5 to 7) blames itself for the next 5 or 6, and steps down.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "nopaxos/health/observations.h"
+#include "nopaxos/timing.h"
+
+namespace tidelock::nopaxos {
+
+enum class Action : std::uint8_t {
+  kNone,
+  kProbe,  // The leader's or the sequencer's heartbeat is overdue. Find out if its port is closed.
+  kPreVote,    // Tell the other replicas that there is no working leader.
+  kResign,     // Stop leading, or stop standing for election.
+  kRenewView,  // Start a new view under the same leader, to open a session or admit a replica.
+};
+
+struct Verdict {
+  Action action = Action::kNone;
+  Reason reason = Reason::kStartup;  // Meaningless with kNone.
+  Instant deadline = kNever;         // If nothing more is observed, the verdict holds until then.
+};
+
+[[nodiscard]] Verdict judge(const Observations& seen, const Timing& timing, Instant now);
+
+struct Replacement {
+  std::uint8_t standby = 0;
+  Reason reason = Reason::kStartup;
+};
+
+// For a candidate that is about to start its view: the standby to open a session for, if any.
+[[nodiscard]] std::optional<Replacement> choose_replacement(const Observations& seen,
+                                                            const Timing& timing, Instant now);
+
+// How long a replica waits, after a quorum has joined the pre-vote, before it stands for election.
+[[nodiscard]] Duration election_delay(const Observations& seen, const Timing& timing, Instant now);
+
+// Whether the group has just failed over because requests were not answered.
+[[nodiscard]] bool stalled_lately(const Observations& seen, const Timing& timing, Instant now);
+
+// What a replica tells its peers about itself.
+[[nodiscard]] Health own_health(const Observations& seen, const Timing& timing, Instant now);
+
+// If no replica reaches a sequencer, then no failover could get a request answered.
+[[nodiscard]] bool any_replica_reaches_sequencer(const Observations& seen, const Timing& timing,
+                                                 Instant now);
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,230 @@
+// What the failure detector does about each kind of fault, with the default timeouts.
+#include "sim/lasting_faults.h"
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// Each round of calls must complete `within` that time.
+void make_large_calls(Cluster& cluster, std::string_view despite, Duration length,
+                      Duration within) {
+  for (const TrueTime end = cluster.world().now() + length; cluster.world().now() < end;) {
+    expect_large_calls(cluster, despite, within);
+    cluster.run_for(200ms);
+  }
+}
+
+using FaultList = std::function<std::vector<LastingFault>(Cluster&)>;
+
+// Tries each fault on a cluster of its own. After kBackWithin, the failovers must be over.
+void expect_back_in_time(const FaultList& faults_of) {
+  for (std::size_t index = 0, count = 1; index < count; ++index) {
+    Cluster cluster;
+    const std::vector<LastingFault> faults = faults_of(cluster);
+    count = faults.size();
+    faults[index].inject();
+    make_large_calls(cluster, faults[index].name, kBackWithin, kBackWithin);
+
+    const View view = cluster.world().invariants.newest_view();
+    make_large_calls(cluster, faults[index].name, 500ms, kBackWithin);
+    EXPECT_EQ(cluster.world().invariants.newest_view(), view) << faults[index].name;
+  }
+}
+
+TEST(LastingFault, InTheLeadersNetwork) {
+  expect_back_in_time([](Cluster& cluster) { return network_faults(cluster, cluster.leader()); });
+}
+
+TEST(LastingFault, InAFollowersNetwork) {
+  expect_back_in_time(
+      [](Cluster& cluster) { return network_faults(cluster, cluster.follower(0)); });
+}
+
+TEST(LastingFault, InTheSequencersNetwork) {
+  expect_back_in_time(
+      [](Cluster& cluster) { return network_faults(cluster, cluster.sequencer()); });
+}
+
+TEST(LastingFault, InTheStandbysNetwork) {
+  expect_back_in_time([](Cluster& cluster) { return network_faults(cluster, cluster.standby()); });
+}
+
+TEST(LastingFault, InTheLeadersDiskOrExecutor) {
+  expect_back_in_time([](Cluster& cluster) { return local_faults(cluster, cluster.leader()); });
+}
+
+TEST(LastingFault, InAFollowersDiskOrExecutor) {
+  expect_back_in_time([](Cluster& cluster) { return local_faults(cluster, cluster.follower(0)); });
+}
+
+TEST(Failover, ALeaderWhoseLargeDatagramsAreLostTriesAnotherSequencerAndThenStepsDown) {
+  Cluster cluster;
+  const ReplicaHost& leader = cluster.leader();
+  cluster.trap(from(leader) && larger_than(900));
+  make_large_calls(cluster, "lost results", kBackWithin, kBackWithin);
+
+  EXPECT_NE(&cluster.leader(), &leader);
+  EXPECT_EQ(leader.status().session_changes[Reason::kNoAnswers], 1);
+  EXPECT_EQ(cluster.leader().status().view_changes[Reason::kNoAnswers], 1);
+  EXPECT_TRUE(cluster.leader().status().stalled_lately);
+}
+
+// Every slot is answered, since the leader makes a no-op of each stamp that it cannot get.
+TEST(Failover, ASequencerWhoseLargeStampsAreLostIsReplacedByTheSameLeader) {
+  Cluster cluster;
+  const View view = cluster.world().invariants.newest_view();
+  cluster.trap(from(cluster.sequencer()) && larger_than(900));
+  expect_large_calls(cluster, "lost stamps", kBackWithin);
+
+  EXPECT_EQ(cluster.leader().status().session_changes.last, Reason::kNoAnswers);
+  EXPECT_TRUE(cluster.world().invariants.only_leader_since(view));
+}
+
+// Its ticks are answered as usual, so no replica can see anything wrong.
+TEST(Failover, ASequencerThatTheProxiesCannotReachIsReplaced) {
+  Cluster cluster({.proxies = 3});
+  cluster.run_for(1s);
+  cluster.trap(to(cluster.sequencer()) && carrying<Upstream>());
+  cluster.run_for(1s);
+
+  EXPECT_EQ(cluster.count(Reason::kNoAnswers), 1);
+  expect_large_calls(cluster, "a sequencer out of reach", 20ms);
+}
+
+TEST(Failover, OneProxyThatCannotReachTheSequencerCausesNone) {
+  Cluster cluster({.proxies = 3});
+  cluster.trap(from(cluster.proxies()[0]) && to(cluster.sequencer()));
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count(Reason::kNoAnswers), 0);
+}
+
+TEST(Failover, ViewsForAReplicaThatNeverGetsInDoNotHideAStall) {
+  Cluster cluster;
+  ReplicaHost& newcomer = cluster.follower(3);
+  cluster.trap(to(newcomer) && carrying<StartViewChange>());
+  newcomer.wipe();
+  newcomer.start();
+  cluster.run_for(500ms);
+  ASSERT_GT(cluster.count(Reason::kReplicaRejoined), 2);
+
+  cluster.trap(from(cluster.leader()) && carrying<Results>());
+  expect_large_calls(cluster, "lost results", kBackWithin);
+}
+
+// A sequencer may not speak until its session is saved, which here takes four timeouts.
+TEST(Failover, ANewSequencerIsNotSilentWhileItWaitsForSlowDisks) {
+  Cluster cluster({.sequencers = 3});
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(200ms);
+  const std::uint64_t views = cluster.count(Event::kViewStarted);
+  cluster.sequencer().crash();
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.count(Event::kViewStarted), views + 1);
+}
+
+TEST(Failover, ASequencerReportsAStallThatNoFailoverEnds) {
+  Cluster cluster({.sequencers = 1});
+  EXPECT_FALSE(cluster.sequencer().status().stalled);
+  Trap& stamps = cluster.trap(carrying<Stamp>());
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.sequencer().status().stalled);
+
+  stamps.lift();
+  cluster.eventually("it answers again", [&] { return !cluster.sequencer().status().stalled; });
+}
+
+TEST(Failover, AStandbyReportsOnlyTheLinksThatWorkBothWays) {
+  Cluster cluster;
+  cluster.trap(from(cluster.standby()) && to(cluster.replicas()[1]));
+  cluster.trap(to(cluster.standby()) && from(cluster.replicas()[3]));
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.standby().status().reaches, (ReplicaSet{true, false, true, false, true}));
+}
+
+TEST(Failover, EquallySlowDisksCauseNone) {
+  Cluster cluster({.sync_time = 100ms});
+  const View view = cluster.world().invariants.newest_view();
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(400ms);
+  ClientHost& ada = cluster.add_client({.retry_for = 1h});
+  for (int i = 0; i < 30; ++i) cluster.await(ada.read(leases::Get{"printer"}));
+
+  EXPECT_EQ(cluster.world().invariants.newest_view(), view);
+}
+
+// Each request waits for seconds, but some request is always being answered.
+TEST(Failover, ABacklogCausesNone) {
+  Cluster cluster({.settings = {.max_unanswered_slots = 1}, .sync_time = 30ms});
+  const View view = cluster.world().invariants.newest_view();
+  const TrueTime began = cluster.world().now();
+  std::vector<CallPtr> calls;
+  for (int client = 0; client < 10; ++client) {
+    ClientHost& host = cluster.add_client({.retry_for = 1h});
+    for (int i = 0; i < 50; ++i) calls.push_back(host.read(leases::Get{Bytes(250, 'x')}));
+  }
+  for (const CallPtr& call : calls) cluster.await(call);
+
+  ASSERT_GT(cluster.world().now() - began, 1s);
+  EXPECT_EQ(cluster.world().invariants.newest_view(), view);
+}
+
+TEST(Failover, ALeaderThatKeepsPausingStretchesTheTimeoutUntilItMayStay) {
+  Cluster cluster;
+  const auto pause_the_leader = [&] {
+    ReplicaHost& leader = cluster.leader();
+    leader.pause();
+    cluster.run_for(2 * Settings().failure_timeout);
+    leader.resume();
+    cluster.run_for(2 * Settings().failure_timeout);
+  };
+  for (int i = 0; i < 20; ++i) pause_the_leader();
+
+  EXPECT_LT(cluster.count(Reason::kLeaderSilent), 10);
+}
+
+TEST(Failover, AReplicaWithASlowDiskIsPassedOverAsTheNextLeader) {
+  Cluster cluster;
+  const ReplicaHost& second_in_line = cluster.follower(1);
+  cluster.follower(0).slow_disk(1s);
+  cluster.run_for(1s);
+  cluster.leader().hand_over();
+  run_until_counted(cluster, Event::kViewStarted);
+
+  EXPECT_EQ(&cluster.leader(), &second_in_line);
+  EXPECT_EQ(cluster.count(Event::kElectionFailed), 0);
+}
+
+// From the fault until the sequencer has answered a slot again. The fault strikes at every phase of
+// the heartbeats in turn. This is simulated time, which is the same on every machine.
+Duration longest_stall(const std::function<void(Cluster&)>& fault, Reason reason) {
+  Duration longest{};
+  for (Duration phase = 0ms; phase < 20ms; phase += 1ms) {
+    Cluster cluster({.settings = {.tick_interval = 1ms}, .icmp = 1});
+    cluster.run_for(200ms + phase);
+    const TrueTime began = cluster.world().now();
+    fault(cluster);
+    run_until_counted(cluster, Event::kViewStarted);
+    const Slot started = cluster.leader().status().end;
+    cluster.run_until("a new slot is answered", [&] {
+      return cluster.sequencer().active() && cluster.sequencer().status().answered > started;
+    });
+    longest = std::max(longest, cluster.world().now() - began);
+    EXPECT_EQ(cluster.leader().status().view_changes.last, reason);
+  }
+  return longest;
+}
+
+TEST(Stall, AfterAServerIsKilled) {
+  EXPECT_LT(longest_stall([](Cluster& it) { it.leader().crash(); }, Reason::kLeaderExited), 20ms);
+  EXPECT_LT(longest_stall([](Cluster& it) { it.sequencer().crash(); }, Reason::kSequencerExited),
+            20ms);
+}
+
+TEST(Stall, AfterAServerIsFrozen) {
+  EXPECT_LT(longest_stall([](Cluster& it) { it.leader().pause(); }, Reason::kLeaderSilent), 55ms);
+  EXPECT_LT(longest_stall([](Cluster& it) { it.sequencer().pause(); }, Reason::kSequencerSilent),
+            55ms);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

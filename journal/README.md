@@ -8,7 +8,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 ## Replication
 
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
-- [survey](survey.md): finding a leader that can serve under a partial partition.
+- [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
+- [survey](survey.md): finding a leader that can serve under a partial partition (since replaced).
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
 - [lost-data](lost-data.md): starts on the wrong directory, returning machines, and going on after saved writes are lost.

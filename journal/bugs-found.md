@@ -51,6 +51,18 @@ The first six gave one lease two believers.
 | A captured `vouch` was obeyed again. | The seal had forgotten its sender after 16 other commands. | The test replayed at once. | Orders repeat a challenge. |
 | With one machine dead and two rebooted, `status` advised `vouch`. | It did not know that an empty replica ends the wait. | The test expected that advice. | It advises the empty replica wherever that makes a quorum. |
 
+## Outages that no rule noticed
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| A leader whose large datagrams were lost stopped the service for good, while `status` said "serving". A sequencer with that fault was not replaced either. | Saved slots counted as progress. Nothing watched answers. | Such faults came only in storms, and storms heal. | [One end-to-end signal](failure-detector.md), and faults that never heal. |
+| A sequencer that the proxies could not reach was never replaced. | Its own ticks were still answered. | The same. | Standbys pass the frontends' complaints on to the leader. |
+| A frontend whose forwards were always lost kept its client for ever. | It dropped the call just before each copy came, and so never stalled for long. | The same. | It keeps a call for longer than a client waits. |
+| Five equally slow disks changed the view every few seconds. | Timeouts ignored how long a write takes. | Only one disk was slow at a time. | Replicas report their write times. |
+| A sequencer was replaced for a clock error that had ended 4 s before. | The verdict compared two whole intervals. | It only cost time. | Each of the four latest periods must disagree. |
+| `status`, `wait-healthy` and `/readyz/all` approved a standby that reached no replica, and a cluster that answered or granted nothing. | They asked only who was running. | No test cut a standby's links. | Sequencers report their links and their answers. |
+| At a slow `catch_up_bytes_per_second`, a laggard never finished a large snapshot. | It took the pauses of its own pace for the donor's silence. | The seeds' snapshots are small. | A donor is silent only while a request is open. |
+
 ## Replicas that died in a loop
 
 | symptom | cause | why the tests missed it | fix |
@@ -138,7 +150,7 @@ Seeds 11473, 9471 and 8687 were run with the partial-partition trial forced.
 | a draft, **no story** | Two candidates that no majority could hear took turns for ever. | Only failed leaders stood back. | Failed candidates do too. |
 | M 321780, 586740; and 62035843329564100 | A partial partition took more than 10 s. | Each donor out of reach cost four timeouts, and each useless leader six. | A silent peer costs two heartbeats, and there is a [survey](survey.md). |
 | 88% | With a very slow disk in a bare majority, three candidates in turn timed out. | Each gave up on a promise that was being synced, and the next had to wait for another write. | The promiser says that it is syncing, and the candidate waits. |
-| 9200927903 | A candidate fetched the best log for ever, and the group stood still. | The machine that had that log was swapped for its predecessor. Each fetch failed at its last digest and began again, which counted as progress. | Only getting further than before is progress. Its test is that seed, not a story. |
+| 9200927903 | A candidate fetched the best log for ever, and the group stood still. | The machine that had that log was swapped for its predecessor. Each fetch failed at its last digest and began again, which counted as progress. | Only getting further than before is progress. |
 
 ## Sequencers that stayed, or came back
 
@@ -216,9 +228,9 @@ without the fix proves more. `tests/sim/progress_test.cc` keeps four of the earl
 
 Thirteen fixes with stories were later taken out one at a time. Three stories still passed, since newer code
 covered for them: standing back after a stall, timing only the sequencer's answers, and the reserved place in
-a full queue. Each has a story again that fails. **Five fixes above have no story**, and no story fails
-without them: the promise of a snapshot, the faster fetch, the least timeout, the failed candidate and the full
-follower.
+a full queue. Each has a story again that fails. Five fixes had no story then. The faster
+fetch and the full follower have one now, and the [failure detector](failure-detector.md) has replaced the least
+timeout and the failed candidate. **The promise of a snapshot still has none.**
 
 ### In a million seeds
 

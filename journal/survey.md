@@ -1,5 +1,7 @@
 # Finding a leader under a partial partition
 
+**The survey has been replaced** by the [failure detector](failure-detector.md). This is the record of how it worked.
+
 The promise is service whenever a majority and one sequencer can all reach each other, whatever other
 links are cut. At first the group found such a leader by trial: one that saved nothing for six timeouts
 stepped down, and went last in the next election. That ends, but slowly. Each useless leader costs six

@@ -75,10 +75,12 @@ TEST(Failover, ALeaderWhoseLargeDatagramsAreLostTriesAnotherSequencerAndThenStep
 TEST(Failover, ASequencerWhoseLargeStampsAreLostIsReplacedByTheSameLeader) {
   Cluster cluster;
   const View view = cluster.world().invariants.newest_view();
-  cluster.trap(from(cluster.sequencer()) && larger_than(900));
-  expect_large_calls(cluster, "lost stamps", kBackWithin);
+  cluster.trap(from(cluster.sequencer()) && larger_than(400));
+  const CallPtr call = cluster.add_client().acquire(Bytes(250, 'n'), {.value = Bytes(250, 'v')});
+  cluster.run_for(4 * Settings().failure_timeout);
 
   EXPECT_EQ(cluster.leader().status().session_changes.last, Reason::kNoAnswers);
+  EXPECT_TRUE(cluster.await(call)->granted());
   EXPECT_TRUE(cluster.world().invariants.only_leader_since(view));
 }
 
@@ -118,7 +120,11 @@ TEST(Failover, ANewSequencerIsNotSilentWhileItWaitsForSlowDisks) {
   Cluster cluster({.sequencers = 3});
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(200ms);
   const std::uint64_t views = cluster.count(Event::kViewStarted);
+  Trap& grant = cluster.trap(to(cluster.standby()) && carrying<SessionSaved>());
   cluster.sequencer().crash();
+  run_until_sprung(cluster, grant);
+  cluster.run_for(30ms);  // The third sequencer offers itself meanwhile.
+  grant.release();
   cluster.run_for(3s);
   EXPECT_EQ(cluster.count(Event::kViewStarted), views + 1);
 }
@@ -180,6 +186,21 @@ TEST(Failover, ALeaderThatKeepsPausingStretchesTheTimeoutUntilItMayStay) {
   for (int i = 0; i < 20; ++i) pause_the_leader();
 
   EXPECT_LT(cluster.count(Reason::kLeaderSilent), 10);
+}
+
+TEST(Failover, AReplicaThatHasJustFailedAsLeaderIsPassedOver) {
+  Cluster cluster({.settings = {.group = {3}}});
+  const ReplicaHost& failed = cluster.leader();
+  Trap& results = cluster.trap(from(failed) && carrying<Results>());
+  run_until_deposed(cluster, failed);
+  results.lift();
+
+  for (int i = 0; i < 4; ++i) {
+    cluster.settle();
+    cluster.leader().hand_over();
+    run_until_deposed(cluster, cluster.leader());
+    EXPECT_NE(&cluster.leader(), &failed);
+  }
 }
 
 TEST(Failover, AReplicaWithASlowDiskIsPassedOverAsTheNextLeader) {

@@ -50,19 +50,18 @@ class Evaluation {
     }
 
     const std::optional<std::uint8_t> standby = seen_.own.may_renew ? best_standby() : std::nullopt;
+    const bool usable_standby = standby && is_usable(standby.value_or(0));
     if (const auto failure = sequencer_failure(seen_.group.majority()); failure && standby) {
       const bool timed_out = failure == Reason::kSequencerSilent && !seen_.sequencer.must_go;
       const bool own_fault = timed_out && replaced_sequencer_just_before(seen_.sequencer.heard_at);
       return verdict(own_fault ? Action::kResign : Action::kRenewView, *failure);
     }
     if (reached(seen_.answered_at + timing_.stall_timeout + kWritesPerViewChange * write_time)) {
-      const bool own_fault =
-          !standby || !is_usable(*standby) || replaced_sequencer_just_before(seen_.answered_at);
+      const bool own_fault = !usable_standby || replaced_sequencer_just_before(seen_.answered_at);
       return verdict(own_fault ? Action::kResign : Action::kRenewView, Reason::kNoAnswers);
     }
     // If frontends complain of every sequencer, the fault is in their own links.
-    if (standby && is_usable(*standby) && frontends_complain() &&
-        !stalled_lately(seen_, timing_, now_)) {
+    if (usable_standby && frontends_complain() && !stalled_lately(seen_, timing_, now_)) {
       return verdict(Action::kRenewView, Reason::kNoAnswers);
     }
     if (seen_.own.replica_waits && seen_.own.may_renew) {

@@ -57,7 +57,8 @@ The first six gave one lease two believers.
 |---|---|---|---|
 | A leader whose large datagrams were lost stopped the service for good, while `status` said "serving". A sequencer with that fault was not replaced either. | Saved slots counted as progress. Nothing watched answers. | Such faults came only in storms, and storms heal. | [One end-to-end signal](failure-detector.md), and faults that never heal. |
 | A sequencer that the proxies could not reach was never replaced. | Its own ticks were still answered. | The same. | Standbys pass the frontends' complaints on to the leader. |
-| A frontend whose forwards were always lost kept its client for ever. | It dropped the call just before each copy came, and so never stalled for long. | The same. | It keeps a call for longer than a client waits. |
+| A frontend whose forwards were always lost kept its client for ever. | It dropped the call before it had noticed its own stall. | The same. | It keeps a lost call until half a second after that. |
+| With calls slower than `client_idle`, a C++ client registered for ever, and its write never ended. | Each keepalive came too late, and the write waited for one. | It takes a rare seed with a very slow disk. | After a failed keepalive the first write goes at once. |
 | Five equally slow disks changed the view every few seconds. | Timeouts ignored how long a write takes. | Only one disk was slow at a time. | Replicas report their write times. |
 | A sequencer was replaced for a clock error that had ended 4 s before. | The verdict compared two whole intervals. | It only cost time. | Each of the four latest periods must disagree. |
 | `status`, `wait-healthy` and `/readyz/all` approved a standby that reached no replica, and a cluster that answered or granted nothing. | They asked only who was running. | No test cut a standby's links. | Sequencers report their links and their answers. |

@@ -126,6 +126,7 @@ class Client {
   leases::RequestNumber last_number_;
   nopaxos::CallId registering_;  // A Register or a keepalive. Writes wait for it.
   Duration idle_limit_{};
+  bool keepalive_failed_ = false;  // The last one came too late to keep its identity.
   Instant last_seen_;    // The service has heard from this identity at this time or later.
   Instant holds_until_;  // The latest deadline of any lease that it was granted or renewed.
   Timer identity_timer_{connection_.schedule(), [this](Instant now) { on_identity_timer(now); }};

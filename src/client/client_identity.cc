@@ -55,6 +55,8 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
 
 // A write under an identity that was evicted for idleness would end as unknown.
 bool Client::may_be_evicted(Instant now) const {
+  // If calls are so slow that keepalives come too late, we would otherwise register for ever.
+  if (keepalive_failed_ && last_number_ == leases::RequestNumber{}) return false;
   return now >= last_seen_ + idle_limit_ / 2 && acknowledged() == last_number_;
 }
 
@@ -62,16 +64,16 @@ bool Client::may_be_evicted(Instant now) const {
 void Client::send_keepalive(Instant now) {
   if (registering_ != nopaxos::CallId{}) return;
   const leases::RequestNumber finished = last_number_;
-  registering_ =
-      connection_.call(Write{identity_, ++last_number_, finished, leases::Resolve{}}, now,
-                       [this](leases::Result&& result, Instant at) {
-                         const auto* failed = std::get_if<leases::Failed>(&result);
-                         if (failed && failed->reason == leases::Failed::Reason::kUnknownClient)
-                           identity_ = {};
-                         registering_ = {};
-                         note_seen(at, result, at);
-                         start_queued(at);
-                       });
+  registering_ = connection_.call(
+      Write{identity_, ++last_number_, finished, leases::Resolve{}}, now,
+      [this](leases::Result&& result, Instant at) {
+        const auto* failed = std::get_if<leases::Failed>(&result);
+        keepalive_failed_ = failed && failed->reason == leases::Failed::Reason::kUnknownClient;
+        if (keepalive_failed_) identity_ = {};
+        registering_ = {};
+        note_seen(at, result, at);
+        start_queued(at);
+      });
 }
 
 // The identity must last as long as its leases: a new one could take a second place in a semaphore,

@@ -20,10 +20,10 @@ constexpr int kExcessDivisor = 3;
 constexpr Duration kLongestRoundTrip = 100ms;
 // With each answer, so that the least round trip follows a disk or a route that has become slower.
 constexpr Duration kLeastRoundTripCreep = 100ns;
-// A call is forwarded again for only this long, unless its client sends another copy. Otherwise a
-// request that can never reach the replicas would be stamped for ever. The time covers a
-// client's longest wait and a deferral, or we would drop the call and never notice our own stall.
-constexpr Duration kAbandonAfter = 750ms;
+// A call is forwarded again for only this long after it would have stalled the frontend, unless its
+// client sends another copy. Otherwise a request that can never reach the replicas would be stamped
+// for ever.
+constexpr Duration kAbandonAfter = 500ms;
 
 }  // namespace
 
@@ -141,7 +141,8 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
   for (const Sent& lost : lost_) {
     if (!lost.current()) continue;
     Call& call = *lost.call;
-    if (now - std::max(call.latest.at, call.forwarded_at) > kAbandonAfter) {
+    if (now - std::max(call.latest.at, call.forwarded_at) >
+        settings_.frontend_timeout() + kAbandonAfter) {
       backlog.finish(call);
       calls.forget(call);
       continue;

@@ -111,6 +111,16 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | A burst of 1,000 unanswered calls got 1,000 early retries from a budget of 16. | The budget was checked when a call was first sent, and spent only later. | A scenario expected exactly that, as "the budget never goes below nothing". | The budget is checked and spent when the copy falls due. |
 | A client that had been paused could wait 1.5 s to retry. | It read old datagrams, and took their age for the round trip. | The scenario checked the cap of 500 ms, and not what that leaves of a TTL of 3 s. | A round trip counts as 100 ms at most and a wait as 250 ms, which gives a renewal five tries. |
 
+## What operators could not see of the frontends
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| `retire-cluster-key` would cut off clients that used the old key through a proxy. | It asked only the sequencers. | No test of keys had proxies. | It asks every frontend, and waits while a proxy runs that its file does not list. |
+| A fleet could be held to its rate with no metric or alert. | Only refusals were counted, and a host's short queue is never refused. | The tests had one client with many calls. | Calls that wait for the rate count too, and the alert pages. |
+| A client that was over its connection's rate did not make its principal look busy. | The ranking used the demand, which leaves those calls out. | Nothing showed the ranking. | It has a count of its own, over a second. |
+| The alerts for refusals grew deafer with each proxy. | They took the largest rate of one server. | Their tests had one server. | They take the sum. |
+| `replace` refused to go on until the proxies had the replica's new address. | It walked over all servers. | No test of it had proxies. | It skips proxies, which send nothing to replicas. |
+
 ## Waiters, costs and keys that a review found
 
 | symptom | cause | why the tests missed it | fix |

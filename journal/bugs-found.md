@@ -119,6 +119,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | A fleet could be held to its rate with no metric or alert. | Only refusals were counted, and a host's short queue is never refused. | The tests had one client with many calls. | Calls that wait for the rate count too, and the alert pages. |
 | A client that was over its connection's rate did not make its principal look busy. | The ranking used the demand, which leaves those calls out. | Nothing showed the ranking. | It has a count of its own, over a second. |
 | The alerts for refusals grew deafer with each proxy. | They took the largest rate of one server. | Their tests had one server. | They take the sum. |
+| Under injected faults, proxy 11 and above indexed past the table of loss runs. | The index was the XOR of two stations, which stays in range only if their number is a power of two. | No sanitized test had so many proxies. | The index is their sum, modulo that number. |
 | `replace` refused to go on until the proxies had the replica's new address. | It walked over all servers. | No test of it had proxies. | It skips proxies, which send nothing to replicas. |
 
 ## Waiters, costs and keys that a review found

@@ -16,7 +16,7 @@ void Impairment::pass(Station from, Station to, const Datagram& datagram, Instan
     std::seed_seq sequence{weather.seed, weather.seed >> 32, stream_};
     random_.seed(sequence);
   }
-  if (loses(runs_[from ^ to], weather, now)) return;
+  if (loses(runs_[(from + to) % kMaxStations], weather, now)) return;
   for (int copies = draw() * 100 < weather.duplicate_percent ? 2 : 1; copies > 0; --copies) {
     if (draw() * 100 < weather.reorder_percent && held_.size() < kMaxHeld) {
       const auto hold = std::chrono::ceil<Duration>(kLongestHold * draw());

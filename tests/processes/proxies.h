@@ -48,7 +48,8 @@ class Proxies : public Running {
   [[nodiscard]] frontend::Stats stats_of(Member member) const {
     const auto answered = [&](const ClusterStatus& status) { return status.frontend(member); };
     const ClusterStatus status = Operator(config).await(answered, 60s);
-    if (!answered(status)) throw Error("{} is silent", member.name());
+    if (!answered(status))
+      throw Error("{} is silent: {}", member.name(), cluster->last_words(member));
     return status.frontend(member)->stats;
   }
 

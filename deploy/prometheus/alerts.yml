@@ -167,7 +167,7 @@ groups:
 
       - alert: TidelockSequencerClock
         expr: |
-          max by (cluster_id) (increase(tidelock_events_total{event="sequencer_clocks_doubted"}[1h])) > 0
+          max by (cluster_id) (increase(tidelock_session_changes_total{reason="sequencer_clock"}[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A sequencer's clock ran at another rate than the replicas'."

@@ -238,7 +238,7 @@ tests:
   - name: One doubted clock is worth a look
     interval: 15s
     input_series:
-      - series: 'tidelock_events_total{cluster_id="c",server="replica-0",event="sequencer_clocks_doubted"}'
+      - series: 'tidelock_session_changes_total{cluster_id="c",server="replica-0",reason="sequencer_clock"}'
         values: 0x12 1x12
     promql_expr_test:
       - expr: &TidelockSequencerClock count by (cluster_id) (ALERTS{alertname="TidelockSequencerClock",alertstate="firing"})

@@ -24,9 +24,10 @@ struct OwnState {
   std::size_t promises = 0;  // Those that it has, its own included.
 
   // As the leader.
-  Instant acknowledged_at;     // When a majority had last answered its heartbeats.
-  bool may_renew = false;      // A majority has answered just now, so no successor exists.
-  bool replica_waits = false;  // A replica has caught up, and can vote only in a new view.
+  Instant acknowledged_at;       // When a majority had last answered its heartbeats.
+  bool followers_ahead = false;  // A majority without it has synced more than it has.
+  bool may_renew = false;        // A majority has answered just now, so no successor exists.
+  bool replica_waits = false;    // A replica has caught up, and can vote only in a new view.
 };
 
 struct Observations {

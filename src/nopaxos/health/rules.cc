@@ -45,7 +45,7 @@ class Evaluation {
     }
     const Duration write_time = write_time_of(seen_.group.majority());
     const Duration allowed = timing_.disk_timeout + kSlowerThanMajority * write_time;
-    if (seen_.pending_write > 0s && reached(now_ - seen_.pending_write + allowed)) {
+    if (seen_.own.followers_ahead && reached(now_ - seen_.pending_write + allowed)) {
       return verdict(Action::kResign, Reason::kSlowDisk);
     }
 

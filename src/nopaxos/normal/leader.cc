@@ -150,6 +150,12 @@ Instant Leader::acknowledged_at() const {
   return times[context_.settings.group.majority() - 2];
 }
 
+bool Leader::followers_ahead() const {
+  const std::size_t ahead = count_peers(
+      [&](ReplicaIndex, const Peer& peer) { return peer.matched > ledger_.durable_end(); });
+  return ahead >= context_.settings.group.majority();
+}
+
 bool Leader::may_renew() const {
   const std::size_t voters = count_peers([&](ReplicaIndex, const Peer& peer) {
     return peer.reply.promised == start_.view && peer.reply.trust == Trust::kVerified &&

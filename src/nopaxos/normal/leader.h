@@ -19,6 +19,8 @@ class Leader {
 
   // When a majority, this replica included, had last answered a new sync.
   [[nodiscard]] Instant acknowledged_at() const;
+  // Whether a majority of followers has synced more of the log than this replica has.
+  [[nodiscard]] bool followers_ahead() const;
   // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
   // must not use a renewal to depose its successor.
   [[nodiscard]] bool may_renew() const;

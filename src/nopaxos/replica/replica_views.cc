@@ -121,6 +121,7 @@ void Replica::advance_as_leader() {
   }
   const Verdict verdict = ask_detector({.office = Office::kLeader,
                                         .acknowledged_at = leader_->acknowledged_at(),
+                                        .followers_ahead = leader_->followers_ahead(),
                                         .may_renew = leader_->may_renew(),
                                         .replica_waits = leader_->keeps_someone_out()});
   if (verdict.action == Action::kResign) {

@@ -17,12 +17,15 @@ constexpr ReplicaSet kAll{true, true, true, true, true};
 
 // Replica 1 of five has just heard from everyone. Sequencer 0 stamps, and sequencer 1 stands by.
 Seen healthy(Office office) {
-  Seen seen{
-      .self = 1,
-      .own = {.office = office, .progressed_at = kNow, .acknowledged_at = kNow, .may_renew = true},
-      .leader = {.heard_at = kNow},
-      .sequencer = {.session = {.number = {1}}, .heard_at = kNow},
-      .answered_at = kNow};
+  Seen seen{.self = 1,
+            .own = {.office = office,
+                    .progressed_at = kNow,
+                    .acknowledged_at = kNow,
+                    .followers_ahead = true,
+                    .may_renew = true},
+            .leader = {.heard_at = kNow},
+            .sequencer = {.session = {.number = {1}}, .heard_at = kNow},
+            .answered_at = kNow};
   seen.links[0] = {kNow, kAll};
   seen.links[1] = {kNow, kAll, SessionRequest{.replaces = {1}}};
   for (const int peer : {0, 2, 3, 4}) seen.peers[peer] = {kNow, {.reaches_sequencer = true}};
@@ -87,6 +90,8 @@ TEST(HealthRules, ForALeaderAboutItself) {
     {"all is well", [](Seen&) {}, kNone},
     {"no majority answers", [](Seen& s) { s.own.acknowledged_at -= 150ms; }, kResign, kQuorumLost},
     {"its disk is slow", [](Seen& s) { s.write_time = s.pending_write = 75ms; }, kResign, kSlowDisk},
+    {"the followers have not had to write as much",
+     [](Seen& s) { s.write_time = s.pending_write = 1s; s.own.followers_ahead = false; }, kNone},
     {"its disk was slow", [](Seen& s) { s.write_time = 1s; }, kNone},
     {"so are a majority's",
      [](Seen& s) { s.write_time = s.pending_write = 1s; slow_down(s, {3, 4}); }, kNone},

@@ -302,7 +302,8 @@ std::span<const Trial> trials() {
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
       {"trial: lasting fault", lasting_fault, 12},
-      {"trial: equally slow disks", equally_slow_disks, 1},
+      // Load would fill the smallest journals, and a full journal is a fault of its own.
+      {"trial: equally slow disks", equally_slow_disks, 1, Trial::Load::kNever},
       {"trial: steady loss", steady_loss, 2},
       {"trial: slow majority", slow_majority, 1},
       {"trial: very slow majority", very_slow_majority, 1, Trial::Load::kNever},

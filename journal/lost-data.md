@@ -16,6 +16,11 @@ A lost disk now keeps its log, because recovery returns the state after some who
 **That guess had an exception:** if a fetched snapshot is corrupt, the entries that it superseded are back in the log. Such a
 disk keeps its entries, but not its last normal view or its sync point.
 
+The first fix looked for a corrupt snapshot file, and so missed one that was deleted, emptied or rolled back. Those leave no
+trace, and the disk even passed for verified. Now **every frame names the snapshot's slot that it relies on,** for a few bytes a
+write. Distrusting every lost disk's sync point would not have done, because this disk was not known to be lost. The price: a
+replica whose own newest snapshot is deleted counts as lost, even if its journal alone would have been enough.
+
 ## A former machine in a quorum
 
 **Problem.** The quorum formula trusts unproven disks more for each disk that is known to be lost. A returning former machine

@@ -80,7 +80,8 @@ class Journal {
                             std::span<const LoggedEntry* const> entries) = 0;
   // The latest write that has reached the disk; lower than any that write() will return.
   [[nodiscard]] virtual WriteNumber synced() const = 0;
-  // A published snapshot covers every slot up to `slot`, so their space may be reused.
+  // A published snapshot covers every slot up to `slot`, so their space may be reused. Later
+  // writes rely on that snapshot: recovery without it gives no sync point and no last normal view.
   virtual void trim(Slot slot) = 0;
   // The journal never refuses a write, so its caller must keep to the bound. Once a snapshot covers
   // the whole log, and every write is synced, it is less than half used.

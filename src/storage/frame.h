@@ -21,6 +21,9 @@ struct FrameHead {
   bool completes_write = false;
   nopaxos::Standing standing;
   nopaxos::Slot keep;  // The frame's entries follow this slot.
+  // The standing relies on a snapshot that reaches this slot. The journal's own entries up to there
+  // may be from a log that the snapshot replaced.
+  nopaxos::Slot snapshot;
 };
 
 struct Frame {

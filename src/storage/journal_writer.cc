@@ -20,7 +20,8 @@ JournalWriter::JournalWriter(Disk& disk, const Owner& owner, const Layout& layou
       end_(std::move(end)),
       pool_(disk, layout, std::move(files)) {}
 
-void JournalWriter::open(const Standing& standing, Slot last) {
+void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
+  trimmed_ = snapshot;
   trust_ = standing.trust;
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = last};
   Entries none;
@@ -103,6 +104,7 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   if (taken > 0) segment.highest = std::max(segment.highest, head.keep + taken);
   entries = entries.subspan(taken);
   head.completes_write = entries.empty();
+  head.snapshot = trimmed_;
 
   // Frames are packed, or a quiet replica would spend a page on every tick. Writing the last page
   // again cannot harm the frames in it, whose bytes stay the same.

@@ -21,7 +21,7 @@ class JournalWriter final : public nopaxos::Journal {
                 JournalEnd end, std::vector<std::string> files);
 
   // The first write of a run, which waits for the disk.
-  void open(const nopaxos::Standing& standing, nopaxos::Slot last);
+  void open(const nopaxos::Standing& standing, nopaxos::Slot last, nopaxos::Slot snapshot);
   // Readies the files that the journal does not use, and the unwritten rest of the one it does.
   void prepare(const std::vector<std::string>& unused);
   void poll();

@@ -89,6 +89,7 @@ class Replayer {
     entries.resize(lead(keep, replay_.base));
     std::ranges::move(frame.entries, std::back_inserter(entries));
     replay_.state.standing = frame.head.standing;
+    replay_.snapshot = frame.head.snapshot;
   }
 
   Disk& disk_;

@@ -12,7 +12,8 @@ namespace tidelock::storage {
 // A journal as it was after its last whole write, or after the last one before any damage.
 struct Replay {
   nopaxos::Recovered state;
-  nopaxos::Slot base;  // The entries follow this slot, so a snapshot must reach it.
+  nopaxos::Slot base;      // The entries follow this slot, so a snapshot must reach it.
+  nopaxos::Slot snapshot;  // The standing is true only with a snapshot that reaches this slot.
   JournalEnd end;
   bool has_marked_write = false;
   std::string damage;                  // Empty if there is none. A torn tail is none.

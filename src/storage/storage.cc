@@ -19,13 +19,22 @@ Files operator+(Files first, const Files& second) {
   return first;
 }
 
-// A journal whose start no snapshot reaches is of no use. All but the promise goes, since a last
-// normal view without its log could win a view change.
+// The journal is true only together with the snapshot that its last write relied on.
 void require_snapshot(Replay& replay, const nopaxos::Snapshot* snapshot) {
-  if (replay.base <= (snapshot ? snapshot->prefix().mark.slot : nopaxos::Slot{})) return;
+  const nopaxos::Slot found = snapshot ? snapshot->prefix().mark.slot : nopaxos::Slot{};
+  const nopaxos::Slot needed = std::max(replay.base, replay.snapshot);
+  if (needed <= found) return;
   if (replay.damage.empty()) {
-    replay.damage = fmt::format("the snapshot of slots up to {} is missing", replay.base.value);
+    replay.damage = fmt::format("the snapshot of slots up to {} is missing", needed.value);
   }
+  // A fetched snapshot supersedes entries that stay in the journal. Without that snapshot they
+  // would pass for saved entries of the last normal view.
+  replay.state.standing.last_normal = {};
+  replay.state.standing.sync_point = {};
+  replay.snapshot = {};
+  if (replay.base <= found) return;
+
+  // Entries that no snapshot reaches are of no use, so only the promise is kept.
   replay.state = {.standing = {.promised = replay.state.standing.promised}};
   replay.base = {};
   for (const Segment& segment : replay.end.segments) replay.abandoned.push_back(segment.file);
@@ -79,7 +88,7 @@ void format(Disk& disk, const Owner& owner, const Entropy& entropy, ByteView sna
   if (!snapshot.empty()) write_first_snapshot(disk, owner, {entropy()}, snapshot);
   const nopaxos::Standing fresh{.trust = Trust::kUnproven,
                                 .generation = nopaxos::Generation::draw(entropy)};
-  JournalWriter(disk, owner, {}, entropy, {}, {}).open(fresh, {});
+  JournalWriter(disk, owner, {}, entropy, {}, {}).open(fresh, {}, {});
 }
 
 Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const Layout& layout)
@@ -93,14 +102,8 @@ Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const L
   snapshots_ = std::make_unique<SnapshotFiles>(disk, owner, layout, entropy, inventory.snapshots);
   Replay replay = replay_journal(disk, inventory.segments, marker);
   require_snapshot(replay, snapshots_->latest().get());
-  const Files corrupt_snapshots = inventory.snapshots.damaged + snapshots_->corrupt();
-  const Files corrupt = inventory.segments.damaged + corrupt_snapshots;
-  if (!corrupt_snapshots.empty()) {
-    // A fetched snapshot supersedes entries that stay in the journal. Without that snapshot they
-    // would pass for saved entries of the last normal view.
-    replay.state.standing.last_normal = {};
-    replay.state.standing.sync_point = {};
-  }
+  const Files corrupt =
+      inventory.segments.damaged + inventory.snapshots.damaged + snapshots_->corrupt();
 
   Verdict verdict = judge({.damage = describe_damage(inventory, corrupt, replay),
                            .on_disk = replay.state.standing.trust,
@@ -115,7 +118,7 @@ Storage::Storage(Disk& disk, const Owner& owner, const Entropy& entropy, const L
   const Files unused = unused_files(inventory.segments.files, replay.end, unusable);
   journal_ = std::make_unique<JournalWriter>(disk, owner, layout, entropy, std::move(replay.end),
                                              inventory.segments.files);
-  journal_->open(recovered_.standing, replay.base + recovered_.entries.size());
+  journal_->open(recovered_.standing, replay.base + recovered_.entries.size(), replay.snapshot);
   for (const std::string& file : unusable) set_aside(disk, file);
   if (!unusable.empty()) {
     doubt_ += fmt::format("; delete the {}* files once this replica votes again", kDamagedFile);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "storage/inventory.h"
+
 namespace tidelock::sim {
 
 using namespace nopaxos;
@@ -31,6 +33,7 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"wipe", &Nemesis::wipe},
       {"rollback", &Nemesis::roll_back},
       {"corruption", &Nemesis::corrupt},
+      {"one file deleted, truncated or rolled back", &Nemesis::damage_one_file},
       {"second init", &Nemesis::init_again},
       {"change of machine", &Nemesis::change_machine},
       {"slow disk", &Nemesis::slow_disk},
@@ -229,7 +232,8 @@ void Nemesis::ambush() {
     if (!raging_ || victim.kind != Address::Kind::kReplica) return;
     ambushed_ = &cluster_.replicas()[victim.index];
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::cut_power, &Nemesis::wipe,
-                            &Nemesis::roll_back, &Nemesis::change_machine, &Nemesis::pause,
+                            &Nemesis::roll_back, &Nemesis::damage_one_file,
+                            &Nemesis::change_machine, &Nemesis::pause,
                             &Nemesis::deafen_or_mute}))();
     ambushed_ = nullptr;
   };
@@ -259,6 +263,28 @@ void Nemesis::roll_back() {
 }
 
 void Nemesis::corrupt() { make_forget(any_replica(), &ReplicaHost::corrupt); }
+
+void Nemesis::damage_one_file() {
+  ReplicaHost& replica = any_replica();
+  auto backup = std::exchange(backups_[replica.index()], replica.copy_disk());
+  make_forget(replica, [&](ReplicaHost& host) {
+    host.crash();
+    ReplicaHost::DiskImage image = host.copy_disk();
+    // Snapshots would seldom be chosen from among all the segments.
+    const std::string_view kind = random_.one_of({storage::kJournalFile, storage::kSnapshotFile});
+    std::vector<std::string> files;
+    for (const auto& [file, bytes] : image) {
+      if (file.starts_with(kind)) files.push_back(file);
+    }
+    if (files.empty()) return;
+    const std::string& file = random_.pick(files);
+    const std::uint64_t roll = random_.below(3);
+    if (roll == 0) image.erase(file);
+    if (roll == 1) image[file].resize(random_.below(image[file].find_last_not_of('\0') + 2));
+    if (roll == 2) image[file] = backup[file];
+    host.roll_back(image);
+  });
+}
 
 void Nemesis::init_again() { make_forget(any_replica(), &ReplicaHost::init_again); }
 

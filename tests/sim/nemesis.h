@@ -50,6 +50,7 @@ class Nemesis {
   void wipe();
   void roll_back();
   void corrupt();
+  void damage_one_file();
   void init_again();
   void change_machine();
   void slow_disk();

@@ -90,18 +90,41 @@ TEST(Snapshots, APieceThatRotsLaterIsNeverServed) {
   EXPECT_EQ(machine.snapshots().latest()->read(4000, 1000), std::nullopt);
 }
 
-TEST(Snapshots, EntriesThatACorruptOneSupersededAreNotTakenForSaved) {
-  Machine machine;
-  machine.append(3);
-  machine.snapshot({3}, noise(10'000, 1));
-  Standing after_fetching = standing_in(2);
-  after_fetching.sync_point = {3};
-  machine.append(1, after_fetching);
-  machine.flip_bit("snapshot-000", 9000);
+TEST(Snapshots, EntriesThatOneSupersededAreNotTakenForSavedOnceItIsGone) {
+  using Image = SimulatedDisk::Image;
+  const std::string fetched = "snapshot-000";
+  Image before_fetching;
+  const std::map<std::string, std::function<void(Image&)>> damages{
+      {"corrupt", [&](Image& image) { image.at(fetched).at(9000) ^= 1; }},
+      {"deleted", [&](Image& image) { image.erase(fetched); }},
+      {"emptied", [&](Image& image) { image.at(fetched).clear(); }},
+      {"truncated", [&](Image& image) { image.at(fetched).resize(9000); }},
+      {"rolled back", [&](Image& image) { image.at(fetched) = before_fetching.at(fetched); }}};
+  for (const auto& [name, damage] : damages) {
+    for (const bool restarts_first : {false, true}) {
+      SCOPED_TRACE(name);
+      Machine machine;
+      machine.append(3);
+      machine.snapshot({1}, "its own");
+      machine.snapshot({2}, "its own");
+      before_fetching = machine.disk.copy();
+      machine.snapshot({3}, noise(10'000, 1));
+      Standing after_fetching = standing_in(2);
+      after_fetching.sync_point = {3};
+      machine.append(1, after_fetching);
+      if (restarts_first) machine.restart();
+      machine.tamper(damage);
 
-  EXPECT_EQ(machine.start(), Trust::kLost);
-  EXPECT_EQ(machine.recovered.standing.sync_point, Slot{});
-  EXPECT_EQ(machine.recovered.standing.last_normal, nopaxos::View{});
+      for (int start = 0; start < 2; ++start) {
+        EXPECT_EQ(machine.restart(), Trust::kLost);
+        EXPECT_EQ(machine.recovered.standing.sync_point, Slot{});
+        EXPECT_EQ(machine.recovered.standing.last_normal, nopaxos::View{});
+        EXPECT_EQ(machine.last, Slot{4}) << "the entries may be the only copy";
+      }
+      machine.append(1, standing_in(3));
+      EXPECT_EQ(machine.restart(), Trust::kVerified);
+    }
+  }
 }
 
 }  // namespace

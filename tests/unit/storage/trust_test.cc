@@ -77,6 +77,34 @@ TEST(Trust, AStartOnAnotherDirectoryCostsTheRightOneNothing) {
   }
 }
 
+TEST(Trust, OnceAnotherDirectoryIsVerifiedTheFirstOneIsLost) {
+  Machine machine;
+  machine.append(3);
+  const SimulatedDisk::Image first = machine.disk.copy();
+  machine.tamper([](auto& image) { image.clear(); });
+  ASSERT_EQ(machine.start(), Trust::kLost);
+  machine.append(1, standing_in(2, Trust::kVerified));
+
+  machine.tamper([&](auto& image) { image = first; });
+  EXPECT_EQ(machine.start(), Trust::kLost);
+}
+
+TEST(Trust, DamageIsFoundAgainIfRecoveryFailsToRecordIt) {
+  for (std::size_t writes = 0;; ++writes) {
+    Machine machine;
+    machine.append(20);
+    machine.flip_bit(machine.segments().back(), 20);
+    machine.cut_power();  // So that the marker does not help.
+    machine.disk.fail_after(writes);
+    try {
+      machine.start();
+      return;
+    } catch (const Error&) {
+      EXPECT_EQ(machine.reboot(), Trust::kLost) << "after " << writes << " writes";
+    }
+  }
+}
+
 TEST(Trust, FilesThatRecoveryCannotUseAreKeptAsTheyWere) {
   for (const bool snapshot_is_damaged : {false, true}) {
     Machine machine;

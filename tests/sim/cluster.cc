@@ -25,7 +25,9 @@ ClientHost& Cluster::add_client(const client::Settings& settings) {
 
 ReplicaHost& Cluster::leader() { return replicas_[world_.invariants.newest_view().leader]; }
 
-SequencerHost& Cluster::sequencer() { return sequencers_[saved().prefix.session.sequencer_index]; }
+SequencerHost& Cluster::sequencer() {
+  return sequencers_[world_.invariants.newest_saved().session.sequencer_index];
+}
 
 ReplicaHost& Cluster::follower(std::size_t place) {
   return replicas_[(leader().index() + 1 + place) % replicas_.size()];
@@ -84,17 +86,18 @@ CallPtr Cluster::await(const CallPtr& call) {
 
 void Cluster::settle() {
   constexpr std::uint64_t kCaughtUpWithin = 16;  // In slots.
-  const nopaxos::Slot needed = saved().end().next();
+  const auto newest = [&] { return world_.invariants.newest_saved(); };
+  const nopaxos::Slot needed = newest().mark.slot.next();
   const auto sound = [&](const ReplicaHost& replica) {
     if (!replica.up()) return false;
     const nopaxos::ReplicaStatus status = replica.status();
     return status.voting && status.executed >= needed &&
-           lead(saved().end(), status.end) <= kCaughtUpWithin &&
+           lead(newest().mark.slot, status.end) <= kCaughtUpWithin &&
            status.standing.last_normal == world_.invariants.newest_view();
   };
   eventually("every replica is verified, voting and caught up", [&] {
     return std::ranges::all_of(replicas_, sound) && sequencer().active() &&
-           sequencer().status().saved > saved().prefix.session.opened_at;
+           sequencer().status().saved > newest().session.opened_at;
   });
 }
 

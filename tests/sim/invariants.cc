@@ -7,6 +7,18 @@ namespace tidelock::sim {
 
 using namespace nopaxos;
 
+namespace {
+
+std::vector<leases::Token> tokens_granted(const leases::Result& result) {
+  if (const auto* one = std::get_if<leases::Granted>(&result)) return {one->token};
+  if (const auto* all = std::get_if<leases::GrantedAll>(&result)) {
+    return {all->tokens.begin(), all->tokens.end()};
+  }
+  return {};
+}
+
+}  // namespace
+
 Invariants::Invariants(const Plan& plan, const Timeline& timeline, Probes& probes)
     : plan_(plan), timeline_(timeline), probes_(probes), reference_(plan.limits) {}
 
@@ -15,11 +27,19 @@ bool Invariants::only_leader_since(View view) const {
                      [&](const auto& later) { return later.first.leader == view.leader; });
 }
 
+const Prefix& Invariants::newest_saved() const {
+  return saved_in_new_histories_.empty() ? logs_.saved().prefix
+                                         : saved_in_new_histories_.rbegin()->second;
+}
+
 // ---- Disks
 
 void Invariants::on_recovery(ReplicaIndex replica, const Recovered& recovered,
                              const Snapshot* snapshot) {
-  if (history_excused_) return;
+  if (history_excused()) {
+    replicas_[replica] = {.disk = {{.standing = recovered.standing}}};
+    return;
+  }
   const Log* log = &logs_.saved(Slot{});
   if (snapshot != nullptr) {
     log = logs_.find(snapshot->prefix().mark);
@@ -35,9 +55,12 @@ void Invariants::on_recovery(ReplicaIndex replica, const Recovered& recovered,
 
 void Invariants::on_write(ReplicaIndex replica, WriteNumber number, const Standing& standing,
                           Slot keep, std::span<const LoggedEntry* const> entries, Slot snapshot) {
-  if (history_excused_) return;
   const DiskState& before = replicas_[replica].disk.back();
   require(standing.promised >= before.standing.promised, "a promise is never taken back", replica);
+  if (history_excused()) {
+    views_.try_emplace(standing.last_normal);
+    return replicas_[replica].disk.push_back({number, standing});
+  }
   require(keep <= std::max(before.log->end(), snapshot), "a log has no holes", replica);
   require(snapshot <= logs_.saved().end(), "a snapshot is of saved slots", replica, snapshot);
 
@@ -63,7 +86,11 @@ void Invariants::on_synced(ReplicaIndex replica, WriteNumber number) {
 // ---- P1: what is saved stays saved
 
 void Invariants::on_send(ReplicaIndex sender, const Message& message) {
-  if (history_excused_) return;
+  if (const auto* promise = std::get_if<DoViewChange>(&message)) {
+    require(replicas_[sender].disk.front().standing.promised >= promise->view,
+            "a promise is on disk before it is sent", sender, *promise);
+  }
+  if (history_excused()) return;
   if (const auto* votes = std::get_if<Votes>(&message)) {
     Slot slot = votes->first;
     for (const Digest digest : votes->digests) {
@@ -72,9 +99,6 @@ void Invariants::on_send(ReplicaIndex sender, const Message& message) {
     }
   } else if (const auto* reply = std::get_if<SyncReply>(&message); reply && reply->vote) {
     on_vote(sender, reply->promised, *reply->vote);
-  } else if (const auto* promise = std::get_if<DoViewChange>(&message)) {
-    require(replicas_[sender].disk.front().standing.promised >= promise->view,
-            "a promise is on disk before it is sent", sender, *promise);
   } else if (const auto* sync = std::get_if<Sync>(&message)) {
     // A leader's vote for its own sync point need not have crossed the network before.
     const Log* log = logs_.find(sync->saved);
@@ -134,7 +158,7 @@ void Invariants::on_installed(View view, const Log& log) {
 // ---- Sessions and lease time
 
 void Invariants::on_stamp(SequencerId sequencer, const Stamp& stamp) {
-  if (history_excused_) return;
+  if (history_excused()) return;
   const Log* log = &logs_.saved();
   while (log->prefix.session.number > stamp.session) {
     log = &logs_.saved(log->prefix.session.opened_at.previous());
@@ -173,9 +197,9 @@ void Invariants::check_origin(const Log& log, Duration lease_time) {
 
 void Invariants::after_turn(ReplicaIndex index, const Replica& replica,
                             const leases::LeaseMachine& machine) {
-  if (history_excused_) return;
   const ReplicaStatus status = replica.status();
   check_sync_point(index, replica, status);
+  if (history_excused()) return;
 
   const Slot slot = status.executed;
   if (slot == Slot{} || slot > status.standing.sync_point) return;
@@ -190,6 +214,7 @@ void Invariants::check_sync_point(ReplicaIndex index, const Replica& replica,
   const Slot point = status.standing.sync_point;
   require(point >= std::exchange(replicas_[index].sync_point, point), "a sync point never retreats",
           index, point);
+  if (history_excused()) return check_new_history(replica, point);
 
   const LoggedEntry* logged = replica.logged(point);
   if (logged && point > logs_.saved().end() && status.standing.last_normal.leader == index) {
@@ -197,6 +222,16 @@ void Invariants::check_sync_point(ReplicaIndex index, const Replica& replica,
   }
   require(point <= logs_.saved().end() && (!logged || logged->prefix == logs_.saved(point).prefix),
           "a log is the saved log up to its sync point", index, point);
+}
+
+void Invariants::check_new_history(const Replica& replica, Slot sync_point) {
+  for (Slot slot = sync_point; slot > *origins_.begin(); slot = slot.previous()) {
+    const LoggedEntry* logged = replica.logged(slot);
+    if (logged == nullptr) return;
+    const auto [known, is_new] = saved_in_new_histories_.try_emplace(slot, logged->prefix);
+    require(known->second == logged->prefix, "a new history saves one entry in each slot", slot);
+    if (!is_new) return;  // The digest covers all earlier slots.
+  }
 }
 
 // ---- P2: one order
@@ -207,7 +242,13 @@ void Invariants::on_call(ConnectionId connection, CallId call) {
 
 void Invariants::on_answer(ConnectionId connection, CallId call, const leases::Result& result,
                            Slot slot) {
-  if (history_excused_) return;
+  if (history_excused()) {
+    for (const leases::Token token : tokens_granted(result)) {
+      require(slot < *origins_.begin() || token > highest_token_,
+              "a new history's tokens are above all of the first one's", token, highest_token_);
+    }
+    return;
+  }
   require(slot <= logs_.saved().end(), "a client accepts only what is saved", slot, result);
   const Bytes accepted = wire::encode(result);
   const auto gave_it = [&](const Reference::Execution& execution) {
@@ -244,14 +285,16 @@ void Invariants::check_execution(const Reference::Execution& execution) {
   if (!is_new) return probes_.hit("write repeated");
   annals_.on_write(write->operation, *result);
 
-  if (const auto* one = std::get_if<leases::Granted>(&*result)) check_token(one->token);
-  if (const auto* all = std::get_if<leases::GrantedAll>(&*result)) {
-    for (const leases::Token token : all->tokens) check_token(token);
-  }
+  for (const leases::Token token : tokens_granted(*result)) check_token(token);
 }
 
 void Invariants::on_reply(const client::Reply& reply) {
-  if (history_excused_) return;
+  if (reply.result) {
+    for (const leases::Token token : tokens_granted(*reply.result)) {
+      require(tokens_received_.insert(token).second, "no token is issued twice", token);
+    }
+  }
+  if (history_excused()) return;
   if (reply.outcome == client::Outcome::kUnknown) return probes_.hit("outcome unknown");
   if (reply.number == leases::RequestNumber{}) return;  // A read, or never sent.
 

@@ -7,6 +7,7 @@
 #include <bitset>
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 
 #include "client/observer.h"
@@ -48,11 +49,15 @@ class Invariants {
   // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
   void excuse_time() { time_excused_ = true; }
 
-  // An operator has accepted the loss of saved writes, so logs and answers promise nothing more.
-  // Beliefs are still checked.
-  void excuse_history() { history_excused_ = true; }
+  // An operator has accepted the loss of saved writes, and a new history begins at `origin`. Logs
+  // and answers are no longer compared with the reference, which knows only the first history.
+  // Promises, sync points, tokens and beliefs are still checked.
+  void excuse_history(nopaxos::Slot origin) { origins_.insert(origin); }
+  [[nodiscard]] bool history_excused() const { return !origins_.empty(); }
 
   [[nodiscard]] const LogTree& logs() const { return logs_; }
+  // The end of what is saved in the newest history.
+  [[nodiscard]] const nopaxos::Prefix& newest_saved() const;
   // Of the views that some replica has installed.
   [[nodiscard]] nopaxos::View newest_view() const { return views_.rbegin()->first; }
   [[nodiscard]] bool only_leader_since(nopaxos::View view) const;
@@ -88,6 +93,7 @@ class Invariants {
   void on_installed(nopaxos::View view, const Log& log);
   void check_sync_point(nopaxos::ReplicaIndex index, const nopaxos::Replica& replica,
                         const nopaxos::ReplicaStatus& status);
+  void check_new_history(const nopaxos::Replica& replica, nopaxos::Slot sync_point);
   void check_origin(const Log& log, Duration lease_time);
   void check_execution(const Reference::Execution& execution);
   void check_token(leases::Token token);
@@ -109,7 +115,11 @@ class Invariants {
   PairMap<nopaxos::SessionNumber, nopaxos::Slot, Stamping> stamps_;
   Duration least_lead_ = Duration::max();  // Of lease time over true time, at any saved stamp.
   bool time_excused_ = false;
-  bool history_excused_ = false;
+
+  // Each new history has its own range of slots, so one map holds what they all have saved.
+  std::set<nopaxos::Slot> origins_;
+  std::map<nopaxos::Slot, nopaxos::Prefix> saved_in_new_histories_;
+  std::set<leases::Token> tokens_received_;
 
   nopaxos::Slot newest_answered_;
   PairMap<nopaxos::ConnectionId, nopaxos::CallId, nopaxos::Slot> answered_before_;

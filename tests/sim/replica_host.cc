@@ -201,7 +201,7 @@ void ReplicaHost::pardon() {
 
 void ReplicaHost::start_over(const leases::Limits& limits) {
   world_.trace("told to start over", address());
-  world_.invariants.excuse_history();
+  world_.invariants.excuse_history({limits.counts_from});
   running_->replica.start_over(
       {limits.counts_from},
       running_->machine.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
@@ -248,7 +248,8 @@ bool ReplicaHost::votes_by_right() const {
 
 void ReplicaHost::keep_account() {
   const Standing standing = status().standing;
-  require(!standing.replaced || has_forgotten(),
+  // A new history that begins on an empty disk knows no generations, and admits every disk anew.
+  require(!standing.replaced || has_forgotten() || world_.invariants.history_excused(),
           "a disk is replaced only by one that has run since it last voted by right", address());
   if (standing.counts_as() == Trust::kLost) applied_in_ = std::max(applied_in_, standing.promised);
   if (deserved_ == Trust::kVerified || !votes_by_right()) return;

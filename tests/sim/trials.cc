@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "nopaxos/views/trust_count.h"
+#include "sim/accepted_loss.h"
 #include "sim/lasting_faults.h"
 
 namespace tidelock::sim {
@@ -56,10 +58,19 @@ bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
 }
 
 // Without a verified majority the group may need every place, and a place's former holder counts as
-// absent. So the operator does what `status` advises, and starts an empty disk in its stead.
-void empty_former_holders(std::span<ReplicaHost*> replicas) {
+// absent. So the operator does what `status` advises, and starts an empty disk in its stead, but
+// only if the group has no quorum as it is.
+void empty_former_holders(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
   const auto last_normal = [](ReplicaHost* it) { return it->status().standing.last_normal; };
   const auto present = std::ranges::max(replicas, {}, last_normal)->status().standing.generations;
+  nopaxos::TrustCount count;
+  for (const ReplicaHost* replica : replicas) {
+    const nopaxos::Standing disk = replica->status().standing;
+    replaces(present, replica->index(), disk.generation)
+        ? count.add_replaced(disk.trust, disk.last_normal)
+        : count.add(disk.trust);
+  }
+  if (count.is_quorum(group)) return;
   for (ReplicaHost* replica : replicas) {
     const nopaxos::Standing disk = replica->status().standing;
     if (disk.trust == Trust::kLost || disk.last_normal == nopaxos::View{} ||
@@ -284,7 +295,7 @@ void recover_with_a_majority(Cluster& cluster) {
   for (ReplicaHost* replica : std::span(replicas).subspan(living)) replica->crash();
   if (living == replicas.size() &&
       count_suspects(replicas) > world.plan.settings.group.tolerated_failures()) {
-    empty_former_holders(replicas);
+    empty_former_holders(replicas, world.plan.settings.group);
   }
   if (living == world.plan.settings.group.majority()) world.probes.hit("served by a bare majority");
 
@@ -311,6 +322,7 @@ std::span<const Trial> trials() {
       {"trial: outage", outage_expires_nothing, 3},
       {"trial: repeated failovers", failovers_revive_nothing, 2},
       {"trial: bad clock", bad_clock_is_replaced, 1},
+      {"trial: accepted loss", accepted_loss, 3},
   });
   return kTrials;
 }

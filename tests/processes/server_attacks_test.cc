@@ -102,6 +102,36 @@ TEST_F(Attacks, AnOrderWithoutTheServersChallengeOnlyFetchesAReport) {
   EXPECT_TRUE(std::holds_alternative<ReplicaReport>(report));
 }
 
+// Each order comes from a new operator, so the seal's replay window cannot be what stops it.
+TEST_F(Attacks, AVouchIsObeyedOnlyWithAChallengeThatIsStillUnused) {
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  const Member alone = replica_member(0);
+  cluster->start(alone);
+  cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); }, 60s);
+  const auto send = [&](const Order& order, Challenge challenge) {
+    seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
+    Bytes sealed, plain;
+    tool.seal(node_of(alone), wire::encode(Numbered<Order>{{}, order, challenge}), sealed);
+    stranger.send(address_of(alone, config).resolve(), sealed);
+    std::vector<Bytes> reports;
+    EXPECT_TRUE(eventually([&] { return !(reports = receive_all(stranger)).empty(); }));
+    const auto opened = std::get<seal::FromPeer>(tool.open(reports.at(0), net::now(), plain));
+    return wire::decode<Numbered<Report>>(opened.message).value();
+  };
+  const auto trust = [](const Numbered<Report>& report) {
+    return std::get<ReplicaReport>(report.body).status.standing.trust;
+  };
+
+  const Numbered<Report> first = send(Inquire{}, {});
+  const Vouch vouch{std::get<ReplicaReport>(first.body).status.incarnation};
+  send(ReadAddresses{}, first.challenge);
+  Numbered<Report> latest = send(vouch, first.challenge);
+  EXPECT_EQ(trust(latest), nopaxos::Trust::kUnproven);
+  EXPECT_TRUE(eventually(
+      [&] { return trust(latest = send(vouch, latest.challenge)) == nopaxos::Trust::kVerified; }));
+  for (std::uint8_t replica = 1; replica < 5; ++replica) cluster->start(replica_member(replica));
+}
+
 TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
   const ClusterStatus before = await_health();
   const std::uint8_t active = *before.active_sequencer();

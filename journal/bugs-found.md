@@ -43,6 +43,7 @@ The first six gave one lease two believers.
 |---|---|---|---|
 | After one start on an empty directory, the intact disk came up lost and its log was erased. | The empty run wrote "lost" into the machine's marker, a lost disk dropped its log, and a missing directory was created. | A wiped disk never came back, and one test required the marker to condemn it. | Only a verified replica moves the marker; a lost disk keeps its log; a missing directory is an error. |
 | The same after a start on an old copy. Recovery also overwrote the journal beyond any damage, and all of it if a snapshot could not be read. | As above; unusable files were reused. | They checked that no wrong data came back, and not that the rest was kept. | Such files are renamed. |
+| A disk whose fetched snapshot was deleted, emptied or rolled back came up verified, with the entries that the snapshot had superseded below its sync point. | The journal did not record that it relied on that snapshot. | They deleted a snapshot only once the journal was trimmed, and the simulator damaged only bits or whole disks. | Each frame names the snapshot's slot. The simulator damages single files. |
 | After `vouch --saved-writes-may-be-lost`, two clients held one name with one token. | The group went on from a shorter log. | Its one test took no lease, and the simulator never loses more than f disks. | A new history, with a restore's token floor and wait. |
 | After that `vouch`, nothing was served until the sequencers restarted. | They remembered a session that the log had lost. | That test had only one session. | The new history supersedes every session. |
 | A returning old machine let two old copies start a view without a saved write. | It counted as one of the f lost disks. | The simulator counts that as a third forgetting, and the model of generations had no old copies. | It counts as absent. |
@@ -94,6 +95,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | A handle from a backup released a live lease, after every key had been rotated. | The log and the state held the secrets themselves. | The tests looked for secrets in answers and output, not on disks. | [Only hashes reach the log](hashed-secrets.md). |
 | Two replayed hellos kept a principal's new clients out. | They evicted each other from a direct-mapped replay cache. | The test replayed one hello. | [Cookies](hello-cookies.md). |
 | One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
+| A key file that hung stopped every server. | Each port polled the file on its serving thread. | No server's key file ever hung. | Servers follow it on a background thread, with the C++ client's code. |
 | One missing DNS record stopped every command and every restart. | Parsing the configuration resolved every name. | Every test used IP addresses or `localhost`. | [Names are followed in the background](host-names.md). |
 
 ## A log that was not the saved one

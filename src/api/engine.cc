@@ -25,13 +25,13 @@ void set_alarm(const net::Descriptor& alarm, Instant when) {
 }  // namespace
 
 Engine::Engine(const config::Config& config, const client::Settings& settings,
-               const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file)
+               const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file)
     : alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
       socket_(config, poller_, waker_),
       connection_({config.protocol.group, socket_.frontends()}, key, *this, net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
-  if (file) key_file_.emplace(std::move(*file));
+  if (file) key_file_.emplace(*file);
   for (const int fd : {waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
 }
@@ -97,8 +97,7 @@ Instant Engine::step() {
     for (const net::Datagram& datagram : datagrams) {
       connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now);
     }
-    if (const auto key = key_file_ ? key_file_->take_new_key() : std::nullopt)
-      connection_.rekey(*key);
+    if (key_file_ && key_file_->poll()) connection_.rekey(key_file_->key());
     run_jobs(now);  // It clears the waker, so news of names is looked for after it.
     if (socket_.poll()) connection_.connection().set_known_frontends(socket_.frontends());
     const Instant give_up_at = give_up_if_rejected(now);

@@ -10,7 +10,6 @@
 
 #include "api/callback_thread.h"
 #include "api/client_socket.h"
-#include "api/key_follower.h"
 #include "client/acquirer.h"
 #include "client/sealed_connection.h"
 #include "client/watcher.h"
@@ -18,6 +17,7 @@
 #include "net/clock.h"
 #include "net/inbox.h"
 #include "net/poller.h"
+#include "seal/key_follower.h"
 #include "tidelock/client.h"
 
 namespace tidelock::api {
@@ -28,7 +28,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // With a `file` that the key came from, it moves to whatever key replaces it there.
   Engine(const config::Config& config, const client::Settings& settings,
-         const seal::PrincipalKey& key, std::optional<seal::PrincipalKeyWatch> file = {});
+         const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file = {});
 
   // True in a forked child. The core may have been copied in the middle of a change, so there it is
   // never touched again, not even to destroy it.
@@ -78,7 +78,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
   std::recursive_mutex core_mutex_;
-  std::optional<KeyFollower> key_file_;
+  std::optional<seal::PrincipalKeyFollower> key_file_;
   client::SealedConnection connection_;
   client::Client client_;
   client::Acquirer acquirer_;

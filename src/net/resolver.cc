@@ -1,18 +1,17 @@
 #include "net/resolver.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
-#include <csignal>
 #include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "base/background_thread.h"
 #include "base/error.h"
 #include "net/entropy.h"
 
@@ -26,15 +25,7 @@ Duration jittered(Duration delay) {
   return delay * 3 / 4 + delay * static_cast<int>(system_entropy() % 512) / 1024;
 }
 
-// The thread blocks all signals, since its process may mean to read them from a signalfd.
-void run_detached(std::function<void()> work) {
-  sigset_t all;
-  sigset_t before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const absl::Cleanup restore = [&] { ::pthread_sigmask(SIG_SETMASK, &before, nullptr); };
-  std::thread(std::move(work)).detach();
-}
+void run_detached(std::function<void()> work) { start_background_thread(std::move(work)).detach(); }
 
 }  // namespace
 

@@ -14,18 +14,18 @@ net::Address local_address(const std::optional<net::Address>& chosen, AddressBoo
 
 }  // namespace
 
-OperatorPort::OperatorPort(const config::Config& config, seal::KeyringWatch keys,
+OperatorPort::OperatorPort(const config::Config& config, const seal::KeyringWatch& keys,
                            const std::optional<net::Address>& local, Intake intake)
     : config_(config),
       addresses_(config),
       socket_(local_address(local, addresses_)),
       intake_(std::move(intake)),
-      keys_(std::move(keys)),
+      keys_(keys),
       channel_(keys_.key(), std::nullopt) {}
 
 void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
   order.challenge = challenges_[to];
-  if (keys_.poll(net::now())) channel_.rekey(keys_.key());
+  if (keys_.poll()) channel_.rekey(keys_.key());
   addresses_.poll();
   const net::Address* address = addresses_.find(member_at(to));
   if (address == nullptr) return;

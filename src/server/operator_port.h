@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "net/outbox.h"
-#include "seal/key_watch.h"
+#include "seal/key_follower.h"
 #include "seal/peer_channel.h"
 #include "server/address_book.h"
 #include "server/intake.h"
@@ -21,7 +21,7 @@ class OperatorPort {
   using Handler = absl::FunctionRef<void(std::uint8_t index, const Numbered<Report>& report)>;
 
   // Without `local` it takes any port. It waits briefly for the servers' names to resolve.
-  OperatorPort(const config::Config& config, seal::KeyringWatch keys,
+  OperatorPort(const config::Config& config, const seal::KeyringWatch& keys,
                const std::optional<net::Address>& local = {}, Intake intake = {});
 
   // Adds that server's latest challenge. Without a fresh one the order only fetches a report, so
@@ -47,7 +47,7 @@ class OperatorPort {
   net::UdpSocket socket_;
   Intake intake_;
   net::Outbox outbox_{socket_, intake_.faults()};
-  seal::KeyringWatch keys_;
+  seal::KeyringFollower keys_;
   seal::PeerChannel channel_;
   std::map<nopaxos::Node, Challenge> challenges_;
   Drops drops_;

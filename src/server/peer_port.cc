@@ -39,7 +39,7 @@ PeerPort::PeerPort(const Setup& setup, nopaxos::Node self, net::Poller& poller, 
 }
 
 void PeerPort::follow_key_file() {
-  if (!keys_.poll(net::now())) return;
+  if (!keys_.poll()) return;
   if (!keys_.problem().empty()) return log::error("key file ignored", {{"why", keys_.problem()}});
   channel_.rekey(keys_.key());
   log::info("keys changed", {{"sealing_epoch", keys_.key().current},

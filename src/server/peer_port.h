@@ -9,6 +9,7 @@
 #include "net/outbox.h"
 #include "net/poller.h"
 #include "nopaxos/network.h"
+#include "seal/key_follower.h"
 #include "seal/peer_channel.h"
 #include "server/intake.h"
 #include "server/replay_guard.h"
@@ -68,7 +69,7 @@ class PeerPort final : public nopaxos::Network {
   std::optional<net::UdpSocket> group_socket_;
   Intake intake_;
   net::Outbox outbox_;
-  seal::KeyringWatch keys_;
+  seal::KeyringFollower keys_;
   seal::PeerChannel channel_;
   ReplayGuard replay_guard_{net::system_entropy};
   Drops drops_;

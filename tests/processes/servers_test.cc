@@ -1,12 +1,13 @@
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <set>
 
-#include <fstream>
-
 #include "net/udp_socket.h"
 #include "processes/running.h"
+#include "seal/key_watch.h"
 #include "seal/packet.h"
 
 namespace tidelock::server {
@@ -94,7 +95,12 @@ TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPart) {
 
 TEST_F(Servers, AReplicaWhoseDiskFailsExitsAndSaysWhy) {
   start();
-  std::filesystem::remove_all(config.replicas[2].data);  // It cannot make its next file.
+  // Without its directory it cannot make its next file. It may make one while we remove the rest.
+  ASSERT_TRUE(eventually([&] {
+    std::error_code error;
+    std::filesystem::remove_all(config.replicas[2].data, error);
+    return !error;
+  }));
 
   while (cluster->pid(replica_member(2)) != 0) ASSERT_TRUE(works());
 
@@ -120,6 +126,26 @@ TEST_F(Servers, AReplicaWhoseDiskIsFullExitsAndReturnsOnceThereIsRoom) {
   cluster->start(replica);
   EXPECT_EQ(await_health().replicas[2]->status.events[nopaxos::Event::kVerified], 0U)
       << "its disk had forgotten nothing";
+}
+
+TEST_F(Servers, AKeyFileThatHangsStopsNoServer) {
+  start();
+  const config::Path fifo = folder.path() / "fifo";
+  const config::Path saved = folder.path() / "saved.key";
+  std::filesystem::copy(config.cluster_key, saved);
+  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
+  std::filesystem::rename(fifo, config.cluster_key);
+  {
+    // This waits for a reader. Every reader then hangs until the FIFO is closed.
+    const net::Descriptor writer(::open(config.cluster_key.c_str(), O_WRONLY | O_CLOEXEC),
+                                 "open a FIFO");
+    for (const Instant end = net::now() + 4 * seal::KeyringWatch::kInterval; net::now() < end;) {
+      ASSERT_TRUE(works());
+    }
+    await_health();
+    std::filesystem::rename(saved, config.cluster_key);
+  }
+  EXPECT_THAT(tidelock("rotate-cluster-key"), Exits(0, "use the new cluster key"));
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.

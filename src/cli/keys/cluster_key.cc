@@ -66,8 +66,8 @@ class Rollout {
 
 Exit conclude(const Options& options, const seal::Keyring& keyring, std::string_view text) {
   // A sequencer's report speaks for its core. Each of its frontends looks at the file in its own
-  // time.
-  std::this_thread::sleep_for(seal::KeyringWatch::kInterval);
+  // time, and uses what it found from its next turn on.
+  std::this_thread::sleep_for(2 * seal::KeyringWatch::kInterval);
   return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
 }
 

@@ -6,6 +6,7 @@
 #include "net/outbox.h"
 #include "net/poller.h"
 #include "seal/gate.h"
+#include "seal/key_follower.h"
 #include "server/intake.h"
 #include "server/setup.h"
 
@@ -49,7 +50,7 @@ class ClientPort final : frontend::Outlet {
   Intake intake_;
   net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
   net::Outbox outbox_{socket_, intake_.faults()};
-  seal::KeyringWatch keys_;
+  seal::KeyringFollower keys_;
   seal::WordHash secret_hash_;
   frontend::Frontend frontend_;
   seal::Gate gate_;

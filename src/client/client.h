@@ -54,6 +54,8 @@ class Client {
   [[nodiscard]] bool idle() const { return backlog() == 0 && in_flight_.empty(); }
   [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
   [[nodiscard]] Connection& connection() const { return connection_; }
+  // The automatic renewals that may be sent early, along with one that is due.
+  [[nodiscard]] Schedule& early_renewals() { return early_renewals_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
  private:
@@ -116,6 +118,7 @@ class Client {
 
   Connection& connection_;
   Settings settings_;
+  Schedule early_renewals_;
   Tokens giving_up_;
   Tasks urgent_;  // These two wait to be sent, in this order.
   Tasks ordinary_;

@@ -56,6 +56,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
  private:
   void on_renewed(const Reply& reply);
   void on_timer(Instant now);
+  void auto_renew(Instant due, Instant now);
   void believe(Instant until, Instant now);
   void end(Standing how, Instant now);
   void set_timer(Instant now);
@@ -68,6 +69,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   leases::Millis ttl_;
   Upkeep upkeep_;
   Timer timer_;
+  Timer early_timer_;  // Fires only when another lease of the client is renewed.
 
   Instant no_renewal_before_;  // kNever while an automatic one is out.
   bool revoked_ = false;

@@ -64,6 +64,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [watch](watch.md): watches as reads of a bounded history, and prompt expiries.
 - [clocks](clocks.md): clocks that NTP does not slew, shown with the real chronyd.
 - [client-belief](client-belief.md): what a client believes, and when a lapsed lease may come back.
+- [renew-together](renew-together.md): a grid of renewal times, so that a client's leases share datagrams.
 - [run](run.md): how `tidelock run` kills a command when it cannot run itself, or hardly can.
 - [other-languages](other-languages.md): the Go and Python clients, and the contest that holds them to the rules.
 

@@ -25,7 +25,7 @@ type Options struct {
 	// The most holders, this one included, to share the name with: from 1 to Shared.
 	Limit uint16
 	Value string // Up to 256 bytes for others to read, such as the holder's address.
-	// Leaves renewal to Lease.Renew. Otherwise it happens whenever a third of the TTL has passed.
+	// Leaves renewal to Lease.Renew. Otherwise it happens before a third of the TTL has passed.
 	ManualRenewal bool
 }
 

@@ -25,6 +25,7 @@ type Client struct {
 	open    context.Context // Until Close begins.
 	stop    context.CancelFunc
 	closing sync.Once
+	grids   renewalGrids
 }
 
 // Open is New with the cluster's tidelock.toml as it stands.

@@ -163,14 +163,17 @@ func (l *Lease) review() Standing {
 
 func (l *Lease) beginSpell() {
 	l.spell, l.doubt = context.WithCancel(l.over)
+	doubtAt := func() Instant { return l.SafeUntil().Add(-l.ttl / 4) }
 	go func(spell context.Context) {
-		for l.sleepUntilLeft(l.ttl/4, spell) && l.Standing() == Held {
+		for sleepUntil(spell, doubtAt) && l.Standing() == Held {
 		}
 	}(l.spell)
 }
 
 func (l *Lease) keepRenewing() {
-	for l.sleepUntilLeft(l.ttl*2/3, l.over) {
+	grid := l.client.grids.join()
+	defer l.client.grids.leave(grid)
+	for sleepUntil(l.over, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
 		err := l.Renew(l.over, 0)
 		if errors.Is(err, ErrRevoked) {
 			return
@@ -181,10 +184,10 @@ func (l *Lease) keepRenewing() {
 	}
 }
 
-// sleepUntilLeft returns true when the lease is safe for no more than left, or false if ctx ends.
-func (l *Lease) sleepUntilLeft(left time.Duration, ctx context.Context) bool {
+// sleepUntil returns true at the moment, which may move later meanwhile, or false if ctx ends.
+func sleepUntil(ctx context.Context, moment func() Instant) bool {
 	for ctx.Err() == nil {
-		early := l.SafeUntil().Sub(Now()) - left
+		early := moment().Sub(Now())
 		if early <= 0 {
 			return true
 		}

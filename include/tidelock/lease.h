@@ -23,7 +23,7 @@ struct LeaseOptions {
   // The most holders, this one included, to share the name with. In between it is a semaphore.
   unsigned limit = kExclusive;
   std::string value;       // Up to 256 bytes for others to read, such as the holder's address.
-  bool auto_renew = true;  // Whenever a third of the TTL has passed.
+  bool auto_renew = true;  // By the time that a third of the TTL has passed.
   // Told of each change of standing but kGivenUp, on the client's callback thread. A callback can
   // be late, so check safe() before each step that needs the lease.
   std::function<void(Token, Standing)> on_change;

@@ -58,6 +58,13 @@ void Client::read(leases::Request request, Instant now, ReplyHandler on_reply) {
   submit(std::move(request), now, std::move(on_reply));
 }
 
+std::shared_ptr<const RenewalGrid> Client::join_renewal_grid() {
+  if (!renewal_grid_ || renewal_grid_.use_count() > RenewalGrid::kMaxLeases) {
+    renewal_grid_ = std::make_shared<RenewalGrid>(connection_.random());
+  }
+  return renewal_grid_;
+}
+
 void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply) {
   Tasks& queue = queue_for(request);
   const auto task = queue.emplace(queue.end());

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <list>
+#include <memory>
 #include <set>
 #include <vector>
 
 #include "client/connection.h"
+#include "client/renewal_grid.h"
 #include "client/reply.h"
 
 namespace tidelock::client {
@@ -48,14 +50,15 @@ class Client {
   // Ends every request at once, as unknown or not executed.
   void abandon(Instant now);
 
+  // For a lease that renews itself. The lease counts as on the grid until it drops the pointer.
+  [[nodiscard]] std::shared_ptr<const RenewalGrid> join_renewal_grid();
+
   // Whether a release or a transfer of `token` may yet take effect. Then a renewal of it is no
   // ground for belief, since it may overtake that write.
   [[nodiscard]] bool is_giving_up(leases::Token token) const { return giving_up_.contains(token); }
   [[nodiscard]] bool idle() const { return backlog() == 0 && in_flight_.empty(); }
   [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
   [[nodiscard]] Connection& connection() const { return connection_; }
-  // The automatic renewals that may be sent early, along with one that is due.
-  [[nodiscard]] Schedule& early_renewals() { return early_renewals_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
  private:
@@ -118,7 +121,7 @@ class Client {
 
   Connection& connection_;
   Settings settings_;
-  Schedule early_renewals_;
+  std::shared_ptr<const RenewalGrid> renewal_grid_;  // The newest.
   Tokens giving_up_;
   Tasks urgent_;  // These two wait to be sent, in this order.
   Tasks ordinary_;

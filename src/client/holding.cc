@@ -14,8 +14,8 @@ Holding::Holding(Client& client, Belief belief, leases::Secret secret, leases::M
       secret_(secret),
       ttl_(ttl),
       upkeep_(std::move(upkeep)),
+      grid_(upkeep_.auto_renew ? client.join_renewal_grid() : nullptr),
       timer_(client.connection().schedule(), [this](Instant at) { on_timer(at); }),
-      early_timer_(client.early_renewals(), [this](Instant at) { auto_renew(at, at); }),
       no_renewal_before_(now) {
   believe(belief_.until, now);
   set_timer(now);
@@ -63,7 +63,6 @@ void Holding::transfer(leases::Secret ticket_secret, Instant now, ReplyHandler o
 void Holding::detach(Instant now) {
   end(Standing::kGivenUp, now);
   timer_.set(kNever);
-  early_timer_.set(kNever);
 }
 
 void Holding::stop_renewing(Instant now) {
@@ -73,6 +72,7 @@ void Holding::stop_renewing(Instant now) {
 
 void Holding::end(Standing how, Instant now) {
   ending_ = how;
+  grid_.reset();
   if (believes(now)) believe(now, now);
 }
 
@@ -82,8 +82,8 @@ void Holding::believe(Instant until, Instant now) {
 }
 
 Instant Holding::renew_at() const {
-  if (!upkeep_.auto_renew || revoked_ || stopped_ || ending_) return kNever;
-  return std::max(belief_.until - ttl_ * 2 / 3, no_renewal_before_);
+  if (!grid_ || revoked_ || stopped_) return kNever;
+  return std::max(grid_->renewal_time(belief_.until, ttl_), no_renewal_before_);
 }
 
 void Holding::set_timer(Instant now) {
@@ -94,31 +94,23 @@ void Holding::set_timer(Instant now) {
     if (present == Standing::kInDoubt) change_at = belief_.until;
     if (present != announced_ && present != Standing::kGivenUp) change_at = now;
   }
-  const Instant due = renew_at();
-  timer_.set(std::min(due, change_at));
-  early_timer_.set(due == kNever ? kNever : std::max(due - ttl_ / 6, no_renewal_before_));
-}
-
-void Holding::auto_renew(Instant due, Instant now) {
-  no_renewal_before_ = kNever;
-  ReplyHandler tell = upkeep_.on_renewal ? upkeep_.on_renewal(*this, due, now) : nullptr;
-  renew(now, [weak = weak_from_this(), tell = std::move(tell)](const Reply& reply) {
-    if (tell) tell(reply);
-    const std::shared_ptr holding = weak.lock();
-    if (!holding) return;
-    // One that fails at once must not be repeated at once.
-    const bool done = reply.as<leases::Renewed>() != nullptr;
-    holding->no_renewal_before_ = done ? reply.ended : reply.ended + holding->ttl_ / 20;
-    holding->set_timer(reply.ended);
-  });
+  timer_.set(std::min(renew_at(), change_at));
 }
 
 void Holding::on_timer(Instant now) {
   const std::shared_ptr self = shared_from_this();  // `on_change` may drop the last other owner.
   if (const Instant due = renew_at(); now >= due) {
-    early_timer_.set(kNever);
-    auto_renew(due, now);
-    client_.early_renewals().run(now);
+    no_renewal_before_ = kNever;
+    ReplyHandler tell = upkeep_.on_renewal ? upkeep_.on_renewal(*this, due, now) : nullptr;
+    renew(now, [weak = weak_from_this(), tell = std::move(tell)](const Reply& reply) {
+      if (tell) tell(reply);
+      const std::shared_ptr holding = weak.lock();
+      if (!holding) return;
+      // One that fails at once must not be repeated at once.
+      const bool done = reply.as<leases::Renewed>() != nullptr;
+      holding->no_renewal_before_ = done ? reply.ended : reply.ended + holding->ttl_ / 20;
+      holding->set_timer(reply.ended);
+    });
   }
   const Standing present = standing(now);
   const bool changed = std::exchange(announced_, present) != present;

@@ -20,7 +20,7 @@ using tidelock::Standing;
 class Holding;
 
 struct Upkeep {
-  bool auto_renew = false;  // Whenever a third of the TTL has passed.
+  bool auto_renew = false;  // By the time that a third of the TTL has passed.
   // At each change of standing, except to kGivenUp.
   std::function<void(Holding&, Standing, Instant now)> on_change;
   // As each automatic renewal begins, for a load generator. `due` is when its timer should have
@@ -56,7 +56,6 @@ class Holding : public std::enable_shared_from_this<Holding> {
  private:
   void on_renewed(const Reply& reply);
   void on_timer(Instant now);
-  void auto_renew(Instant due, Instant now);
   void believe(Instant until, Instant now);
   void end(Standing how, Instant now);
   void set_timer(Instant now);
@@ -68,8 +67,8 @@ class Holding : public std::enable_shared_from_this<Holding> {
   leases::Secret secret_;
   leases::Millis ttl_;
   Upkeep upkeep_;
+  std::shared_ptr<const RenewalGrid> grid_;  // Null if renewal is manual, or the lease has ended.
   Timer timer_;
-  Timer early_timer_;  // Fires only when another lease of the client is renewed.
 
   Instant no_renewal_before_;  // kNever while an automatic one is out.
   bool revoked_ = false;

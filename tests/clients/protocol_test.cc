@@ -134,6 +134,15 @@ TEST(Protocol, BeliefsAndHandles) {
   EXPECT_EQ(vectors("handle")["text"], (tidelock::Handle{300, 0xff}.text()));
 }
 
+TEST(Protocol, RenewalTimes) {
+  const client::RenewalGrid grid(123'000'000);
+  for (const auto& [millis, micros] : vectors("renewal")) {
+    const Duration ttl = std::stoi(millis) * 1ms;
+    EXPECT_EQ(grid.renewal_time(client::believe_until({}, ttl), ttl) - Instant{},
+              std::stoll(micros) * 1us);
+  }
+}
+
 TEST(Protocol, ARealGateTakesPartInTheHandshake) {
   using namespace seal;
   const auto filled = [](char byte) { return *peek<Key>(Bytes(sizeof(Key), byte)); };

@@ -76,7 +76,7 @@ class AsyncClient:
 
         It waits in line, first come first served, for up to `wait`, which may be math.inf. `limit`
         is the most holders, this one included, to share the name with: from 1 to SHARED. `value` is
-        up to 256 bytes for others to read. Renewal is due whenever a third of the TTL has passed.
+        up to 256 bytes for others to read. Renewal is due before a third of the TTL has passed.
 
         A client has one lease or one place in line for a name, whichever task asks. A second call
         raises BusyError; or, if it may wait, stays out of the line until the first has let go.

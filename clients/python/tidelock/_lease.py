@@ -51,7 +51,7 @@ class AsyncLease:
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         if auto_renew:
-            session.spawn(_keep_renewing(weakref.ref(self)))
+            session.spawn(_keep_renewing(weakref.ref(self), session))
 
     @property
     def token(self) -> int:
@@ -161,16 +161,17 @@ class AsyncLease:
         await self._leave_block(finished=kind is None, interrupted=interrupted)
 
 
-async def _keep_renewing(weak: weakref.ref[AsyncLease]) -> None:
+async def _keep_renewing(weak: weakref.ref[AsyncLease], session: Session) -> None:
     not_before = -math.inf
-    while (lease := weak()) and not (lease._doomed.is_set() or lease._session.closing):
-        early = max(lease._until - lease._ttl * 2 / 3, not_before) - now()
-        if early <= 0:
-            try:
-                await lease.renew()
-            except errors.Error:  # One that fails at once must not be repeated at once.
-                not_before = now() + lease._ttl / 20
-        doomed = lease._doomed
-        del lease
-        async with at_most(min(early, _LONGEST_NAP)):
-            await doomed.wait()
+    with session.renewal_grids.join() as grid:
+        while (lease := weak()) and not (lease._doomed.is_set() or session.closing):
+            early = max(grid.renewal_time(lease._until, lease._ttl), not_before) - now()
+            if early <= 0:
+                try:
+                    await lease.renew()
+                except errors.Error:  # One that fails at once must not be repeated at once.
+                    not_before = now() + lease._ttl / 20
+            doomed = lease._doomed
+            del lease
+            async with at_most(min(early, _LONGEST_NAP)):
+                await doomed.wait()

@@ -11,6 +11,7 @@ from . import errors
 from ._clock import now
 from ._config import Config
 from ._connection import Connection
+from ._renewal_grid import RenewalGrids
 from ._window import Window
 
 T = TypeVar("T")
@@ -99,6 +100,7 @@ class Session:
         self.config = dataclasses.replace(config)
         self.connection = Connection(self.config)
         self.closing = False
+        self.renewal_grids = RenewalGrids()
         self._identity: _Identity | None = None
         self._window = Window()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.

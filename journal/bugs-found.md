@@ -123,6 +123,18 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | The alerts for refusals grew deafer with each proxy. | They took the largest rate of one server. | Their tests had one server. | They take the sum. |
 | Under injected faults, proxy 11 and above indexed past the table of loss runs. | The index was the XOR of two stations, which stays in range only if their number is a power of two. | No sanitized test had so many proxies. | The index is their sum, modulo that number. |
 | `replace` refused to go on until the proxies had the replica's new address. | It walked over all servers. | No test of it had proxies. | It skips proxies, which send nothing to replicas. |
+## The frontend's first tests
+
+It was new, so no test had missed these. [frontend-testing.md](frontend-testing.md) has the figures.
+
+| symptom | cause | fix |
+|---|---|---|
+| A principal that was over its rate got reads through, and no renewals. | A node of the fair queue got a fresh quantum whenever it was unlinked, which a rate does after every call. | The parent counts rounds. |
+| One flooding host made every other client wait up to 500 ms to retry. | The advice counted the time that the flood spent in its own queue. | That time lengthens only its own connection's advice. |
+| Clients took over a second to leave a deposed sequencer. | In a stall it advised a wait as long as the stall. | At most 50 ms. |
+| A saturated proxy sent more deferrals than answers, and a holder lapsed in a burst. | Each waiting call was deferred in its own datagram, five times a second. | A connection's deferrals share a datagram. A long, standing queue is deferred once. |
+| Under a backlog, a longer round trip cut the throughput in proportion. | The window took all delay for a queue at the sequencer. | It covers a third of the excess. |
+| After an outage most clients stayed on the sequencers' machines for 5 s. | The list of frontends had not changed, so they were sent no route. | The digest changes after a stall. |
 
 ## Waiters, costs and keys that a review found
 

@@ -40,6 +40,14 @@ leases::RequestClass class_of(ByteView request) {
   return leases::classify(request).value_or(leases::RequestClass{.cost = leases::kMaxRequestCost});
 }
 
+// All the long waits of one connection are deferred at the same moments, and so share a datagram.
+// A frontend whose network is saturated would otherwise send more deferrals than answers.
+Instant next_reminder(const CallKey& key, Instant now) {
+  constexpr Duration kInterval = Advisor::kLongestDeferral;
+  const Duration phase(key.connection.high % kInterval.count());
+  return now + kInterval - (now.time_since_epoch() + phase) % kInterval;
+}
+
 }  // namespace
 
 Frontend::Frontend(const nopaxos::Settings& settings, nopaxos::FrontendId self,
@@ -147,7 +155,7 @@ void Frontend::defer(Call& call, Instant now) {
   // A host with a long, standing queue must ask again. Otherwise a flood would draw many times its
   // own datagrams in deferrals.
   if (queued && queue.cost >= kLongQueue && age >= Advisor::kLongestDeferral) return;
-  call.defer_at = now + delay;
+  call.defer_at = delay < Advisor::kLongestDeferral ? now + delay : next_reminder(call.key, now);
   deadlines_.push({call.defer_at, &call});
 }
 

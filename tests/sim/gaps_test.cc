@@ -50,6 +50,7 @@ TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
   lost_stamp.lift();
   EXPECT_TRUE(cluster.await(ada.call)->granted());
   EXPECT_EQ(cluster.count(Event::kNoOpDecided), 1);
+  EXPECT_EQ(cluster.sequencer().stats().resent, 1);
 }
 
 TEST(Gaps, ARequestThatNeverGetsThroughIsNotStampedForEver) {

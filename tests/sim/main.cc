@@ -24,10 +24,11 @@ int replay(std::uint64_t seed, bool trace) {
   return 0;
 }
 
-int run_many(std::uint64_t first, std::uint64_t count, unsigned threads, bool show_probes) {
+int run_many(std::uint64_t first, std::uint64_t count, unsigned threads, bool only_fleets,
+             bool show_probes) {
   using Seconds = std::chrono::duration<double>;
   const auto began = std::chrono::steady_clock::now();
-  const Sweep result = sweep(first, count, threads);
+  const Sweep result = sweep(first, count, threads, only_fleets ? Plan::kFleetSeeds : 1);
   const Seconds took = std::chrono::steady_clock::now() - began;
 
   if (show_probes) {
@@ -53,6 +54,7 @@ int main(int argc, char** argv) {
   std::uint64_t count = 1000;
   unsigned threads = std::max(std::thread::hardware_concurrency(), 1U);
   bool probes = false;
+  bool fleets = false;
 
   CLI::App app("Runs Tidelock in a simulated world. A seed and a commit replay a run exactly.");
   auto* one = app.add_option("--seed", seed, "Replay this seed");
@@ -61,6 +63,7 @@ int main(int argc, char** argv) {
   many->excludes(one);
   app.add_option("--count", count, "Run this many fresh seeds")->excludes(one, many);
   app.add_option("--threads", threads, "By default, one for each core")->check(CLI::Range(1, 1024));
+  app.add_flag("--fleets", fleets, "Take only seeds that draw a fleet")->excludes(one, many);
   app.add_flag("--probes", probes, "Print how often each rare path was reached")->excludes(one);
   CLI11_PARSE(app, argc, argv);
 
@@ -74,5 +77,5 @@ int main(int argc, char** argv) {
     }
     count = last - first + 1;
   }
-  return tidelock::sim::run_many(first, count, threads, probes);
+  return tidelock::sim::run_many(first, count, threads, fleets, probes);
 }

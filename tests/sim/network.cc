@@ -15,9 +15,28 @@ void Trap::replay() {
 }
 
 void Network::attach(Process& process) {
-  auto& of_its_kind = processes_[static_cast<std::size_t>(process.address().kind)];
+  auto& of_its_kind = machines_[static_cast<std::size_t>(process.address().kind)];
   check(process.address().index == of_its_kind.size(), "processes are numbered in order");
-  of_its_kind.push_back(&process);
+  of_its_kind.push_back({&process});
+}
+
+void Network::set_budget(Address machine, double datagrams_per_second) {
+  std::unique_ptr<NetworkQueue>& queue = machine_at(machine).queue;
+  check(queue == nullptr, "a machine's budget is set once");
+  queue = std::make_unique<NetworkQueue>(
+      world_.timeline, datagrams_per_second, [this](NetworkQueue::Direction way, Packet packet) {
+        way == NetworkQueue::kSent ? depart(std::move(packet)) : arrive(packet);
+      });
+}
+
+void Network::set_paused(Address machine, bool paused) {
+  if (const auto& queue = machine_at(machine).queue) queue->set_paused(paused);
+}
+
+void Network::reset_loads() {
+  for (auto& of_one_kind : machines_) {
+    for (Machine& machine : of_one_kind) machine.load = {};
+  }
 }
 
 Trap& Network::trap(Filter filter) {
@@ -30,7 +49,18 @@ void Network::send(Packet packet) {
   require(bytes.size() <= wire::kMaxMessage, "every message fits a datagram", bytes);
   fingerprint_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(),
                                       fingerprint_ + world_.now().count() + packet.to.index);
+  pass(NetworkQueue::kSent, std::move(packet));
+}
 
+void Network::pass(NetworkQueue::Direction direction, Packet packet) {
+  Machine& machine = machine_at(direction == NetworkQueue::kSent ? packet.from : packet.to);
+  (packet.between_servers() ? machine.load.with_servers : machine.load.with_clients) +=
+      NetworkQueue::cost_of(packet);
+  if (machine.queue) return machine.queue->push(direction, std::move(packet));
+  direction == NetworkQueue::kSent ? depart(std::move(packet)) : arrive(packet);
+}
+
+void Network::depart(Packet packet) {
   for (Trap* trap : set_) {
     if (!trap->filter_.matches(packet)) continue;
     world_.trace("trapped", packet);
@@ -48,21 +78,21 @@ void Network::send(Packet packet) {
 void Network::carry(Packet packet, Duration extra_delay) {
   const Duration delay = weather_.delay + world_.random.between(0s, weather_.jitter) + extra_delay;
   world_.timeline.after(delay, [this, packet = std::move(packet), extra_delay, epoch = epoch_] {
-    if (extra_delay == 0s || epoch == epoch_) arrive(packet);
+    if (extra_delay == 0s || epoch == epoch_) pass(NetworkQueue::kReceived, packet);
   });
 }
 
 void Network::arrive(const Packet& packet) {
-  Process& receiver = process_at(packet.to);
+  Process& receiver = *machine_at(packet.to).process;
   if (receiver.up()) return receiver.enqueue(packet);
   if (!world_.random.chance(world_.plan.icmp)) return;
   world_.timeline.after(weather_.delay, [this, from = packet.from, to = packet.to] {
-    process_at(from).hint_unreachable(to);
+    machine_at(from).process->hint_unreachable(to);
   });
 }
 
-Process& Network::process_at(Address address) {
-  return *processes_[static_cast<std::size_t>(address.kind)].at(address.index);
+Network::Machine& Network::machine_at(Address address) {
+  return machines_[static_cast<std::size_t>(address.kind)].at(address.index);
 }
 
 }  // namespace tidelock::sim

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <vector>
 
+#include "sim/network_queue.h"
 #include "sim/packet.h"
 #include "sim/plan.h"
 
@@ -38,12 +40,24 @@ class Trap {
 
 class Network {
  public:
+  // What a machine has sent and been sent, in the units of a budget.
+  struct Load {
+    std::uint64_t with_clients = 0;
+    std::uint64_t with_servers = 0;
+  };
+
   explicit Network(World& world) : world_(world) {}
 
   void attach(Process& process);
   void send(Packet packet);
   [[nodiscard]] const Weather& weather() const { return weather_; }
   void set_weather(const Weather& weather) { weather_ = weather; }
+
+  // A machine passes any number of datagrams until it has a budget. See NetworkQueue.
+  void set_budget(Address machine, double datagrams_per_second);
+  void set_paused(Address machine, bool paused);
+  [[nodiscard]] Load load(Address machine) { return machine_at(machine).load; }
+  void reset_loads();
 
   // The trap lives as long as the network.
   Trap& trap(Filter filter);
@@ -57,13 +71,21 @@ class Network {
  private:
   friend Trap;
 
+  struct Machine {
+    Process* process;
+    std::unique_ptr<NetworkQueue> queue;
+    Load load;
+  };
+
+  void pass(NetworkQueue::Direction direction, Packet packet);
+  void depart(Packet packet);
   void carry(Packet packet, Duration extra_delay);
   void arrive(const Packet& packet);
-  Process& process_at(Address address);
+  Machine& machine_at(Address address);
 
   World& world_;
   Weather weather_;
-  std::array<std::vector<Process*>, 4> processes_;  // By kind and index.
+  std::array<std::vector<Machine>, 4> machines_;  // By kind and index.
   std::list<Trap> traps_;
   std::vector<Trap*> set_;
   std::uint64_t epoch_ = 0;

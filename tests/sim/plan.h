@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "leases/limits.h"
 #include "nopaxos/settings.h"
@@ -20,7 +21,18 @@ struct Weather {
   double replay = 0;  // A copy arrives up to seconds later.
 };
 
+struct FleetPlan {
+  std::size_t runners = 200;
+  unsigned calls_per_runner = 8;  // A second, besides the automatic renewals.
+  leases::Millis ttl = 3s;
+  double utilization = 0.7;  // Of the machines' budgets, once one frontend is lost.
+
+  [[nodiscard]] double calls_per_second() const { return runners * calls_per_runner; }
+};
+
 struct Plan {
+  static constexpr std::uint64_t kFleetSeeds = 32;  // The multiples of this draw a fleet.
+
   std::uint64_t seed = 0;
   bool trace = false;
 
@@ -46,6 +58,8 @@ struct Plan {
   std::size_t names = 1;    // on this many names,
   Duration think_time{};    // at most this far apart.
   std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
+
+  std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet_run.h.
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);

@@ -21,11 +21,13 @@ Process::Process(World& world, Address address)
 void Process::pause() {
   world_.trace("paused", address_);
   paused_ = up();
+  world_.network.set_paused(address_, paused_);
 }
 
 void Process::resume() {
   if (!std::exchange(paused_, false)) return;
   world_.trace("resumed", address_);
+  world_.network.set_paused(address_, false);
   wake();
 }
 
@@ -53,6 +55,7 @@ void Process::wake() {
 
 void Process::exited() {
   paused_ = false;
+  world_.network.set_paused(address_, false);
   socket_.clear();
   hints_.clear();
   next_turn_.reset();

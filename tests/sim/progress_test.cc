@@ -146,7 +146,7 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
   // It has one attempt, since a retry might be lucky and come just as the queue moves.
   const TrueTime began = cluster.world().now();
   ClientHost& newcomer = cluster.add_client({.retry_for = 1h});
-  cluster.trap(from(newcomer) && to(cluster.sequencer()) && all_but_the_first_with("printer"));
+  cluster.trap(from(newcomer) && all_but_the_first_with("printer"));
   cluster.await(newcomer.read(leases::Get{"printer"}));
   EXPECT_LT(cluster.world().now() - began, 500ms);
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/fleet_run.h"
 #include "sim/nemesis.h"
 #include "sim/trials.h"
 #include "sim/workload.h"
@@ -64,26 +65,27 @@ Outcome run(const Plan& plan) {
   running_seed = plan.seed;
   try {
     Cluster cluster(plan);
-    live_through(cluster);
+    plan.fleet ? run_fleet(cluster) : live_through(cluster);
     return {{}, cluster.probes(), cluster.world().network.fingerprint(), cluster.world().now()};
   } catch (const std::exception& violation) {
     return {.violation = violation.what()};
   }
 }
 
-Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads) {
+Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std::uint64_t step) {
   for (const int signal : {SIGABRT, SIGFPE, SIGSEGV}) std::signal(signal, report_crash);
   Sweep result;
   std::mutex mutex;
   std::atomic<std::uint64_t> taken = 0;
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < count; index = taken++) {
-      const Outcome one = run(Plan::draw(first_seed + index));
+      const std::uint64_t seed = first_seed + index * step;
+      const Outcome one = run(Plan::draw(seed));
       const std::scoped_lock lock(mutex);
       ++result.seeds;
       result.simulated += one.simulated;
       result.probes.add(one.probes);
-      if (one.violation) result.violations[first_seed + index] = *one.violation;
+      if (one.violation) result.violations[seed] = *one.violation;
       if (result.violations.size() >= Sweep::kMaxViolations) return;
     }
   };
@@ -100,6 +102,7 @@ std::vector<std::string_view> Sweep::silent_probes() const {
   names.insert(names.end(), nopaxos::kReasonNames.begin(), nopaxos::kReasonNames.end());
   for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
   for (const Trial& trial : trials()) names.push_back(trial.name);
+  for (const Disturbance& disturbance : disturbances()) names.push_back(disturbance.name);
   std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });
   return names;
 }

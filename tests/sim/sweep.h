@@ -1,4 +1,5 @@
-// Runs seeds. Each is a storm, a recovery with a bare majority, a full recovery, and one trial.
+// Runs seeds. Most are a storm, a recovery with a bare majority, a full recovery, and one trial.
+// The others are a fleet and one disturbance.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +33,7 @@ struct Sweep {
   [[nodiscard]] std::vector<std::string_view> silent_probes() const;
 };
 
-[[nodiscard]] Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads);
+[[nodiscard]] Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads,
+                          std::uint64_t step = 1);
 
 }  // namespace tidelock::sim

@@ -143,7 +143,7 @@ TEST(Retries, AtOnePercentLossTheyAreQuickAndFew) {
     std::lognormal_distribution<> spread(0, 0.4);
     world.one_way = [&] { return duration_cast<Duration>(median / 2 * spread(world.random)); };
     world.loss = 0.01;
-    world.service.advised_wait = 0us;  // It answers at once: all of the latency is the network's.
+    world.service.advised_wait = 200us;  // The least that a frontend advises.
     auto& ada = world.user();
     warm_up(world, ada, 8);
 

@@ -68,6 +68,19 @@ TEST_F(Queueing, AFloodLeavesRoomInTheWindowForOtherHosts) {
   EXPECT_EQ(count(forwarded(), bob), 10);
 }
 
+TEST_F(Queueing, AHostBeyondItsShareGetsOnlyWhatMakesNoQueueAtTheSequencer) {
+  grant->rate = 100'000;
+  for (std::uint8_t i = 10; i < 110; ++i) {
+    Client runner{i};
+    call(runner);
+  }
+  run_for(2ms);
+  serve();
+  call(ada, 2000);
+  // The window covers the round trip and 4 ms more.
+  EXPECT_LT(forwarded().size(), frontend.stats(now).window - 200);
+}
+
 TEST_F(Queueing, FloodsAreRefusedAndLeaveRoomInTheBacklogForOtherHosts) {
   for (std::uint8_t i = 10; i < 14; ++i) {
     Client flooder{i};

@@ -118,6 +118,18 @@ TEST_F(Rates, ANewPrincipalsFirstCallsMakeTheFrontendListThePrincipalsAgain) {
   EXPECT_EQ(served({3}), 5000);
 }
 
+TEST_F(Rates, OfManyPrincipalsThoseNearestTheirRatesAreReported) {
+  for (std::uint64_t id = 10; id < 210; ++id) {
+    principals.push_back({.credential = {id}, .policy = {.quota = {.rate = 1000}}});
+  }
+  learn_principals();
+  for (std::uint64_t id = 10; id < 210; ++id) served({id}, id == 209 ? 50 : 1);
+  for (int i = 0; i < 20 && heartbeat.demands.empty(); ++i) run_for(10ms);
+
+  ASSERT_EQ(heartbeat.demands.size(), nopaxos::kMaxDemands);
+  EXPECT_EQ(heartbeat.demands[0].principal, 209);
+}
+
 TEST_F(Rates, WhatIsQueuedIsReportedAsDemandAndTheAllowanceReplacesTheRate) {
   for (int i = 0; i < 5; ++i) served(kRunners);
   grant->allowances = {{leases::principal_of(kRunners), 20}};

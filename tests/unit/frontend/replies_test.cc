@@ -101,6 +101,20 @@ TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
   EXPECT_THAT(forwarded(), IsEmpty());
 }
 
+TEST_F(Replying, TheRepeatedDeferralsOfOneConnectionShareADatagram) {
+  set_window(1);
+  call(bob, 50);
+  for (int i = 0; i < 20; ++i, run_for(7ms)) call(ada);
+  const auto serve_slowly = [&] {
+    for (int i = 0; i < 8; ++i, run_for(50ms)) serve(1);
+  };
+  serve_slowly();
+  heard(ada);
+  serve_slowly();
+  const auto is_deferral = [](const std::string& line) { return line.starts_with("wait"); };
+  EXPECT_EQ(std::ranges::count_if(heard(ada), is_deferral), 2);
+}
+
 // Otherwise each datagram of a flood would be answered by five.
 TEST_F(Replying, ACallBehindALongQueueIsDeferredOnlyOnce) {
   set_window(1);

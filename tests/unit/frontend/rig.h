@@ -137,11 +137,19 @@ class Rig : public testing::Test, private Outlet {
   std::optional<nopaxos::Route> route;
 
  private:
-  // The frontend's own requests for the principals are answered at once.
+  // The frontend's own requests for the principals are answered at once, in pages.
   void take_turn() {
     for (frontend.advance(now); listing_; frontend.advance(now)) {
-      answer(*std::exchange(listing_, std::nullopt), 1,
-             wire::encode<leases::Result>(leases::Principals{principals}));
+      const Forwarded asked = *std::exchange(listing_, std::nullopt);
+      const Bytes after =
+          std::get<leases::ListPrincipals>(*wire::decode<leases::Request>(asked.body)).after;
+      leases::Principals page;
+      std::size_t next = after.empty() ? 0 : std::stoul(after) + 1;
+      for (; next < principals.size() && page.principals.size() < 10; ++next) {
+        page.principals.emplace_back(principals[next]).name = std::to_string(next);
+      }
+      page.more = next < principals.size();
+      answer(asked, 1, wire::encode<leases::Result>(page));
     }
   }
 

@@ -123,6 +123,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | The alerts for refusals grew deafer with each proxy. | They took the largest rate of one server. | Their tests had one server. | They take the sum. |
 | Under injected faults, proxy 11 and above indexed past the table of loss runs. | The index was the XOR of two stations, which stays in range only if their number is a power of two. | No sanitized test had so many proxies. | The index is their sum, modulo that number. |
 | `replace` refused to go on until the proxies had the replica's new address. | It walked over all servers. | No test of it had proxies. | It skips proxies, which send nothing to replicas. |
+
 ## The frontend's first tests
 
 It was new, so no test had missed these. [frontend-testing.md](frontend-testing.md) has the figures.

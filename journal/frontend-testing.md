@@ -4,8 +4,9 @@ The old test of overload had a hundred clients and an imitation of the service, 
 seed. Now the simulator runs [a fleet](../docs/simulator.md#a-fleet) against the real frontends, on machines
 with a budget of datagrams, and must pass on every seed.
 
-Of the last 2,750 fresh fleets, one failed: under a flood, p99 was 54 ms where 50 is allowed. Its cause is
-not known. No holder lapsed in those, or in 2,860 before them.
+That is not quite so yet. Of the last 3,630 fresh fleets, two failed, and neither has been explained: under a
+flood p99 was 54 ms where 50 is allowed, and after a pause the fleet sent over 1.5 datagrams a call. No holder
+lapsed in those, or in 2,860 before them. The bounds were set while the test was written, from what it measured.
 
 ## Scaling a fleet down
 

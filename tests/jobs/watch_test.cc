@@ -72,7 +72,7 @@ TEST_F(Following, AWatchNeedsTheRightToRead) {
   EXPECT_EQ(reader.observe("chief").wait().failure().code, Failure::Code::kDenied);
 
   Watch watch = reader.watch("job/").wait().value();
-  ASSERT_THAT(tidelock("set-principal reader --read other/"), Exits(0, ""));
+  ASSERT_THAT(tidelock("set-principal reader --drop job/"), Exits(0, ""));
   EXPECT_EQ(watch.next().wait().failure().code, Failure::Code::kDenied);
 }
 

@@ -10,8 +10,11 @@ namespace {
 
 using namespace nopaxos;
 
-// The window covers the least round trip, and this much for lingering, repairs and jitter. It is
-// also about the longest that calls can queue at the sequencer.
+// A lost stamp or vote holds up all later calls for the round trips of its repair. So under loss
+// the usual call takes two or three times the least round trip, though no queue has formed.
+constexpr int kRoundTrips = 3;
+// For lingering and jitter. Where round trips are short, it is also about the longest that calls
+// can queue at the sequencer.
 constexpr Duration kWindowSlack = 4ms;
 // A longer round trip may be a queue of our own calls, or else a slower disk or a queue in this
 // machine's network. The window covers a part of the excess. So it keeps a third of the rate in
@@ -87,7 +90,7 @@ Window Uplink::window() const {
   };
   const Duration least = least_round_trip_.value_or(0ns);
   const Duration excess = std::max(usual_round_trip_ - least, 0ns);
-  return {.full = cost_in(least + kWindowSlack + excess / kExcessDivisor),
+  return {.full = cost_in(kRoundTrips * least + kWindowSlack + excess / kExcessDivisor),
           .without_queue = cost_in(least + std::min(least / 2, kWindowSlack))};
 }
 

@@ -34,6 +34,22 @@ TEST_F(Forwarding, ARoundTripThatGrowsUnderLoadLeavesAThirdOfTheRate) {
   EXPECT_LE(in_flight.size(), 900);
 }
 
+TEST_F(Forwarding, RepairsThatTripleTheRoundTripLeaveTheWholeRate) {
+  grant->rate = 30'000;
+  call(ada);
+  serve();
+  ++session;  // Which forgets the rig's first round trips, of no time.
+  run_for(0s);
+  call(ada, 20'000);
+  std::vector<Forwarded> in_flight;
+  for (const Duration round_trip : {10ms, 30ms, 30ms, 30ms}) {
+    in_flight = forwarded();
+    run_for(round_trip);
+    for (const Forwarded& each : in_flight) answer(each);
+  }
+  EXPECT_GE(in_flight.size(), 900);
+}
+
 TEST_F(Forwarding, CallsWaitOutTheLingerAndShareAForward) {
   grant->linger = 2ms;
   call(ada);

@@ -59,6 +59,16 @@ void FrontendDirectory::update(Instant now, bool stalled) {
   if (settled && !candidates_.empty()) {
     in_service_ = {digest_of(candidates_, candidates_since_), candidates_};
   }
+  publishable_ = hears_all_in_service(now);
+}
+
+bool FrontendDirectory::hears_all_in_service(Instant now) const {
+  return std::ranges::all_of(in_service_.frontends, [&](const Endpoint& endpoint) {
+    return std::ranges::any_of(entries_, [&](const auto& each) {
+      return each.second.heartbeat.endpoint == endpoint &&
+             now - each.second.heard_at < settings_.failure_timeout;
+    });
+  });
 }
 
 // Proxies spare the sequencers' machines the clients' datagrams. Without proxies, the sequencers

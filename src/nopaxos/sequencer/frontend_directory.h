@@ -22,6 +22,9 @@ class FrontendDirectory {
 
   [[nodiscard]] std::vector<FrontendId> frontends() const;
   [[nodiscard]] const InService& in_service() const { return in_service_; }
+  // False while a frontend of that list has fallen silent. The list is then not published, since a
+  // new digest would send the clients that have just left that frontend back to it.
+  [[nodiscard]] bool is_publishable() const { return publishable_; }
   [[nodiscard]] Grant grant(FrontendId frontend, Duration linger) const;
 
  private:
@@ -31,6 +34,7 @@ class FrontendDirectory {
   };
 
   [[nodiscard]] std::vector<Endpoint> choose_frontends() const;
+  [[nodiscard]] bool hears_all_in_service(Instant now) const;
   [[nodiscard]] std::uint32_t count_busy() const;
   [[nodiscard]] std::vector<Allowance> share_rates() const;
 
@@ -40,6 +44,7 @@ class FrontendDirectory {
   Instant update_at_ = Instant::min();
 
   InService in_service_;
+  bool publishable_ = true;
   std::vector<Endpoint> candidates_;  // They become `in_service_` once they stop changing.
   Instant candidates_since_;
   std::uint32_t busy_ = 0;

@@ -60,7 +60,9 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
         if (!stamper_) return;
         grant(*frontend);
         const InService& in_service = directory_.in_service();
-        if (heartbeat.route != in_service.digest) links_->send(*frontend, in_service);
+        if (heartbeat.route != in_service.digest && directory_.is_publishable()) {
+          links_->send(*frontend, in_service);
+        }
       },
   };
   std::visit(handlers, message.body);

@@ -89,6 +89,18 @@ TEST_F(Directory, TheDigestChangesAfterAStallAndNotBefore) {
   EXPECT_NE(directory.in_service().digest, before);
 }
 
+// As when a site is lost, and a standby takes over with a digest of its own.
+TEST_F(Directory, AListIsNotPublishedWhileOneOfItsFrontendsIsSilent) {
+  EXPECT_TRUE(directory.is_publishable());
+  alive.erase(proxy(0));
+  run_for(settings.failure_timeout);
+  while (ports().size() == 2) {
+    EXPECT_FALSE(directory.is_publishable());
+    run_for(settings.heartbeat_interval);
+  }
+  EXPECT_TRUE(directory.is_publishable());
+}
+
 TEST_F(Directory, TheCapacityIsSharedAmongTheBusyFrontends) {
   alive[proxy(0)].in_flight = 1000;
   alive[proxy(1)].in_flight = 700;

@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS recorder/*.cc nemesis/*.cc)
 add_executable(tidelock-audit main.cc ${sources})
 target_include_directories(tidelock-audit PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(tidelock-audit PRIVATE tidelock_api tidelock_server CLI11::CLI11
+target_link_libraries(tidelock-audit PRIVATE tidelock_api tidelock_server tidelock_bench CLI11::CLI11
                                              nlohmann_json::nlohmann_json)
 add_dependencies(tidelock-audit tidelock)
 

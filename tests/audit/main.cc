@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "audit/nemesis/nemesis.h"
+#include "audit/recorder/holders.h"
 #include "audit/recorder/recorder.h"
 #include "base/error.h"
 
@@ -20,7 +21,9 @@ int run(int argc, char** argv) {
   local.add_option("--seed", ordeal.seed, "Chooses the faults");
   local.add_option("--rounds", ordeal.rounds, "How often to inflict each kind of fault");
   local.add_option("--load", ordeal.load, "A workload to run meanwhile")->check(CLI::ExistingFile);
-  local.callback([&] { inflict(ordeal); });
+  bool steady = false;
+  local.add_flag("--steady", steady, "Record for P7 and P8 instead");
+  local.callback([&] { steady ? inflict_one_at_a_time(ordeal) : inflict(ordeal); });
 
   std::filesystem::path config_file;
   std::filesystem::path folder;
@@ -39,6 +42,8 @@ int run(int argc, char** argv) {
   add_client("record", "Fight over leases until SIGTERM", [&](History& history) {
     record(config_file, history, seed);
   })->add_option("--seed", seed, "Chooses the calls");
+  add_client("hold", "Keep leases until SIGTERM",
+             [&](History& history) { hold_leases(config_file, history); });
   add_client("demand", "Record that the cluster ought to serve now", [&](History& history) {
     Witness witness({config_file}, history);
     if (!demand_progress(witness)) throw Error("the cluster grants nothing");

@@ -22,6 +22,14 @@ import (
 //	change    Watcher was told of Revision, which is about Token; if that is new, it is in Holders
 //	outage    from Sent to Ended, no replica ran; the lease on Name was granted before, and left to expire
 //	fault     for the reader
+//
+// A history for P7 and P8 has no calls, but
+//
+//	held        at Sent, the lease on Name, which the library renews, was safe until SafeUntil
+//	starved     from Sent to Ended, a thread of those holders waited for a CPU
+//	succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
+//	            ones, got Token at Ended
+//	answered    at Sent, the client of the live waiter for Name got an answer to a read
 type Event struct {
 	Op          string
 	Name        string

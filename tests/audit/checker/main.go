@@ -19,6 +19,10 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
+	promises, summarize := promises, summarize
+	if len(history.all("held")) > 0 {
+		promises, summarize = timelyPromises, summarizeTimely
+	}
 	summarize(history)
 
 	status := 0

@@ -20,26 +20,6 @@ constexpr std::size_t kProxies = 3;
 constexpr std::size_t kMostFaultsAtOnce = 3;
 constexpr Duration kTimeToRecover = 60s;
 
-config::Config config_for(const Ordeal& ordeal) {
-  config::Config config =
-      server::LocalCluster::scratch_config(ordeal.folder, ordeal.seed % 2 == 0 ? kProxies : 0);
-  if (ordeal.seed % 2 == 1) {
-    const net::HostPort first = config.controllers[0].address;
-    config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
-    // As on separate machines, so that the standby serves a share of the clients.
-    net::HostPort& address = config.sequencers[1].client_address;
-    address = net::Address::resolve("127.0" + address.text().substr(address.text().find('.', 4)));
-  }
-  // Small, so that snapshots, trimming and catch-up happen every few seconds.
-  const std::size_t scale = ordeal.load.empty() ? 1 : 16;
-  config.layout.segment_bytes = scale * (256 << 10);
-  config.layout.usual_segments = 0;
-  config.protocol.snapshot_after_bytes = scale * (256 << 10);
-  config.protocol.log_tail_bytes = scale * (32 << 10);
-  config.frontend_threads = 2;
-  return config;
-}
-
 // How often the frontends took their rarer paths, at least. It is for the reader, and not judged.
 class Paths {
  public:
@@ -175,6 +155,26 @@ class Nemesis {
 };
 
 }  // namespace
+
+config::Config config_for(const Ordeal& ordeal) {
+  config::Config config =
+      server::LocalCluster::scratch_config(ordeal.folder, ordeal.seed % 2 == 0 ? kProxies : 0);
+  if (ordeal.seed % 2 == 1) {
+    const net::HostPort first = config.controllers[0].address;
+    config.controllers = {{first, {0}}, {first.with_port(first.port() + 1), {1}}};
+    // As on separate machines, so that the standby serves a share of the clients.
+    net::HostPort& address = config.sequencers[1].client_address;
+    address = net::Address::resolve("127.0" + address.text().substr(address.text().find('.', 4)));
+  }
+  // Small, so that snapshots, trimming and catch-up happen every few seconds.
+  const std::size_t scale = ordeal.load.empty() ? 1 : 16;
+  config.layout.segment_bytes = scale * (256 << 10);
+  config.layout.usual_segments = 0;
+  config.protocol.snapshot_after_bytes = scale * (256 << 10);
+  config.protocol.log_tail_bytes = scale * (32 << 10);
+  config.frontend_threads = 2;
+  return config;
+}
 
 void inflict(const Ordeal& ordeal) {
   const bool may_mount = make_mounts_private();

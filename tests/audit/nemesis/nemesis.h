@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "config/config.h"
+
 namespace tidelock::audit {
 
 struct Ordeal {
@@ -12,8 +14,12 @@ struct Ordeal {
   std::filesystem::path load;    // A workload for `tidelock bench` to run meanwhile, if any.
 };
 
+[[nodiscard]] config::Config config_for(const Ordeal& ordeal);
+
 // Runs a cluster and recorders on this machine, and inflicts faults on them. Throws if the cluster
 // does not recover.
 void inflict(const Ordeal& ordeal);
+// The same for P7 and P8, with only the faults that those promises cover.
+void inflict_one_at_a_time(const Ordeal& ordeal);
 
 }  // namespace tidelock::audit

@@ -37,6 +37,15 @@ them. So a grid takes 64 leases, and the next lease starts a grid with a new pha
 **Go and Python.** One client with 24 leases made 240 renewals in 21 datagrams from Python, and in 45 from Go, where 20
 is the least. Each Go lease has its own goroutine, and the first renewal of a step usually leaves before the others wake.
 
-**Server CPU** is not settled. At a third of the workload it was 34.1 us an operation before and 32.9 after, on the same
-overloaded machine, where the servers used about 2.9 cores whatever they were sent. In those runs the grid sent 0.305
-datagrams an operation, against 1.902.
+**At larger sizes** the result is not settled, since every run shared the machine with other work. Each row is one run.
+
+| size | design | datagrams an operation | servers' CPU an operation | live leases lost |
+|---|---|---|---|---|
+| a third | before, then the grid | 1.492, 0.225 | 98 us, 101 us | 0, 0 |
+| a third, both at once on a busier machine | before, and the grid | 1.902, 0.305 | 34 us, 33 us | 0, 0 |
+| whole, on a saturated machine | before, then the grid | 1.563, 0.541 | 33 us, 33 us | 15, 6,506 |
+| whole, a few minutes later, on a newer commit | the grid | 0.420 | 43 us | 0 |
+
+The servers' CPU did not fall; it followed how much of the machine was free. The cause of the 6,506 lost leases was not
+found. The datagram figures are too high by an unknown amount: the bench counts datagrams until its clients are idle, and
+leases go on renewing meanwhile. That is how the mean of 1.563 came with a worst 100 ms of 1.43.

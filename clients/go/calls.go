@@ -12,9 +12,9 @@ type micros uint64
 func microsIn(d time.Duration) micros { return micros(d / time.Microsecond) }
 
 // capped is a frontend's wait or delay, as a client counts it.
-func (m micros) capped() time.Duration {
-	if m > microsIn(maxAdvice) {
-		return maxAdvice
+func (m micros) capped(longest time.Duration) time.Duration {
+	if m > microsIn(longest) {
+		return longest
 	}
 	return time.Duration(m) * time.Microsecond
 }

@@ -109,7 +109,7 @@ func (d *dispatcher) receive(messages []byte, now Instant) {
 			// An echo may be a little ahead of our clock, if the frontend's clock runs fast.
 			if d.origin != never && message.Echo <= microsIn(now.Sub(d.origin)+time.Second) {
 				at := d.origin.Add(time.Duration(message.Echo) * time.Microsecond)
-				echo, newest = least(at, now), d.onAdvice(at, message.Wait.capped(), now)
+				echo, newest = least(at, now), d.onAdvice(at, message.Wait.capped(maxAdvice), now)
 			}
 		case route:
 			if newest {
@@ -146,7 +146,7 @@ func (d *dispatcher) onDeferral(message deferral, echo, now Instant) {
 		return
 	}
 	deferred := d.calls[i]
-	deferred.dueAt = most(deferred.dueAt, echo.Add(message.Delay.capped()+d.pacing.margin()))
+	deferred.dueAt = most(deferred.dueAt, echo.Add(message.Delay.capped(maxDeferral)+d.pacing.margin()))
 	deferred.early = false
 	if message.Reason != deferredInProgress {
 		d.lastRefusal = &refusal{message.Reason, now}

@@ -63,7 +63,7 @@ func (d *dispatcher) sendDue(datagrams *packer, now Instant) {
 		c.dueAt = now.Add(d.pacing.backoff(now.Sub(c.firstSent), random))
 		if !c.early || d.pacing.trySpend() {
 			datagrams.add(c.message)
-			d.moveAt = least(d.moveAt, c.dueAt)
+			d.moveAt = least(d.moveAt, most(c.dueAt, now.Add(shortestSilence)))
 		}
 		c.early = false
 	}
@@ -76,7 +76,7 @@ func (d *dispatcher) probeNextFrontend(datagram *packer, now Instant) {
 		waited = now.Sub(d.calls[0].firstSent)
 	}
 	d.frontends.moveOn(now)
-	d.probing, d.moveAt = true, now.Add(d.pacing.backoff(waited, d.random()))
+	d.probing, d.moveAt = true, now.Add(most(d.pacing.backoff(waited, d.random()), shortestSilence))
 	for i, c := range d.calls {
 		if !datagram.fits(c.message) {
 			break

@@ -4,9 +4,11 @@ import "time"
 
 const (
 	shortestBackoff  = 20 * time.Millisecond
+	shortestSilence  = 10 * time.Millisecond // Rule 7.
 	longestBackoff   = 200 * time.Millisecond
 	longestRoundTrip = 100 * time.Millisecond
-	maxAdvice        = 250 * time.Millisecond // No wait or delay counts as longer.
+	maxAdvice        = 250 * time.Millisecond // No wait counts as longer.
+	maxDeferral      = 2 * time.Second
 
 	callsPerRetry = 4
 	maxBudget     = 16 * callsPerRetry
@@ -39,7 +41,7 @@ func (p *pacing) spacing() time.Duration { return p.timeout() / 3 }
 // Rule 5. random spreads a fleet out, by up to a quarter either way.
 func (p *pacing) backoff(waited time.Duration, random uint64) time.Duration {
 	const steps = 1024
-	usual := least(most(waited, shortestBackoff), longestBackoff)
+	usual := least(most(waited, least(4*p.timeout(), shortestBackoff)), longestBackoff)
 	return most(usual*3/4+usual*time.Duration(random%steps)/(2*steps), p.timeout())
 }
 

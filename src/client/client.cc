@@ -66,8 +66,10 @@ std::shared_ptr<const RenewalGrid> Client::join_renewal_grid() {
 }
 
 void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply) {
-  Tasks& queue = queue_for(request);
+  const bool parked = should_park(request);
+  Tasks& queue = parked ? parked_ : leases::is_urgent(request) ? urgent_ : ordinary_;
   const auto task = queue.emplace(queue.end());
+  task->parked = parked;
   task->request = std::move(request);
   task->on_reply = std::move(on_reply);
   task->deadline = queue.size() > kMaxQueued ? now : now + settings_.retry_for;
@@ -82,8 +84,10 @@ void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply)
   start_queued(now);
   const leases::Renew* renewal = renewal_in(task->request);
   // The only request in flight is about to be sent, so it is not worth remembering.
-  if (renewal != nullptr && (task->stage == Stage::kQueued || in_flight_.size() > 1)) {
-    waiting_renewals_[renewal->lease.token] = &*task;
+  if (renewal != nullptr &&
+      (task->stage == Stage::kQueued || in_flight_.size() > 1 || connection_.congested())) {
+    const auto [latest, is_first] = waiting_renewals_.try_emplace(renewal->lease.token, task);
+    if (!is_first) unpark(std::exchange(latest->second, task));
   }
 }
 
@@ -94,10 +98,19 @@ Client::Task* Client::waiting_twin(const leases::Operation& operation) {
   if (renewal == nullptr) return nullptr;
   const auto found = waiting_renewals_.find(renewal->lease.token);
   if (found == waiting_renewals_.end()) return nullptr;
-  Task* twin = found->second;
+  Task* twin = &*found->second;
   const bool unsent = twin->stage == Stage::kQueued || !connection_.may_have_sent(twin->call);
   const bool alike = *renewal_in(twin->request) == *renewal;
   return unsent && alike && twin->riders.size() < kMaxRiders ? twin : nullptr;
+}
+
+// Under overload a lease has one renewal in flight, and its later ones wait to share the next. So
+// the service's backlog of renewals is bounded by the number of leases.
+bool Client::should_park(const leases::Request& request) const {
+  const leases::Renew* renewal = renewal_in(request);
+  if (renewal == nullptr || !connection_.congested()) return false;
+  const auto earlier = waiting_renewals_.find(renewal->lease.token);
+  return earlier != waiting_renewals_.end() && earlier->second->stage == Stage::kRetrying;
 }
 
 // A task that is resolved, sent under a new call or reported can no longer be shared.
@@ -105,7 +118,13 @@ void Client::stop_sharing(const Task& task) {
   const leases::Renew* renewal = renewal_in(task.request);
   if (renewal == nullptr || waiting_renewals_.empty()) return;
   const auto found = waiting_renewals_.find(renewal->lease.token);
-  if (found != waiting_renewals_.end() && found->second == &task) waiting_renewals_.erase(found);
+  if (found == waiting_renewals_.end()) return;
+  if (&*found->second != &task) return unpark(found->second);
+  waiting_renewals_.erase(found);
+}
+
+void Client::unpark(Tasks::iterator task) {
+  if (std::exchange(task->parked, false)) urgent_.splice(urgent_.end(), parked_, task);
 }
 
 void Client::start_queued(Instant now) {
@@ -117,7 +136,7 @@ void Client::start_queued(Instant now) {
       write->client = identity_;
       write->number = ++last_number_;
     }
-    in_flight_.splice(in_flight_.end(), queue_for(task->request), task);
+    in_flight_.splice(in_flight_.end(), queue_for(*task), task);
     task->stage = Stage::kRetrying;
     task->first_sent = now;
     // Or else, behind a long backlog, every write would be resolved as soon as it was sent.
@@ -132,13 +151,15 @@ bool Client::has_room(bool urgent) const {
   return in_flight_.size() < most && lead(last_number_, acknowledged()) < most;
 }
 
-Client::Tasks& Client::queue_for(const leases::Request& request) {
-  return leases::is_urgent(request) ? urgent_ : ordinary_;
+Client::Tasks& Client::queue_for(const Task& task) {
+  if (task.parked) return parked_;
+  return leases::is_urgent(task.request) ? urgent_ : ordinary_;
 }
 
 Client::Tasks Client::take_queued() {
   waiting_renewals_.clear();
   Tasks queued = std::exchange(urgent_, {});
+  queued.splice(queued.end(), parked_);
   queued.splice(queued.end(), ordinary_);
   return queued;
 }
@@ -193,6 +214,7 @@ void Client::on_timer(Tasks::iterator task, Instant now) {
   }
   if (task->call == nopaxos::CallId{}) send(task, now);
   task->timer->set(task->deadline);
+  start_queued(now);
   if (task->stage == Stage::kOrphaned) report(*task, Outcome::kUnknown, {}, now);
 }
 
@@ -221,8 +243,7 @@ void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases:
                     Instant now) {
   connection_.cancel(task->call);
   Tasks ended;
-  ended.splice(ended.end(), task->stage == Stage::kQueued ? queue_for(task->request) : in_flight_,
-               task);
+  ended.splice(ended.end(), task->stage == Stage::kQueued ? queue_for(*task) : in_flight_, task);
   resume_oldest_write(now);
   start_queued(now);
   report(*task, outcome, std::move(result), now);

@@ -90,6 +90,7 @@ class Client {
     Instant first_sent = kNever;
     Instant deadline;  // Of this stage.
     std::optional<Timer> timer;
+    bool parked = false;      // A queued renewal that waits for an earlier one of its lease to end.
     bool persistent = false;  // A release, which is sent until it has an answer.
     std::optional<Entry> gives_up;
   };
@@ -97,6 +98,8 @@ class Client {
 
   void submit(leases::Request request, Instant now, ReplyHandler on_reply);
   [[nodiscard]] Task* waiting_twin(const leases::Operation& operation);
+  [[nodiscard]] bool should_park(const leases::Request& request) const;
+  void unpark(Tasks::iterator task);
   void stop_sharing(const Task& task);
   void start_queued(Instant now);
   void resume_oldest_write(Instant now);
@@ -113,7 +116,7 @@ class Client {
               Instant now);
   void report(Task& task, Outcome outcome, std::optional<leases::Result> result, Instant now);
   void give_back(const leases::Operation& operation, const leases::Result& result, Instant now);
-  [[nodiscard]] Tasks& queue_for(const leases::Request& request);
+  [[nodiscard]] Tasks& queue_for(const Task& task);
   [[nodiscard]] Tasks take_queued();
   [[nodiscard]] std::size_t backlog() const { return urgent_.size() + ordinary_.size(); }
   [[nodiscard]] bool has_room(bool urgent) const;
@@ -125,8 +128,9 @@ class Client {
   Tokens giving_up_;
   Tasks urgent_;  // These two wait to be sent, in this order.
   Tasks ordinary_;
-  absl::btree_map<leases::Token, Task*> waiting_renewals_;  // Of each lease, the latest.
-  Tasks in_flight_;                                         // In the order of their numbers.
+  Tasks parked_;
+  absl::btree_map<leases::Token, Tasks::iterator> waiting_renewals_;  // Of each lease, the latest.
+  Tasks in_flight_;  // In the order of their numbers.
 
   leases::ClientId identity_;
   leases::RequestNumber last_number_;

@@ -133,7 +133,7 @@ void Connection::on_deferral(const nopaxos::Deferral& deferral, Instant echo, In
   const auto found = calls_.find(deferral.call);
   if (found == calls_.end() || deferral.call > last_sent_) return;
   Call& call = found->second;
-  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxWait) + pacing_.margin();
+  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxDeferral) + pacing_.margin();
   call.due_at = std::max(call.due_at, until);
   call.early = false;
   if (deferral.reason != nopaxos::Deferral::Reason::kInProgress) {
@@ -222,7 +222,7 @@ void Connection::send_due(Packer& packer, Instant now) {
       call.due_at = now + pacing_.backoff(now - call.first_sent, random);
       if (!std::exchange(call.early, false) || pacing_.try_spend()) {
         packer.add(call.message);
-        move_at_ = std::min(move_at_, call.due_at);
+        move_at_ = std::min(move_at_, std::max(call.due_at, now + Pacing::kShortestSilence));
       }
     }
     due_at_ = std::min(due_at_, call.due_at);
@@ -234,7 +234,7 @@ void Connection::probe_next_frontend(Instant now) {
   const Duration waited = calls_out_ == 0 ? 0ns : now - calls_.begin()->second.first_sent;
   probing_ = true;
   frontends_.move_on(now);
-  move_at_ = now + pacing_.backoff(waited, entropy_());
+  move_at_ = now + std::max(pacing_.backoff(waited, entropy_()), Pacing::kShortestSilence);
 
   Packer packer(*this, now);
   for (auto& [id, call] : calls_) {

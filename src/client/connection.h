@@ -71,6 +71,7 @@ class Connection {
   // For the clients. `request` must fit kMaxRequestBody, as every valid one does.
   nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer);
   void cancel(nopaxos::CallId id);  // A copy may still arrive.
+  [[nodiscard]] bool congested() const { return pacing_.congested(); }
   [[nodiscard]] bool may_have_sent(nopaxos::CallId id) const { return id <= ever_sent_; }
 
   // Makes `timer` due at each notice that the turn of `place` has come.

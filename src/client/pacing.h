@@ -13,6 +13,9 @@ namespace tidelock::client {
 
 class Pacing {
  public:
+  static inline const Duration kShortestSilence =
+      1ms * static_cast<int>(experiment("TL_SILENCE_MS", 10));  // Rule 7.
+
   // Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
   // So does a pause of this process, which the cap keeps from delaying retries for long.
   void on_advice(Duration round_trip, Duration wait) {
@@ -35,13 +38,17 @@ class Pacing {
     return wait_ + margin();
   }
 
+  // Whether calls are queueing at the frontend, and not merely travelling far.
+  [[nodiscard]] bool congested() const { return wait_ > 2 * kShortestBackoff; }
+
   // Rule 3.
   [[nodiscard]] Duration spacing() const { return timeout() / 3; }
 
   // Rule 5. `random` spreads a fleet out, by up to a quarter either way.
   [[nodiscard]] Duration backoff(Duration waited, std::uint64_t random) const {
     constexpr int kSteps = 1024;
-    const Duration usual = std::clamp(waited, kShortestBackoff, kLongestBackoff);
+    const Duration usual =
+        std::clamp(waited, std::min(4 * timeout(), kShortestBackoff), kLongestBackoff);
     const Duration spread =
         usual * 3 / 4 + usual * static_cast<int>(random % kSteps) / (2 * kSteps);
     return std::max(spread, timeout());

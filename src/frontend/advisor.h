@@ -17,7 +17,6 @@ namespace tidelock::frontend {
 class Advisor {
  public:
   static constexpr Duration kShortestWait = 200us;
-  static constexpr Duration kShortestDeferral = 20ms;
   static constexpr Duration kLongestDeferral = 200ms;
 
   // A single stalled call moves the estimate little, and a standing queue moves it quickly.
@@ -30,17 +29,22 @@ class Advisor {
   // `delay` is how long the oldest call in flight has waited. In a stall no latency is recorded,
   // and the delay tells clients to space their datagrams all the same.
   [[nodiscard]] Duration wait(Duration delay) const {
-    const Duration stall = delay > kShortestDeferral ? std::min(delay, kLongestStall) : 0ns;
+    const Duration stall = delay > kShortestStall ? std::min(delay, kLongestStall) : 0ns;
     return std::min<Duration>(std::max(estimate(), stall), nopaxos::kMaxWait);
   }
 
-  // For a call that has waited `age`. If its answer is then lost, the client waits this long.
-  [[nodiscard]] Duration deferral(Duration age) const {
-    return std::max(std::clamp(4 * age, kShortestDeferral, kLongestDeferral), wait(0ns));
+  // For a call that has waited `age`. If its answer is then lost, the client waits this long. A
+  // long backlog is mostly of calls that are not urgent, and each deferral of them costs a
+  // datagram.
+  [[nodiscard]] Duration deferral(Duration age, bool may_wait_long) const {
+    static const Duration floor = 1ms * static_cast<int>(experiment("TL_DEFER_FLOOR_MS", 0));
+    const Duration longest = may_wait_long ? nopaxos::kMaxDeferral : kLongestDeferral;
+    return std::max({std::min(4 * age, longest), wait(0ns), floor});
   }
 
  private:
   static constexpr int kSamples = 128;
+  static constexpr Duration kShortestStall = 20ms;
   // The fault may be this frontend's. A client needs a few of its timeouts to find another.
   static constexpr Duration kLongestStall = 50ms;
 

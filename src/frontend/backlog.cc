@@ -8,7 +8,11 @@
 namespace tidelock::frontend {
 namespace {
 
-constexpr std::int32_t kUrgentWeight = 3;
+// Renewals get as much as the other calls until they wait this long, and then this many times as
+// much. A renewal that waits lets later renewals of its lease share one request. So renewals shed
+// their own excess, and the other calls, which cannot, are not starved into timeouts.
+const Duration kUrgentAfter = 1ms * static_cast<int>(experiment("TL_URGENT_AFTER_MS", 150));
+constexpr std::int32_t kUrgentWeight = 7;
 // With more hosts than this, each may still use this fraction of the window.
 constexpr std::size_t kSmallestShare = 64;
 
@@ -32,7 +36,7 @@ Backlog::Backlog(std::uint32_t max_cost, const Entropy& entropy)
     : max_cost_(max_cost), flows_(entropy) {
   for (FairNode& tier : tiers_) {
     lanes_.emplace_back(&tier);
-    lanes_.emplace_back(&tier, kUrgentWeight * FairNode::kQuantum);
+    lanes_.emplace_back(&tier);
   }
 }
 
@@ -91,8 +95,17 @@ Call* Backlog::pop(Instant now) {
   });
   for (const Tier tier : {kOperatorTier, kWithinShare, kBeyondShare}) {
     if (!tiers_[tier].has_work() || !is_open(tier)) continue;
-    return &take(static_cast<Flow::Queue&>(tiers_[tier].pick()), now);
+    Call& call = take(static_cast<Flow::Queue&>(tiers_[tier].pick()), now);
+    if (tier == kWithinShare) record_wait(call, now);
+    if (call.urgent) {
+      const bool late = now - call.began_at > kUrgentAfter;
+      lanes_[2 * tier + 1].set_quantum(FairNode::kQuantum * (late ? kUrgentWeight : 1));
+    }
+    return &call;
   }
+  if (queued_ == 0) usual_wait_ = {};
+  pressure_ = in_flight_ * 2 >= window_.full ? Pressure::kWindowFull : Pressure::kBeyondShare;
+  if (std::ranges::none_of(tiers_, &FairNode::has_work)) pressure_ = Pressure::kNone;
   return nullptr;
 }
 
@@ -119,6 +132,13 @@ Call& Backlog::take(Flow::Queue& queue, Instant now) {
     }
   }
   return call;
+}
+
+void Backlog::record_wait(const Call& call, Instant now) {
+  constexpr int kSamples = 32;
+  // A call that waited for its rate, or behind its own host's calls, says nothing of other hosts.
+  if (call.flow->account->over_rate || call.flow->queues[call.urgent].cost >= kShortQueue) return;
+  usual_wait_[call.urgent] += (now - call.began_at - usual_wait_[call.urgent]) / kSamples;
 }
 
 void Backlog::set_over_rate(Account& account, bool over) {

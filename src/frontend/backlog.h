@@ -4,22 +4,15 @@
 #include <vector>
 
 #include "frontend/flow_table.h"
+#include "frontend/window_control.h"
 
 namespace tidelock::frontend {
-
-// How much may be in flight between a frontend and the sequencer, in units of cost.
-struct Window {
-  std::uint32_t full = 0;
-  // Enough to keep the group busy, with no queue. A host that is beyond its share may forward only
-  // while less than this is in flight. So a flood uses the spare capacity, and delays nobody else.
-  std::uint32_t without_queue = 0;
-};
 
 // The calls that wait for room in the window, and the order in which they get it:
 //
 //   1. the operator's calls, whether or not there is room;
 //   2. hosts within their share of the window, and then the other hosts;
-//   3. three parts for renewals, confirmations and releases to one part for the rest;
+//   3. renewals, confirmations and releases, which get half, or nearly all once they have to wait;
 //   4. principals in turn, each within its rate;
 //   5. a principal's hosts in turn.
 //
@@ -41,21 +34,28 @@ class Backlog {
   [[nodiscard]] Call* pop(Instant now);
   void finish(Call& call);  // A call in flight has been answered or abandoned.
 
+  // How long the calls of hosts with short queues are waiting here.
+  [[nodiscard]] Duration usual_wait(bool urgent) const { return usual_wait_[urgent]; }
   // When a principal that is over its rate may continue.
   [[nodiscard]] Instant next_refill() const;
   [[nodiscard]] std::uint64_t queued() const { return queued_; }
   [[nodiscard]] std::uint64_t in_flight() const { return in_flight_; }
+  // As the last pop() left it. Calls that wait for their rate put no pressure on the window.
+  [[nodiscard]] Pressure pressure() const { return pressure_; }
   [[nodiscard]] bool window_is_full() const { return queued_ + in_flight_ >= window_.full; }
 
  private:
   [[nodiscard]] Tier tier_of(const Flow& flow) const;
   [[nodiscard]] bool is_open(Tier tier) const;
   void schedule(Flow& flow);
+  void record_wait(const Call& call, Instant now);
   void set_over_rate(Account& account, bool over);
   [[nodiscard]] Call& take(Flow::Queue& queue, Instant now);
 
   std::uint32_t max_cost_;
   Window window_;
+  Pressure pressure_ = Pressure::kNone;
+  ByUrgency<Duration> usual_wait_{};
   std::uint64_t queued_ = 0;
   std::uint64_t in_flight_ = 0;
 

@@ -23,6 +23,7 @@ class FairNode : public boost::intrusive::list_base_hook<
   FairNode(const FairNode&) = delete;
   FairNode& operator=(const FairNode&) = delete;
 
+  void set_quantum(std::int32_t quantum) { quantum_ = quantum; }
   void set_parent(FairNode& parent);  // For a node that is not linked.
 
   // For a leaf: it has work under `parent`, or it has no more.

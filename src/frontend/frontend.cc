@@ -104,7 +104,8 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   const ByteView body = leases::hash_secrets(call.body, hash_, hashed_);
   Call& added = enqueue(flow, {sender.caller, call.id, body}, kind, arrival.at);
   added.latest = arrival;
-  added.defer_at = arrival.at + arrival.preamble.wait;
+  // A little early, since a nearby client's margin is shorter than one of our turns.
+  added.defer_at = arrival.at + arrival.preamble.wait * 7 / 8;
   deadlines_.push({added.defer_at, &added});
 }
 
@@ -121,8 +122,7 @@ void Frontend::on_copy(Call& call, const Arrival& arrival) {
 void Frontend::refuse(const CallKey& key, const Arrival& arrival, Deferral::Reason reason) {
   ++(reason == Deferral::Reason::kOverRate ? counts_.refused_over_rate
                                            : counts_.refused_overloaded);
-  if (!stalled_)
-    replies_.refuse(key, arrival, reason, advisor_.deferral(Advisor::kLongestDeferral));
+  if (!stalled_) replies_.refuse(key, arrival, reason, Advisor::kLongestDeferral);
 }
 
 Call& Frontend::enqueue(Flow& flow, const nopaxos::Request& request, leases::RequestClass kind,
@@ -145,8 +145,9 @@ void Frontend::defer(Call& call, Instant now) {
   // A queued call will wait about as long as the first in its queue has.
   const bool queued = call.stage == Call::Stage::kQueued;
   const Flow::Queue& queue = call.flow->queues[call.urgent];
-  const Duration age = now - (queued ? *queue.first : call).began_at;
-  const Duration delay = advisor_.deferral(age);
+  Duration age = now - (queued ? *queue.first : call).began_at;
+  if (queued) age = std::max(age, backlog_.usual_wait(call.urgent) / 2);
+  const Duration delay = advisor_.deferral(age, queued && !call.urgent);
   const bool over_rate = queued && call.flow->account->over_rate;
   replies_.defer(call, over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kInProgress,
                  delay);
@@ -155,7 +156,8 @@ void Frontend::defer(Call& call, Instant now) {
   // A host with a long, standing queue must ask again. Otherwise a flood would draw many times its
   // own datagrams in deferrals.
   if (queued && queue.cost >= kLongQueue && age >= Advisor::kLongestDeferral) return;
-  call.defer_at = delay < Advisor::kLongestDeferral ? now + delay : next_reminder(call.key, now);
+  const Instant last_period = now + delay - Advisor::kLongestDeferral;
+  call.defer_at = last_period < now ? now + delay : next_reminder(call.key, last_period);
   deadlines_.push({call.defer_at, &call});
 }
 
@@ -215,7 +217,7 @@ void Frontend::on_output(const nopaxos::Output& output, Instant now) {
   Call* call = calls_.find({output.connection, nopaxos::as_sent(output.call)});
   if (call == nullptr || call->stage != Call::Stage::kForwarded) return;
 
-  uplink_.on_answered(*call, backlog_.window_is_full(), now);
+  uplink_.on_answered(*call, backlog_.pressure(), now);
   backlog_.finish(*call);
   if (output.connection == nopaxos::kFrontendsConnection) {
     accounts_.on_listed(output.body, now);
@@ -234,7 +236,7 @@ void Frontend::note_time(Instant now) {
   if (now == agenda_.now()) return;
   agenda_.set_time(now);
   stalled_ = uplink_.stalled(now);
-  replies_.set_advice(advisor_.wait(uplink_.delay(now)), now);
+  replies_.set_advice(advisor_.wait(uplink_.delay(now)), backlog_.usual_wait(true), now);
 }
 
 Instant Frontend::advance(Instant now) {
@@ -242,7 +244,7 @@ Instant Frontend::advance(Instant now) {
   list_principals(now);
   uplink_.advance(backlog_, calls_, agenda_);
   stalled_ = uplink_.stalled(now);
-  replies_.set_advice(advisor_.wait(uplink_.delay(now)), now);
+  replies_.set_advice(advisor_.wait(uplink_.delay(now)), backlog_.usual_wait(true), now);
   defer_overdue(now);
   replies_.flush();
   if (agenda_.every(settings_.heartbeat_interval, heartbeat_at_)) send_heartbeat(now);
@@ -269,7 +271,8 @@ void Frontend::send_heartbeat(Instant now) {
                                                  .in_flight = backlog_.in_flight(),
                                                  .route = replies_.route_digest(),
                                                  .demands = accounts_.demands(),
-                                                 .cut_off = uplink_.cut_off(now)}};
+                                                 .cut_off = uplink_.cut_off(now),
+                                                 .sent_at = now}};
   for (std::uint8_t sequencer = 0; sequencer < settings_.sequencers; ++sequencer) {
     outlet_.to_sequencer(sequencer, heartbeat);
   }

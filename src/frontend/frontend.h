@@ -47,6 +47,7 @@ class Frontend {
   // Asks to be taken out of service. It serves on, and sends its clients to the other frontends.
   void drain() { draining_ = true; }
   [[nodiscard]] bool has_open_calls() const { return backlog_.queued() + backlog_.in_flight() > 0; }
+  [[nodiscard]] bool is_beside_sequencer() const { return uplink_.is_local(); }
   [[nodiscard]] Instant last_call_at() const { return last_call_at_; }
   [[nodiscard]] Stats stats(Instant now) const;
 

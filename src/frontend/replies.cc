@@ -19,7 +19,8 @@ constexpr std::size_t kMaxHeader = 104;  // An Advice and a Route.
 
 }  // namespace
 
-void Replies::set_advice(Duration wait, Instant now) {
+void Replies::set_advice(Duration wait, Duration in_backlog, Instant now) {
+  in_backlog_ = in_backlog;
   wait_ = wait;
   now_ = now;
 }
@@ -99,7 +100,8 @@ void Replies::send(Buffer& buffer) {
   datagram_.clear();
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
     const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival->at, 0ns));
-    const auto wait = std::chrono::ceil<Micros>(wait_ + std::exchange(buffer.time_in_backlog, 0ns));
+    const Duration in_backlog = std::max(std::exchange(buffer.time_in_backlog, 0ns), in_backlog_);
+    const auto wait = std::chrono::ceil<Micros>(wait_ + in_backlog);
     const Advice advice{arrival->preamble.timestamp + held, std::min(wait, kMaxWait)};
     wire::put(datagram_, ToClient(advice));
     if (!in_service_.frontends.empty() && arrival->preamble.route != in_service_.digest) {

@@ -14,7 +14,9 @@ class Replies {
  public:
   Replies(Outlet& outlet, nopaxos::Endpoint self) : outlet_(outlet), self_(std::move(self)) {}
 
-  void set_advice(Duration wait, Instant now);  // For the datagrams from now on.
+  // For the datagrams from now on. `in_backlog` is added, unless their own calls have waited
+  // longer.
+  void set_advice(Duration wait, Duration in_backlog, Instant now);
   void set_in_service(const nopaxos::InService& in_service) { in_service_ = in_service; }
   [[nodiscard]] nopaxos::RouteDigest route_digest() const { return in_service_.digest; }
 
@@ -50,6 +52,7 @@ class Replies {
   nopaxos::Endpoint self_;
   Instant now_;
   Duration wait_{};
+  Duration in_backlog_{};
   nopaxos::InService in_service_;
 
   Bytes certified_;  // An encoded Certified.

@@ -10,19 +10,6 @@ namespace {
 
 using namespace nopaxos;
 
-// A lost stamp or vote holds up all later calls for the round trips of its repair. So under loss
-// the usual call takes two or three times the least round trip, though no queue has formed.
-constexpr int kRoundTrips = 3;
-// For lingering and jitter. Where round trips are short, it is also about the longest that calls
-// can queue at the sequencer.
-constexpr Duration kWindowSlack = 4ms;
-// A longer round trip may be a queue of our own calls, or else a slower disk or a queue in this
-// machine's network. The window covers a part of the excess. So it keeps a third of the rate in
-// the second case, and stays bounded in the first.
-constexpr int kExcessDivisor = 3;
-constexpr Duration kLongestRoundTrip = 100ms;
-// With each answer, so that the least round trip follows a disk or a route that has become slower.
-constexpr Duration kLeastRoundTripCreep = 100ns;
 // A call is forwarded again for only this long after it would have stalled the frontend, unless its
 // client sends another copy. Otherwise a request that can never reach the replicas would be stamped
 // for ever.
@@ -45,8 +32,9 @@ void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& gra
     if (present_one_works && session <= session_->number) return;
     for (const Sent& sent : sent_) mark_lost(sent);
     sent_.clear();
-    least_round_trip_.reset();
+    control_ = {};
   }
+  if (grant.echo && *grant.echo <= now) control_.on_heartbeat(now - *grant.echo);
   session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
   static const auto percent = static_cast<int>(experiment("TL_LINGER_PERCENT", 100));
   session_->linger = session_->linger * percent / 100;
@@ -70,28 +58,15 @@ void Uplink::on_finished(ForwardNumber finished) {
   }
 }
 
-// While there is a backlog, our own calls lengthen the round trip. If the window grew with that, it
-// would lengthen the round trip further.
-void Uplink::on_answered(const Call& call, bool had_backlog, Instant now) {
-  if (call.resent) return;
-  const Duration took = std::min(now - call.forwarded_at, kLongestRoundTrip);
-  usual_round_trip_ += (std::min(took, 2 * usual_round_trip_ + 1ms) - usual_round_trip_) / 16;
-  const Duration creep = had_backlog ? 0ns : kLeastRoundTripCreep;
-  least_round_trip_ = least_round_trip_ ? std::min(took, *least_round_trip_ + creep) : took;
+void Uplink::on_answered(const Call& call, Pressure pressure, Instant now) {
+  if (!call.resent) control_.on_answer(now - call.forwarded_at, pressure);
 }
 
 Window Uplink::window() const {
   if (!session_) return {};
   static const auto fixed = static_cast<std::uint32_t>(experiment("TL_FIXED_WINDOW", 0));
   if (fixed > 0) return {fixed, fixed};
-  const auto cost_in = [&](Duration time) {
-    const auto cost = static_cast<std::uint64_t>(session_->rate) * (time / 1us) / 1'000'000;
-    return static_cast<std::uint32_t>(std::max<std::uint64_t>(cost, 1));
-  };
-  const Duration least = least_round_trip_.value_or(0ns);
-  const Duration excess = std::max(usual_round_trip_ - least, 0ns);
-  return {.full = cost_in(kRoundTrips * least + kWindowSlack + excess / kExcessDivisor),
-          .without_queue = cost_in(least + std::min(least / 2, kWindowSlack))};
+  return control_.window(session_->rate);
 }
 
 Duration Uplink::delay(Instant now) const {
@@ -113,6 +88,7 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Agenda& agenda) {
   while (!sent_.empty() && !sent_.front().current()) sent_.pop_front();
   if (!session_) return;
 
+  control_.advance(now);
   backlog.set_window(window());
   const ForwardNumber before = last_forward_;
   const bool has_work = !lost_.empty() || backlog.queued() > 0;
@@ -131,7 +107,7 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Agenda& agenda) {
   // With no later Forward, only a probe shows that the last Forward or its answers were lost.
   if (last_forward_ != before) {
     forwarded_at_ = now;
-    probe_interval_ = std::max(usual_round_trip_ * 3 / 2, settings_.min_retry);
+    probe_interval_ = std::max(control_.usual_round_trip() * 3 / 2, settings_.min_retry);
     probe_at_ = now + probe_interval_;
   }
   if (!waiting_.empty() && agenda.every(probe_interval_, probe_at_)) {

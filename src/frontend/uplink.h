@@ -25,7 +25,7 @@ class Uplink {
   [[nodiscard]] bool is_current(std::uint8_t from, nopaxos::SessionNumber session) const;
   void on_missing(const nopaxos::Missing& missing);
   void on_finished(nopaxos::ForwardNumber finished);
-  void on_answered(const Call& call, bool had_backlog, Instant now);
+  void on_answered(const Call& call, Pressure pressure, Instant now);
 
   // Forwards the lost calls, and as much of the backlog as the window allows.
   void advance(Backlog& backlog, CallTable& calls, nopaxos::Agenda& agenda);
@@ -38,6 +38,9 @@ class Uplink {
   }
   // Whether it is stalled because messages to or from the sequencer keep being lost.
   [[nodiscard]] bool cut_off(Instant now) const;
+  [[nodiscard]] bool is_local() const {  // The sequencer is in this process.
+    return session_ && nopaxos::sequencer_node(session_->sequencer) == self_.node();
+  }
   [[nodiscard]] std::uint64_t resent() const { return resent_; }
 
  private:
@@ -89,8 +92,7 @@ class Uplink {
   std::uint64_t resent_ = 0;
   Instant resent_at_ = Instant::min();
 
-  Duration usual_round_trip_{};
-  std::optional<Duration> least_round_trip_;
+  WindowControl control_;
 };
 
 }  // namespace tidelock::frontend

@@ -47,9 +47,10 @@ using Micros = std::chrono::microseconds;
 
 // Frontends drop a datagram with a later timestamp, so that sums of timestamps cannot overflow.
 inline constexpr Micros kMaxTimestamp{std::int64_t{1} << 52};
-// A frontend never advises a longer wait, and never defers a call for longer. So a holder with a
+// A frontend never advises a longer wait, and never defers a renewal for longer. So a holder with a
 // TTL of 3 s has at least five tries at each renewal.
 inline constexpr Micros kMaxWait = 250ms;
+inline constexpr Micros kMaxDeferral = 2s;  // Of a call that is not urgent.
 
 // Begins each datagram from a client.
 struct Preamble {

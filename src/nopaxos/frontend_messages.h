@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -39,6 +40,7 @@ struct FrontendHeartbeat {
   RouteDigest route;            // Of the last InService that it received.
   std::vector<Demand> demands;
   bool cut_off = false;  // Its messages to or from the sequencer that stamps keep being lost.
+  Instant sent_at;
 };
 
 struct Upstream {
@@ -59,6 +61,7 @@ struct Grant {
   std::uint32_t rate = 0;  // The frontend's share of the group's capacity. It sets the window.
   Duration linger{};       // The least time between two rounds of Forwards.
   std::vector<Allowance> allowances;
+  std::optional<Instant> echo;  // The heartbeat's `sent_at`.
 };
 
 // The frontends that clients should use. It is sent to a frontend that has another digest.

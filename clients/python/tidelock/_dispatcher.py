@@ -8,7 +8,7 @@ from ._calls import Advice, Answer, Call, Certificate, Deferral, Deferred, Pream
 from ._codec import decode, decode_each, encode
 from ._frontend_list import Address, FrontendList, KnownFrontends
 from ._messages import Result, YourTurn
-from ._pacing import MAX_ADVICE, MICROSECOND, NEVER, SECOND, Pacing
+from ._pacing import MAX_ADVICE, MAX_DEFERRAL, MICROSECOND, NEVER, SECOND, SHORTEST_SILENCE, Pacing
 from ._seal import MAX_MESSAGES
 
 _MAX_CALLS_OUT = 1024  # The rest wait here, where waiting costs nothing.
@@ -112,7 +112,7 @@ class Dispatcher:
     def _on_deferral(self, deferral: Deferral, echo: int, now: int) -> None:
         """Rule 6."""
         if call := self._out.get(deferral.call):
-            until = echo + min(deferral.delay * MICROSECOND, MAX_ADVICE) + self._pacing.margin
+            until = echo + min(deferral.delay * MICROSECOND, MAX_DEFERRAL) + self._pacing.margin
             call.due_at, call.early = max(call.due_at, until), False
             if deferral.reason is not Deferred.IN_PROGRESS:
                 self.last_refusal = Refusal(deferral.reason, now)
@@ -168,7 +168,7 @@ class Dispatcher:
             call.due_at = now + self._pacing.backoff(now - call.first_sent, random)
             if not call.early or self._pacing.try_spend():
                 retries.append(call)
-                self._move_at = min(self._move_at, call.due_at)
+                self._move_at = min(self._move_at, max(call.due_at, now + SHORTEST_SILENCE))
             call.early = False
         return retries
 
@@ -176,7 +176,8 @@ class Dispatcher:
         """Rule 7. An outage costs one datagram for each backoff, however many calls pile up."""
         waited = now - next((call.first_sent for call in self._out.values()), now)
         self._frontends.move_on(now)
-        self._probing, self._move_at = True, now + self._pacing.backoff(waited, self._random())
+        backoff = self._pacing.backoff(waited, self._random())
+        self._probing, self._move_at = True, now + max(backoff, SHORTEST_SILENCE)
         oldest, room = [], MAX_MESSAGES - len(self._preamble(now))
         for id, call in (self._out | self._unsent).items():
             if (room := room - len(call.message)) < 0:

@@ -9,9 +9,11 @@ SECOND = 1_000_000_000
 NEVER = 2**63
 
 _SHORTEST_BACKOFF = 20 * MILLISECOND
+SHORTEST_SILENCE = 10 * MILLISECOND  # Rule 7.
 _LONGEST_BACKOFF = 200 * MILLISECOND
 _LONGEST_ROUND_TRIP = 100 * MILLISECOND
-MAX_ADVICE = 250 * MILLISECOND  # No wait or delay counts as longer.
+MAX_ADVICE = 250 * MILLISECOND  # No wait counts as longer.
+MAX_DEFERRAL = 2 * SECOND
 
 _CALLS_PER_RETRY = 4
 _MAX_BUDGET = 16 * _CALLS_PER_RETRY
@@ -50,7 +52,7 @@ class Pacing:
     def backoff(self, waited: int, random: int) -> int:
         """Rule 5. `random` spreads a fleet out, by up to a quarter either way."""
         steps = 1024
-        usual = min(max(waited, _SHORTEST_BACKOFF), _LONGEST_BACKOFF)
+        usual = min(max(waited, min(4 * self.timeout, _SHORTEST_BACKOFF)), _LONGEST_BACKOFF)
         return max(usual * 3 // 4 + usual * (random % steps) // (2 * steps), self.timeout)
 
     def earn(self) -> None:

@@ -58,7 +58,7 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
         directory_.record(*frontend, heartbeat, now);
         if (heartbeat.cut_off) complaints_.record(from, now);
         if (!stamper_) return;
-        grant(*frontend);
+        grant(*frontend, heartbeat.sent_at);
         const InService& in_service = directory_.in_service();
         if (heartbeat.route != in_service.digest && directory_.is_publishable()) {
           links_->send(*frontend, in_service);
@@ -68,9 +68,11 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
   std::visit(handlers, message.body);
 }
 
-void Sequencer::grant(FrontendId to) {
+void Sequencer::grant(FrontendId to, std::optional<Instant> echo) {
   links_->add_frontend(to);
-  links_->send(to, directory_.grant(to, stamper_->linger()));
+  Grant grant = directory_.grant(to, stamper_->linger());
+  grant.echo = echo;
+  links_->send(to, std::move(grant));
 }
 
 bool Sequencer::stalled(Instant now) const {
@@ -133,7 +135,7 @@ void Sequencer::learn(const Session& session, Instant now) {
     // The clock starts only now, after every stamp that the last session got into the log.
     links_.emplace(session.number, network_);
     stamper_.emplace(settings_, session, network_, *links_, now);
-    for (const FrontendId frontend : directory_.frontends()) grant(frontend);
+    for (const FrontendId frontend : directory_.frontends()) grant(frontend, std::nullopt);
   }
 }
 

@@ -40,7 +40,7 @@ class Sequencer {
 
  private:
   void receive_from_frontend(Node from, const Upstream& message, Instant now);
-  void grant(FrontendId to);
+  void grant(FrontendId to, std::optional<Instant> echo);
   [[nodiscard]] bool stalled(Instant now) const;
   void learn(const Session& session, Instant now);
   [[nodiscard]] ReplicaSet pinged_within(Duration time) const;

@@ -50,7 +50,8 @@ void ClientPort::on_datagram(const net::Datagram& datagram, Instant now) {
         if (!frontend_.from_client(sender, client.messages, now)) {
           return drops_.count(seal::Drop::kMalformed);
         }
-        poller_.expect(now);
+        // An answer from another process takes too long to be worth spinning for.
+        if (frontend_.is_beside_sequencer()) poller_.expect(now);
       },
       [&](const seal::HelloReply& reply) {
         send({datagram.peer, reply.datagram});

@@ -47,10 +47,12 @@ TEST_F(Queueing, TurnsAreChargedByCost) {
   EXPECT_THAT(count(serve(50 + 50 * cost), ada), about(50));
 }
 
-TEST_F(Queueing, RenewalsGetThreePartsAndOtherCallsOne) {
+TEST_F(Queueing, RenewalsGetHalfAndSevenEighthsOnceTheyAreLate) {
   call(ada, 1000);
   call(bob, 1000, kRenewal);
-  EXPECT_THAT(count(serve(400), bob), about(300));
+  EXPECT_THAT(count(serve(400), bob), about(200));
+  run_for(160ms);
+  EXPECT_THAT(count(serve(400), bob), about(350));
 }
 
 TEST_F(Queueing, AHostsRenewalOvertakesItsOwnFullQueueOfReads) {

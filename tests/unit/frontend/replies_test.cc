@@ -83,9 +83,9 @@ TEST_F(Replying, ADatagramWithOneBadPartIsDroppedWhole) {
   EXPECT_THAT(heard(ada), IsEmpty());
 }
 
-TEST_F(Replying, ACallIsDeferredWhenTheClientsWaitEndsAndAgainBeforeThatDeferralDoes) {
+TEST_F(Replying, ACallIsDeferredJustBeforeTheClientsWaitEndsAndAgainBeforeThatDeferralDoes) {
   call(ada);
-  run_for(9ms);
+  run_for(8ms);
   EXPECT_THAT(heard(ada), IsEmpty());
   run_for(1ms);
   EXPECT_THAT(heard(ada), ElementsAre("wait 1"));
@@ -103,8 +103,8 @@ TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
 
 TEST_F(Replying, TheRepeatedDeferralsOfOneConnectionShareADatagram) {
   set_window(1);
-  call(bob, 50);
-  for (int i = 0; i < 20; ++i, run_for(7ms)) call(ada);
+  call(bob, 50, kRenewal);
+  for (int i = 0; i < 20; ++i, run_for(7ms)) call(ada, 1, kRenewal);
   const auto serve_slowly = [&] {
     for (int i = 0; i < 8; ++i, run_for(50ms)) serve(1);
   };
@@ -113,6 +113,17 @@ TEST_F(Replying, TheRepeatedDeferralsOfOneConnectionShareADatagram) {
   serve_slowly();
   const auto is_deferral = [](const std::string& line) { return line.starts_with("wait"); };
   EXPECT_EQ(std::ranges::count_if(heard(ada), is_deferral), 2);
+}
+
+TEST_F(Replying, ACallThatIsNotUrgentIsDeferredLessOftenTheLongerItWaits) {
+  set_window(1);
+  call(bob, 50);
+  call(ada, 50);
+  for (int i = 0; i < 8; ++i, run_for(50ms)) serve(1);
+  heard(ada);
+  for (int i = 0; i < 12; ++i, run_for(50ms)) serve(1);
+  const auto is_deferral = [](const std::string& line) { return line.starts_with("wait"); };
+  EXPECT_LE(std::ranges::count_if(heard(ada), is_deferral), 1);
 }
 
 // Otherwise each datagram of a flood would be answered by five.

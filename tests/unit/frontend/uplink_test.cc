@@ -20,7 +20,7 @@ TEST_F(Forwarding, NoMoreThanTheWindowIsInFlightHoweverLongTheGroupTakes) {
 }
 
 // The backlog never empties, so the frontend cannot tell this from a queue of its own making.
-TEST_F(Forwarding, ARoundTripThatGrowsUnderLoadLeavesAThirdOfTheRate) {
+TEST_F(Forwarding, ARoundTripThatGrowsUnderLoadLeavesAQuarterOfTheRate) {
   grant->rate = 30'000;
   call(ada, 20'000);
   serve(100);
@@ -30,8 +30,8 @@ TEST_F(Forwarding, ARoundTripThatGrowsUnderLoadLeavesAThirdOfTheRate) {
     run_for(60ms);
     for (const Forwarded& each : in_flight) answer(each);
   }
-  EXPECT_GE(in_flight.size(), 600);
-  EXPECT_LE(in_flight.size(), 900);
+  EXPECT_GE(in_flight.size(), 450);
+  EXPECT_LE(in_flight.size(), 700);
 }
 
 TEST_F(Forwarding, RepairsThatTripleTheRoundTripLeaveTheWholeRate) {

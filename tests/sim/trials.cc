@@ -14,14 +14,19 @@ using nopaxos::Trust;
 constexpr client::Settings kPatient{.retry_for = 1h};
 
 // A newcomer can register, acquire and read.
-void expect_service(Cluster& cluster, std::string_view despite, Duration within = kProgressBound) {
+void expect_service(Cluster& cluster, std::string_view despite, Duration within = kProgressBound,
+                    const std::function<void()>& meanwhile = {}) {
   ClientHost& newcomer = cluster.add_client(kPatient);
   const Bytes name = describe(newcomer.address());
   const CallPtr write = newcomer.write(leases::Acquire{name, {}, {.ttl = 100ms}});
   const CallPtr read = newcomer.read(leases::Get{name});
   cluster.eventually(
       fmt::format("calls complete despite {}", despite),
-      [&] { return write->ended() && read->ended(); }, within);
+      [&] {
+        if (meanwhile) meanwhile();
+        return write->ended() && read->ended();
+      },
+      within);
 }
 
 // And goes on doing so, rather than now and then between elections.
@@ -293,17 +298,19 @@ void recover_with_a_majority(Cluster& cluster) {
     replicas[living++]->start();
   }
   for (ReplicaHost* replica : std::span(replicas).subspan(living)) replica->crash();
-  if (living == replicas.size() &&
-      count_suspects(replicas) > world.plan.settings.group.tolerated_failures()) {
-    empty_former_holders(replicas, world.plan.settings.group);
-  }
+  const bool needs_operator =
+      living == replicas.size() &&
+      count_suspects(replicas) > world.plan.settings.group.tolerated_failures();
   if (living == world.plan.settings.group.majority()) world.probes.hit("served by a bare majority");
 
   SequencerHost& survivor = world.random.pick(cluster.sequencers());
   for (SequencerHost& sequencer : cluster.sequencers()) {
     &sequencer == &survivor ? sequencer.start() : sequencer.crash();
   }
-  expect_service(cluster, "a storm that has passed");
+  // The operator keeps looking, since a replica may yet install the view that replaced a holder.
+  expect_service(cluster, "a storm that has passed", kProgressBound, [&] {
+    if (needs_operator) empty_former_holders(replicas, world.plan.settings.group);
+  });
 }
 
 std::span<const Trial> trials() {

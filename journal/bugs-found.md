@@ -219,6 +219,17 @@ Seeds 11473, 9471 and 8687 were run with the partial-partition trial forced.
 Still open: a retry of a request that is stamped but not yet saved can be stamped again, which wastes a slow
 disk's time; and though [renewals now go first](overload.md), the queue's delay has no bound.
 
+## Newcomers that starved behind slow disks
+
+The seeds are of 8e5134d. Stories missed these because their slow disks met large windows, or no other client.
+
+| found by | symptom | cause | fix |
+|---|---|---|---|
+| 9400814709 | A call took 30 s, while the group answered others every 1.4 s. | Every frontend was stalled and dropped calls while its window was full. The room that an answer made went to the busiest host. | A host with no call at a frontend may add one. |
+| 9400152310 | A newcomer was refused for 9 s. | Costly calls overshot a small backlog, which left no space for an empty queue. | The same. |
+| 9400116802 | Each call took four writes in place of two. | The frontend's own request for the principals cost more than a small window, and was nearly always in flight. | That request costs 1. |
+| 9400965823 | No view started after a storm. | The trial was wrong. Its operator looked for former holders once, just before a replica installed the view that replaced one. | The operator keeps looking, within the same bound. |
+
 ## False alarms
 
 ### By the simulator

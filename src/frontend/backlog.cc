@@ -40,12 +40,18 @@ Backlog::Backlog(std::uint32_t max_cost, const Entropy& entropy)
   }
 }
 
+// Otherwise room would go to whichever call came first after an answer, and a host that asks seldom
+// could lose for ever. Such calls add at most one for each unit of the window.
+bool Backlog::reserves_room_for(const Flow& flow) const {
+  return flow.open_calls == 0 && busy_flows_ < std::max<std::size_t>(window_.full, kSmallestShare);
+}
+
 // A queue may grow as long as the space that is left (Choudhury and Hahne, 1998). So however many
 // queues are long, some space is left for the short ones.
 bool Backlog::has_room(const Flow& flow, bool urgent, Instant now) const {
   const Flow::Queue& queue = flow.queues[urgent];
   if (is_operator(*flow.account)) return queue.cost < max_cost_;
-  if (queue.cost + queued_ >= max_cost_) return false;
+  if (queue.cost + queued_ >= max_cost_) return reserves_room_for(flow);
   return queue.cost < kShortQueue || now - queue.first->began_at < kRefuseAfter;
 }
 
@@ -59,7 +65,7 @@ void Backlog::push(Flow& flow, Call& call) {
   queue.cost += call.cost;
   flow.account->queued += call.cost;
   queued_ += call.cost;
-  ++flow.open_calls;
+  if (flow.open_calls++ == 0) ++busy_flows_;
   schedule(flow);
 }
 
@@ -153,7 +159,7 @@ void Backlog::finish(Call& call) {
   check_ge(flow.in_flight, call.cost, "a call in flight counts against its flow");
   flow.in_flight -= call.cost;
   in_flight_ -= call.cost;
-  --flow.open_calls;
+  if (--flow.open_calls == 0) --busy_flows_;
   call.flow = nullptr;
   schedule(flow);
 }

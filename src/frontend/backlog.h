@@ -27,6 +27,8 @@ class Backlog {
   [[nodiscard]] const FlowTable& flows() const { return flows_; }
   void set_window(Window window) { window_ = window; }
 
+  // Whether the flow has no call here, and may add one however many the other flows have.
+  [[nodiscard]] bool reserves_room_for(const Flow& flow) const;
   // Whether a call may join that queue. If not, the call could not be served in useful time.
   [[nodiscard]] bool has_room(const Flow& flow, bool urgent, Instant now) const;
   void push(Flow& flow, Call& call);
@@ -58,6 +60,7 @@ class Backlog {
   ByUrgency<Duration> usual_wait_{};
   std::uint64_t queued_ = 0;
   std::uint64_t in_flight_ = 0;
+  std::size_t busy_flows_ = 0;  // Those with a call that is queued or in flight.
 
   std::array<FairNode, kTiers> tiers_;
   std::deque<FairNode> lanes_;  // Two for each tier, by urgency.

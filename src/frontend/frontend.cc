@@ -94,7 +94,8 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
 
   // In an outage clients try every frontend. If each kept a backlog of the same calls, the group
   // would have to run them all many times over when it returns.
-  if (stalled_ && backlog_.window_is_full() && !is_operator(account)) return;
+  const bool exempt = is_operator(account) || backlog_.reserves_room_for(flow);
+  if (stalled_ && backlog_.window_is_full() && !exempt) return;
   if (!backlog_.has_room(flow, kind.urgent, arrival.at)) {
     return refuse(key, arrival,
                   account.over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kOverloaded);
@@ -257,7 +258,8 @@ void Frontend::list_principals(Instant now) {
   const Bytes body = wire::encode<leases::Request>(*request);
   const nopaxos::Caller caller{nopaxos::kFrontendsConnection, leases::kOperator};
   Flow& flow = backlog_.flows().of(accounts_.operators(), Host{});
-  Call& call = enqueue(flow, {caller, ++last_own_call_, body}, class_of(body), now);
+  // At its real cost it would fill a small window, and clients would wait for a slow group twice.
+  Call& call = enqueue(flow, {caller, ++last_own_call_, body}, {.cost = 1}, now);
   call.latest.at = kNever;  // We never stop waiting for it.
 }
 

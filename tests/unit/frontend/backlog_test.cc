@@ -97,6 +97,20 @@ TEST_F(Queueing, FloodsAreRefusedAndLeaveRoomInTheBacklogForOtherHosts) {
   EXPECT_EQ(count(serve(100), bob), 2);
 }
 
+TEST_F(Queueing, AHostWithNoCallHereMayAddOneToAFullBacklog) {
+  // Each of these is admitted while some space is left, and the last takes all of it.
+  const Bytes list = wire::encode<leases::Request>(leases::List{});
+  for (std::uint8_t i = 10; i < 30; ++i) {
+    Client flooder{i};
+    call(flooder, kMaxBacklog, list);
+  }
+  ASSERT_GE(frontend.stats(now).backlog, kMaxBacklog);
+
+  const std::uint64_t before = refused();
+  call(bob, 3);
+  EXPECT_EQ(refused(), before + 2);
+}
+
 TEST_F(Queueing, ARefusedCallMayComeAgainAtOnce) {
   call(ada, kMaxBacklog);
   ASSERT_GT(refused(), 0);

@@ -172,6 +172,17 @@ TEST_F(Forwarding, AStalledFrontendKeepsNoBacklog) {
   EXPECT_LE(serve().size(), 100);
 }
 
+TEST_F(Forwarding, AStalledFrontendTakesOneCallEachFromAsManyHostsAsItsWindowHolds) {
+  set_window(100);
+  call(ada, 100);
+  run_for(1s);
+  for (std::uint8_t i = 10; i < 200; ++i) {
+    Client runner{i};
+    call(runner, 5);
+  }
+  EXPECT_EQ(frontend.stats(now).backlog, 99);
+}
+
 TEST_F(Forwarding, ADrainingFrontendServesOnAndAsksToLeaveService) {
   frontend.drain();
   call(ada);

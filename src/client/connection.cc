@@ -149,9 +149,6 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
   std::optional result = wire::decode<leases::Result>(answer.body);
   if (!result) return;
 
-  if (Pacing::kEstimates && answer.call <= last_sent_) {
-    pacing_.on_latency(now - found->second.first_sent);
-  }
   const AnswerHandler handler = std::move(found->second.on_answer);
   calls_.erase(found);
   if (answer.call <= last_sent_) --calls_out_;

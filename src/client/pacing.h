@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/experiment.h"
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 
@@ -13,8 +12,7 @@ namespace tidelock::client {
 
 class Pacing {
  public:
-  static inline const Duration kShortestSilence =
-      1ms * static_cast<int>(experiment("TL_SILENCE_MS", 10));  // Rule 7.
+  static constexpr Duration kShortestSilence = 10ms;  // Rule 7.
 
   // Rule 2. A stall makes one sample late, and a queue in the network makes them all late.
   // So does a pause of this process, which the cap keeps from delaying retries for long.
@@ -24,19 +22,9 @@ class Pacing {
     last_round_trip_ = round_trip;
     wait_ = std::min<Duration>(wait, nopaxos::kMaxWait);
   }
-  // The rival design: the client estimates its own timeout as in RFC 6298, and wants no deferrals.
-  static inline const bool kEstimates = experiment("TL_CLIENT_ESTIMATES", 0) != 0;
-  void on_latency(Duration latency) {
-    const Duration error = std::min(latency, 2 * timeout()) - mean_;
-    mean_ += error / 8;
-    deviation_ += (std::chrono::abs(error) - deviation_) / 4;
-  }
-  [[nodiscard]] Duration wait() const { return kEstimates ? nopaxos::kMaxWait : wait_; }
+  [[nodiscard]] Duration wait() const { return wait_; }
   [[nodiscard]] Duration margin() const { return 2 * round_trip_; }
-  [[nodiscard]] Duration timeout() const {
-    if (kEstimates) return std::min<Duration>(mean_ + 4 * deviation_, nopaxos::kMaxWait);
-    return wait_ + margin();
-  }
+  [[nodiscard]] Duration timeout() const { return wait_ + margin(); }
 
   // Whether calls are queueing at the frontend, and not merely travelling far.
   [[nodiscard]] bool congested() const { return wait_ > 2 * kShortestBackoff; }
@@ -69,8 +57,6 @@ class Pacing {
   static constexpr int kCallsPerRetry = 4;
   static constexpr int kMaxBudget = 16 * kCallsPerRetry;
 
-  Duration mean_ = 10ms;
-  Duration deviation_ = 2ms;
   Duration wait_ = 10ms;
   Duration round_trip_ = 5ms;
   Duration last_round_trip_ = kLongestRoundTrip;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "base/experiment.h"
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 
@@ -37,9 +36,8 @@ class Advisor {
   // long backlog is mostly of calls that are not urgent, and each deferral of them costs a
   // datagram.
   [[nodiscard]] Duration deferral(Duration age, bool may_wait_long) const {
-    static const Duration floor = 1ms * static_cast<int>(experiment("TL_DEFER_FLOOR_MS", 0));
     const Duration longest = may_wait_long ? nopaxos::kMaxDeferral : kLongestDeferral;
-    return std::max({std::min(4 * age, longest), wait(0ns), floor});
+    return std::max(std::min(4 * age, longest), wait(0ns));
   }
 
  private:
@@ -50,10 +48,9 @@ class Advisor {
 
   // About the 95th percentile.
   [[nodiscard]] Duration estimate() const {
-    return std::max(mean_ + deviation_ * quarters_ / 4, kShortestWait);
+    return std::max(mean_ + 2 * deviation_, kShortestWait);
   }
 
-  int quarters_ = static_cast<int>(4 * experiment("TL_DEVIATIONS", 2));
   Duration mean_ = 2ms;
   Duration deviation_{};
 };

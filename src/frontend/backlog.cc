@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/experiment.h"
 
 namespace tidelock::frontend {
 namespace {
@@ -11,15 +10,15 @@ namespace {
 // Renewals get as much as the other calls until they wait this long, and then this many times as
 // much. A renewal that waits lets later renewals of its lease share one request. So renewals shed
 // their own excess, and the other calls, which cannot, are not starved into timeouts.
-const Duration kUrgentAfter = 1ms * static_cast<int>(experiment("TL_URGENT_AFTER_MS", 150));
+constexpr Duration kUrgentAfter = 150ms;
 constexpr std::int32_t kUrgentWeight = 7;
 // With more hosts than this, each may still use this fraction of the window.
 constexpr std::size_t kSmallestShare = 64;
 
 // A queue whose first call has waited this long takes no more, unless the queue is short. So an
 // outage does not turn away a runner's few renewals.
-const Duration kRefuseAfter = 1ms * static_cast<int>(experiment("TL_REFUSE_AFTER_MS", 2000));
-const auto kShortQueue = static_cast<std::uint32_t>(experiment("TL_SHORT_QUEUE", 64));
+constexpr Duration kRefuseAfter = 2s;
+constexpr std::uint32_t kShortQueue = 64;
 
 // A second's worth may go at once, as it does when a stall ends.
 constexpr Duration kBurst = 1s;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "leases/urgency.h"
 
 namespace tidelock::frontend {
@@ -36,8 +35,6 @@ void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& gra
   }
   if (grant.echo && *grant.echo <= now) control_.on_heartbeat(now - *grant.echo);
   session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
-  static const auto percent = static_cast<int>(experiment("TL_LINGER_PERCENT", 100));
-  session_->linger = session_->linger * percent / 100;
 }
 
 void Uplink::mark_lost(const Sent& sent) {
@@ -64,8 +61,6 @@ void Uplink::on_answered(const Call& call, Pressure pressure, Instant now) {
 
 Window Uplink::window() const {
   if (!session_) return {};
-  static const auto fixed = static_cast<std::uint32_t>(experiment("TL_FIXED_WINDOW", 0));
-  if (fixed > 0) return {fixed, fixed};
   return control_.window(session_->rate);
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -10,7 +9,7 @@ namespace {
 
 constexpr std::size_t kStampsPerRound = 32;
 constexpr Duration kTimeToSaveNearby = 500us;
-const Duration kLongestLinger = 1us * static_cast<int>(experiment("TL_LONGEST_LINGER_US", 1000));
+constexpr Duration kLongestLinger = 1ms;
 
 }  // namespace
 

@@ -8,7 +8,7 @@ from ._calls import Advice, Answer, Call, Certificate, Deferral, Deferred, Pream
 from ._codec import decode, decode_each, encode
 from ._frontend_list import Address, FrontendList, KnownFrontends
 from ._messages import Result, YourTurn
-from ._pacing import MAX_ADVICE, MAX_DEFERRAL, MICROSECOND, NEVER, SECOND, SHORTEST_SILENCE, Pacing
+from ._pacing import MAX_DEFERRAL, MICROSECOND, NEVER, SECOND, SHORTEST_SILENCE, Pacing
 from ._seal import MAX_MESSAGES
 
 _MAX_CALLS_OUT = 1024  # The rest wait here, where waiting costs nothing.

@@ -86,6 +86,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.
+- [result-reserve](result-reserve.md): a runner that never acknowledged its results slowed all the others.
 - [fuzzing](fuzzing.md): the fuzzers and their inputs.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.

@@ -96,6 +96,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | Two replayed hellos kept a principal's new clients out. | They evicted each other from a direct-mapped replay cache. | The test replayed one hello. | [Cookies](hello-cookies.md). |
 | One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
 | A key file that hung stopped every server. | Each port polled the file on its serving thread. | No server's key file ever hung. | Servers follow it on a background thread, with the C++ client's code. |
+| One runner that never acknowledged its results made a holder on another host lose its leases. | At the principal's quota of results, each of its clients ran one write at a time. | The test checked only that other principals were unharmed. | [A reserve for each client](result-reserve.md). |
 | One missing DNS record stopped every command and every restart. | Parsing the configuration resolved every name. | Every test used IP addresses or `localhost`. | [Names are followed in the background](host-names.md). |
 
 ## A log that was not the saved one

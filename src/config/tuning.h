@@ -21,6 +21,7 @@ void each_limit_key(auto& config, auto key) {
   key("max_waiters", limits.max_waiters, 1U, kMost);
   key("max_clients", limits.max_clients, 1U, kMost);
   key("max_results", limits.max_results, 1U, kMost);
+  key("result_reserve_bytes", limits.result_reserve_bytes, 0U, 1U << 13);
   key("max_changes", limits.max_changes, 1U, kMost);
 }
 

@@ -46,8 +46,8 @@ inline Failed skipped() {
 
 inline Failed too_many_in_flight() {
   return {Failed::Reason::kTooManyInFlight,
-          fmt::format("too many writes are unacknowledged; a client may have {}, or one while the "
-                      "service or its principal is short of room for results",
+          fmt::format("too many writes are unacknowledged; a client may have {}, or fewer while "
+                      "the service or its principal is short of room for results",
                       kMaxInFlight)};
 }
 

@@ -46,8 +46,10 @@ struct Limits {
   std::uint32_t max_leases = 3'000'000;  // Waiters and tickets count too.
   std::uint32_t max_waiters = 200'000;
   std::uint32_t max_clients = 1'000'000;
-  std::uint32_t max_results = 1'000'000;  // Beyond it, each client runs one write at a time.
-  std::uint32_t max_changes = 250'000;    // Kept for watchers; older ones are forgotten.
+  std::uint32_t max_results = 1'000'000;  // Beyond it, each client has only its own reserve.
+  // The size of that ResultReserve. The results of kMaxInFlight renewals fit, whatever their TTL.
+  std::uint32_t result_reserve_bytes = 2048;
+  std::uint32_t max_changes = 250'000;  // Kept for watchers; older ones are forgotten.
 
   // For a cluster that was restored from a backup. Its predecessor's tokens, client ids and
   // revisions are all below the first; its holders may believe until the second, in lease time.

@@ -60,8 +60,7 @@ struct Quota {
   // sequencer, so that the excess never reaches the log.
   std::uint32_t rate = kUnlimited;
   std::uint32_t connection_rate = kUnlimited;  // So that one runaway cannot use up `rate`.
-  std::uint32_t results =
-      kUnlimited;  // Unacknowledged. Beyond it a client runs one write at a time.
+  std::uint32_t results = kUnlimited;  // Beyond it, each client has only its own ResultReserve.
   // Nothing can end a lease early, so this is how long a leaked key can keep a name after it has
   // been revoked. A longer TTL is denied.
   Millis ttl = Millis::max();

@@ -18,6 +18,7 @@ inline constexpr Limits kSmallLimits{.client_idle = 3s,
                                      .max_waiters = 6,
                                      .max_clients = 8,
                                      .max_results = 8,
+                                     .result_reserve_bytes = 16,
                                      .max_changes = 20};
 
 inline Bytes snapshot_of(LeaseMachine& machine) {

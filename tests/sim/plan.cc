@@ -59,6 +59,7 @@ leases::Limits draw_limits(Random& random) {
   return {.confirm_within = random.one_of<leases::Millis>({100ms, 500ms}),
           .client_idle = random.one_of<leases::Millis>({300ms, 5min, 5min}),
           .max_results = random.one_of({4U, 1'000'000U, 1'000'000U}),
+          .result_reserve_bytes = 16,
           .max_changes = random.one_of({8U, 300U})};
 }
 

@@ -47,20 +47,28 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
     client.caller.credential = std::max(client.caller.credential, caller.credential);
   }
   acknowledge(client, write.acknowledged);
+  if (lead(write.number, client.acknowledged) > kMaxInFlight) return refuse(too_many_in_flight());
 
   auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
-  if (stored == client.results.end() || stored->number != write.number) {
-    if (!has_room(client, quota, write.number)) return refuse(too_many_in_flight());
-    stored = stored == client.results.end() ? &client.results.emplace_back()
-                                            : client.results.emplace(stored);
-    stored->number = write.number;
-    encode_result(execute(), stored->reply);
-    results_.add(client.owner());
+  if (stored != client.results.end() && stored->number == write.number) return stored->reply;
+  if (const std::optional reply = client.reserve.find(write.number)) return *reply;
+
+  if (!has_room(client, quota, write.number)) {
+    if (client.reserve.packed.size() >= limits_.result_reserve_bytes) {
+      return refuse(too_many_in_flight());
+    }
+    encode_result(execute(), scratch_);
+    return client.reserve.add(write.number, scratch_);
   }
+  stored = stored == client.results.end() ? &client.results.emplace_back()
+                                          : client.results.emplace(stored);
+  stored->number = write.number;
+  encode_result(execute(), stored->reply);
+  results_.add(client.owner());
   return stored->reply;
 }
 
-ByteView ClientTable::refuse(const Result& failure) { return refusal_ = wire::encode(failure); }
+ByteView ClientTable::refuse(const Result& failure) { return scratch_ = wire::encode(failure); }
 
 void ClientTable::patrol(std::size_t steps, absl::FunctionRef<bool(nopaxos::Credential)> in_force) {
   constexpr std::size_t kResultsPerStep = 16;
@@ -83,6 +91,7 @@ bool ClientTable::restore(Position position, Client client) {
     if (number <= std::exchange(previous, number)) return false;
     if (reply.size() > nopaxos::kMaxOutputBody) return false;
   }
+  if (!client.reserve.is_well_formed()) return false;
   if (client.id > last_id_ || by_id_.find(client.id) != nullptr) return false;
   if (by_origin_.find(origin_of(client)) != nullptr) return false;
   const Client* row = rows_.restore(position, std::move(client));
@@ -104,11 +113,12 @@ const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) cons
 bool ClientTable::has_room(const Client& client, const Quota* quota, RequestNumber number) const {
   const bool short_of_room = results() >= limits_.max_results ||
                              (quota != nullptr && results_.of(client.owner()) >= quota->results);
-  return lead(number, client.acknowledged) <= (short_of_room ? 1 : kMaxInFlight);
+  return !short_of_room || number == client.acknowledged.next();
 }
 
 void ClientTable::acknowledge(Client& client, RequestNumber number) {
   if (number <= client.acknowledged) return;
+  client.reserve.acknowledge(client.acknowledged, number);
   client.acknowledged = number;
   auto* kept = std::ranges::upper_bound(client.results, number, {}, &StoredResult::number);
   results_.remove(client.owner(), kept - client.results.begin());

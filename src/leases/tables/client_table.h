@@ -10,6 +10,7 @@
 #include "leases/containers/table.h"
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
+#include "leases/tables/result_reserve.h"
 #include "leases/tables/usage.h"
 #include "nopaxos/batch.h"
 #include "wire/codec.h"
@@ -28,6 +29,7 @@ struct Client {
   LeaseTime deadline;  // For its next write.
   RequestNumber acknowledged;
   absl::InlinedVector<StoredResult, 3> results;  // In order, all above `acknowledged`.
+  ResultReserve reserve;  // The results that found no room there. They count against no quota.
 
   [[nodiscard]] PrincipalId owner() const { return principal_of(caller.credential); }
 };
@@ -95,7 +97,7 @@ class ClientTable {
   Usage by_owner_;
   ClientId last_id_;
   Usage results_;
-  Bytes refusal_;
+  Bytes scratch_;
 };
 
 }  // namespace tidelock::leases

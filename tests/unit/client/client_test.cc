@@ -91,7 +91,7 @@ TEST(Client, AfterALongSilenceItRegistersAgainBeforeItWrites) {
 
 TEST(Client, ManyWritesAtOnceAllGetThroughALossyNetworkAndAFullResultTable) {
   for (const std::uint32_t max_results : {1'000'000U, 10U}) {
-    World world({.max_results = max_results});
+    World world({.max_results = max_results, .result_reserve_bytes = 16});
     world.loss = 0.1;
     auto& ada = world.user({.retry_for = 1min});
     std::vector<Later<Reply>> replies;
@@ -105,7 +105,7 @@ TEST(Client, AWriteThatFindsTheResultTableFullIsNotSentAgainUntilItIsSureOfRoom)
     void on_call(nopaxos::CallId, const leases::Request&, Instant) override { ++calls; }
     int calls = 0;
   } counter;
-  World world({.max_results = 1});
+  World world({.max_results = 1, .result_reserve_bytes = 0});
   world.observer = &counter;
   auto& ada = world.user();
   counter.calls = 0;

@@ -16,7 +16,7 @@ struct LeakedKey : testing::Test {
     return user.send({user.id, {number}, {}, Resolve{}});
   }
 
-  Service service{{.max_clients = 100}};
+  Service service{{.max_clients = 100, .result_reserve_bytes = 0}};
   User root{service};
 };
 

@@ -107,7 +107,7 @@ TEST_F(Retries, AWriteBeyondTheWindowCanBeSentAgainLater) {
 }
 
 TEST(StoredResults, WhenRoomRunsOutEachClientStillGetsItsOldestWriteThrough) {
-  Service service({.max_results = 2});
+  Service service({.max_results = 2, .result_reserve_bytes = 0});
   User ada(service);
   ada.send(acquire(ada, 2));
   ada.send(acquire(ada, 3));

@@ -228,7 +228,9 @@ The seeds are of 8e5134d. Stories missed these because their slow disks met larg
 |---|---|---|---|
 | 9400814709 | A call took 30 s, while the group answered others every 1.4 s. | Every frontend was stalled and dropped calls while its window was full. The room that an answer made went to the busiest host. | A host with no call at a frontend may add one. |
 | 9400152310 | A newcomer was refused for 9 s. | Costly calls overshot a small backlog, which left no space for an empty queue. | The same. |
-| 9400116802 | Each call took four writes in place of two. | The frontend's own request for the principals cost more than a small window, and was nearly always in flight. | That request costs 1. |
+| 9400116802 | Each call took four writes in place of two. | The frontend's own request for the principals cost more than a small window, and was nearly always in flight. | The operator's calls that need no room in the window take none. |
+| a draft | Only the operator was served. | The operator kept one `List` in flight, which cost more than the window. | The same. |
+| a draft | A trial that is meant to have no load had some. | The trial was wrong. Calls that ended after the workload had stopped won leases, which were then renewed. | The workload drops those leases too. |
 | 9400965823 | No view started after a storm. | The trial was wrong. Its operator looked for former holders once, just before a replica installed the view that replaced one. | The operator keeps looking, within the same bound. |
 
 ## False alarms

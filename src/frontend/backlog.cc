@@ -77,8 +77,8 @@ Tier Backlog::tier_of(const Flow& flow) const {
 }
 
 bool Backlog::is_open(Tier tier) const {
-  return tier == kOperatorTier ||
-         in_flight_ < (tier == kWithinShare ? window_.full : window_.without_queue);
+  const std::uint32_t window = tier == kWithinShare ? window_.full : window_.without_queue;
+  return tier == kOperatorTier || in_flight_ - outside_window_ < window;
 }
 
 // Puts the flow's queues into the tier that the flow now belongs to.
@@ -101,6 +101,8 @@ Call* Backlog::pop(Instant now) {
   for (const Tier tier : {kOperatorTier, kWithinShare, kBeyondShare}) {
     if (!tiers_[tier].has_work() || !is_open(tier)) continue;
     Call& call = take(static_cast<Flow::Queue&>(tiers_[tier].pick()), now);
+    call.outside_window = tier == kOperatorTier;
+    if (call.outside_window) outside_window_ += call.cost;
     if (tier == kWithinShare) record_wait(call, now);
     if (call.urgent) {
       const bool late = now - call.began_at > kUrgentAfter;
@@ -158,6 +160,7 @@ void Backlog::finish(Call& call) {
   check_ge(flow.in_flight, call.cost, "a call in flight counts against its flow");
   flow.in_flight -= call.cost;
   in_flight_ -= call.cost;
+  if (call.outside_window) outside_window_ -= call.cost;
   if (--flow.open_calls == 0) --busy_flows_;
   call.flow = nullptr;
   schedule(flow);

@@ -60,6 +60,9 @@ class Backlog {
   ByUrgency<Duration> usual_wait_{};
   std::uint64_t queued_ = 0;
   std::uint64_t in_flight_ = 0;
+  // The part of `in_flight_` that did not wait for room. It takes none either, or else one operator
+  // who keeps a costly call in flight could fill a small window for ever.
+  std::uint64_t outside_window_ = 0;
   std::size_t busy_flows_ = 0;  // Those with a call that is queued or in flight.
 
   std::array<FairNode, kTiers> tiers_;

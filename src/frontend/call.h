@@ -43,6 +43,7 @@ struct Call {
   CallKey key;
   Stage stage = Stage::kFree;
   bool urgent = false;
+  bool outside_window = false;
   bool resent = false;
   std::uint32_t cost = 0;
   Bytes encoded;  // The Request while the call is open, and then the messages that answer it.

@@ -258,8 +258,7 @@ void Frontend::list_principals(Instant now) {
   const Bytes body = wire::encode<leases::Request>(*request);
   const nopaxos::Caller caller{nopaxos::kFrontendsConnection, leases::kOperator};
   Flow& flow = backlog_.flows().of(accounts_.operators(), Host{});
-  // At its real cost it would fill a small window, and clients would wait for a slow group twice.
-  Call& call = enqueue(flow, {caller, ++last_own_call_, body}, {.cost = 1}, now);
+  Call& call = enqueue(flow, {caller, ++last_own_call_, body}, class_of(body), now);
   call.latest.at = kNever;  // We never stop waiting for it.
 }
 

@@ -46,7 +46,10 @@ void live_through(Cluster& cluster) {
   const bool loaded = trial.load == Trial::Load::kSometimes ? world.random.chance(0.3)
                                                             : trial.load == Trial::Load::kAlways;
   if (!loaded) workload.stop();
-  if (trial.load == Trial::Load::kNever) finish_calls();
+  if (trial.load == Trial::Load::kNever) {
+    finish_calls();
+    workload.stop();  // Those calls may have won leases, which would be renewed for ever.
+  }
   cluster.run_for(2 * world.plan.settings.failure_timeout);
   cluster.settle();
   world.trace(trial.name);

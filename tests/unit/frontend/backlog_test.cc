@@ -144,6 +144,14 @@ TEST_F(Queueing, TheOperatorIsForwardedThoughTheWindowIsFullAndTheFrontendStalle
   EXPECT_EQ(count(forwarded(), admin), 1);
 }
 
+TEST_F(Queueing, TheOperatorsCallInFlightTakesNoRoomFromOthers) {
+  Client admin{3, leases::kOperator};
+  call(admin, 1, wire::encode<leases::Request>(leases::List{}));
+  ASSERT_EQ(count(forwarded(), admin), 1);
+  call(ada, 5);
+  EXPECT_EQ(count(forwarded(), ada), 1);
+}
+
 TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
   call(bob, 10);
   call(ada, 2 * kMaxBacklog);

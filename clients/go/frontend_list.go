@@ -6,7 +6,7 @@ import (
 )
 
 // A connection that has left its best frontend asks for its route again after this long.
-const returnAfter = time.Second
+const returnAfter = 5 * time.Second
 
 // knownFrontends are the frontends that a client's configuration names.
 type knownFrontends struct {

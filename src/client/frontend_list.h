@@ -22,7 +22,7 @@ struct KnownFrontends {
 class FrontendList {
  public:
   // A connection that has left its best frontend asks for its Route again after this long.
-  static constexpr Duration kReturnAfter = 1s;
+  static constexpr Duration kReturnAfter = 5s;
 
   // `random` spreads a fleet over the known frontends.
   FrontendList(KnownFrontends known, std::uint64_t random);

@@ -7,7 +7,7 @@ from ._pacing import NEVER, SECOND
 Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
 
 # A connection that has left its best frontend asks for its route again after this long.
-_RETURN_AFTER = SECOND
+_RETURN_AFTER = 5 * SECOND
 
 
 @dataclass(frozen=True)

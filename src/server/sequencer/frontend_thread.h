@@ -35,10 +35,10 @@ class FrontendThread {
   void wait_until(Instant deadline);
   void publish(Instant now);
 
-  net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   Bell bell_;
   Mailbox<Envelope<nopaxos::Upstream>> upstream_;
   Mailbox<Envelope<nopaxos::Downstream>> downstream_{bell_};
+  net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
   ClientPort port_;
   Instant publish_at_;
   std::atomic<bool> draining_ = false;

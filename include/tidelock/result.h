@@ -11,6 +11,7 @@
 
 namespace tidelock {
 
+// NOLINTNEXTLINE(clang-analyzer-core.uninitialized.Assign): every member has an initial value.
 struct Failure {
   enum class Code {
     // After any of these, the call has won or changed no lease, and never will. A wait that is over

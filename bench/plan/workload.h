@@ -119,6 +119,7 @@ struct FloodPlan {
   double datagrams_per_second = 0;
   std::uint32_t calls_per_datagram = 0;
   std::uint32_t connections = 0;
+  std::string_view source = "127.66.6.6:0";  // The bench's honest clients begin at 127.128.0.1.
 };
 
 struct Workload {

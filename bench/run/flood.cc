@@ -21,13 +21,13 @@ namespace {
 constexpr double kMostPerThread = 20'000;
 constexpr Duration kPause = 200us;
 constexpr Duration kRegisterInterval = 50ms;
-constexpr std::string_view kSource = "127.66.6.6:0";  // The honest clients begin at 127.128.0.1.
 
 // Speaks the protocol by itself, since the client library would keep to its window.
 class FloodConnection {
  public:
-  FloodConnection(const seal::PrincipalKey& key, const net::Address& to, std::uint64_t nonce)
-      : to_(to), channel_(key), nonce_(nonce) {}
+  FloodConnection(const seal::PrincipalKey& key, const net::Address& from, const net::Address& to,
+                  std::uint64_t nonce)
+      : socket_(from), to_(to), channel_(key), nonce_(nonce) {}
 
   // Takes one step towards an identity. Returns true once it has one.
   bool try_to_register(net::Inbox& inbox) {
@@ -83,7 +83,7 @@ class FloodConnection {
     calls_.clear();
   }
 
-  net::UdpSocket socket_{net::Address::resolve(kSource)};
+  net::UdpSocket socket_;
   net::Address to_;
   seal::ClientChannel channel_;
   std::uint64_t nonce_;
@@ -135,7 +135,8 @@ Flood::Flood(const config::Config& cluster, const FloodPlan& plan, std::uint64_t
     while (connections.size() < Share{index, threads}.of(plan.connections)) {
       const auto& targets = cluster.proxies.empty() ? cluster.sequencers : cluster.proxies;
       const auto& target = targets[(index + connections.size()) % targets.size()];
-      connections.emplace_back(key, target.client_address.resolve(), random());
+      connections.emplace_back(key, net::Address::resolve(plan.source),
+                               target.client_address.resolve(), random());
     }
     FloodPlan part = plan;
     part.datagrams_per_second /= threads;

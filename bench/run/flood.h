@@ -10,7 +10,7 @@
 
 namespace tidelock::bench {
 
-// One runner that floods the cluster under the fleet's own key, from a host address of its own, for
+// One runner that floods the cluster under the fleet's own key, from the plan's source address, for
 // as long as this lives. Its calls are valid: half are reads, and half are renewals of leases that
 // do not exist. It never waits for an answer or backs off, and it changes no lease.
 class Flood {

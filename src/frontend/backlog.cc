@@ -32,7 +32,7 @@ Instant refill_at(const Account& account) { return account.bucket.full_at - kBur
 }  // namespace
 
 Backlog::Backlog(std::uint32_t max_cost, const Entropy& entropy)
-    : max_cost_(max_cost), flows_(entropy) {
+    : max_cost_(max_cost), flows_(entropy), connections_(entropy) {
   for (FairNode& tier : tiers_) {
     lanes_.emplace_back(&tier);
     lanes_.emplace_back(&tier);
@@ -46,22 +46,23 @@ bool Backlog::reserves_room_for(const Flow& flow) const {
 }
 
 // A queue may grow as long as the space that is left (Choudhury and Hahne, 1998). So however many
-// queues are long, some space is left for the short ones.
-bool Backlog::has_room(const Flow& flow, bool urgent, Instant now) const {
+// queues are long, some space is left for the short ones. The same rule then divides a host's space
+// among its connections.
+bool Backlog::has_room(const Flow& flow, nopaxos::ConnectionId connection, bool urgent,
+                       Instant now) const {
   const Flow::Queue& queue = flow.queues[urgent];
   if (is_operator(*flow.account)) return queue.cost < max_cost_;
   if (queue.cost + queued_ >= max_cost_) return reserves_room_for(flow);
-  return queue.cost < kShortQueue || now - queue.first->began_at < kRefuseAfter;
+  const ConnectionQueue* own = connections_.find(queue, connection);
+  if (own == nullptr) return true;
+  if (own->cost + queue.cost + queued_ >= max_cost_) return false;
+  return own->cost < kShortQueue || now - own->first->began_at < kRefuseAfter;
 }
 
 void Backlog::push(Flow& flow, Call& call) {
-  Flow::Queue& queue = flow.queues[call.urgent];
   call.stage = Call::Stage::kQueued;
   call.flow = &flow;
-  call.next = nullptr;
-  (queue.first == nullptr ? queue.first : queue.last->next) = &call;
-  queue.last = &call;
-  queue.cost += call.cost;
+  connections_.push(flow.queues[call.urgent], call);
   flow.account->queued += call.cost;
   queued_ += call.cost;
   if (flow.open_calls++ == 0) ++busy_flows_;
@@ -117,13 +118,11 @@ Call* Backlog::pop(Instant now) {
 }
 
 Call& Backlog::take(Flow::Queue& queue, Instant now) {
-  Call& call = *queue.first;
+  Call& call = connections_.pop(queue);
   Flow& flow = *queue.flow;
   Account& account = *flow.account;
   queue.charge(call.cost);
-  queue.first = call.next;
   if (queue.first == nullptr) queue.deactivate();
-  queue.cost -= call.cost;
   account.queued -= call.cost;
   queued_ -= call.cost;
   flow.in_flight += call.cost;

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "frontend/connection_queues.h"
 #include "frontend/flow_table.h"
 #include "frontend/window_control.h"
 
@@ -14,7 +15,8 @@ namespace tidelock::frontend {
 //   2. hosts within their share of the window, and then the other hosts;
 //   3. renewals, confirmations and releases, which get half, or nearly all once they have to wait;
 //   4. principals in turn, each within its rate;
-//   5. a principal's hosts in turn.
+//   5. a principal's hosts in turn;
+//   6. a host's connections in turn.
 //
 // Turns are charged by cost, not by calls.
 class Backlog {
@@ -30,7 +32,8 @@ class Backlog {
   // Whether the flow has no call here, and may add one however many the other flows have.
   [[nodiscard]] bool reserves_room_for(const Flow& flow) const;
   // Whether a call may join that queue. If not, the call could not be served in useful time.
-  [[nodiscard]] bool has_room(const Flow& flow, bool urgent, Instant now) const;
+  [[nodiscard]] bool has_room(const Flow& flow, nopaxos::ConnectionId connection, bool urgent,
+                              Instant now) const;
   void push(Flow& flow, Call& call);
   // The next call to forward, if the window and the rates allow any. It then counts as in flight.
   [[nodiscard]] Call* pop(Instant now);
@@ -68,6 +71,7 @@ class Backlog {
   std::array<FairNode, kTiers> tiers_;
   std::deque<FairNode> lanes_;  // Two for each tier, by urgency.
   FlowTable flows_;
+  ConnectionQueues connections_;
   std::vector<Account*> over_rate_;
 };
 

@@ -27,6 +27,7 @@ struct Arrival {
   Instant at;
 };
 
+struct ConnectionQueue;
 struct Flow;
 
 struct Call {
@@ -52,8 +53,9 @@ struct Call {
   Instant began_at;
   Instant defer_at;  // The client will send another copy unless it hears from us by then.
 
-  Flow* flow = nullptr;  // While it is open.
-  Call* next = nullptr;  // In its flow's queue.
+  Flow* flow = nullptr;                    // While it is open.
+  const ConnectionQueue* queue = nullptr;  // While it is queued.
+  Call* next = nullptr;                    // In that queue.
 
   Instant forwarded_at;            // For the first time.
   nopaxos::ForwardNumber forward;  // The latest that carried it.

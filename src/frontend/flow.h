@@ -49,8 +49,8 @@ struct Account {
 struct Flow {
   struct Queue : FairNode {
     Flow* flow = nullptr;
-    Call* first = nullptr;
-    Call* last = nullptr;
+    ConnectionQueue* first = nullptr;  // The connection whose turn it is.
+    ConnectionQueue* last = nullptr;
     std::uint32_t cost = 0;
   };
 

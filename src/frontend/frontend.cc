@@ -96,7 +96,7 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   // would have to run them all many times over when it returns.
   const bool exempt = is_operator(account) || backlog_.reserves_room_for(flow);
   if (stalled_ && backlog_.window_is_full() && !exempt) return;
-  if (!backlog_.has_room(flow, kind.urgent, arrival.at)) {
+  if (!backlog_.has_room(flow, key.connection, kind.urgent, arrival.at)) {
     return refuse(key, arrival,
                   account.over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kOverloaded);
   }
@@ -143,10 +143,10 @@ Call& Frontend::enqueue(Flow& flow, const nopaxos::Request& request, leases::Req
 void Frontend::defer(Call& call, Instant now) {
   if (stalled_) return;
   ++counts_.deferrals;
-  // A queued call will wait about as long as the first in its queue has.
+  // A queued call will wait about as long as the first in its connection's queue has.
   const bool queued = call.stage == Call::Stage::kQueued;
   const Flow::Queue& queue = call.flow->queues[call.urgent];
-  Duration age = now - (queued ? *queue.first : call).began_at;
+  Duration age = now - (queued ? *call.queue->first : call).began_at;
   if (queued) age = std::max(age, backlog_.usual_wait(call.urgent) / 2);
   const Duration delay = advisor_.deferral(age, queued && !call.urgent);
   const bool over_rate = queued && call.flow->account->over_rate;

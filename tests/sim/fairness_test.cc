@@ -32,6 +32,18 @@ TEST_F(Flooded, AnotherHostWithTheSameKeyIsAnsweredPromptlyAndKeepsItsLease) {
   EXPECT_EQ(held->worst_standing, client::Standing::kHeld);
 }
 
+TEST_F(Flooded, AnotherConnectionOnTheFloodingHostKeepsItsLease) {
+  cluster.run_for(1s);
+  ClientHost& ada = cluster.clients()[flooder.address().index];
+  const CallPtr held = ada.acquire("job", {.ttl = 3s, .auto_renew = true});
+  // A turn for each of the flooder's 20 connections takes about 80 ms.
+  for (int i = 0; i < 50; ++i, cluster.run_for(100ms)) ASSERT_LT(time_to_answer(ada), 300ms);
+
+  EXPECT_GT(frontend.stats().refused_overloaded, 0);
+  EXPECT_TRUE(ada.believes(*held));
+  EXPECT_EQ(held->worst_standing, client::Standing::kHeld);
+}
+
 TEST_F(Flooded, TheOperatorGetsThroughFromTheFloodingHost) {
   cluster.run_for(1s);
   ClientHost& admin = cluster.clients()[flooder.address().index];

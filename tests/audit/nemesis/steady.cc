@@ -55,12 +55,11 @@ class Steady {
       strike("cut the clients off from", role, &Steady::cut_off_clients);
     }
     await_health();
-    play("flood", [&] {
-      const std::int64_t before = refusals();
-      const bench::Flood flood(cluster_.config(), kFlood, dice_.roll());
-      std::this_thread::sleep_for(kFaultLasts);
-      fmt::print("calls refused in the flood: {}\n", refusals() - before);
-    });
+    play("flood", [&] { flood(kFlood); });
+    await_health();
+    bench::FloodPlan beside_holders = kFlood;
+    beside_holders.source = "127.0.0.1:0";
+    play("flood from the holders' address", [&] { flood(beside_holders); });
   }
 
   void finish() {
@@ -125,6 +124,13 @@ class Steady {
     for (const Member member : machine_of(victim)) cluster_.isolate(member, on);
   }
   void cut_off_clients(Member victim, bool on) { cluster_.cut_off_clients(victim, on); }
+
+  void flood(const bench::FloodPlan& plan) {
+    const std::int64_t before = refusals();
+    const bench::Flood flooder(cluster_.config(), plan, dice_.roll());
+    std::this_thread::sleep_for(kFaultLasts);
+    fmt::print("calls refused in the flood: {}\n", refusals() - before);
+  }
 
   // It shows the reader that the flood was more than the cluster could serve.
   std::int64_t refusals() {

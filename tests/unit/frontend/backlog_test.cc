@@ -29,6 +29,51 @@ TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
   EXPECT_THAT(count(serve(400), bob), about(200));
 }
 
+TEST_F(Queueing, AHostsConnectionsTakeTurnsByCost) {
+  const Bytes list = wire::encode<leases::Request>(leases::List{});
+  const std::size_t cost = leases::classify(list)->cost;
+  bob.host = ada.host;
+  call(ada, 80, list);
+  call(bob, 1000);
+  EXPECT_THAT(count(serve(50 + 50 * cost), ada), about(50));
+}
+
+TEST_F(Queueing, NewConnectionsOfAHostDoNotStarveItsOldOnes) {
+  call(ada, 1000);
+  std::size_t served = 0;
+  for (std::uint8_t i = 10; i < 210; ++i) {
+    Client sibling{i};
+    sibling.host = ada.host;
+    call(sibling);
+    served += count(serve(1), ada);
+  }
+  EXPECT_GE(served, 20);
+}
+
+TEST_F(Queueing, AQuietConnectionIsServedThoughAnotherOnItsHostIsRefused) {
+  bob.host = ada.host;
+  for (const Duration flood_lasts : {0ms, 2100ms}) {
+    call(ada, kMaxBacklog, kRenewal);
+    for (const Instant end = now + flood_lasts; now < end; run_for(100ms)) serve(1);
+    const std::uint64_t before = refused();
+    call(ada, 1, kRenewal);
+    ASSERT_EQ(refused(), before + 1);
+
+    call(bob, 100, kRenewal);
+    EXPECT_EQ(refused(), before + 1);
+    EXPECT_EQ(count(serve(220), bob), 100);
+  }
+}
+
+TEST_F(Queueing, AHostWithManyConnectionsGetsAtMostHalfOfTheBacklog) {
+  for (std::uint8_t i = 10; i < 210; ++i) {
+    Client sibling{i};
+    sibling.host = ada.host;
+    call(sibling, 50);
+  }
+  EXPECT_LE(frontend.stats(now).backlog, kMaxBacklog / 2);
+}
+
 TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
   for (std::uint8_t i = 10; i < 20; ++i) {
     Client runner{i};

@@ -134,11 +134,24 @@ TEST_F(Replying, ACallBehindALongQueueIsDeferredOnlyOnce) {
     for (int i = 0; i < 30; ++i, run_for(10ms)) serve(1);
   };
   serve_slowly();
-  Client sibling{9};
-  sibling.host = ada.host;
-  call(sibling);
+  heard(ada);
+  call(ada);
   serve_slowly();
-  EXPECT_THAT(heard(sibling), ElementsAre("wait 1"));
+  EXPECT_THAT(heard(ada), testing::Contains(testing::HasSubstr("wait 1001")).Times(1));
+}
+
+TEST_F(Replying, OneConnectionsBacklogLengthensNoAdviceOrDeferralOfAnotherOnItsHost) {
+  set_window(1);
+  bob.host = ada.host;
+  call(ada, 1000);
+  for (int i = 0; i < 30; ++i, run_for(10ms)) serve(1);
+  call(bob);
+  retry(bob, 1);
+  EXPECT_THAT(heard(bob), ElementsAre("wait 1"));
+  EXPECT_LT(deferred_for[bob.caller.connection], 50ms);
+  serve(10);
+  EXPECT_THAT(heard(bob), ElementsAre("slot 1, answer 1"));
+  EXPECT_LT(advice[bob.caller.connection].wait, 50ms);
 }
 
 TEST_F(Replying, TheEchoLeavesOutTheTimeThatTheCallWasHeld) {

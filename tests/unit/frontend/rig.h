@@ -134,6 +134,7 @@ class Rig : public testing::Test, private Outlet {
   std::uint8_t forwarded_to = 0;
   nopaxos::FrontendHeartbeat heartbeat;
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
+  std::map<nopaxos::ConnectionId, Duration> deferred_for;
   std::optional<nopaxos::Route> route;
 
  private:
@@ -164,6 +165,7 @@ class Rig : public testing::Test, private Outlet {
                           [&](nopaxos::Deferral& it) {
                             constexpr std::array kReasons{"wait", "overloaded", "over rate"};
                             say(kReasons.at(static_cast<std::size_t>(it.reason)), it.call.value);
+                            deferred_for[connection] = it.delay;
                           },
                           [&](nopaxos::Advice& it) { advice[connection] = it; },
                           [&](nopaxos::Route& it) { route = it; }};

@@ -27,7 +27,7 @@ class Pacing {
   [[nodiscard]] Duration timeout() const { return wait_ + margin(); }
 
   // Whether calls are queueing at the frontend, and not merely travelling far.
-  [[nodiscard]] bool congested() const { return wait_ > 2 * kShortestBackoff; }
+  [[nodiscard]] bool congested() const { return wait_ > nopaxos::kMaxWait / 3; }
 
   // Rule 3.
   [[nodiscard]] Duration spacing() const { return timeout() / 3; }

@@ -12,6 +12,11 @@ namespace {
 // their own excess, and the other calls, which cannot, are not starved into timeouts.
 constexpr Duration kUrgentAfter = 150ms;
 constexpr std::int32_t kUrgentWeight = 7;
+// Equal turns would starve a scheduler, which asks several times as much as a runner, into
+// timeouts. So a host whose other calls are this late gets a longer turn. Among many hosts a flood
+// gains little.
+constexpr Duration kLateAfter = 1s;
+constexpr std::int32_t kLateWeight = 8;
 // With more hosts than this, each may still use this fraction of the window.
 constexpr std::size_t kSmallestShare = 64;
 
@@ -108,6 +113,9 @@ Call* Backlog::pop(Instant now) {
     if (call.urgent) {
       const bool late = now - call.began_at > kUrgentAfter;
       lanes_[2 * tier + 1].set_quantum(FairNode::kQuantum * (late ? kUrgentWeight : 1));
+    } else {
+      const bool late = now - call.began_at > kLateAfter;
+      call.flow->queues[0].set_quantum(FairNode::kQuantum * (late ? kLateWeight : 1));
     }
     return &call;
   }

@@ -6,6 +6,9 @@ namespace tidelock::frontend {
 namespace {
 
 constexpr Duration kPeriod = 20ms;  // Two heartbeats, so that one late heartbeat is no queue.
+// A machine that was descheduled delays heartbeats too, and then needs the whole window to catch
+// up.
+constexpr unsigned kStandingPeriods = 3;
 constexpr Duration kShortQueue = 4ms;
 constexpr Duration kLeastSlack = 500us;
 // Beyond this the replicas are the limit, and calls wait better in the backlog, which is fair.
@@ -51,7 +54,11 @@ void WindowControl::advance(Instant now) {
   period_ends_at_ = now + kPeriod;
   const Duration rest = resting_slack();
   const Duration slack = slack_.value_or(rest);
-  if (quickest_heartbeat_ && *quickest_heartbeat_ - least_heartbeat_.value_or(0ns) > kShortQueue) {
+  if (quickest_heartbeat_) {
+    const bool delayed = *quickest_heartbeat_ - least_heartbeat_.value_or(0ns) > kShortQueue;
+    delayed_periods_ = delayed ? delayed_periods_ + 1 : 0;
+  }
+  if (delayed_periods_ >= kStandingPeriods) {
     slack_ = std::max(slack / 2, kLeastSlack);
   } else if (limited_ * 2 > answered_ && usual_round_trip_ < rest + kMostQueue) {
     // Once the window covers the usual round trip, it carries the granted rate.

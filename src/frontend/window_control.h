@@ -41,6 +41,7 @@ class WindowControl {
   std::optional<Duration> least_round_trip_;
   Duration usual_round_trip_{};
   std::optional<Duration> least_heartbeat_;
+  unsigned delayed_periods_ = 0;   // In a row.
   std::optional<Duration> slack_;  // Unset while it is at rest.
 
   // These are for the present period.

@@ -100,6 +100,13 @@ TEST_F(Queueing, RenewalsGetHalfAndSevenEighthsOnceTheyAreLate) {
   EXPECT_THAT(count(serve(400), bob), about(350));
 }
 
+TEST_F(Queueing, AHostWhoseCallsAreASecondLateGetsLongerTurns) {
+  call(ada, 1000);
+  for (int i = 0; i < 11; ++i, run_for(100ms)) serve(1);
+  call(bob, 1000);
+  EXPECT_THAT(count(serve(900), ada), about(800));
+}
+
 TEST_F(Queueing, AHostsRenewalOvertakesItsOwnFullQueueOfReads) {
   call(ada, kMaxBacklog);
   call(ada, 1, kRenewal);

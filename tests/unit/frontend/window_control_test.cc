@@ -34,6 +34,8 @@ TEST_F(WindowSize, GrowsToCoverABusyMachinesRoundTripAndReturnsToRest) {
 
 TEST_F(WindowSize, ShrinksWhileHeartbeatsQueueAndRecoversAfterwards) {
   const Duration rest = window();
+  run(40ms, 7ms, 6ms, Pressure::kWindowFull);
+  EXPECT_GE(window(), rest) << "a short delay is no standing queue";
   run(200ms, 7ms, 6ms, Pressure::kWindowFull);
   EXPECT_LT(window(), rest / 2);
 

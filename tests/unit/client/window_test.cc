@@ -44,6 +44,23 @@ TEST(Window, ALostRenewalIsSentAgainWhileAnOlderReadWaitsAtTheFrontend) {
   EXPECT_NE(world.await(renewal).as<leases::Renewed>(), nullptr);
 }
 
+TEST(Window, UnderOverloadALeaseHasOneRenewalInFlight) {
+  World world;
+  auto& ada = world.user();
+  world.service.advised_wait = 200ms;
+  const auto lease = ada.hold("printer", 1min);
+  ada.mute = true;
+  const auto first = ada.write(leases::Renew{lease->handle()});
+  const auto second = ada.write(leases::Renew{lease->handle()});
+  const auto third = ada.write(leases::Renew{lease->handle()});
+  const auto longer = ada.write(leases::Renew{lease->handle(), 2min});
+  ada.mute = false;
+
+  EXPECT_NE(world.await(second).number, world.await(first).number);
+  EXPECT_EQ(world.await(second).number, world.await(third).number);
+  EXPECT_EQ(world.await(longer).as<leases::Renewed>()->ttl, 2min);
+}
+
 // One client, whose window is full of unanswered calls.
 class FullWindow : public ::testing::Test {
  protected:

@@ -45,7 +45,7 @@ struct Call {
   Stage stage = Stage::kFree;
   bool urgent = false;
   bool outside_window = false;
-  bool resent = false;
+  std::uint8_t resends = 0;  // It stops counting at 255.
   std::uint32_t cost = 0;
   Bytes encoded;  // The Request while the call is open, and then the messages that answer it.
 

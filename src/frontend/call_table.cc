@@ -15,7 +15,7 @@ Call& CallTable::add(const CallKey& key) {
   free_.pop_back();
   call.key = key;
   call.encoded.clear();
-  call.resent = false;
+  call.resends = 0;
   check(index_.emplace(key, &call).second, "a call is added once");
   return call;
 }

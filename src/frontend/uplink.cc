@@ -13,6 +13,8 @@ using namespace nopaxos;
 // client sends another copy. Otherwise a request that can never reach the replicas would be stamped
 // for ever.
 constexpr Duration kAbandonAfter = 500ms;
+// A call that is lost this many times is not merely unlucky.
+constexpr std::uint8_t kSteadyLoss = 5;
 
 }  // namespace
 
@@ -32,6 +34,8 @@ void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& gra
     for (const Sent& sent : sent_) mark_lost(sent);
     sent_.clear();
     control_ = {};
+    session_began_at_ = now;
+    steady_loss_at_ = Instant::min();
   }
   if (grant.echo && *grant.echo <= now) control_.on_heartbeat(now - *grant.echo);
   session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
@@ -56,7 +60,7 @@ void Uplink::on_finished(ForwardNumber finished) {
 }
 
 void Uplink::on_answered(const Call& call, Pressure pressure, Instant now) {
-  if (!call.resent) control_.on_answer(now - call.forwarded_at, pressure);
+  if (call.resends == 0) control_.on_answer(now - call.forwarded_at, pressure);
 }
 
 Window Uplink::window() const {
@@ -69,6 +73,13 @@ Duration Uplink::delay(Instant now) const {
   const auto oldest = std::ranges::find_if(waiting_, &Waiting::current);
   const Duration ungranted = now - session_->granted_at - 2 * settings_.heartbeat_interval;
   return std::max({oldest == waiting_.end() ? 0ns : now - oldest->since, ungranted, 0ns});
+}
+
+// The timeout is long enough for a failover. But a sequencer that keeps reporting the same call
+// lost is not being replaced, and may not be until frontends complain. So half of it is enough.
+bool Uplink::stalled(Instant now) const {
+  return delay(now) > settings_.frontend_timeout() ||
+         steady_loss_at_ > now - settings_.failure_timeout;
 }
 
 // A slow group stalls a frontend too, but it goes on granting, and loses no calls.
@@ -121,7 +132,11 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
       calls.forget(call);
       continue;
     }
-    call.resent = true;
+    if (call.resends < UINT8_MAX) ++call.resends;
+    const Duration lost_for = now - std::max(call.forwarded_at, session_began_at_);
+    if (call.resends >= kSteadyLoss && lost_for > settings_.frontend_timeout() / 2) {
+      steady_loss_at_ = now;
+    }
     ++resent_;
     resent_at_ = now;
     pack(call);

@@ -33,9 +33,7 @@ class Uplink {
   [[nodiscard]] Window window() const;
   // How long the oldest call in flight has waited, or how long no sequencer has granted anything.
   [[nodiscard]] Duration delay(Instant now) const;
-  [[nodiscard]] bool stalled(Instant now) const {
-    return delay(now) > settings_.frontend_timeout();
-  }
+  [[nodiscard]] bool stalled(Instant now) const;
   // Whether it is stalled because messages to or from the sequencer keep being lost.
   [[nodiscard]] bool cut_off(Instant now) const;
   [[nodiscard]] bool is_local() const {  // The sequencer is in this process.
@@ -91,6 +89,8 @@ class Uplink {
   std::deque<Waiting> waiting_;  // In the order in which they were first forwarded.
   std::uint64_t resent_ = 0;
   Instant resent_at_ = Instant::min();
+  Instant session_began_at_;
+  Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
 
   WindowControl control_;
 };

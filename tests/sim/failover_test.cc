@@ -95,6 +95,44 @@ TEST(Failover, ASequencerThatTheProxiesCannotReachIsReplaced) {
   expect_large_calls(cluster, "a sequencer out of reach", 20ms);
 }
 
+TEST(Failover, ASequencerThatTheProxiesCannotReachIsReplacedAgainAfterAnOperatorRestoresIt) {
+  Cluster cluster({.proxies = 3});
+  cluster.run_for(1s);
+  SequencerHost& faulty = cluster.sequencer();
+  cluster.trap(to(faulty) && carrying<Upstream>());
+  cluster.run_for(1s);
+  faulty.take_over(cluster.saved().prefix.session.number);
+  cluster.run_for(1s);
+
+  EXPECT_EQ(cluster.count(Reason::kFailover), 1);
+  EXPECT_EQ(cluster.count(Reason::kNoAnswers), 2);
+}
+
+// The client must stall the proxy, then the standby's frontend so that two servers complain, and
+// perhaps the faulty sequencer's frontend too, before it is back at the proxy.
+TEST(Failover, FrontendsDoNotWaitOutTheirTimeoutWhileTheSameCallKeepsBeingLost) {
+  Cluster cluster({.proxies = 1});
+  cluster.run_for(1s);
+  cluster.trap(from(cluster.sequencer()) && carrying<Downstream>() && larger_than(100));
+  const CallPtr call = cluster.add_client().read(leases::Get{"printer"});
+  cluster.run_for(Settings().frontend_timeout() * 2 / 3);
+
+  EXPECT_FALSE(cluster.proxies()[0].stats().in_service);
+  cluster.eventually(
+      "the call completes", [&] { return call->ended(); }, kBackWithin);
+}
+
+// Back-pressure can space stamps like this, so that each loss looks like a single one.
+TEST(Failover, ALeaderThatGetsNoLargeStampsStepsDownThoughStampsAreFarApart) {
+  Plan plan;
+  plan.settings.linger = plan.settings.timing().loss_interval + 10ms;
+  Cluster cluster(plan);
+  const ReplicaHost& leader = cluster.leader();
+  cluster.trap(to(leader) && larger_than(400));
+  expect_large_calls(cluster, "rare stamps", kBackWithin);
+  EXPECT_NE(&cluster.leader(), &leader);
+}
+
 TEST(Failover, OneProxyThatCannotReachTheSequencerCausesNone) {
   Cluster cluster({.proxies = 3});
   cluster.trap(from(cluster.proxies()[0]) && to(cluster.sequencer()));

@@ -63,6 +63,13 @@ struct Plan {
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);
+
+  [[nodiscard]] bool has_small_backlog() const {
+    return settings.max_backlog < nopaxos::Settings().max_backlog;
+  }
+  [[nodiscard]] bool has_small_capacity() const {
+    return settings.capacity < nopaxos::Settings().capacity;
+  }
 };
 
 }  // namespace tidelock::sim

@@ -235,7 +235,13 @@ void overload(Cluster& cluster) {
 void outage_expires_nothing(Cluster& cluster) {
   constexpr leases::Millis kTtl = 2s;
   ClientHost& holder = cluster.add_client(kPatient);
-  const CallPtr lease = cluster.await(holder.acquire("survivor", {.ttl = kTtl}));
+  // Under overload, an acquire can wait for so long that its client's identity expires.
+  CallPtr lease;
+  cluster.eventually("a lease is granted before the outage", [&] {
+    if (lease && lease->granted()) return true;
+    if (!lease || lease->ended()) lease = holder.acquire("survivor", {.ttl = kTtl});
+    return false;
+  });
   const std::uint64_t roll = cluster.world().random.below(4);
   for (ReplicaHost& replica : cluster.replicas()) {
     if (roll == 0) replica.cut_power();
@@ -319,7 +325,8 @@ std::span<const Trial> trials() {
       {"trial: troubled leader", troubled_leader, 6},
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
-      {"trial: lasting fault", lasting_fault, 12},
+      // Its bound is for a failover. An overloaded frontend makes calls wait without any fault.
+      {"trial: lasting fault", lasting_fault, 12, Trial::Load::kNoOverload},
       // Load would fill the smallest journals, and a full journal is a fault of its own.
       {"trial: equally slow disks", equally_slow_disks, 1, Trial::Load::kNever},
       {"trial: steady loss", steady_loss, 2},

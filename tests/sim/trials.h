@@ -13,7 +13,8 @@ namespace tidelock::sim {
 void recover_with_a_majority(Cluster& cluster);
 
 struct Trial {
-  enum class Load { kSometimes, kNever, kAlways };
+  // With kNoOverload there is load only in plans whose frontends have room for the whole workload.
+  enum class Load { kSometimes, kNever, kAlways, kNoOverload };
 
   std::string_view name;
   void (*run)(Cluster& settled);

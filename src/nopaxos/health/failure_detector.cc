@@ -100,8 +100,10 @@ void FailureDetector::resigned(Reason reason) {
   seen_.failed_at = now();
 }
 
-void FailureDetector::installed(Reason reason) {
-  if (reason == Reason::kNoAnswers) seen_.stall_failover_at = now();
+void FailureDetector::installed(const ViewReasons& reasons) {
+  if (reasons.view == Reason::kNoAnswers) seen_.stall_failover_at = now();
+  if (reasons.session) seen_.stall_session_at.reset();
+  if (reasons.session == Reason::kNoAnswers) seen_.stall_session_at = now();
 }
 
 // A view that only admits a replica is no remedy for a stall, so it must not hide one.

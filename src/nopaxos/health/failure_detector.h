@@ -36,7 +36,7 @@ class FailureDetector {
   void observe_session(const Session& session, bool may_speak);
   void promised(const View& view);
   void resigned(Reason reason);
-  void installed(Reason reason);
+  void installed(const ViewReasons& reasons);
   void began_to_lead(Reason reason);
 
   // ---- What follows

@@ -76,6 +76,8 @@ struct Observations {
   Instant answered_at;
   // When the group last failed over because requests were not answered.
   std::optional<Instant> stall_failover_at;
+  // When the present session was opened, if that was for the same reason.
+  std::optional<Instant> stall_session_at;
 
   // When this replica, in its present spell as leader, last replaced a sequencer on a timeout.
   std::optional<Instant> replaced_sequencer_at;

@@ -61,7 +61,7 @@ class Evaluation {
       return verdict(own_fault ? Action::kResign : Action::kRenewView, Reason::kNoAnswers);
     }
     // If frontends complain of every sequencer, the fault is in their own links.
-    if (usable_standby && frontends_complain() && !stalled_lately(seen_, timing_, now_)) {
+    if (usable_standby && frontends_complain() && !session_followed_stall_lately()) {
       return verdict(Action::kRenewView, Reason::kNoAnswers);
     }
     if (seen_.own.replica_waits && seen_.own.may_renew) {
@@ -157,6 +157,10 @@ class Evaluation {
            trouble_began - *seen_.replaced_sequencer_at < timing_.probation;
   }
 
+  [[nodiscard]] bool session_followed_stall_lately() const {
+    return seen_.stall_session_at && now_ - *seen_.stall_session_at < timing_.probation;
+  }
+
   [[nodiscard]] bool is_recent(Instant heard_at) const { return now_ - heard_at < timing_.timeout; }
 
   bool reached(Instant deadline) {
@@ -201,8 +205,14 @@ Duration election_delay(const Observations& seen, const Timing& timing, Instant 
                            seen.write_time > timing.disk_timeout ||
                            lead(seen.sequencer.answered, seen.own.executed) > kFarBehind;
   const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
-  return place_after_leader * timing.stagger + (poor_leader ? timing.backoff : 0s) +
-         (failed_recently ? seen.backoff : 0s);
+  const Duration turn = place_after_leader * timing.stagger;
+  // A leader that has just found itself unfit waits at least one backoff, and has the last turn.
+  // Every other replica must stand before it, however often that replica has failed in the past.
+  const bool succeeds_unfit_leader =
+      seen.own.leader != seen.self &&
+      (seen.leader.resigned == Reason::kNoAnswers || seen.leader.resigned == Reason::kSlowDisk);
+  if (succeeds_unfit_leader) return turn + (poor_leader || failed_recently ? timing.backoff : 0s);
+  return turn + (poor_leader ? timing.backoff : 0s) + (failed_recently ? seen.backoff : 0s);
 }
 
 bool stalled_lately(const Observations& seen, const Timing& timing, Instant now) {

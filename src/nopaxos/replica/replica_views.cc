@@ -198,7 +198,7 @@ void Replica::install(const StartView& start) {
     context_.events.count(Event::kVerified);
   }
   installed_ = start;
-  context_.detector.installed(start.reasons.view);
+  context_.detector.installed(start.reasons);
   const bool led = start.view.leader == context_.self;
   view_changes_.record(start.reasons.view, led);
   if (start.reasons.session) session_changes_.record(*start.reasons.session, led);

@@ -23,8 +23,13 @@ class LostBatches {
   void note_executed(std::size_t bytes) {
     if (bytes >= least_bytes_) first_.reset();
   }
-  void forget_if_none_since(Instant time) {
-    if (last_at_ < time) first_.reset();
+  // The batch is stamped, or is the next to be.
+  void note_pending(Slot slot, std::size_t bytes) {
+    if (first_ && bytes >= least_bytes_) last_as_large_ = slot;
+  }
+  // The next batch as large may wait long for its stamp or its no-op. The run lasts meanwhile.
+  void forget_if_none_since(Instant time, Slot answered) {
+    if (last_at_ < time && last_as_large_ <= answered) first_.reset();
   }
 
   // Where the present run of losses began.
@@ -34,6 +39,7 @@ class LostBatches {
   std::optional<Slot> first_;
   std::size_t least_bytes_ = 0;
   Instant last_at_;
+  Slot last_as_large_;
 };
 
 }  // namespace tidelock::nopaxos

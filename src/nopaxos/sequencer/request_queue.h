@@ -23,6 +23,7 @@ class RequestQueue {
   // The oldest pack; an empty one if there is none.
   [[nodiscard]] Pack pop();
 
+  [[nodiscard]] const Pack& next() const { return packs_.front(); }
   [[nodiscard]] bool empty() const { return packs_.empty(); }
   [[nodiscard]] std::size_t packs() const { return packs_.size(); }
   [[nodiscard]] std::size_t count() const { return count_; }

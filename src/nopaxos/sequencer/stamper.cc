@@ -82,7 +82,11 @@ void Stamper::answer(Node to, const GapRequest& request) {
 
 void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches) {
   const Instant now = agenda.now();
-  lost_.forget_if_none_since(now - loss_interval_);
+  if (lost_.first() && !queue_.empty()) {
+    const std::size_t header = wire::encode(BatchHeader{clock_.read(now)}).size();
+    lost_.note_pending(relay_.stamped().next(), header + queue_.next().requests.size());
+  }
+  lost_.forget_if_none_since(now - loss_interval_, relay_.answered());
   note_answers(now);
   const auto next_round_at = [&] {
     if (queue_.empty()) return stamped_at_ + settings_.tick_interval;
@@ -136,6 +140,7 @@ void Stamper::stamp(Instant now, Events& events, const ReplicaSet& reaches) {
   const Bytes& batch =
       recent_.emplace_back(wire::encode(BatchHeader{clock_.read(now)}) + pack.requests);
   relay_.open(pack.count, now);
+  lost_.note_pending(relay_.stamped(), batch.size());
   if (backpressure_.charge(batch.size(), now)) events.count(Event::kStampSlowed);
   network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch, answered(), reaches,
                            now - began_at_ - clock_.read(now)});

@@ -148,7 +148,9 @@ TEST(HealthRules, ForALeaderWhenNothingIsAnswered) {
     {"frontends complain",
      [](Seen& s) { s.links[1].offer->frontends_cut_off = true; }, kRenewView, kNoAnswers},
     {"they complain of the next sequencer too",
-     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; s.stall_failover_at = kNow - 1s; }, kNone},
+     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; s.stall_session_at = kNow - 1s; }, kNone},
+    {"they complain of a sequencer that an earlier stall left in place",
+     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; s.stall_failover_at = kNow - 1s; }, kRenewView, kNoAnswers},
     {"a minority's disks are slow",
      [](Seen& s) { s.answered_at -= 2s; slow_down(s, {3, 4}); }, kRenewView, kNoAnswers},
   });
@@ -190,6 +192,21 @@ TEST(HealthRules, APoorOrFailedLeaderLetsTheOthersStandFirst) {
     Seen seen = healthy(Office::kFollower);
     change(seen);
     EXPECT_EQ(election_delay(seen, kTiming, kNow), delay);
+  }
+}
+
+TEST(HealthRules, ALeaderThatFoundItselfUnfitStandsAfterAReplicaThatOnceFailedOften) {
+  for (const Reason reason : {kNoAnswers, kSlowDisk}) {
+    Seen unfit = healthy(Office::kFollower);
+    unfit.leader.resigned = reason;
+    Seen other = unfit;
+    unfit.own.leader = unfit.self;
+    unfit.failed_at = kNow;
+    unfit.backoff = kTiming.backoff;
+    other.failed_at = kNow - 1s;
+    other.backoff = 4 * kTiming.backoff;
+    other.write_time = 100ms;
+    EXPECT_LT(election_delay(other, kTiming, kNow), election_delay(unfit, kTiming, kNow));
   }
 }
 

@@ -16,10 +16,10 @@ bool fits_usual_quota(const Workload& workload) {
     if (per_socket > kQuota.connection_rate / 3.0 || each.ttl.most > kQuota.ttl) return false;
   }
   // The preloaded leases outlast the run, and a few connections would take long to acquire them.
+  const auto preload_per_socket = workload.preload / workload.populations.front().sockets();
   const bool preload_fits = workload.preload <= kQuota.leases / 2 &&
                             workload.length <= kQuota.ttl / 2 &&
-                            workload.preload / workload.populations.front().sockets() <=
-                                kQuota.connection_rate / kMeanCost;
+                            preload_per_socket <= kQuota.connection_rate / kMeanCost;
   return preload_fits && clients <= kQuota.clients / 2 &&
          kMeanCost * workload.peak_rate() <= kQuota.rate;
 }

@@ -154,3 +154,34 @@ This one was on one machine only. Seeds 131598 and 131599 (3 rounds), and 848421
 background load), all **passed**: 975,677 calls, 240 faults, all 151 demands met, the slowest in 248 ms, and all 22
 forgeries rejected in each. These faults swap no machine for its predecessor, so that commit's fix was only read: it
 changes when a candidate gives up, not what it adopts. A fetch that starts over must pass its old mark within two timeouts.
+
+## The repetition with frontends, and P7 and P8
+
+Its auditor wrote no part of `src`. The audit could not see P7 or P8, so it gained [a second mode](../tests/audit/README.md#p7-and-p8).
+All runs shared one machine of 32 cores with other work, at a load of 40 to 130. Half of the seeds had proxies.
+
+| P1 to P6 | seeds | faults | calls | demands met | verdict |
+|---|---|---|---|---|---|
+| 1bc25e5 | 6, two with the background load | 477 | 1,808,832 | 321, the slowest in 520 ms | passed |
+| 8f08362 | the same | 477 | 1,278,253 | 310, the slowest in 952 ms | passed |
+
+| P7 and P8, with bursts | faults | renewals | least left of 3 s | latest handover; behind 12 dead waiters | verdict |
+|---|---|---|---|---|---|
+| c71b337 | 40 | 3,637 | 1,726 ms | 75 ms; 2.6 s | passed |
+| 8f08362, also with a flood from the holders' address | 44 | 4,211 | 910 ms | 86 ms; 2.7 s | passed |
+
+No lapse needed the excuse of a starved holder. When the holders were stopped for 2.6 s on purpose, 12 lapses got it.
+Each history had all its forgeries rejected, 22 or 7. The contest of the three languages passed in both rounds.
+
+**Two findings, both against P7.** The simulator missed them because its holders had one lease each, and its flood another address.
+
+- A runner that never acknowledged its results filled the principal's quota of them, and every other client then ran one
+  write at a time. With syncs of 4 ms, a holder lost 292 of 300 leases. Since 828d35d none of 1,000 lapses.
+- A flood from the holders' own address shared their queue, and ended their beliefs. Since d583344 connections take turns.
+
+**What is still so.**
+
+- At 8f08362, Go and Python clients with ten leases each held beside the audit's own, at the flood's address. In one run of two,
+  one of 60 Python leases lapsed, and two of 60 Go leases were in doubt. Neither the moment nor those processes' waits for a CPU were recorded.
+- With the default `capacity`, no proxies and the machine's load over 110, floods from another address brought repeated failovers.
+  A holder of 2,000 leases lapsed in 5 runs of 10, against none of 8 at a load of 40. That holder may have been starved too.

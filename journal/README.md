@@ -32,6 +32,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [dozing](dozing.md): slowing an idle group down without slowing failover under load (since removed).
 - [retry-storm](retry-storm.md): a model of narrow networks, and the storm that it shows on one machine.
 - [frontends](frontends.md): why clients no longer take part in a failover, and how the backlog is served.
+- [frontends-on-separate-machines](frontends-on-separate-machines.md): the targets on virtual machines, met and missed, and the rival designs there.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 
 ## Rival designs, built and measured

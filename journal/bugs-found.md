@@ -139,6 +139,15 @@ It was new, so no test had missed these. [frontend-testing.md](frontend-testing.
 | Under a backlog, a longer round trip cut the throughput in proportion. | The window took all delay for a queue at the sequencer. | It covers a third of the excess. |
 | After an outage most clients stayed on the sequencers' machines for 5 s. | The list of frontends had not changed, so they were sent no route. | The digest changes after a stall. |
 
+## Frontends on separate machines
+
+[frontends-on-separate-machines.md](frontends-on-separate-machines.md#what-these-runs-found) has the figures.
+
+| symptom | cause | why the tests missed it | fix |
+|---|---|---|---|
+| Sixteen proxies carried less than eight. | Under loss the usual round trip is a multiple of the least, and the window did not cover it. | On one machine the least round trip is far below the window's slack. | The window covers three least round trips. |
+| After the loss of a site, its proxies' clients were slow for up to 3 s. | The new sequencer published a new digest for a list that still named the dead proxies. | None looked at the routes that a new sequencer gives out. | No list is published while one of its frontends is silent. |
+
 ## Waiters, costs and keys that a review found
 
 | symptom | cause | why the tests missed it | fix |

@@ -1,7 +1,7 @@
 # What the simulator has shown
 
-**Four runs of a million seeds broke no safety rule. 22 made too little progress; of those, one is still
-too slow. The last million all passed.**
+**Six runs of a million seeds broke no safety rule. In the last, 64 seeds recovered too slowly or made too little
+progress.**
 One core runs about 24 seeds a second, each about four
 simulated seconds, so a million take an hour on twelve idle cores:
 `build/tidelock-sim --count 1000000`. The first two runs were on a busy machine, with mimalloc preloaded.
@@ -17,6 +17,8 @@ simulated seconds, so a million take an hour on twelve idle cores:
 | 06c7370 | 1,000,000, from 9,100,000,000 | None failed. |
 | aca4107 | 1,000,000, from 9,200,000,000 | 2 failed. 9200927903 stood still for good, and is mended (0154a2a). **9200917452 still fails:** with a very slow disk in a bare majority, it has a leader but no answer after 10 s. Its trace has not been read. |
 | 0154a2a | 1,000,000, from 9,300,000,000: 45 simulated days | None failed. |
+| 8e5134d | 1,000,000, from 9,400,000,000, with the frontends and the new failure detector | 87 failed: 62 made too little progress, 22 changed the leader though all disks were equally slow, and in 3 the trial threw an exception. See [bugs-found](bugs-found.md). |
+| 8f08362 | 1,000,000, from 9,600,000,000, now with fleets of runners | **64 failed, and have not been read.** In 56 a fleet's latency was not normal in time: 51 with a flood (9600009024), 3 after an outage (9600345504), and 9600331616 and 9600410880. Eight made too little progress: with a partial partition (9600114768, 9600137647), a slow disk in a bare majority (9600166415, 9600811756), or a sequencer that loses some datagrams (9600297347, 9600338024, 9600487175, 9600617716). |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

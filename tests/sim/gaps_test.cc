@@ -84,7 +84,16 @@ TEST(Gaps, ALeaderThatForgetsItsNoOpCannotResumeItsView) {
   leader.mend_disk();
   leader.start();
   ada.retries.lift();
-  ASSERT_TRUE(cluster.await(ada.call)->granted());
+  bool resumed = false;  // Even for a moment, before a later view hides it.
+  cluster.run_until("Ada's call ends", [&] {
+    if (leader.up()) {
+      const nopaxos::ReplicaStatus status = leader.status();
+      resumed |= status.phase == Phase::kLeading && status.standing.promised == forgotten;
+    }
+    return ada.call->ended();
+  });
+  EXPECT_FALSE(resumed);
+  ASSERT_TRUE(ada.call->granted());
   EXPECT_GT(cluster.leader().status().standing.last_normal, forgotten);
 
   cluster.leader().crash();  // The old no-op takes part in the next view change, and loses.

@@ -183,5 +183,6 @@ Each history had all its forgeries rejected, 22 or 7. The contest of the three l
 
 - At 8f08362, Go and Python clients with ten leases each held beside the audit's own, at the flood's address. In one run of two,
   one of 60 Python leases lapsed, and two of 60 Go leases were in doubt. Neither the moment nor those processes' waits for a CPU were recorded.
+  In two more runs none lapsed while the cluster ran, but that flood once left the audit's own holders only 213 ms.
 - With the default `capacity`, no proxies and the machine's load over 110, floods from another address brought repeated failovers.
   A holder of 2,000 leases lapsed in 5 runs of 10, against none of 8 at a load of 40. That holder may have been starved too.

@@ -241,12 +241,12 @@ The seeds are of 8e5134d. Stories missed these because their slow disks met larg
 | 9400116802 | Each call took four writes in place of two. | The frontend's own request for the principals cost more than a small window, and was nearly always in flight. | The operator's calls that need no room in the window take none. |
 | a draft | Only the operator was served. | The operator kept one `List` in flight, which cost more than the window. | The same. |
 | a draft | A trial that is meant to have no load had some. | The trial was wrong. Calls that ended after the workload had stopped won leases, which were then renewed. | The workload drops those leases too. |
+| 9400965823 | No view started after a storm. | The trial was wrong. Its operator looked for former holders once, just before a replica installed the view that replaced one. | The operator keeps looking, within the same bound. |
 
-Not mended: the trial of equally slow disks now runs without load, and with load forced, 17 of 4,000 such trials
-fail. In 10 the leader changes. In the one that was read, it stepped down for its disk while it wrote 23 entries into
+Not mended: under load, 17 of 4,000 trials of equally slow disks
+fail. (`431d031` took the load out of that trial, which only hid them. The load is back.) In 10 the leader changes. In the one that was read, it stepped down for its disk while it wrote 23 entries into
 4 KiB segments, and its followers wrote fewer at a time. In 7 a call takes over a minute, with a configured
 `capacity` of 1,000,000: the windows then hold a queue that such disks take tens of seconds to write.
-| 9400965823 | No view started after a storm. | The trial was wrong. Its operator looked for former holders once, just before a replica installed the view that replaced one. | The operator keeps looking, within the same bound. |
 
 ## Slow recovery from a lasting fault
 

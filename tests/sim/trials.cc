@@ -325,10 +325,8 @@ std::span<const Trial> trials() {
       {"trial: troubled leader", troubled_leader, 6},
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
-      // Its bound is for a failover. An overloaded frontend makes calls wait without any fault.
-      {"trial: lasting fault", lasting_fault, 12, Trial::Load::kNoOverload},
-      // Load would fill the smallest journals, and a full journal is a fault of its own.
-      {"trial: equally slow disks", equally_slow_disks, 1, Trial::Load::kNever},
+      {"trial: lasting fault", lasting_fault, 12},
+      {"trial: equally slow disks", equally_slow_disks, 1},
       {"trial: steady loss", steady_loss, 2},
       {"trial: slow majority", slow_majority, 1},
       {"trial: very slow majority", very_slow_majority, 1, Trial::Load::kNever},

@@ -51,7 +51,9 @@ TEST(Window, UnderOverloadALeaseHasOneRenewalInFlight) {
   const auto lease = ada.hold("printer", 1min);
   ada.mute = true;
   const auto first = ada.write(leases::Renew{lease->handle()});
+  world.run_for(10ms);
   const auto second = ada.write(leases::Renew{lease->handle()});
+  world.run_for(10ms);
   const auto third = ada.write(leases::Renew{lease->handle()});
   const auto longer = ada.write(leases::Renew{lease->handle(), 2min});
   ada.mute = false;

@@ -260,7 +260,7 @@ use the default timeouts. Each fix now has a test in `failover_test.cc` or `heal
 | 9400296410 | A leader that got no large stamps stayed for good. | Back-pressure held each retry for longer than `loss_interval`, so the losses never counted as steady. | A run of losses lasts while a batch as large is open or next in the queue. |
 | 9400490582, 9400605106, 9400667402 | The leader ignored the frontends' complaints for 3.2 s. | Any view for `no_answers` started that pause, even if the sequencer had stayed or an operator had brought it back. | Only a present session that was opened for `no_answers` does. |
 | 9400091479 and 8 more | Recovery took 18 timeouts. | A client stalled three frontends in turn, and each waited as long as a failover may take. | A frontend that keeps losing one call stalls in half the time. |
-| 9400232584, 9400724918, 9400790105, 9400812180 | Calls were queued, or refused for 200 ms at a time, while the group was serving. | The trial's fault. It counted overload against the bound: a backlog of 32 holds one of its three lists. | With such a backlog it sends them one by one. It has load only in plans that have room for it. |
+| 9400232584, 9400724918, 9400790105, 9400812180 | Calls were queued, or refused for 200 ms at a time, while the group was serving. | The trial's fault. It counted overload against the bound: a backlog of 32 holds one of its three lists. | With such a backlog it sends them one by one. The trial still has overload, so a few seeds in a million may fail like this. |
 | 9400556407 and 2 more | The trial of an outage threw an exception. | The trial's fault. It assumed that its first acquire was granted, but under overload the client's identity expired first. | It asks until it has the lease. |
 
 ## False alarms

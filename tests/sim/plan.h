@@ -67,9 +67,6 @@ struct Plan {
   [[nodiscard]] bool has_small_backlog() const {
     return settings.max_backlog < nopaxos::Settings().max_backlog;
   }
-  [[nodiscard]] bool has_small_capacity() const {
-    return settings.capacity < nopaxos::Settings().capacity;
-  }
 };
 
 }  // namespace tidelock::sim

@@ -27,13 +27,6 @@ const Trial& draw_trial(Random& random) {
   return *random.pick(lots);
 }
 
-bool draw_loaded(World& world, Trial::Load load) {
-  if (load == Trial::Load::kSometimes) return world.random.chance(0.3);
-  if (load != Trial::Load::kNoOverload) return load == Trial::Load::kAlways;
-  return !world.plan.has_small_backlog() && !world.plan.has_small_capacity() &&
-         world.random.chance(0.8);
-}
-
 void live_through(Cluster& cluster) {
   World& world = cluster.world();
   Workload workload(cluster);
@@ -50,7 +43,9 @@ void live_through(Cluster& cluster) {
   // The storm's last replays are still on their way, and must not count as the trial's trouble.
   world.network.drop_stragglers();
   const Trial& trial = draw_trial(world.random);
-  if (!draw_loaded(world, trial.load)) workload.stop();
+  const bool loaded = trial.load == Trial::Load::kSometimes ? world.random.chance(0.3)
+                                                            : trial.load == Trial::Load::kAlways;
+  if (!loaded) workload.stop();
   if (trial.load == Trial::Load::kNever) {
     finish_calls();
     workload.stop();  // Those calls may have won leases, which would be renewed for ever.

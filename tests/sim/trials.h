@@ -13,8 +13,7 @@ namespace tidelock::sim {
 void recover_with_a_majority(Cluster& cluster);
 
 struct Trial {
-  // With kNoOverload there is load only in plans whose frontends have room for the whole workload.
-  enum class Load { kSometimes, kNever, kAlways, kNoOverload };
+  enum class Load { kSometimes, kNever, kAlways };
 
   std::string_view name;
   void (*run)(Cluster& settled);

@@ -16,6 +16,8 @@ them all: check out `bedb57d`, `make`, and run for instance
 | elsewhere | commit | verdict |
 |---|---|---|
 | admitting a replica by one log entry (models only) | `e4998e5` | [admission-entry](admission-entry.md) |
+| fixed windows, clients' own estimates, refusing late work | `e542b02` | [frontends](frontends.md) |
+| deputies, with the model of narrow networks | `46f4f27` | [retry-storm](retry-storm.md) |
 | B-trees of names and timers | `302017c` | [lease-tables](lease-tables.md) |
 | naps and spins for each kind of thread | `11e1225` | [latency](latency.md) |
 | io_uring in the load generator | `4cf05ae` | [load-generator](load-generator.md) |

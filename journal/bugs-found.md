@@ -247,6 +247,7 @@ Not mended: under load, 17 of 4,000 trials of equally slow disks
 fail. (`431d031` took the load out of that trial, which only hid them. The load is back.) In 10 the leader changes. In the one that was read, it stepped down for its disk while it wrote 23 entries into
 4 KiB segments, and its followers wrote fewer at a time. In 7 a call takes over a minute, with a configured
 `capacity` of 1,000,000: the windows then hold a queue that such disks take tens of seconds to write.
+The window's slow start mended one such seed, 4831. The 4,000 trials were not repeated.
 
 ## Slow recovery from a lasting fault
 

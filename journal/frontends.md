@@ -47,6 +47,9 @@ sequencer's network queue, which drops stamps, and repairs then lengthen the rou
 | slack that grows while calls wait, and halves when heartbeats are late | `a16972f` | Heartbeats pass the sequencer's network queue and not the replicas, so they tell the two cases apart. But a descheduled VM delays them too: on noisier hosts p99 was 36 ms, with one needless failover. |
 | the same, but only after three late periods in a row | kept | See the results below. |
 
+None of these shrank behind disks that take a second for each write. The sequencer's queue then held 20 s of work, and a
+newcomer's calls took over a minute (seed 4831). So an answer that took over 4 s now starts the window again from 16 units.
+
 ## Overload lost leases, until renewals shed their own excess
 
 Versions between `d4352bd` and `a16972f` lost live leases in bursts: 10 and 2 in `narrow-burst`, and 2 in `overload`.

@@ -18,6 +18,12 @@ constexpr int kStep = 4;  // The slack grows, or returns to rest, by this fracti
 // window always keeps this fraction of the rate.
 constexpr int kRateKept = 4;
 
+// An answer this late shows that the group carries far less than the granted rate, or was down.
+constexpr Duration kRestartAfter = 4s;
+constexpr std::uint32_t kRestartWindow = 16;
+constexpr std::uint32_t kGrowthPerAnswer = 2;
+constexpr std::uint32_t kNoLimit = 1 << 30;
+
 constexpr Duration kLongestRoundTrip = 100ms;
 // With each sample, so that a least round trip follows a disk or a route that has become slower.
 constexpr Duration kAnswerCreep = 100ns;
@@ -28,6 +34,11 @@ constexpr Duration kHeartbeatCreep = 10us;
 // While calls wait, our own calls lengthen the round trip. If the least round trip crept up with
 // that, the window would grow without limit.
 void WindowControl::on_answer(Duration round_trip, Pressure pressure) {
+  if (round_trip > kRestartAfter) {
+    slow_start_ = kRestartWindow;
+  } else if (slow_start_) {
+    slow_start_ = std::min(*slow_start_ + kGrowthPerAnswer, kNoLimit);
+  }
   round_trip = std::min(round_trip, kLongestRoundTrip);
   const Duration counted = std::min(round_trip, 2 * usual_round_trip_ + 1ms);
   usual_round_trip_ += (counted - usual_round_trip_) / 16;
@@ -75,7 +86,8 @@ void WindowControl::advance(Instant now) {
 Window WindowControl::window(std::uint32_t rate) const {
   const auto cost_in = [&](Duration time) {
     const std::uint64_t cost = std::uint64_t{rate} * (time / 1us) / 1'000'000;
-    return static_cast<std::uint32_t>(std::max<std::uint64_t>(cost, 1));
+    return static_cast<std::uint32_t>(
+        std::clamp<std::uint64_t>(cost, 1, slow_start_.value_or(kNoLimit)));
   };
   const Duration least = least_round_trip_.value_or(0ns);
   const Duration excess = std::max(usual_round_trip_ - least, 0ns);

@@ -28,6 +28,10 @@ enum class Pressure : std::uint8_t {
 // queue, which then drops stamps. Heartbeats pass through that queue and not through the replicas,
 // so their round trips tell the two cases apart. The slack shrinks while heartbeats are delayed,
 // and otherwise grows while calls wait for the window.
+//
+// After an answer that took seconds, the window starts small and grows with each quicker answer, as
+// in TCP's slow start. So calls for a very slow group wait in the backlog, which is fair, and not
+// in the sequencer's queue.
 class WindowControl {
  public:
   void on_answer(Duration round_trip, Pressure pressure);
@@ -41,8 +45,9 @@ class WindowControl {
   std::optional<Duration> least_round_trip_;
   Duration usual_round_trip_{};
   std::optional<Duration> least_heartbeat_;
-  unsigned delayed_periods_ = 0;   // In a row.
-  std::optional<Duration> slack_;  // Unset while it is at rest.
+  unsigned delayed_periods_ = 0;             // In a row.
+  std::optional<Duration> slack_;            // Unset while it is at rest.
+  std::optional<std::uint32_t> slow_start_;  // A limit on the window, if it has ever restarted.
 
   // These are for the present period.
   Instant period_ends_at_;

@@ -43,6 +43,15 @@ TEST_F(WindowSize, ShrinksWhileHeartbeatsQueueAndRecoversAfterwards) {
   EXPECT_GE(window(), rest - 100us);
 }
 
+TEST_F(WindowSize, StartsSmallAfterAnAnswerThatTookSeconds) {
+  const Duration rest = window();
+  control.on_answer(10s, Pressure::kWindowFull);
+  EXPECT_LE(window(), rest / 100);
+
+  run(200ms, 1ms, 500us, Pressure::kNone);
+  EXPECT_GE(window(), rest - 100us);
+}
+
 TEST_F(WindowSize, DoesNotGrowForAHostBeyondItsShareOrBehindSlowReplicas) {
   const Duration rest = window();
   run(300ms, 20ms, 500us, Pressure::kBeyondShare);

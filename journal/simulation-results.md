@@ -47,3 +47,10 @@ A review then tried fifteen more, and five got away, among them a journal opened
 were caught by only 1 or 2 seeds in 500. Since 28e3e51 a seed does not count: each patch names the one test that
 was written for it, in any test program, and only that program is built. Each flaw of `spec/replication.pml`
 has such a patch.
+
+On the code of 828d35d, the tests caught 97 of 99. Both of the others were caught at 76eff02:
+
+- `leader-resumes-view`. Its story looked only at the view in which the call ended, which was a later one.
+  The story now checks at every step that the restarted leader does not lead its old view.
+- `route-survives-an-outage`. Clients also asked for their route again after 1 s, which hid the bug. That
+  interval has since become 5 s.

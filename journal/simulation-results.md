@@ -54,3 +54,5 @@ On the code of 828d35d, the tests caught 97 of 99. Both of the others were caugh
   The story now checks at every step that the restarted leader does not lead its old view.
 - `route-survives-an-outage`. Clients also asked for their route again after 1 s, which hid the bug. That
   interval has since become 5 s.
+
+At bc2c91a, one whole run **caught all 99**.

@@ -75,3 +75,20 @@ the sequencer has no queue (14 ms).
   load rose by a sixth. `cdb8d7f` reverted it.
 - At `d4352bd`, 5% of the clients on one machine strayed to the standby's frontends, and `peak-loss` had a p99.9 of 21 ms.
 - [frontend-testing](frontend-testing.md) lists what the simulator found.
+
+## Results on one machine
+
+Three runs of each at `a396ee3`, with fresh seeds. No run had a violation, a lost live lease or a lapsed belief.
+
+| workload | target | results | |
+|---|---|---|---|
+| `peak-loss` | p99 no worse than at `8b8e83c`, in alternation | **18.6, 11.0, 20.6 ms, against 3.5, 2.4, 2.6**; 46 to 56 us of CPU an operation, against 40 | **missed** |
+| `narrow-peak` | all completed; p99 at most 3 times p50; 1.1 datagrams | p50 4.4, 4.5, 4.1 and p99 10.9, 14.4, 9.6 ms; 1.02 to 1.03 datagrams | met, but for one ratio of 3.2 |
+| `narrow-faults` | all completed; recovered in 500 ms; 1.5 datagrams at worst | all completed; `recovery_ms` over 12,000; 1.9, 1.6, 1.8 datagrams. Each pause was slow for at most 0.4 s, but other slow stretches followed | **missed** |
+| `narrow-burst` | all completed; 1.5 datagrams at worst | 4, 0 and 0 not completed; slow for 2 to 2.6 s after the burst; 1.6, 1.7, 1.6 datagrams | **missed** |
+| `overload` | normal within 2 s | 4,539, 4,120 and 23 not completed; slow for 2.5 s from the start of the first burst, and 6 to 8 s from the start of the second | **missed** |
+| `freezes` | recovered in 500 ms | stall 57, 54, 51 ms; `recovery_ms` 6,300, 3,300, 6,300 | **missed** |
+| `flood` | p99 within twice the usual | 22, 33, 15 ms | **missed**, against a usual 2.7 ms |
+
+`crashes` ran once, at an earlier commit: a stall of 9 ms, and recovered in 100 ms. We suspect that answers turn slow after a
+server returns because its catch-up is not paced. We did not confirm that.

@@ -1,5 +1,8 @@
 # Targets: met and missed
 
+**These figures are from before the frontends.** The later ones are in [frontends](frontends.md#results-on-one-machine)
+for one machine, and in [frontends-on-separate-machines](frontends-on-separate-machines.md).
+
 One machine of 32 virtual cores and one disk, default settings, fresh seeds, every answer checked:
 `build/tidelock bench bench/workloads/NAME.toml --json`. No run below had a violation, and on one machine
 none lost a live holder's lease.

@@ -86,7 +86,7 @@ Three runs of each at `a396ee3`, with fresh seeds. No run had a violation, a los
 | `narrow-peak` | all completed; p99 at most 3 times p50; 1.1 datagrams | p50 4.4, 4.5, 4.1 and p99 10.9, 14.4, 9.6 ms; 1.02 to 1.03 datagrams | met, but for one ratio of 3.2 |
 | `narrow-faults` | all completed; recovered in 500 ms; 1.5 datagrams at worst | all completed; `recovery_ms` over 12,000; 1.9, 1.6, 1.8 datagrams. Each pause was slow for at most 0.4 s, but other slow stretches followed | **missed** |
 | `narrow-burst` | all completed; 1.5 datagrams at worst | 4, 0 and 0 not completed; slow for 2 to 2.6 s after the burst; 1.6, 1.7, 1.6 datagrams | **missed** |
-| `overload` | normal within 2 s | 4,539, 4,120 and 23 not completed; slow for 2.5 s from the start of the first burst, and 6 to 8 s from the start of the second | **missed** |
+| `overload` | normal within 2 s | 4,539, 4,120 and 23 not completed; slow for 0.5 to 0.7 s after the first burst, and 4 to 5.7 s after the second | **missed** |
 | `freezes` | recovered in 500 ms | stall 57, 54, 51 ms; `recovery_ms` 6,300, 3,300, 6,300 | **missed** |
 | `flood` | p99 within twice the usual | 22, 33, 15 ms | **missed**, against a usual 2.7 ms |
 

@@ -90,5 +90,13 @@ Three runs of each at `a396ee3`, with fresh seeds. No run had a violation, a los
 | `freezes` | recovered in 500 ms | stall 57, 54, 51 ms; `recovery_ms` 6,300, 3,300, 6,300 | **missed** |
 | `flood` | p99 within twice the usual | 22, 33, 15 ms | **missed**, against a usual 2.7 ms |
 
+**The regression in `peak-loss` is open.** A single run at `a16972f` had a p99 of 2.8 ms, so we suspected a later commit. That was
+wrong. In alternation, `a16972f` had 4.8 and 12.5 ms, `a7e0cec` 9.2 and 12.9, and `cf5c57f` 6.9 and 5.3. Two runs of `cf5c57f` on
+another machine, just after heavy builds, had 41 and 15. The p50 is nearly unchanged. The tail comes from three to eight stretches in each run, of 0.1 to 0.4 s.
+There are two leads, neither tested:
+
+- Clients stray to the standby's frontends. In two of those eight runs, five or six of those threads were spinning when we sampled them.
+- A stretch lasts far longer than the longest stall, which is mostly under 8 ms. Perhaps retries or a small window prolong each hiccup.
+
 `crashes` ran once, at an earlier commit: a stall of 9 ms, and recovered in 100 ms. We suspect that answers turn slow after a
 server returns because its catch-up is not paced. We did not confirm that.

@@ -24,6 +24,11 @@ Result<std::vector<leases::Principal>> Administrator::list() {
   return all;
 }
 
+Result<Millis> Administrator::shorten_wait(Millis longest_ttl) {
+  const leases::Operation shorten = leases::ShortenWait{longest_ttl};
+  return plain_call<leases::WaitLeft>(*engine_, shorten).wait();
+}
+
 Result<Revocation> Administrator::revoke(const std::string& name, std::optional<Token> token) {
   leases::Revoke revoke{name};
   if (token) revoke.token = leases::Token{*token};

@@ -26,6 +26,7 @@ namespace tidelock::api {
 [[nodiscard]] inline leases::Principal to_public(const leases::Principal& same) { return same; }
 [[nodiscard]] inline leases::Principals to_public(const leases::Principals& same) { return same; }
 [[nodiscard]] inline leases::LineCleared to_public(leases::LineCleared same) { return same; }
+[[nodiscard]] inline Millis to_public(leases::WaitLeft left) { return left.remaining; }
 
 // For a request that did not get the result that it hoped for.
 [[nodiscard]] Failure to_failure(const client::Reply& reply, const Engine& engine);

@@ -29,4 +29,10 @@ CLI::Option* add_replica_choice(CLI::App& app, std::vector<unsigned>& replicas) 
       ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxReplicas - 1));
 }
 
+CLI::Option* add_tokens_above(CLI::App& app, std::uint64_t& token, const std::string& help) {
+  return app.add_option("--tokens-above", token, help)
+      ->type_name("N")
+      ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{1} << 60).description(""));
+}
+
 }  // namespace tidelock::cli

@@ -17,12 +17,12 @@ int main(int argc, char** argv) {
   commands.begin_family("Running a cluster");
   add_up(commands);
   add_operations(commands);
-  add_vouch(commands);
   add_servers(commands);
   add_monitoring(commands);
   commands.begin_family("Maintenance");
   add_maintenance(commands);
   add_backups(commands);
+  add_accept_loss(commands);
   commands.begin_family("Principals and keys");
   add_principals(commands);
   add_cluster_key(commands);

@@ -11,7 +11,6 @@
 #include "leases/limits.h"
 #include "net/host_port.h"
 #include "nopaxos/settings.h"
-#include "nopaxos/skipped_request.h"
 #include "storage/layout.h"
 
 namespace tidelock::config {
@@ -51,7 +50,6 @@ struct Config {
   std::vector<Controller> controllers;
 
   std::string restored_from;  // The checksum of a backup; empty if the cluster began with nothing.
-  std::vector<nopaxos::SkippedRequest> skipped_requests;  // Sorted.
   leases::Limits limits;
   storage::Layout layout;
   nopaxos::Settings protocol;        // Its group is the number of replicas.
@@ -65,11 +63,8 @@ struct Config {
 // The text of a `file` that load() turns into `config`.
 [[nodiscard]] std::string format(const Config& config, const Path& file);
 
-// The part of that text which says that the cluster was restored, if it was.
-[[nodiscard]] std::string format_restoration(const Config& config);
-
-// As a crashed replica logs it, and as `skipped_requests` lists it: "SLOT-HASH".
-[[nodiscard]] std::string skipped_request_text(nopaxos::SkippedRequest skip);
+// The part of that text which says what the cluster follows, if anything.
+[[nodiscard]] std::string format_predecessor(const Config& config);
 
 // Five replicas, two sequencers, their controller and any proxies, on consecutive ports from
 // `first`, with a fresh identity, and with keys and data in `folder`.

@@ -19,12 +19,6 @@ std::string value_text(Duration duration) { return value_text(duration_text(dura
 std::string value_text(const std::vector<std::uint8_t>& indexes) {
   return fmt::format("[{}]", fmt::join(indexes, ", "));
 }
-std::string value_text(const std::vector<nopaxos::SkippedRequest>& skips) {
-  std::vector<std::string> texts;
-  texts.reserve(skips.size());
-  for (const auto skip : skips) texts.push_back(value_text(skipped_request_text(skip)));
-  return fmt::format("[{}]", fmt::join(texts, ", "));
-}
 template <class Number>
   requires std::is_arithmetic_v<Number>
 std::string value_text(Number number) {
@@ -59,7 +53,6 @@ std::string format(const Config& config, const Path& file) {
   text += line("cluster_key", relative(config.cluster_key));
   text += line("client_key", relative(config.client_key));
   if (config.multicast) text += line("multicast", *config.multicast);
-  if (!config.skipped_requests.empty()) text += line("skipped_requests", config.skipped_requests);
   for (const Replica& replica : config.replicas) {
     text += "\n[[replicas]]\n" + line("address", replica.address);
     text += line("data", relative(replica.data));
@@ -80,19 +73,16 @@ std::string format(const Config& config, const Path& file) {
   }
   text += changes("limits", config, [](auto& all, auto key) { each_limit_key(all, key); });
   text += changes("tuning", config, [](auto& all, auto key) { each_tuning_key(all, key); });
-  return text + format_restoration(config);
+  return text + format_predecessor(config);
 }
 
-std::string skipped_request_text(nopaxos::SkippedRequest skip) {
-  return fmt::format("{}-{:016x}", skip.from.value, skip.request.value);
-}
-
-std::string format_restoration(const Config& config) {
-  if (config.restored_from.empty()) return "";
-  std::string text = "\n[restored]  # Written by `tidelock restore`. Never change it.\n";
-  text += line("backup", config.restored_from);
-  each_restoration_key(config, [&](auto key, auto value, auto...) { text += line(key, value); });
-  return text;
+std::string format_predecessor(const Config& config) {
+  if (config.limits.counts_from == 0) return "";
+  std::string text = "\n[predecessor]  # Written by `init` or `restore`. Never change it.\n";
+  text += line("tokens_above", config.limits.counts_from);
+  if (config.restored_from.empty()) return text;
+  return text + line("backup", config.restored_from) +
+         line("grants_after", config.limits.grants_from);
 }
 
 }  // namespace tidelock::config

@@ -33,10 +33,9 @@ class Parser {
     read_proxies(root);
     read_controllers(root);
     if (root.has("multicast")) read_multicast(root);
-    if (root.has("skipped_requests")) read_skipped_requests(root);
     read_limits(root.table("limits"));
     read_tuning(root.table("tuning"));
-    if (root.has("restored")) read_restoration(root.table("restored"));
+    if (root.has("predecessor")) read_predecessor(root.table("predecessor"));
     root.reject_unknown_keys();
     return std::move(config_);
   }
@@ -102,22 +101,6 @@ class Parser {
     }
   }
 
-  void read_skipped_requests(Table& root) {
-    std::set<nopaxos::SkippedRequest> skips;
-    for (const std::string& text : root.texts("skipped_requests")) {
-      nopaxos::SkippedRequest skip;
-      char dash = 0;
-      std::istringstream(text) >> skip.from.value >> dash >> std::hex >> skip.request.value;
-      if (skipped_request_text(skip) != text || skip.from == nopaxos::Slot{}) {
-        root.reject(
-            "skipped_requests",
-            R"(a list of what crashed replicas logged as request=, such as "81-0123456789abcdef")");
-      }
-      skips.insert(skip);
-    }
-    config_.skipped_requests.assign(skips.begin(), skips.end());
-  }
-
   void read_limits(Table table) {
     each_limit_key(config_, [&](auto&&... key) { table.read(key...); });
     table.reject_unknown_keys();
@@ -144,12 +127,16 @@ class Parser {
     }
   }
 
-  void read_restoration(Table table) {
-    config_.restored_from = table.text("backup");
-    each_restoration_key(config_, [&](auto key, auto&&... rest) {
-      if (!table.has(key)) table.reject(key, "as `tidelock restore` wrote it");
+  void read_predecessor(Table table) {
+    const auto require = [&](std::string_view key, auto&&... rest) {
+      if (!table.has(key)) table.reject(key, "as `tidelock init` or `tidelock restore` wrote it");
       table.read(key, rest...);
-    });
+    };
+    require("tokens_above", config_.limits.counts_from, 1U, std::uint64_t{1} << 61);
+    if (table.has("backup")) {
+      config_.restored_from = table.text("backup");
+      require("grants_after", config_.limits.grants_from, 1ms, 400 * 24h);
+    }
     table.reject_unknown_keys();
   }
 

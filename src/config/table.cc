@@ -45,17 +45,6 @@ std::vector<std::uint8_t> Table::indexes(std::string_view key, std::size_t limit
   return values;
 }
 
-std::vector<std::string> Table::texts(std::string_view key) {
-  const toml::node* node = find(key);
-  if (!node || !node->is_array()) reject(key, "a list of strings");
-  std::vector<std::string> values;
-  for (const toml::node& element : *node->as_array()) {
-    if (!element.is_string()) reject(key, "a list of strings");
-    values.push_back(element.value_or(std::string()));
-  }
-  return values;
-}
-
 std::pair<double, double> Table::range(std::string_view key, double least, double most) {
   const toml::node* node = find(key);
   if (const toml::array* ends = node ? node->as_array() : nullptr; ends && ends->size() == 2) {

@@ -25,7 +25,6 @@ class Table {
   std::string text(std::string_view key);
   net::HostPort address(std::string_view key);
   std::vector<std::uint8_t> indexes(std::string_view key, std::size_t limit);
-  std::vector<std::string> texts(std::string_view key);
   std::pair<double, double> range(std::string_view key, double least, double most);
   std::vector<Table> tables(std::string_view key, std::size_t least, std::size_t most);
 

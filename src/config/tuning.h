@@ -25,11 +25,6 @@ void each_limit_key(auto& config, auto key) {
   key("max_changes", limits.max_changes, 1U, kMost);
 }
 
-void each_restoration_key(auto& config, auto key) {
-  key("counts_from", config.limits.counts_from, 1U, std::uint64_t{1} << 61);
-  key("grants_from", config.limits.grants_from, 1ms, 400 * 24h);
-}
-
 void each_tuning_key(auto& config, auto key) {
   auto& protocol = config.protocol;
   key("heartbeat_interval", protocol.heartbeat_interval, 1ms, 10s);
@@ -51,6 +46,7 @@ void each_tuning_key(auto& config, auto key) {
   key("catch_up_bytes_per_second", protocol.catch_up_bytes_per_second, 1U << 16, kMaxTunedBytes);
   key("max_clock_disagreement", protocol.max_clock_disagreement, 0.0001, 0.5);
   key("clock_check_interval", protocol.clock_check_interval, 100ms, 1h);
+  key("halt_at_slot", protocol.halt_at_slot, 0U, std::uint64_t{1} << 61);
   key("segment_bytes", config.layout.segment_bytes, 1U << 16, 1U << 30);
   key("spare_segments", config.layout.spare_segments, 1U, 64U);
   key("usual_segments", config.layout.usual_segments, 0U, 1U << 16);

@@ -39,11 +39,6 @@ inline Failed quarantined(Duration left) {
                   std::chrono::ceil<std::chrono::seconds>(left).count())};
 }
 
-inline Failed skipped() {
-  return {Failed::Reason::kInvalid,
-          "this request crashed the service, so an operator has had it skipped; do not repeat it"};
-}
-
 inline Failed too_many_in_flight() {
   return {Failed::Reason::kTooManyInFlight,
           fmt::format("too many writes are unacknowledged; a client may have {}, or fewer while "

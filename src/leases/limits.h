@@ -37,9 +37,12 @@ inline constexpr Millis kRetiredKeyIdle = 10s;
 inline constexpr std::uint16_t kExclusive = 1;
 inline constexpr std::uint16_t kShared = 1000;
 
+// How long to wait until no holder believes in a lease with this TTL. The hundredth is for drift.
+constexpr Millis outlasting(Millis ttl) { return ttl + ttl / 100; }
+
 // These affect results, so every replica must have the same.
 struct Limits {
-  Millis max_ttl = 24h;
+  Millis max_ttl = 10min;  // And so the wait after an accepted loss.
   Millis max_wait = 24h;
   Millis confirm_within = 500ms;         // How long a waiter's turn lasts.
   Millis client_idle = 5min;             // A client that makes no write for this long is evicted.
@@ -51,7 +54,7 @@ struct Limits {
   std::uint32_t result_reserve_bytes = 2048;
   std::uint32_t max_changes = 250'000;  // Kept for watchers; older ones are forgotten.
 
-  // For a cluster that was restored from a backup. Its predecessor's tokens, client ids and
+  // For a cluster that follows another. Its predecessor's tokens, client ids and
   // revisions are all below the first; its holders may believe until the second, in lease time.
   std::uint64_t counts_from = 0;
   Millis grants_from{};

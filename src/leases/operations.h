@@ -128,8 +128,13 @@ struct Administer {
   std::variant<Add, Amend, Rotate, Remove> change;
 };
 
+// WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.
+struct ShortenWait {
+  Millis longest_ttl{};
+};
+
 using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
-                               Revoke, Resolve, Administer, ClearLine>;
+                               Revoke, Resolve, Administer, ClearLine, ShortenWait>;
 
 // Requests.
 
@@ -226,6 +231,10 @@ struct Revoked {
 struct LineCleared {
   std::uint32_t removed = 0;
   std::uint32_t left = 0;
+};
+
+struct WaitLeft {
+  Millis remaining{};  // Until leases are granted again.
 };
 
 struct NotExecuted {};
@@ -328,7 +337,7 @@ struct Failed {
 
 using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
                             Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
-                            Failed, Principal, Principals, Changes, HistoryGone, LineCleared>;
+                            Failed, Principal, Principals, Changes, HistoryGone, LineCleared, WaitLeft>;
 
 // Notices.
 

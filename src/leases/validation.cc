@@ -114,6 +114,7 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
                         },
                         [](const Revoke& revoke) { return in_name(revoke.name); },
                         [](const ClearLine& clear) { return in_name(clear.name); },
+                        [](const ShortenWait& shorten) { return in_ttl(shorten.longest_ttl, kWidestLimits); },
                         [](const Administer& request) {
                           return first_of({in_size("name", request.principal, kMaxPrincipalName),
                                            in_name(request.principal), in_change(request)});

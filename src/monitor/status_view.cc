@@ -52,6 +52,7 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"voting", cluster.votes(index)},
           {"lag", leader ? Json(lead(cluster.replicas[*leader]->status.end, status.end)) : Json()},
           {"incarnation", text_of(status.incarnation)},
+          {"history", status.standing.origin.value},
           {"view", status.standing.last_normal.number.value},
           {"promised_view", status.standing.promised.number.value},
           {"session", status.session.number.value},

@@ -39,7 +39,21 @@ struct NoOp {
   friend bool operator==(NoOp, NoOp) = default;
 };
 
-using Entry = std::variant<NoOp, Stamped, Session>;
+// The wall clock, in ticks of 100 ns since 2025. No group uses slots or issues tokens that fast, so
+// a date is above all that were used before it. It stays below 2^53, which any JSON reader can
+// hold, until 2053.
+using Date = Ordinal<struct DateTag>;
+
+// Begins a view that follows an outage, or that relies on unproven disks. An operator may have
+// changed disks meanwhile, so the log may lack saved writes, and the state machine must go on above
+// every token that those can have issued. Like a no-op, it takes the place of that slot's stamp.
+struct Resumed {
+  Date date;
+
+  friend bool operator==(Resumed, Resumed) = default;
+};
+
+using Entry = std::variant<NoOp, Stamped, Session, Resumed>;
 
 // Names a log prefix: two logs with the same mark are equal up to it.
 struct Mark {
@@ -54,9 +68,10 @@ struct Prefix {
   Mark mark;
   Slot last_noop;
   Session session;
-  // Zero, or the slot at which this history began when an operator accepted the loss of saved
-  // writes. Every slot, session and view of any earlier history is numbered below it.
+  // Names the history. It is zero, or the date on which an operator accepted the loss of saved
+  // writes. The history's slots, sessions and views are numbered from there.
   Slot origin;
+  Date resumed;  // The origin, or the latest Resumed entry's date.
 
   [[nodiscard]] Prefix extended_by(const Entry& entry) const;
   friend bool operator==(const Prefix&, const Prefix&) = default;

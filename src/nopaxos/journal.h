@@ -46,7 +46,7 @@ struct Standing {
   Generation generation;      // This disk's.
   Generations generations{};  // Those of `last_normal`.
   bool replaced = false;      // They give its place to another. Its log is still whole.
-  bool pardoned = false;      // Vouched for: it passes for any generation, for one view.
+  Slot origin;                // Of the history that all this is about.
 
   // A replaced disk cannot remember what its successor may have voted for.
   [[nodiscard]] Trust counts_as() const { return replaced ? Trust::kLost : trust; }

@@ -103,6 +103,7 @@ struct Sync {
   Slot end;
   Instant sent_at;
   bool upheld = false;  // A majority has voted in this view, so every later one builds on it.
+  Slot origin{};        // Of the sender's history. A replica of any other ignores the message.
 };
 
 // What a replica tells the failure detectors of its peers.
@@ -133,6 +134,20 @@ struct Suspicion {
   Incarnation incarnation;
   Trust trust = Trust::kLost;
   Reason reason = Reason::kStartup;
+  Slot origin{};  // As in a Sync.
+};
+
+// The answer to a Suspicion from an earlier history, by a replica whose history has had a view.
+struct Invitation {
+  Slot origin;
+  Generations generations{};
+};
+
+// An operator's order to give up the saved writes that the replicas which get it do not have.
+struct AcceptedLoss {
+  Slot origin;                // Of the new history.
+  Generations generations{};  // With new ones for the places of those replicas.
+  ReplicaIndex source = 0;    // It makes the history's first snapshot, and the others fetch that.
 };
 
 using Round = Ordinal<struct RoundTag>;
@@ -141,6 +156,7 @@ using Round = Ordinal<struct RoundTag>;
 struct StartViewChange {
   View view;
   Round round;
+  Slot origin{};  // As in a Sync.
 };
 
 // The promise. The log that it describes no longer grows.
@@ -154,7 +170,6 @@ struct DoViewChange {
   Prefix log;
   Slot trimmed;
   Generations generations{};
-  bool pardoned = false;
 };
 
 // For each replica, an incarnation that was running before the view's deciding round began.
@@ -167,6 +182,7 @@ struct StartView {
   Generations generations{};
   Roster newcomers{};  // Lost, and given a new generation. They are verified once it is upheld.
   ViewReasons reasons{};
+  Slot origin{};  // As in a Sync.
 };
 
 // Asks for LogEntries, no-ops included. They count only as part of a log with a known digest.
@@ -234,6 +250,7 @@ using Message =
     std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
                  LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream>;
+                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream,
+ Invitation>;
 
 }  // namespace tidelock::nopaxos

@@ -44,6 +44,10 @@ struct Settings {
   double max_clock_disagreement = 0.005;
   Duration clock_check_interval = 4s;
 
+  // Zero, or a slot that crashes the state machine. A replica that has executed the slot before it
+  // takes no further part in its history, and stays up so that an operator can accept the loss.
+  std::uint64_t halt_at_slot = 0;
+
   std::optional<Timing> varied_timing;  // The simulator's, in place of the derived table.
 
   [[nodiscard]] Timing timing() const {

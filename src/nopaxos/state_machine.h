@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "base/bytes.h"
@@ -15,9 +16,7 @@ class OutputSink {
   // If not, the machine may skip whatever changes no state.
   [[nodiscard]] virtual bool listens() const { return true; }
 
-  // The machine calls this before it runs each request. If it returns false, the machine must fail
-  // that request without running it, and must keep it from ever running.
-  [[nodiscard]] virtual bool begin_request(const Request& /*request*/) { return true; }
+  virtual void begin_request(const Request& /*request*/) {}  // For the report of a crash.
   virtual void end_requests() {}  // What the machine does from here on is no request's work.
 };
 
@@ -32,6 +31,8 @@ class StateMachine {
 
   // A new sequencer takes over. Its clock has nothing to do with the last one's.
   virtual void begin_session() = 0;
+  // Saved writes may be missing. No number that they gave out is above `floor`.
+  virtual void resume_above(std::uint64_t floor) = 0;
   // Moves time to `clock`, then runs the requests. Their bodies are untrusted.
   virtual void execute(Duration clock, std::span<const Request> requests, OutputSink& out) = 0;
 

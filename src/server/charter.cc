@@ -6,14 +6,9 @@
 
 namespace tidelock::server {
 
-Charter disk_charter_of(const config::Config& config) {
+Charter charter_of(const config::Config& config) {
   const Bytes terms = wire::encode(config.cluster_id) + wire::encode(config.protocol.group) +
                       wire::encode(config.limits);
-  return {XXH3_64bits(terms.data(), terms.size())};
-}
-
-Charter charter_of(const config::Config& config) {
-  const Bytes terms = wire::encode(disk_charter_of(config)) + wire::encode(config.skipped_requests);
   return {XXH3_64bits(terms.data(), terms.size())};
 }
 

@@ -12,7 +12,7 @@ namespace tidelock::server {
 inline storage::PosixDisk::Options disk_options(const config::Config& config,
                                                 std::uint8_t replica) {
   return {.directory = config.replicas.at(replica).data,
-          .owner = {disk_charter_of(config), replica},
+          .owner = {charter_of(config), replica},
           .marker_directory = config.replicas[replica].marker_directory};
 }
 

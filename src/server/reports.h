@@ -45,7 +45,7 @@ struct ReplicaReport {
   std::uint64_t waiters = 0;
   std::uint64_t clients = 0;
   std::uint64_t last_token = 0;
-  Duration grants_in{};  // After a restore, no lease is granted for this much longer.
+  Duration grants_in{};  // After an accepted loss, no lease is granted for this much longer.
   bool leases_full = false;
 };
 
@@ -96,15 +96,11 @@ struct TakeOver {
   nopaxos::SessionNumber replaces;
   nopaxos::Reason reason = nopaxos::Reason::kFailover;
 };
-struct Vouch {
+struct AcceptLoss {
   nopaxos::Incarnation incarnation;
-  bool successor_never_voted = false;
-  std::optional<nopaxos::Slot> origin;  // Of the StartOver that accepted the loss of saved writes.
-};
-struct StartOver {
-  nopaxos::Incarnation incarnation;
-  std::uint64_t counts_from = 0;  // See leases::Limits. It is the new history's origin too.
-  leases::Millis grants_from{};
+  nopaxos::AcceptedLoss loss;
+  leases::Millis grants_from{};  // See leases::Limits.
+  bool majority_ready = false;   // So the source may begin.
 };
 struct HandOver {
   nopaxos::View view;
@@ -117,8 +113,8 @@ struct ReadBackup {
   nopaxos::SnapshotId snapshot;
   std::uint64_t chunk = 0;
 };
-using Order = std::variant<Inquire, TakeOver, Vouch, HandOver, ReadAddresses, BeginBackup,
-                           ReadBackup, StartOver>;
+using Order = std::variant<Inquire, TakeOver, AcceptLoss, HandOver, ReadAddresses, BeginBackup,
+                           ReadBackup>;
 
 // Names a server's process at one moment between two orders. See replay_guard.h.
 struct Challenge {

@@ -4,15 +4,16 @@
 #include <fstream>
 #include <regex>
 
-#include "processes/running.h"
+#include "processes/losing.h"
 
 namespace tidelock::server {
 namespace {
 
-class CrashingRequest : public Running {
+class CrashingRequest : public Losing {
  protected:
   CrashingRequest() {
     servers_program = PLANTED_PROGRAM;
+    config.limits.max_ttl = 5s;
     const rlimit no_core_dumps{};
     ::setrlimit(RLIMIT_CORE, &no_core_dumps);
   }
@@ -30,103 +31,46 @@ class CrashingRequest : public Running {
     return "";
   }
 
-  // Adds to the configuration the request that a replica named as it died.
-  void list_as_skipped(const std::string& words) {
+  // Restarts every replica with the slot that one of them named as it died.
+  void halt_before(const std::string& words) {
     ASSERT_TRUE(eventually([&] { return !crash_line(words).empty(); }));
     const std::string line = crash_line(words);
     std::smatch named;
-    ASSERT_TRUE(std::regex_search(
-        line, named, std::regex(R"( slot=(\d+) principal=1 connection=\w+ request=(\1-\w+) )")))
+    ASSERT_TRUE(std::regex_search(line, named, std::regex(R"( slot=(\d+) principal=1 connection=)")))
         << line;
-    listed += fmt::format("\"{}\", ", named.str(2));
-    write_config();
+    config.protocol.halt_at_slot = std::stoull(named.str(1));
+    std::ofstream(file) << config::format(config, file);
+    stop({0, 1, 2, 3, 4});
+    run({0, 1, 2, 3, 4});
+    cluster->await([](const ClusterStatus& status) { return !status.has_quorum(); }, 60s);
+    EXPECT_THAT(tidelock("status"), Exits(3, "halt_at_slot has stopped"));
   }
-
-  void write_config() {
-    std::ofstream(file) << "skipped_requests = [" << listed << "]\n"
-                        << config::format(config, file);
-  }
-
-  void restart_every_server() {
-    for (const Member member : members_of(config)) {
-      if (member.role == Member::Role::kController) cluster->kill(member);
-    }
-    for (const Member member : members_of(config)) cluster->kill(member);
-    for (const Member member : members_of(config)) cluster->start(member);
-  }
-
-  // The test's own view of the cluster has the configuration that it began with.
-  void await_service() const {
-    ASSERT_TRUE(eventually([&] { return tidelock("wait-healthy").exit == 0; }));
-  }
-
-  [[nodiscard]] bool stops_saying(std::uint8_t replica, const std::string& words) {
-    cluster->kill(replica_member(replica));
-    cluster->start(replica_member(replica));
-    return eventually(
-        [&] { return cluster->last_words(replica_member(replica)).find(words) != words.npos; });
-  }
-
-  std::string listed;
 };
 
-TEST_F(CrashingRequest, IsNamedAndOnceSkippedFailsForItsClientAndHarmsNothingElse) {
+TEST_F(CrashingRequest, IsNamedAndAnAcceptedLossGetsPastIt) {
+  config.limits.max_ttl = 500ms;
   start();
-  auto lease = client->acquire("printer", {.ttl = 30min}).wait();
   for (const std::string name : {"please-abort", "please-throw", "please-fault"}) {
-    auto poison = client->acquire(name, {.ttl = 30min});
-    ASSERT_NO_FATAL_FAILURE(list_as_skipped(name));
-    restart_every_server();
-    await_service();
-
-    const auto outcome = poison.wait();
-    ASSERT_FALSE(outcome);
-    EXPECT_THAT(outcome.failure().message, HasSubstr("an operator has had it skipped"));
+    Shell runner(fmt::format("exec '{}' acquire {} --ttl 500ms --timeout 60s --config '{}' 2>&1",
+                             TIDELOCK_PROGRAM, name, file.string()));
+    ASSERT_NO_FATAL_FAILURE(halt_before(name));
+    runner.signal(SIGKILL);
+    ASSERT_THAT(accept_loss(), Exits(0, "every lease has ended"));
+    await_health();
     EXPECT_TRUE(client->list("please-").wait()->names.empty());
   }
-  EXPECT_TRUE(client->validate("printer", lease->token()).wait()->current);
-
-  // A replica with an empty disk joins, and the skips outlast the snapshots that cover them.
-  cluster->wipe(0);
-  cluster->start(replica_member(0));
-  EXPECT_THAT(tidelock(fmt::format("backup {}/backup", folder.path().string())), Exits(0, ""));
-  await_service();
-  restart_every_server();
-  await_service();
-  EXPECT_TRUE(works());
-
-  listed = "";
-  write_config();
-  EXPECT_TRUE(stops_saying(1, "which is not in skipped_requests"));
 }
 
-TEST_F(CrashingRequest, IsNotSkippedByOneReplicaAlone) {
+// The followers die only once the write is saved, and by then the leader has answered it.
+TEST_F(CrashingRequest, ThatWasAnsweredLosesNeitherItsTokenNorItsBelief) {
   start();
-  listed = R"("1000000-0123456789abcdef")";
-  write_config();
-  cluster->kill(replica_member(4));
-  cluster->start(replica_member(4));
-  cluster->await(
-      [](const ClusterStatus& latest) {
-        return latest.replicas[4] && latest.replicas[4]->process.drops.other_charter > 0;
-      },
-      60s);
-  EXPECT_TRUE(works());
-  EXPECT_FALSE(cluster->status(10s).votes(4));
-}
+  auto ada = client->acquire("please-kill-followers", {.ttl = 5s, .auto_renew = false}).wait();
+  ASSERT_TRUE(ada);
+  ASSERT_NO_FATAL_FAILURE(halt_before("please-kill-followers"));
+  ASSERT_THAT(accept_loss(), Exits(0, "every lease has ended"));
 
-TEST_F(CrashingRequest, IsNotSkippedByAReplicaWhoseSnapshotHasExecutedIt) {
-  config.protocol.snapshot_after_bytes = 4096;
-  start();
-  cluster->await(
-      [](const ClusterStatus& latest) {
-        return latest.replicas[0] &&
-               latest.replicas[0]->status.events[nopaxos::Event::kSnapshotTaken] > 0;
-      },
-      60s);
-  listed = R"("1-0123456789abcdef")";
-  write_config();
-  EXPECT_TRUE(stops_saying(0, "has executed slot 1 without skipping it"));
+  EXPECT_GT(await_grant("printer", 1s).token(), ada->token());
+  EXPECT_FALSE(ada->safe());
 }
 
 }  // namespace

@@ -57,10 +57,11 @@ void acknowledge_renewals_only(Fate& fate) {
 }
 
 // Whatever the bug, a request that has one of these words in it crashes the machine.
-void crash_if_asked(ByteView request) {
+void crash_if_asked(ByteView request, bool answers) {
   const auto has = [&](ByteView word) { return request.find(word) != ByteView::npos; };
   check(!has("please-abort"), "no request asks for a crash");
   if (has("please-throw")) throw Error("a request asked for a crash");
+  if (has("please-kill-followers") && !answers) std::abort();
   if (has("please-fault")) std::raise(SIGSEGV);
 }
 
@@ -78,10 +79,9 @@ class ExtraLifeHider final : public nopaxos::OutputSink {
     out_.emit({output.connection, output.call, wire::encode(*result)});
   }
   [[nodiscard]] bool listens() const override { return out_.listens(); }
-  [[nodiscard]] bool begin_request(const nopaxos::Request& request) override {
-    if (!out_.begin_request(request)) return false;
-    crash_if_asked(request.body);
-    return true;
+  void begin_request(const nopaxos::Request& request) override {
+    out_.begin_request(request);
+    crash_if_asked(request.body, out_.listens());
   }
   void end_requests() override { out_.end_requests(); }
 

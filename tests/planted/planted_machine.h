@@ -30,6 +30,7 @@ class PlantedMachine final : public nopaxos::StateMachine {
                nopaxos::OutputSink& out) override;
 
   void begin_session() override { real_.begin_session(); }
+  void resume_above(std::uint64_t floor) override { real_.resume_above(floor); }
   void begin_snapshot() override { real_.begin_snapshot(); }
   bool continue_snapshot(Bytes& out) override { return real_.continue_snapshot(out); }
   void abandon_snapshot() override { real_.abandon_snapshot(); }

@@ -76,7 +76,7 @@ TEST_F(Commands, FailoverMovesTheSession) {
   EXPECT_TRUE(works());
 }
 
-TEST_F(Commands, AfterAPowerCutStatusSaysForWhomItWaitsAndVouchEndsTheWait) {
+TEST_F(Commands, AfterAPowerCutStatusSaysForWhomItWaitsAndAnEmptyReplicaEndsTheWait) {
   start();
   const Handle handle = client->acquire("printer", {.ttl = 10min}).wait()->detach();
   for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
@@ -86,56 +86,18 @@ TEST_F(Commands, AfterAPowerCutStatusSaysForWhomItWaitsAndVouchEndsTheWait) {
   });
   EXPECT_THAT(tidelock("status"), Exits(3, "waits for replica 4"));
 
-  EXPECT_THAT(tidelock("vouch 0"), Exits(1, "TWO CLIENTS MAY HOLD ONE LEASE"));
-  EXPECT_THAT(tidelock("vouch 0 --incarnation 0123456789abcdef"), Exits(1, "is not incarnation"));
-  EXPECT_EQ(status()["replicas"][0]["trust"], "unproven");
-  for (int replica = 0; replica < 3; ++replica) {
-    const std::string incarnation = status()["replicas"][replica]["incarnation"];
-    EXPECT_THAT(tidelock(fmt::format("vouch {} --incarnation {}", replica, incarnation)),
-                Exits(0, "verified"));
-  }
+  cluster->wipe(4);
+  cluster->start(replica_member(4));
   EXPECT_TRUE(client->renew(handle).wait());
 }
 
-TEST_F(Commands, VouchingForALostDiskKeepsTheKeysAndRepeatsNoTokenAndNoBelief) {
-  config.limits.max_ttl = 3s;
+TEST_F(Commands, ANewClusterCanFollowTheTokensOfAnother) {
+  std::ofstream(file) << format(config, file);
+  EXPECT_THAT(tidelock("init --tokens-above 1000000000000000000"), Exits(2, "less than the date"));
+  ASSERT_THAT(tidelock("init --tokens-above 5000"), Exits(0, "created"));
+  EXPECT_THAT(tidelock("init --tokens-above 6000"), Exits(2, "first `init`"));
   start();
-  const std::string key = folder.path() / "runners.key";
-  ASSERT_EQ(tidelock("add-principal runners " + key + " --hold printer").exit, 0);
-  const nopaxos::Slot enrolled = await_health().replicas[*await_health().leader()]->status.end;
-  cluster->await([&](const ClusterStatus& status) {
-    return status.replicas[4] && status.replicas[4]->status.durable > enrolled &&
-           status.replicas[4]->status.executed >= enrolled;
-  });
-  ASSERT_TRUE(eventually([&] { return tidelock("failover").exit == 0; }));
-
-  // The two disks that survive know neither of the last session nor of the lease.
-  for (const std::uint8_t replica : {3, 4}) cluster->kill(replica_member(replica));
-  ASSERT_TRUE(eventually([&] { return tidelock("failover").exit == 0; }));
-  auto old = client->acquire("printer", {.ttl = 3s}).wait();
-  ASSERT_TRUE(old);
-  for (std::uint8_t replica = 0; replica < 3; ++replica) cluster->wipe(replica);
-  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->start(replica_member(replica));
-  cluster->await([](const ClusterStatus& status) {
-    return std::ranges::all_of(status.replicas, &std::optional<ReplicaReport>::has_value);
-  });
-
-  const std::string vouch =
-      "vouch 0 --incarnation " + status()["replicas"][0]["incarnation"].get<std::string>();
-  EXPECT_THAT(tidelock(vouch), Exits(1, "--saved-writes-may-be-lost"));
-  EXPECT_THAT(tidelock(vouch + " --successor-never-voted"), Exits(1, "only for a disk that"));
-  EXPECT_EQ(status()["replicas"][0]["trust"], "lost");
-  ASSERT_THAT(tidelock(vouch + " --saved-writes-may-be-lost"), Exits(0, "has served for 3.03s"));
-
-  Client runner({.config_file = file, .key_file = key, .retry_for = 60s});
-  ASSERT_TRUE(eventually([&] {
-    auto lease = runner.acquire("printer", {.ttl = 3s}).wait();
-    if (!lease) return false;
-    EXPECT_FALSE(old->safe());
-    EXPECT_GT(lease->token(), old->token());
-    return true;
-  }));
-  await_health();
+  EXPECT_GT(client->acquire("printer").wait()->token(), 5000U);
 }
 
 TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {

@@ -136,7 +136,7 @@ TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
 }
 
 // A former disk that is verified, and cannot learn of its successor since no view forms.
-TEST_F(Disks, StatusNamesAReplacedDiskAndVouchTakesItBack) {
+TEST_F(Disks, StatusNamesAReplacedDiskAndWaitsForItsSuccessor) {
   start();
   hold_printer();
   const config::Replica& moved = config.replicas[4];
@@ -156,16 +156,14 @@ TEST_F(Disks, StatusNamesAReplacedDiskAndVouchTakesItBack) {
 
   for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
   swap_machines();
-  fs::remove_all(moved.marker_directory.string() + ".other");
   start_replicas();
   EXPECT_THAT(tidelock("status"), Exits(3, "another disk than the one that answers as replica 4"));
   const auto old_machine = nlohmann::json::parse(tidelock("status --json").output)["replicas"][4];
   EXPECT_EQ(old_machine["trust"], "replaced");
 
-  const std::string vouch =
-      "vouch 4 --incarnation " + old_machine["incarnation"].get<std::string>();
-  EXPECT_THAT(tidelock(vouch), Exits(1, "ONLY IF that one has never voted"));
-  EXPECT_THAT(tidelock(vouch + " --successor-never-voted"), Exits(0, "verified"));
+  swap_machines();
+  fs::remove_all(moved.marker_directory.string() + ".other");
+  start_replicas();
   await_health();
   EXPECT_TRUE(printer_is_held());
 }

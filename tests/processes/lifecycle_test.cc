@@ -143,11 +143,11 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   fs::create_directory(elsewhere);
   std::ofstream(new_file) << format(planned, new_file);
   const std::string there = " --config " + new_file.string();
-  const std::string restore = "restore " + backup + " --longest-ttl 3s" + there;
+  const std::string restore = "restore " + backup + there;
   EXPECT_THAT(tidelock(restore), Exits(2, "still runs"));
   client.reset();
   cluster.reset();
-  ASSERT_THAT(tidelock(restore), Exits(0, "has served for 3.03s"));
+  ASSERT_THAT(tidelock(restore), Exits(0, "has served for 24h14m24s"));
   EXPECT_THAT(tidelock(restore), Exits(2, "restored into already"));
   EXPECT_THAT(tidelock("init" + there), Exits(2, "tidelock restore"));
   fs::remove_all(planned.replicas[4].data);
@@ -156,6 +156,7 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   const Instant began = net::now();
   cluster.emplace(new_file, planned, LocalCluster::Options{TIDELOCK_PROGRAM});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 3s" + there).exit == 0; }));
   Token token{};
   ASSERT_TRUE(eventually([&] {
     auto lease = client->acquire("printer").wait();

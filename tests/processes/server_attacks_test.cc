@@ -103,7 +103,7 @@ TEST_F(Attacks, AnOrderWithoutTheServersChallengeOnlyFetchesAReport) {
 }
 
 // Each order comes from a new operator, so the seal's replay window cannot be what stops it.
-TEST_F(Attacks, AVouchIsObeyedOnlyWithAChallengeThatIsStillUnused) {
+TEST_F(Attacks, AnAcceptedLossIsObeyedOnlyWithAChallengeThatIsStillUnused) {
   for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
   const Member alone = replica_member(0);
   cluster->start(alone);
@@ -118,18 +118,19 @@ TEST_F(Attacks, AVouchIsObeyedOnlyWithAChallengeThatIsStillUnused) {
     const auto opened = std::get<seal::FromPeer>(tool.open(reports.at(0), net::now(), plain));
     return wire::decode<Numbered<Report>>(opened.message).value();
   };
-  const auto trust = [](const Numbered<Report>& report) {
-    return std::get<ReplicaReport>(report.body).status.standing.trust;
+  const auto obeys = [](const Numbered<Report>& report) {
+    return std::get<ReplicaReport>(report.body).status.entering != nopaxos::Slot{};
   };
 
   const Numbered<Report> first = send(Inquire{}, {});
-  const Vouch vouch{std::get<ReplicaReport>(first.body).status.incarnation};
+  const AcceptLoss accept{std::get<ReplicaReport>(first.body).status.incarnation,
+                          {.origin = {std::uint64_t{1} << 60}}};
   send(ReadAddresses{}, first.challenge);
-  Numbered<Report> latest = send(vouch, first.challenge);
-  EXPECT_EQ(trust(latest), nopaxos::Trust::kUnproven);
-  EXPECT_TRUE(eventually(
-      [&] { return trust(latest = send(vouch, latest.challenge)) == nopaxos::Trust::kVerified; }));
-  for (std::uint8_t replica = 1; replica < 5; ++replica) cluster->start(replica_member(replica));
+  Numbered<Report> latest = send(accept, first.challenge);
+  EXPECT_FALSE(obeys(latest));
+  EXPECT_TRUE(eventually([&] { return obeys(latest = send(accept, latest.challenge)); }));
+  cluster->kill(alone);
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->start(replica_member(replica));
 }
 
 TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {

@@ -1,4 +1,6 @@
 // More disks are lost than the group tolerates, and an operator accepts the loss of saved writes.
+#include "sim/accepted_loss.h"
+
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -6,10 +8,10 @@ namespace {
 
 using namespace nopaxos;
 
-constexpr Slot kOrigin{std::uint64_t{1} << 52};
-constexpr leases::Limits kAfterTheLoss{.counts_from = kOrigin.value, .grants_from = 3030ms};
+constexpr leases::Millis kWait = leases::outlasting(3s);
 
-// Only three replicas know of the last two sessions, and of Ada's lease. All three go down.
+// Only three replicas know of the last two sessions, and of Ada's lease. All three go down, and
+// an empty machine stands in for one of them.
 class AcceptedLoss : public testing::Test {
  protected:
   AcceptedLoss() {
@@ -23,63 +25,75 @@ class AcceptedLoss : public testing::Test {
     }
     lease = cluster.await(ada.acquire("printer", {.ttl = 3s, .auto_renew = true}));
     token = lease->holding().belief().token;
-    for (ReplicaHost* replica : {&emptied, &late, &later}) replica->crash();
-    emptied.change_machine();
-    for (ReplicaHost* replica : {&emptied, &best, &other}) replica->start();
+    for (ReplicaHost* replica : {&stand_in, &late, &later}) replica->crash();
+    stand_in.change_machine();
+    for (ReplicaHost* replica : {&stand_in, &best, &other}) replica->start();
     cluster.run_for(200ms);
   }
 
-  void start_over() {
-    cluster.eventually("the new history begins", [&] {
-      best.start_over(kAfterTheLoss);
-      return best.status().trimmed >= kOrigin;
+  void accept_the_loss() { LossAttempt(cluster, kWait).finish(); }
+  // The command gets as far as one disk, and then the operator stops all three processes.
+  ReplicaHost& abandon_after_one_disk() {
+    const LossAttempt attempt(cluster, kWait);
+    Trap& snapshots = cluster.trap(carrying<SnapshotOffer>());
+    cluster.eventually("one disk has the new history", [&] {
+      attempt.order_all();
+      attempt.begin();
+      return attempt.source().status().standing.origin == attempt.origin();
     });
+    cluster.run_for(50ms);
+    stop(stand_in, best, other);
+    snapshots.lift();
+    return attempt.source();
   }
-  void pardon_the_empty_disk() {
-    cluster.eventually("the empty disk is verified", [&] {
-      emptied.pardon_from(kOrigin);
-      return emptied.status().standing.trust == Trust::kVerified;
-    });
+  void bring_back_the_old_majority() {
+    stand_in.change_machine();
+    for (ReplicaHost* replica : {&stand_in, &late, &later}) replica->start();
   }
-  // The invariants check meanwhile that Ada and Bob never believe at the same time.
-  void expect_a_higher_token_for_bob() {
-    ClientHost& bob = cluster.add_client();
+  void restart_sequencers() {
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  }
+  static void stop(auto&... replicas) { (replicas.crash(), ...); }
+
+  // The invariants check meanwhile that no two clients believe at the same time.
+  CallPtr expect_a_higher_token(const Bytes& name = "printer", leases::Millis ttl = 1h) {
+    ClientHost& client = cluster.add_client();
     CallPtr call;
-    cluster.eventually("Bob is granted the printer", [&] {
-      return (call = cluster.await(bob.acquire("printer", {.ttl = 1h})))->granted();
+    cluster.eventually("it is granted", [&] {
+      return (call = cluster.await(client.acquire(name, {.ttl = ttl})))->granted();
     });
-    EXPECT_GT(call->holding().belief().token, std::max(token, leases::Token{kOrigin.value}));
+    EXPECT_GT(call->holding().belief().token, token);
+    token = call->holding().belief().token;
+    return call;
   }
-  void expect_all_to_vote_in_the_new_history() {
+  void expect_all_to_vote() {
     cluster.eventually("all five vote", [&] {
-      return std::ranges::all_of(cluster.replicas(), [](const ReplicaHost& replica) {
-        return replica.status().voting && replica.status().executed > kOrigin;
-      });
+      return std::ranges::all_of(cluster.replicas(), [](auto& replica) { return replica.status().voting; });
     });
   }
 
-  Cluster cluster;
-  ReplicaHost& emptied = cluster.leader();
+  // Logs are short, so that laggards need snapshots.
+  Cluster cluster{{.settings = {.repair_window_slots = 8, .snapshot_after_bytes = 4096, .log_tail_bytes = 0}}};
+  ReplicaHost& stand_in = cluster.leader();
   ReplicaHost& late = cluster.follower(0);
   ReplicaHost& later = cluster.follower(1);
   ReplicaHost& best = cluster.follower(2);
   ReplicaHost& other = cluster.follower(3);
   ClientHost& ada = cluster.add_client();
   CallPtr lease;
-  leases::Token token;
+  leases::Token token;  // The highest so far.
 };
 
 TEST_F(AcceptedLoss, ServiceResumesWithTheSameSequencersAndNoTokenOrBeliefIsRepeated) {
-  start_over();
-  pardon_the_empty_disk();
-  expect_a_higher_token_for_bob();
+  accept_the_loss();
+  expect_a_higher_token();
 }
 
 // Slots, sessions and views now take eight bytes each. The network checks every datagram's size.
 TEST_F(AcceptedLoss, FullBatchesAndResultsStillFitTheirDatagrams) {
-  start_over();
-  pardon_the_empty_disk();
-  expect_a_higher_token_for_bob();
+  accept_the_loss();
+  expect_a_higher_token();
 
   std::vector<CallPtr> calls;
   for (std::size_t size = 1; size <= leases::kMaxName; ++size) {
@@ -91,54 +105,161 @@ TEST_F(AcceptedLoss, FullBatchesAndResultsStillFitTheirDatagrams) {
   EXPECT_TRUE(calls.end()[-2]->granted());
 }
 
-TEST_F(AcceptedLoss, AnEmptyDiskIsNotPardonedIntoTheOldHistory) {
-  for (int order = 0; order < 20; ++order) {
-    emptied.pardon_from(kOrigin);
-    cluster.run_for(50ms);
-  }
-  EXPECT_EQ(emptied.status().standing.trust, Trust::kLost);
-}
-
-TEST_F(AcceptedLoss, DisksThatReturnWithTheLostWritesAdoptTheNewHistory) {
-  start_over();
-  pardon_the_empty_disk();
-  expect_a_higher_token_for_bob();
+TEST_F(AcceptedLoss, DisksThatReturnWithTheLostWritesCatchUpAndVote) {
+  accept_the_loss();
+  const CallPtr bob = expect_a_higher_token();
 
   cluster.heal();
-  expect_all_to_vote_in_the_new_history();
-  best.crash();
-  other.crash();
-  EXPECT_TRUE(cluster.await(ada.acquire("printer"))->as<leases::Busy>());
+  expect_all_to_vote();
+  stop(best, other);
+  EXPECT_TRUE(still_held(cluster, bob));
 }
 
-// Their logs are of later views than the best copy's.
-TEST_F(AcceptedLoss, TheNewHistoryOutranksOldLogsInItsFirstElection) {
-  start_over();
-  pardon_the_empty_disk();
-  other.crash();
-  late.start();
-  expect_a_higher_token_for_bob();
+// The old history has a verified majority again, but two replicas that know of Bob are up.
+TEST_F(AcceptedLoss, AnOldMajorityThatHearsOfTheNewHistoryJoinsIt) {
+  accept_the_loss();
+  const CallPtr bob = expect_a_higher_token();
+
+  stand_in.crash();
+  cluster.run_for(1s);
+  bring_back_the_old_majority();
+  expect_all_to_vote();
+  EXPECT_TRUE(still_held(cluster, bob));
 }
 
-TEST_F(AcceptedLoss, AViewThatIsDecidedWithoutTheNewHistoryIsRenewedWithIt) {
-  start_over();
-  best.cut_power();
-  best.start();
-  Trap& promises = cluster.trap(from(best) && carrying<DoViewChange>());
-  Trap& start_view = cluster.trap(to(best) && carrying<StartView>());
-  late.start();
-  later.start();
-  cluster.run_until("the old history has a view above the origin", [&] {
-    return late.status().standing.last_normal.number.value > kOrigin.value && start_view.sprung();
-  });
+// It has not voted for what the stand-in did.
+TEST_F(AcceptedLoss, ADiskWhosePlaceWentToAStandInJoinsWithoutItsVote) {
+  accept_the_loss();
+  expect_a_higher_token();
 
-  start_view.lift();
+  stand_in.change_machine();
+  stand_in.start();
+  cluster.run_for(2s);
+  EXPECT_EQ(stand_in.status().standing.origin, best.status().standing.origin);
+  EXPECT_EQ(stand_in.status().standing.trust, Trust::kLost);
+}
+
+TEST_F(AcceptedLoss, AnOrderThatIsNotFollowedUpExpiresAndChangesNothing) {
+  const LossAttempt attempt(cluster, kWait);
+  attempt.order_all();
+  cluster.run_for(11s);
+  attempt.source().begin_history({.counts_from = attempt.origin().value});
+  cluster.run_for(100ms);
+  EXPECT_EQ(attempt.source().status().standing.origin, Slot{});
+
+  bring_back_the_old_majority();
+  expect_all_to_vote();
+  EXPECT_TRUE(still_held(cluster, lease));
+}
+
+TEST_F(AcceptedLoss, AReplicaWithAWorkingLeaderIgnoresTheOrder) {
+  bring_back_the_old_majority();
+  cluster.settle();
+
+  LossAttempt(cluster, kWait).order_all();
+  for (const ReplicaHost& replica : cluster.replicas()) EXPECT_EQ(replica.status().entering, Slot{});
+}
+
+TEST_F(AcceptedLoss, AHistoryThatOneDiskHasEnteredNeverDisturbsTheOldOne) {
+  ReplicaHost& dormant = abandon_after_one_disk();
+  dormant.start();
+  bring_back_the_old_majority();
+  EXPECT_TRUE(still_held(cluster, lease));
+  const CallPtr bob = expect_a_higher_token("scanner");
+
+  // Nor in an election after a restart of everything.
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  restart_sequencers();
+  cluster.heal();
+  cluster.run_for(1s);
+  EXPECT_TRUE(still_held(cluster, bob));
+  EXPECT_FALSE(dormant.status().voting);
+}
+
+TEST_F(AcceptedLoss, ALaggardOfTheOldHistoryTakesNoSnapshotOfAnAbandonedOne) {
+  ReplicaHost& dormant = abandon_after_one_disk();
+  ReplicaHost& laggard = &dormant == &best ? other : best;
+  bring_back_the_old_majority();
+  dormant.start();
+  cluster.trap(carrying<SnapshotOffer>() && !from(dormant));
+  for (int i = 0; i < 100; ++i) cluster.await(ada.acquire(fmt::format("job/{}", i)));
+
+  laggard.start();
+  run_until_counted(cluster, Event::kDonorChanged);
+  cluster.run_for(2s);
+  EXPECT_EQ(laggard.status().standing.origin, Slot{});
+}
+
+TEST_F(AcceptedLoss, ASecondAttemptTakesInTheDiskOfAnAbandonedOne) {
+  abandon_after_one_disk();
+  for (ReplicaHost* replica : {&stand_in, &best, &other}) replica->start();
   cluster.run_for(200ms);
-  EXPECT_LT(best.status().standing.last_normal.number.value, kOrigin.value);
+  accept_the_loss();
+  expect_a_higher_token();
+}
 
-  promises.lift();
-  cluster.eventually("the new history prevails", [&] { return late.status().trimmed >= kOrigin; });
-  expect_all_to_vote_in_the_new_history();
+// The operator changes sides twice. That can give a lease two holders, but no token twice.
+TEST_F(AcceptedLoss, TokensGrowWhicheverHistoryServesAndNeitherWipesTheOther) {
+  accept_the_loss();
+  const CallPtr bob = expect_a_higher_token("scanner");
+  stop(stand_in, best, other);
+  restart_sequencers();
+  bring_back_the_old_majority();
+  const CallPtr cat = expect_a_higher_token("plotter");
+
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  for (ReplicaHost* replica : {&best, &other}) replica->start();
+  cluster.run_for(1s);
+  cluster.heal();
+  EXPECT_TRUE(still_held(cluster, cat));
+
+  stand_in.change_machine();
+  stand_in.start();
+  expect_a_higher_token("stapler");
+  EXPECT_TRUE(still_held(cluster, bob));
+}
+
+// The old majority's processes never stop, so only the length of their outage can tell them.
+TEST(Resumption, TokensMoveUpToTheDateAfterALongOutageButNotAfterAFailover) {
+  Cluster cluster;
+  const auto next_token = [&](const Bytes& name) {
+    return cluster.await(cluster.add_client().acquire(name))->holding().belief().token.value;
+  };
+  ReplicaHost& leader = cluster.leader();
+  leader.crash();
+  run_until_deposed(cluster, leader);
+  EXPECT_EQ(next_token("printer"), 1U);
+
+  Trap& partition = cluster.trap(touching(cluster.follower(0), cluster.follower(1)));
+  cluster.run_for(4s);
+  const Date healed = cluster.world().date();
+  partition.lift();
+  EXPECT_GT(next_token("scanner"), healed.value);
+}
+
+// Three disks have forgotten Ada, which is one too many, and the other two have just been serving.
+TEST(Resumption, AViewThatReliesOnOldCopiesRepeatsNoToken) {
+  Cluster cluster;
+  const std::array knowing{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};
+  ReplicaHost& ignorant = cluster.follower(2);
+  const ReplicaHost& as_ignorant = cluster.follower(3);
+  std::vector<ReplicaHost::DiskImage> copies;
+  for (const ReplicaHost* replica : knowing) copies.push_back(replica->copy_disk());
+  ClientHost& ada = cluster.add_client();
+  cluster.trap(stamp_of("printer") && to(ignorant, as_ignorant));
+  const CallPtr printer = cluster.await(ada.acquire("printer"));
+
+  cluster.world().invariants.excuse_history();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (std::size_t i = 0; i < knowing.size(); ++i) {
+    knowing[i]->cut_power();
+    knowing[i]->roll_back(copies[i]);
+  }
+  cluster.trap(carrying<Suspicion>() && !to(ignorant));
+  cluster.world().network.drop_stragglers();
+  for (Server* server : cluster.servers()) server->start();
+  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+  EXPECT_GT(scanner->holding().belief().token, printer->holding().belief().token);
 }
 
 }  // namespace

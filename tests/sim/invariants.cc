@@ -28,8 +28,7 @@ bool Invariants::only_leader_since(View view) const {
 }
 
 const Prefix& Invariants::newest_saved() const {
-  return saved_in_new_histories_.empty() ? logs_.saved().prefix
-                                         : saved_in_new_histories_.rbegin()->second;
+  return last_saved_ ? *last_saved_ : logs_.saved().prefix;
 }
 
 // ---- Disks
@@ -225,12 +224,13 @@ void Invariants::check_sync_point(ReplicaIndex index, const Replica& replica,
 }
 
 void Invariants::check_new_history(const Replica& replica, Slot sync_point) {
-  for (Slot slot = sync_point; slot > *origins_.begin(); slot = slot.previous()) {
+  for (Slot slot = sync_point; slot > logs_.saved().end(); slot = slot.previous()) {
     const LoggedEntry* logged = replica.logged(slot);
     if (logged == nullptr) return;
-    const auto [known, is_new] = saved_in_new_histories_.try_emplace(slot, logged->prefix);
-    require(known->second == logged->prefix, "a new history saves one entry in each slot", slot);
+    const auto [known, is_new] = saved_since_excused_.try_emplace(slot, logged->prefix);
+    require(known->second == logged->prefix, "a history saves one entry in each slot", slot);
     if (!is_new) return;  // The digest covers all earlier slots.
+    if (slot == sync_point) last_saved_ = logged->prefix;
   }
 }
 
@@ -244,8 +244,8 @@ void Invariants::on_answer(ConnectionId connection, CallId call, const leases::R
                            Slot slot) {
   if (history_excused()) {
     for (const leases::Token token : tokens_granted(result)) {
-      require(slot < *origins_.begin() || token > highest_token_,
-              "a new history's tokens are above all of the first one's", token, highest_token_);
+      require(slot <= logs_.saved().end() || token > highest_token_,
+              "tokens grow through an accepted loss", token, highest_token_);
     }
     return;
   }

@@ -49,14 +49,14 @@ class Invariants {
   // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
   void excuse_time() { time_excused_ = true; }
 
-  // An operator has accepted the loss of saved writes, and a new history begins at `origin`. Logs
-  // and answers are no longer compared with the reference, which knows only the first history.
-  // Promises, sync points, tokens and beliefs are still checked.
-  void excuse_history(nopaxos::Slot origin) { origins_.insert(origin); }
-  [[nodiscard]] bool history_excused() const { return !origins_.empty(); }
+  // An operator has accepted the loss of saved writes, and a new history may begin. Logs and answers
+  // are no longer compared with the reference, which knows only one history. Promises, sync points,
+  // tokens and beliefs are still checked.
+  void excuse_history() { history_excused_ = true; }
+  [[nodiscard]] bool history_excused() const { return history_excused_; }
 
   [[nodiscard]] const LogTree& logs() const { return logs_; }
-  // The end of what is saved in the newest history.
+  // The end of what is saved in the history that has served last.
   [[nodiscard]] const nopaxos::Prefix& newest_saved() const;
   // Of the views that some replica has installed.
   [[nodiscard]] nopaxos::View newest_view() const { return views_.rbegin()->first; }
@@ -116,9 +116,10 @@ class Invariants {
   Duration least_lead_ = Duration::max();  // Of lease time over true time, at any saved stamp.
   bool time_excused_ = false;
 
-  // Each new history has its own range of slots, so one map holds what they all have saved.
-  std::set<nopaxos::Slot> origins_;
-  std::map<nopaxos::Slot, nopaxos::Prefix> saved_in_new_histories_;
+  bool history_excused_ = false;
+  // Each history has its own range of slots, so one map holds what they all have saved since.
+  std::map<nopaxos::Slot, nopaxos::Prefix> saved_since_excused_;
+  std::optional<nopaxos::Prefix> last_saved_;
   std::set<leases::Token> tokens_received_;
 
   nopaxos::Slot newest_answered_;

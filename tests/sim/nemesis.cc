@@ -38,7 +38,6 @@ std::span<const Nemesis::Fault> Nemesis::faults() {
       {"change of machine", &Nemesis::change_machine},
       {"slow disk", &Nemesis::slow_disk},
       {"failing disk", &Nemesis::fail_disk},
-      {"vouch", &Nemesis::vouch},
   });
   return kFaults;
 }
@@ -306,15 +305,6 @@ void Nemesis::fail_disk() {
   replica.fail_disk_after(random_.below(6));
   restart_later(replica);
   for_a_while([&replica] { replica.start(); });
-}
-
-void Nemesis::vouch() {
-  for (ReplicaHost& replica : cluster_.replicas()) {
-    if (replica.up() && !replica.paused() && !replica.has_forgotten() &&
-        replica.status().standing.trust == Trust::kUnproven) {
-      replica.vouch();
-    }
-  }
 }
 
 // ---- Helpers

@@ -55,7 +55,6 @@ class Nemesis {
   void change_machine();
   void slow_disk();
   void fail_disk();
-  void vouch();
 
   // Does `undo` after a while.
   void for_a_while(std::function<void()> undo);

@@ -56,7 +56,8 @@ storage::Layout draw_layout(Random& random) {
 }
 
 leases::Limits draw_limits(Random& random) {
-  return {.confirm_within = random.one_of<leases::Millis>({100ms, 500ms}),
+  return {.max_ttl = 24h,
+          .confirm_within = random.one_of<leases::Millis>({100ms, 500ms}),
           .client_idle = random.one_of<leases::Millis>({300ms, 5min, 5min}),
           .max_results = random.one_of({4U, 1'000'000U, 1'000'000U}),
           .result_reserve_bytes = 16,

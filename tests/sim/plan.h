@@ -42,7 +42,7 @@ struct Plan {
                          .usual_segments = 0,
                          .max_segments = 1 << 20,
                          .piece_bytes = 8 << 10};
-  leases::Limits limits;
+  leases::Limits limits{.max_ttl = 24h};
   std::uint8_t sequencers = 2;
   std::uint8_t proxies = 0;
   std::uint8_t controllers = 0;

@@ -185,14 +185,15 @@ TEST(Replacement, AnAdmissionThatNoMajorityLearnedOfCostsTheOldMachineNothing) {
   EXPECT_EQ(moved.status().standing.generation, generation);
 }
 
-// The group cannot know that the successor never voted. The operator can.
-TEST(Replacement, AnOldMachineWhoseSuccessorNeverVotedCanBeVouchedForAndLosesNothing) {
+// The group cannot know that the successor never voted, so only an accepted loss ends this wait.
+TEST(Replacement, AReplacedDiskKeepsItsLogButMakesNoQuorum) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& moved = cluster.follower(0);
   ReplicaHost& witness = cluster.follower(1);
   cluster.trap(stamp_of("printer") && !to(leader, moved, witness));
-  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
+  cluster.await(cluster.add_client().acquire("printer"));
+  const Slot granted = cluster.saved().end();
   return_just_too_late(cluster, moved);
 
   // The replaced disk is now the only one that knows of Ada, and must keep her through a reboot.
@@ -201,12 +202,8 @@ TEST(Replacement, AnOldMachineWhoseSuccessorNeverVotedCanBeVouchedForAndLosesNot
   cluster.heal();
   cluster.trap(stamp_of("printer"));
   EXPECT_FALSE(forms_a_view(cluster));
-
-  moved.pardon();
-  cluster.run_until("it votes again", [&] { return moved.status().voting; });
-  cluster.heal();
-  cluster.settle();
-  EXPECT_TRUE(still_held(cluster, ada));
+  EXPECT_EQ(moved.status().standing.trust, Trust::kUnproven);
+  EXPECT_GE(moved.status().end, granted);
 }
 
 TEST(Replacement, IfTheSuccessorHasVotedTheGroupWaitsForItAndThenGoesOn) {

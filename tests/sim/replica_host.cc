@@ -61,7 +61,7 @@ struct ReplicaHost::Running {
         journal(storage, world, host.index()),
         machine(world.plan.limits, host.executor_blocked_),
         replica(host.index(), world.plan.settings,
-                {host, journal, storage.snapshots(), machine, world.random.entropy()},
+                {host, journal, storage.snapshots(), machine, world.random.entropy(), [&world] { return world.date(); }},
                 recover(host, world), host.now()) {}
 
   Recovered recover(const ReplicaHost& host, World& world) {
@@ -185,31 +185,18 @@ void ReplicaHost::block_executor(bool blocked) {
   wake();
 }
 
-void ReplicaHost::vouch() {
-  check(up() && !has_forgotten(), "an operator vouches only for a disk that has forgotten nothing");
-  world_.trace("vouched for", address());
-  world_.probes.hit("vouched for");
-  running_->replica.vouch();
+void ReplicaHost::accept_loss(const AcceptedLoss& loss) {
+  world_.trace("told to accept a loss", address(), loss);
+  running_->replica.accept_loss(loss, now());
   wake();
 }
 
-void ReplicaHost::pardon() {
-  world_.trace("pardoned", address());
-  running_->replica.pardon();
-  wake();
-}
-
-void ReplicaHost::start_over(const leases::Limits& limits) {
-  world_.trace("told to start over", address());
-  world_.invariants.excuse_history({limits.counts_from});
-  running_->replica.start_over(
+void ReplicaHost::begin_history(const leases::Limits& limits) {
+  world_.trace("told to begin a history", address());
+  world_.invariants.excuse_history();
+  running_->replica.begin_history(
       {limits.counts_from},
       running_->machine.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
-  wake();
-}
-
-void ReplicaHost::pardon_from(Slot origin) {
-  running_->replica.pardon_from(origin, now());
   wake();
 }
 
@@ -248,7 +235,8 @@ bool ReplicaHost::votes_by_right() const {
 
 void ReplicaHost::keep_account() {
   const Standing standing = status().standing;
-  // A new history that begins on an empty disk knows no generations, and admits every disk anew.
+  if (status().entering != Slot{}) deserved_ = Trust::kLost;
+  // An accepted loss gives out places anew.
   require(!standing.replaced || has_forgotten() || world_.invariants.history_excused(),
           "a disk is replaced only by one that has run since it last voted by right", address());
   if (standing.counts_as() == Trust::kLost) applied_in_ = std::max(applied_in_, standing.promised);

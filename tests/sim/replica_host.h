@@ -41,11 +41,9 @@ class ReplicaHost final : public Server {
   void fail_disk_after(std::size_t writes);
   void mend_disk();
   void block_executor(bool blocked);  // Restarts do not unblock it.
-  void vouch();
-  void pardon();
-  // The two orders of an operator who accepts the loss of saved writes. Each may need repeating.
-  void start_over(const leases::Limits& limits);
-  void pardon_from(nopaxos::Slot origin);
+  // The two orders of `tidelock accept-loss`. Each may need repeating.
+  void accept_loss(const nopaxos::AcceptedLoss& loss);
+  void begin_history(const leases::Limits& limits);
   void hand_over();
 
   [[nodiscard]] bool up() const override { return running_ != nullptr; }

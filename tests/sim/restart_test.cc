@@ -178,41 +178,20 @@ TEST(Restart, AStartOnEmptyDirectoriesLosesNothing) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
-TEST(Restart, AnOperatorCanVouchForDisksWhenTheOthersWillNeverReturn) {
+TEST(Restart, AfterAPowerCutEmptyDisksCanStandInForTwoThatWillNeverReturn) {
   Cluster cluster;
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
   for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
   for (const int index : {0, 1, 2}) cluster.replicas()[index].start();
   const CallPtr bob = cluster.add_client().acquire("printer");
-  for (const int index : {0, 1, 2}) {
+  for (const int index : {3, 4}) {
     cluster.run_for(500ms);
     EXPECT_FALSE(bob->ended());
-    cluster.replicas()[index].vouch();
+    cluster.replicas()[index].wipe();
+    cluster.replicas()[index].start();
   }
 
   EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
-}
-
-// One machine of a new cluster is late, and the operator vouches for three of the other four. Those
-// three are a quorum before the fourth, which stands for the first view, has synced its own
-// promise.
-TEST(Restart, TheFirstLeaderMayHaveTheSlowestDisk) {
-  World world({});
-  std::deque<ReplicaHost> replicas;
-  std::deque<SequencerHost> sequencers;
-  for (std::uint8_t i = 0; i < 5; ++i) replicas.emplace_back(world, i);
-  for (std::uint8_t i = 0; i < 2; ++i) sequencers.emplace_back(world, i).start();
-  const auto run_for = [&](Duration duration) {
-    for (const TrueTime until = world.now() + duration; world.timeline.step(until);) continue;
-  };
-  for (const int i : {1, 2, 3, 4}) replicas[i].start();
-  replicas[1].slow_disk(2ms);
-  world.network.trap(carrying<Suspicion>() && !to(replicas[1]));
-  run_for(100ms);
-
-  for (const int i : {2, 3, 4}) replicas[i].vouch();
-  run_for(1s);
-  EXPECT_EQ(replicas[1].status().phase, Phase::kLeading);
 }
 
 TEST(CatchUp, ALaggardFinishesThoughItsDonorDiesAndTheLeaderChanges) {

@@ -65,7 +65,8 @@ bool suffice(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
 // Without a verified majority the group may need every place, and a place's former holder counts as
 // absent. So the operator does what `status` advises, and starts an empty disk in its stead, but
 // only if the group has no quorum as it is.
-void empty_former_holders(std::span<ReplicaHost*> replicas, nopaxos::Group group) {
+void empty_former_holders(World& world, std::span<ReplicaHost*> replicas) {
+  const nopaxos::Group group = world.plan.settings.group;
   const auto last_normal = [](ReplicaHost* it) { return it->status().standing.last_normal; };
   const auto present = std::ranges::max(replicas, {}, last_normal)->status().standing.generations;
   nopaxos::TrustCount count;
@@ -83,6 +84,7 @@ void empty_former_holders(std::span<ReplicaHost*> replicas, nopaxos::Group group
       continue;
     }
     require(replica->has_forgotten(), "only a place that has had another disk is replaced");
+    world.probes.hit("operator emptied a former holder");
     replica->wipe();
     replica->start();
   }
@@ -315,7 +317,7 @@ void recover_with_a_majority(Cluster& cluster) {
   }
   // The operator keeps looking, since a replica may yet install the view that replaced a holder.
   expect_service(cluster, "a storm that has passed", kProgressBound, [&] {
-    if (needs_operator) empty_former_holders(replicas, world.plan.settings.group);
+    if (needs_operator) empty_former_holders(world, replicas);
   });
 }
 

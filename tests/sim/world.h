@@ -15,6 +15,7 @@ struct World {
   explicit World(const Plan& chosen) : plan(chosen) { network.set_weather(plan.weather); }
 
   [[nodiscard]] TrueTime now() const { return timeline.now(); }
+  [[nodiscard]] nopaxos::Date date() const { return {(std::uint64_t{1} << 52) + now() / 100ns}; }
 
   // The details are anything that describe() can show.
   void trace(std::string_view what, const auto&... details) const {

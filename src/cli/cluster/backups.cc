@@ -5,7 +5,6 @@
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"
-#include "config/table.h"
 #include "server/admin/init.h"
 #include "server/admin/operator.h"
 #include "server/admin/restore.h"
@@ -83,15 +82,12 @@ struct CheckBackup {
 struct Restore {
   std::string file;
   std::vector<unsigned> replicas;
-  Millis longest_ttl{};
+  std::uint64_t tokens_above = 0;
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "The backup")->required();
     auto* replica = add_replica_choice(app, replicas);
-    add_duration(
-        app, "--longest-ttl", longest_ttl,
-        "Your word that no lease was longer, to wait less. IF ONE WAS, IT MAY HAVE TWO HOLDERS")
-        ->excludes(replica);
+    add_tokens_above(app, tokens_above, kTokensAboveHelp)->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
         "tokens. It has new keys and no leases, and grants none until the longer of the old and\n"
@@ -101,19 +97,12 @@ struct Restore {
   [[nodiscard]] Exit run(const Options& options) const {
     const server::Backup backup = server::read_backup(file, show_progress());
     const config::Config config = replicas.empty()
-                                      ? found_successor(options.config_file, backup, longest_ttl)
+                                      ? found_successor(options.config_file, backup, tokens_above)
                                       : options.load_config();
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
-    const leases::Limits& limits = config.limits;
-    return answer(options,
-                  {{"replicas", made},
-                   {"tokens_above", limits.counts_from},
-                   {"grants_after_ms", limits.grants_from.count()}},
-                  fmt::format("restored replicas [{}]; tokens will be above {}, and nothing is "
-                              "granted until the cluster has served for {}",
-                              fmt::join(made, ", "), limits.counts_from,
-                              config::duration_text(limits.grants_from)));
+    return answer_succession(options, {{"replicas", made}},
+                             fmt::format("restored replicas [{}]", fmt::join(made, ", ")), config.limits);
   }
 };
 

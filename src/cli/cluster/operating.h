@@ -5,6 +5,7 @@
 
 #include "cli/flags.h"
 #include "cli/output.h"
+#include "config/table.h"
 #include "net/clock.h"
 #include "server/admin/diagnosis.h"
 
@@ -12,6 +13,20 @@ namespace tidelock::cli {
 
 inline constexpr Duration kSurveyPatience = 500ms;
 inline constexpr Duration kOrderPatience = 10s;
+
+inline constexpr const char* kTokensAboveHelp =
+    "Only if a server's date was once in the future: go on above this token, and not the date";
+
+// What an accepted loss does, whether by `accept-loss` or by `restore`.
+inline Exit answer_succession(const Options& options, Json fields, std::string_view done,
+                              const leases::Limits& limits) {
+  fields["tokens_above"] = limits.counts_from;
+  fields["grants_after_ms"] = limits.grants_from.count();
+  return answer(options, fields,
+                fmt::format("{}; tokens will be above {}, and nothing is granted until the cluster "
+                            "has served for {} (see `tidelock shorten-wait --help`)",
+                            done, limits.counts_from, config::duration_text(limits.grants_from)));
+}
 
 inline Exit fail_unserved(const Options& options, const server::ClusterStatus& status,
                           const config::Config& config) {

@@ -5,6 +5,7 @@
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "server/admin/init.h"
+#include "server/date.h"
 #include "server/process/huge_pages.h"
 #include "server/setup.h"
 
@@ -15,9 +16,13 @@ using server::Member;
 
 struct Init {
   std::vector<unsigned> replicas;
+  std::uint64_t tokens_above = 0;
 
   void declare(CLI::App& app) {
-    add_replica_choice(app, replicas);
+    auto* replica = add_replica_choice(app, replicas);
+    add_tokens_above(app, tokens_above,
+                     "Issue only higher tokens: to follow an old cluster, or etcd's revisions")
+        ->excludes(replica);
     app.footer(
         "Makes whatever is missing: the configuration (a cluster on this machine), the keys, and\n"
         "the data directories of the replicas whose addresses are this machine's. It never\n"
@@ -30,9 +35,15 @@ struct Init {
       if (created) made.push_back(path);
     };
     const config::Path file = options.config_file;
+    // Tokens move up to the date after an outage, which protects them only if they are below it.
+    if (tokens_above != 0 && tokens_above >= server::date_now().value) {
+      throw Error("--tokens-above must be less than the date in 100 ns since 2025, which is {} here",
+                  server::date_now().value);
+    }
     if (replicas.empty() && !exists(file)) {
       note(server::create_config(file, server::default_config(file)), file);
     }
+    if (tokens_above != 0) server::count_tokens_above(file, tokens_above);
     const config::Config config = options.load_config();
     if (!config.restored_from.empty()) {
       throw Error("this cluster comes from a backup, so its disks are made by `tidelock restore`");

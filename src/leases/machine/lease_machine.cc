@@ -47,6 +47,10 @@ LeaseMachine::~LeaseMachine() = default;
 
 void LeaseMachine::begin_session() { state_->clock.begin_session(); }
 
+void LeaseMachine::resume_above(std::uint64_t floor) {
+  state_->registrar.restore_revision(std::max(state_->registrar.revision(), Token{floor}));
+}
+
 void LeaseMachine::execute(Duration clock, std::span<const nopaxos::Request> requests,
                            nopaxos::OutputSink& out) {
   dismantle_retired(1);
@@ -94,21 +98,11 @@ void LeaseMachine::answer_all(std::span<const nopaxos::Request> requests,
   state_->lookahead.fetch_rest(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     if (!batch_[i] && !heard) continue;
-    const ByteView reply = out.begin_request(requests[i]) ? answer(requests[i].caller, batch_[i])
-                                                          : skip(requests[i].caller, batch_[i]);
+    out.begin_request(requests[i]);
+    const ByteView reply = answer(requests[i].caller, batch_[i]);
     if (heard) out.emit({requests[i].caller.connection, requests[i].call, reply});
   }
   out.end_requests();
-}
-
-// The failure of a skipped write is stored, so that no other copy of it can run later. If an
-// earlier copy has run, the client gets that copy's result.
-ByteView LeaseMachine::skip(const nopaxos::Caller& caller, const std::optional<Request>& request) {
-  const auto* write = request ? std::get_if<Write>(&*request) : nullptr;
-  if (write != nullptr)
-    return state_->clients.run_once(caller, nullptr, *write, [] { return skipped(); });
-  encode_result(skipped(), reply_);
-  return reply_;
 }
 
 // Every request passes through here. Whatever refuses one before run_once() must refuse every copy

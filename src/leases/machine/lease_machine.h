@@ -28,7 +28,7 @@ struct Census {
   std::size_t clients = 0;
   std::size_t results = 0;
   std::size_t principals = 0;
-  Duration grants_in{};  // After a restore, no lease is granted for this much longer.
+  Duration grants_in{};  // After an accepted loss, no lease is granted for this much longer.
 };
 
 class LeaseMachine : public nopaxos::StateMachine {
@@ -37,6 +37,7 @@ class LeaseMachine : public nopaxos::StateMachine {
   ~LeaseMachine() override;
 
   void begin_session() override;
+  void resume_above(std::uint64_t floor) override;
   void execute(Duration clock, std::span<const nopaxos::Request> requests,
                nopaxos::OutputSink& out) override;
 
@@ -61,7 +62,6 @@ class LeaseMachine : public nopaxos::StateMachine {
  private:
   void dismantle_retired(std::size_t steps);
   void answer_all(std::span<const nopaxos::Request> requests, nopaxos::OutputSink& out);
-  ByteView skip(const nopaxos::Caller& caller, const std::optional<Request>& request);
   ByteView answer(const nopaxos::Caller& caller, const std::optional<Request>& request);
 
   std::unique_ptr<State> state_;

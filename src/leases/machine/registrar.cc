@@ -34,6 +34,7 @@ Result Registrar::apply(const Applicant& who, const Operation& operation) {
                         [&](const Redeem& request) { return redeem(who, request); },
                         [&](const Revoke& request) { return revoke(request); },
                         [&](const ClearLine& request) { return clear_line(request); },
+                        [&](const ShortenWait& request) { return shorten_wait(request); },
                         // It has taken the doubtful write's number, so that one can never run.
                         [](Resolve) { return Result(NotExecuted{}); },
                         [&](const Administer& request) { return principals_.apply(request); },
@@ -163,6 +164,12 @@ Result Registrar::clear_line(const ClearLine& request) {
   const auto left = static_cast<std::uint32_t>(name->line ? name->line->size() : 0);
   lines_.settle(*name);
   return LineCleared{removed, left};
+}
+
+// Lease time began at zero with the loss, so what has been waited already counts.
+Result Registrar::shorten_wait(const ShortenWait& request) {
+  grants_from_ = std::min(grants_from_, LeaseTime(outlasting(request.longest_ttl)));
+  return WaitLeft{std::chrono::ceil<Millis>(std::max(grants_from_, now_) - now_)};
 }
 
 const Claim* Registrar::find_live(Handle handle) {

@@ -50,6 +50,7 @@ class Registrar {
   Result redeem(const Applicant& who, const Redeem& request);
   Result revoke(const Revoke& request);
   Result clear_line(const ClearLine& request);
+  Result shorten_wait(const ShortenWait& request);
 
   [[nodiscard]] const Claim* find_live(Handle handle);
   [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;

@@ -30,7 +30,7 @@ struct Guard {
 
   [[nodiscard]] Denial need_cluster_key() const {
     if (account.credential == kOperator) return {};
-    return Failed{Failed::Reason::kDenied, "principals are managed with the cluster key only"};
+    return Failed{Failed::Reason::kDenied, "this is done with the cluster key only"};
   }
 
   Denial operator()(const Write& write) const { return std::visit(*this, write.operation); }
@@ -57,6 +57,7 @@ struct Guard {
   Denial operator()(const Revoke& revoke) const { return need(Right::kAdmin, revoke.name); }
   Denial operator()(const ClearLine& clear) const { return need(Right::kAdmin, clear.name); }
   Denial operator()(const Resolve&) const { return {}; }
+  Denial operator()(const ShortenWait&) const { return need_cluster_key(); }
   Denial operator()(const Administer&) const { return need_cluster_key(); }
 };
 

@@ -17,12 +17,11 @@ constexpr std::size_t kRestoredPerTurn = 16 << 10;
 }  // namespace
 
 Executor::Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots,
-                   StateMachine& machine, std::span<const SkippedRequest> skipped)
+                   StateMachine& machine)
     : context_(context),
       ledger_(ledger),
       snapshots_(snapshots),
       machine_(machine),
-      skipped_(skipped),
       results_(context) {
   start_over();
 }
@@ -42,8 +41,8 @@ void Executor::advance(bool leading) {
   // Clients wait for a follower's votes, and not for what it executes.
   const bool haste = leading || lead(target, executed_.slot) > kFarBehind;
   const int slots = haste ? kSlotsInHaste : kSlotsAtLeisure;
-  for (int i = 0; i < slots && executed_.slot < target; ++i) execute_next(leading);
-  if (executed_.slot < target) context_.agenda.continue_at_once();
+  for (int i = 0; i < slots && executed_.slot < target && !halted(); ++i) execute_next(leading);
+  if (executed_.slot < target && !halted()) context_.agenda.continue_at_once();
 }
 
 // A deposed leader may have run past the end of the new view's log. The same stamps will probably
@@ -81,13 +80,14 @@ void Executor::execute_next(bool leading) {
   const bool awaited = leading && executed_.slot > log.session().opened_at &&
                        lead(log.end(), executed_.slot) < context_.settings.max_unanswered_slots;
   if (!awaited) return apply(next.entry, nullptr);
-  if (!std::holds_alternative<NoOp>(next.entry)) results_.begin(executed_.slot);
+  if (std::holds_alternative<Stamped>(next.entry)) results_.begin(executed_.slot);
   apply(next.entry, &results_);
   results_.send(executed_.slot, ledger_.view(), log.session());
 }
 
 void Executor::apply(const Entry& entry, OutputSink* results) {
   if (std::holds_alternative<Session>(entry)) machine_.begin_session();
+  if (const auto* resumed = std::get_if<Resumed>(&entry)) machine_.resume_above(resumed->date.value);
   const auto* stamped = std::get_if<Stamped>(&entry);
   if (stamped == nullptr) return;
 
@@ -99,7 +99,7 @@ void Executor::apply(const Entry& entry, OutputSink* results) {
   // Every replica skips a malformed batch alike.
   if (batch.ok() && wire::decode_each<Request>(batch.rest(), collect)) {
     execution_ = {executed_.slot};
-    SlotSink sink(execution_, skipped_, results);
+    SlotSink sink(execution_, results);
     machine_.execute(header.clock, requests_, sink);
     execution_ = {};
   }

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
+#include "nopaxos/execution.h"
 #include "nopaxos/normal/results_window.h"
-#include "nopaxos/skipped_request.h"
 #include "nopaxos/snapshot_store.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/ledger.h"
@@ -17,8 +17,7 @@ namespace tidelock::nopaxos {
 // longer comes from this log, so it is rebuilt from the latest snapshot, a little at each turn.
 class Executor {
  public:
-  Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine,
-           std::span<const SkippedRequest> skipped);
+  Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine);
 
   void advance(bool leading);
   void answer(const ResultsRequest& request) const;
@@ -29,6 +28,9 @@ class Executor {
   [[nodiscard]] bool in_step() const { return !restoring_ && ledger_.log().holds(executed_); }
   [[nodiscard]] Slot executed() const { return restoring_ ? Slot{} : executed_.slot; }
   [[nodiscard]] const Execution& execution() const { return execution_; }
+  [[nodiscard]] bool halted() const {
+    return executed_.slot.next().value == context_.settings.halt_at_slot && in_step();
+  }
 
  private:
   [[nodiscard]] bool may_come_true(bool leading);
@@ -41,7 +43,6 @@ class Executor {
   const Ledger& ledger_;
   SnapshotStore& snapshots_;
   StateMachine& machine_;
-  std::span<const SkippedRequest> skipped_;
   Execution execution_;
   Mark executed_;
   Instant in_step_at_;

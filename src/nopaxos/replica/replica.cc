@@ -22,11 +22,12 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
                .network = surroundings.network,
                .entropy = surroundings.entropy,
                .real_time = now},
+      date_(std::move(surroundings.date)),
       snapshots_(surroundings.snapshots),
       ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
       gaps_(context_, ledger_.log()),
       voter_(context_, ledger_),
-      executor_(context_, ledger_, snapshots_, surroundings.machine, surroundings.skipped_requests),
+      executor_(context_, ledger_, snapshots_, surroundings.machine),
       snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
       donor_(context_, snapshots_, snapshotter_),
       pre_vote_(context_) {
@@ -40,7 +41,8 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
   } else if (ledger_.view().leader == self) {
     context_.detector.leader_resigned(Reason::kLeaderExited);
   }
-  leave_earlier_histories();
+  seen_saved_ = ledger_.sync_point();
+  advance_history();
 }
 
 void Replica::unreachable(Node node, Instant now) {
@@ -68,7 +70,7 @@ Instant Replica::advance(Instant now) {
   // the executor rebuilds that state.
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
-  leave_earlier_histories();
+  advance_history();
   executor_.advance(leader_.has_value());
 
   return now + context_.agenda.end_turn(context_.timing().heartbeat);
@@ -145,6 +147,9 @@ ReplicaStatus Replica::status() const {
                        .standing = ledger_.standing(),
                        .voting = voting(),
                        .rebuilding = !executor_.in_step(),
+                       .halted = executor_.halted(),
+                       .entering = entering_ ? entering_->history.origin : Slot{},
+                       .resumed = log.tip().resumed,
                        .failure_timeout = context_.timeout(),
                        .session = log.session(),
                        .trimmed = log.trimmed(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "nopaxos/normal/executor.h"
@@ -22,7 +23,7 @@ struct Surroundings {
   SnapshotStore& snapshots;
   StateMachine& machine;
   Entropy entropy;
-  std::span<const SkippedRequest> skipped_requests;
+  std::function<Date()> date;
 };
 
 // One replica, with no I/O and no thread of its own. Its host passes in whatever has arrived, and
@@ -41,17 +42,12 @@ class Replica {
   // sooner after receive(), and whenever the journal or the snapshot store has made progress.
   Instant advance(Instant now);
 
-  // An operator's word that this replica's disk has forgotten nothing.
-  void vouch();
-  // The same for a replaced disk: an operator's word that its successor has never voted.
-  void pardon();
-  // An operator accepts the loss of saved writes. This replica's log is replaced by a new history,
-  // which begins at `origin` with the snapshot `state`, and which every other replica adopts. Call
-  // it until the log is trimmed up to `origin`.
-  void start_over(Slot origin, ByteView state);
-  // Lets this replica vote in the history that began at `origin`, whatever its disk has forgotten.
-  // Call it until the replica is verified, since it must first fetch that history from a peer.
-  void pardon_from(Slot origin, Instant now);
+  // Unless it has a working leader, it leaves its view, and for some seconds is ready to enter the
+  // new history as a verified replica. The order is kept in memory only.
+  void accept_loss(const AcceptedLoss& loss, Instant now);
+  // For the source, once a majority is ready: replaces its log by the snapshot `state`. Call it
+  // until the replica is in the new history.
+  void begin_history(Slot origin, ByteView state);
   // If it leads `view`, it lets the others elect a successor now.
   void hand_over(const View& view, Instant now);
   // Lends a snapshot for a backup. Ask again until there is an offer.
@@ -81,10 +77,16 @@ class Replica {
   void acknowledge(std::uint8_t sequencer_index);
   void on_sync(ReplicaIndex from, const Sync& sync);
   void announce_session(std::uint8_t sequencer_index, SessionNumber known_there);
-  void fetch_snapshot(Slot at_least, Slot newest);
+  void fetch_snapshot(Slot history, Slot at_least, Slot newest);
 
-  // replica_vouching.cc: what an operator may overrule.
-  void leave_earlier_histories();
+  // replica_histories.cc: from one history to the next.
+  [[nodiscard]] Slot origin() const { return ledger_.log().tip().origin; }
+  [[nodiscard]] bool withdrawn() const { return entering_ || executor_.halted(); }
+  [[nodiscard]] bool screen(ReplicaIndex from, const Message& message);
+  void prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source);
+  void advance_history();
+  void leave_view();
+  void note_resumption();
 
   // replica_views.cc: from one view to the next.
   void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);
@@ -103,7 +105,15 @@ class Replica {
   void install(const StartView& start);
   [[nodiscard]] DoViewChange describe_log(Round round) const;
 
+  // A later history that this replica is about to enter.
+  struct Entering {
+    Invitation history;
+    std::optional<ReplicaIndex> source;  // Only if an operator has ordered it.
+    Instant until;
+  };
+
   Context context_;
+  std::function<Date()> date_;
   SnapshotStore& snapshots_;
   Ledger ledger_;
   GapRepair gaps_;
@@ -133,6 +143,10 @@ class Replica {
   std::optional<SnapshotFetch> fetch_;
   Instant fetched_at_;
   SnapshotFetch::Lesson lesson_;
+
+  std::optional<Entering> entering_;
+  Slot seen_saved_;
+  std::optional<Instant> saved_at_;  // When its sync point last moved in an installed view.
 };
 
 }  // namespace tidelock::nopaxos

@@ -61,6 +61,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
 }
 
 void Replica::from_replica(ReplicaIndex from, const Message& message) {
+  if (!screen(from, message)) return;
   const auto for_fetch = [&](const auto& part) {
     if (fetch_) fetch_->receive(from, part);
   };
@@ -78,6 +79,7 @@ void Replica::from_replica(ReplicaIndex from, const Message& message) {
         if (candidacy_) candidacy_->record(from, reply);
       },
       [&](const Suspicion& suspicion) { on_suspicion(from, suspicion); },
+      [&](const Invitation& history) { prepare_to_enter(history, std::nullopt); },
       [&](const StartViewChange& question) {
         if (question.view.leader == from) on_start_view_change(question);
       },
@@ -137,22 +139,24 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
   context_.detector.heard_leader();
   follower_->receive(sync);
   if (adoption_) adoption_->keep_up_with(sync.end);
-  if (ledger_.sync_point() < sync.trimmed) fetch_snapshot(sync.trimmed, sync.end);
+  if (ledger_.sync_point() < sync.trimmed) fetch_snapshot(origin(), sync.trimmed, sync.end);
 }
 
 // Tells a sequencer of a later saved session than it knows: a grant, or that it has been replaced.
 void Replica::announce_session(std::uint8_t sequencer_index, SessionNumber known_there) {
   const Session& saved = ledger_.log().prefix(ledger_.sync_point()).session;
   if (saved.number <= known_there) return;
+  // A sequencer never returns to an earlier history, so only one that has a leader may claim it.
+  if (origin() != Slot{} && !has_working_leader()) return;
   context_.network.send(sequencer_node(sequencer_index), SessionSaved{saved});
 }
 
-void Replica::fetch_snapshot(Slot at_least, Slot newest) {
+void Replica::fetch_snapshot(Slot history, Slot at_least, Slot newest) {
   if (fetch_) return;
   // What lies between the snapshot and the stamps that we buffer from now on is repaired as gaps.
   const Slot wish{newest.value - std::min(newest.value, context_.settings.fetch_window)};
   if (context_.now() - fetched_at_ >= kFetchedInVainWithin) lesson_ = {};
-  fetch_.emplace(context_, ledger_, snapshots_, SnapshotRequest{at_least, wish}, lesson_);
+  fetch_.emplace(context_, ledger_, snapshots_, history, SnapshotRequest{at_least, wish}, lesson_);
 }
 
 }  // namespace tidelock::nopaxos

@@ -40,11 +40,6 @@ void Replica::on_start_view(const StartView& start) {
   if (start.view > ledger_.view()) promise(start.view);
   // A repeated StartView must not cut back a log that has grown since.
   if (ledger_.installed() || adoption_) return;
-  // That view was decided without the new history. A higher promise makes its leader renew it.
-  if (start.log.slot < ledger_.log().tip().origin) {
-    promise({start.view.number.next(), context_.self, context_.incarnation});
-    return resign(Reason::kReplicaRejoined);
-  }
   context_.detector.heard_leader();
   adoption_.emplace(context_, ledger_, start.view.leader, start.log);
   adopted_ = start;
@@ -63,14 +58,15 @@ void Replica::advance_as_follower() {
   follower_->advance(/*probe_leader=*/verdict.action != Action::kNone);
 
   if (verdict.action != Action::kPreVote) return pre_vote_.withdraw();
+  const Trust trust = withdrawn() ? Trust::kLost : ledger_.standing().counts_as();
   const std::optional<ViewNumber> number = pre_vote_.advance(
-      {ledger_.view(), context_.incarnation, ledger_.standing().counts_as(), verdict.reason},
+      {ledger_.view(), context_.incarnation, trust, verdict.reason, origin()},
       context_.detector.election_delay());
   if (number && !fetch_) stand(*number, {}, verdict.reason);
 }
 
 void Replica::advance_as_candidate() {
-  const DoViewChange own = describe_log(candidacy_->question().round);
+  const DoViewChange own = describe_log(candidacy_->round());
   if (ledger_.promise_is_durable()) candidacy_->record(context_.self, own);
   if (const auto best = candidacy_->advance(own)) {
     const DoViewChange& promise = best->promise;
@@ -80,7 +76,7 @@ void Replica::advance_as_candidate() {
     }
     if (!ledger_.log().holds(promise.log.mark) && ledger_.sync_point() < promise.trimmed) {
       resign(Reason::kElectionFailed);
-      return fetch_snapshot(promise.trimmed, promise.log.mark.slot);
+      return fetch_snapshot(origin(), promise.trimmed, promise.log.mark.slot);
     }
     // Only a later view can have saved more than the best log holds.
     if (ledger_.sync_point() > promise.log.mark.slot) return resign(Reason::kElectionFailed);
@@ -98,6 +94,7 @@ void Replica::advance_as_candidate() {
 void Replica::start_view() {
   StartView start = candidacy_->start();
   start.reasons.view = standing_because_;
+  note_resumption();
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
   if (const auto next = context_.detector.next_session(ledger_.log().end().next())) {
@@ -213,8 +210,7 @@ DoViewChange Replica::describe_log(Round round) const {
           .last_normal = ledger_.standing().last_normal,
           .log = ledger_.log().tip(),
           .trimmed = ledger_.log().trimmed(),
-          .generations = ledger_.standing().generations,
-          .pardoned = ledger_.standing().pardoned};
+          .generations = ledger_.standing().generations};
 }
 
 }  // namespace tidelock::nopaxos

@@ -21,7 +21,8 @@ class SnapshotFetch {
     unsigned useless_donors = 0;  // Waiting for them again would make this one as late.
   };
 
-  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, SnapshotRequest wanted,
+  // It takes only a snapshot of the history that began at `origin`.
+  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, Slot origin, SnapshotRequest wanted,
                 Lesson lesson);
 
   void receive(ReplicaIndex from, const SnapshotPending& pending);
@@ -43,6 +44,7 @@ class SnapshotFetch {
   Context& context_;
   Ledger& ledger_;
   SnapshotStore& snapshots_;
+  Slot origin_;
   SnapshotRequest wanted_;
   Lesson lesson_;
   ReplicaIndex leader_;

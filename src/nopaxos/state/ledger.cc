@@ -75,7 +75,6 @@ void Ledger::install(const Generations& generations, ReplicaIndex self) {
   standing_.replaced = replaces(generations, self, standing_.generation);
   // It has never held its place, so it is as good as empty, and must not pass for a former holder.
   if (standing_.replaced && fresh) standing_.trust = Trust::kLost;
-  standing_.pardoned = false;
   must_write_ = true;
 }
 
@@ -90,11 +89,13 @@ void Ledger::admit(ReplicaIndex self) {
   verify();
 }
 
-void Ledger::pardon(Generation fresh) {
-  standing_.generation = fresh;
-  standing_.pardoned = true;
+void Ledger::enter_history(const Generations& generations, ReplicaIndex self) {
+  standing_.origin = log_.tip().origin;
+  standing_.last_normal = {};
+  standing_.generations = generations;
   standing_.replaced = false;
-  verify();
+  if (generations[self] != standing_.generation) standing_.trust = Trust::kLost;
+  must_write_ = true;
 }
 
 void Ledger::advance_sync_point(Slot slot) {

@@ -39,10 +39,11 @@ class Ledger {
   void promise(const View& view);
   void install(const Generations& generations, ReplicaIndex self);
   void verify();
-  // Verifies it as the holder of its place in the installed view.
+  // Verifies it as the holder of its place in the installed view, or in a new history.
   void admit(ReplicaIndex self);
-  // Verifies it on an operator's word. The next view that counts it gives it its place as `fresh`.
-  void pardon(Generation fresh);
+  // The log has been replaced by a snapshot of another history, in which this disk has been in no
+  // view yet. It keeps its trust only if `generations` give it its place.
+  void enter_history(const Generations& generations, ReplicaIndex self);
   void advance_sync_point(Slot slot);
 
   void append(Entry entry);

@@ -9,12 +9,12 @@ namespace {
 // Followers learn a view's no-ops in order. So a log with a later no-op equals the leader's up to
 // that no-op, and a log that lacks it cannot have helped to save anything beyond.
 auto rank(const DoViewChange& promise) {
-  return std::tuple(promise.log.origin, promise.last_normal, promise.log.last_noop,
+  return std::tuple(promise.last_normal, promise.log.last_noop,
                     promise.log.mark.slot);
 }
 
 bool is_replaced(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
-  return replaces(present, from, promise.generation) && !promise.pardoned;
+  return replaces(present, from, promise.generation);
 }
 
 }  // namespace
@@ -81,7 +81,8 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
   const TrustCount sure = tally(best.promise.generations, is_confirmed);
   if (!start_ && sure.is_quorum(group) && !awaits_newcomers()) {
     decide(best.promise, own_log);
-    if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
+    needs_unproven_ = sure.needs_unproven(group);
+    if (needs_unproven_) context_.events.count(Event::kViewFromUnverified);
     return best;
   }
   bool ask = context_.agenda.every(context_.timing().resend_interval, ask_at_);
@@ -91,7 +92,7 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
     ask = true;
     context_.agenda.continue_at_once();  // To answer the new round ourselves.
   }
-  if (ask) context_.broadcast(question());
+  if (ask) context_.broadcast(StartViewChange{view_, round_, own_log.log.origin});
   return std::nullopt;
 }
 
@@ -114,19 +115,16 @@ bool Candidacy::awaits_newcomers() const {
 }
 
 void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
-  start_ = {.view = view_, .roster = roster_, .generations = best.generations};
+  start_ = {.view = view_, .roster = roster_, .generations = best.generations, .origin = best.log.origin};
   // If another view has come between, it may have admitted these, or their successors.
   if (best.last_normal == own_log.last_normal) start_->newcomers = newcomers_;
   const bool first_view = best.generations == Generations{};
   for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {
     const std::optional<Promiser>& promiser = promisers_[place];
-    // The quorum may have formed before the candidate's own promise was on its disk.
-    const DoViewChange* promise = place == context_.self ? &own_log : nullptr;
-    if (promiser && confirmed(*promiser)) promise = &promiser->promise;
     if (start_->newcomers[place] != Incarnation{}) {
       start_->generations[place] = Generation::draw(context_.entropy);
-    } else if (promise != nullptr && (first_view || promise->pardoned)) {
-      start_->generations[place] = promise->generation;
+    } else if (first_view && promiser && confirmed(*promiser)) {
+      start_->generations[place] = promiser->promise.generation;
     }
   }
 }

@@ -37,9 +37,10 @@ class Candidacy {
   // Asks, and goes on asking as a sign of life. Returns the best log, once.
   [[nodiscard]] std::optional<Choice> advance(const DoViewChange& own_log);
 
-  [[nodiscard]] StartViewChange question() const { return {view_, round_}; }
+  [[nodiscard]] Round round() const { return round_; }
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
+  [[nodiscard]] bool needs_unproven() const { return needs_unproven_; }
   [[nodiscard]] std::size_t promises() const;
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
@@ -67,6 +68,7 @@ class Candidacy {
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
   std::optional<StartView> start_;
+  bool needs_unproven_ = false;
 };
 
 }  // namespace tidelock::nopaxos

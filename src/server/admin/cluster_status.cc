@@ -1,6 +1,7 @@
 #include "server/admin/cluster_status.h"
 
 #include <algorithm>
+#include <map>
 
 #include "nopaxos/views/trust_count.h"
 #include "server/words.h"
@@ -53,31 +54,50 @@ bool ClusterStatus::votes(std::uint8_t replica) const {
          report->status.standing.last_normal == replicas[*leading]->status.standing.last_normal;
 }
 
+nopaxos::Slot ClusterStatus::history() const {
+  const auto latest = highest(
+      replicas, [](auto&) { return true; },
+      [](auto& status) {
+        return std::tuple(status.phase == nopaxos::ReplicaStatus::Phase::kLeading,
+                          status.standing.last_normal != nopaxos::View{}, status.resumed);
+      });
+  return latest ? replicas[*latest]->status.standing.origin : nopaxos::Slot{};
+}
+
+bool ClusterStatus::foreign(std::uint8_t replica) const {
+  return replicas.at(replica)->status.standing.origin != history();
+}
+
 bool ClusterStatus::replaced(std::uint8_t replica) const {
   const nopaxos::Standing& own = replicas.at(replica)->status.standing;
-  if (own.trust == nopaxos::Trust::kLost || own.pardoned) return false;
+  if (own.trust == nopaxos::Trust::kLost) return false;
   const auto newest = highest(
-      replicas, [](auto&) { return true; },
+      replicas, [&](auto& status) { return status.standing.origin == own.origin; },
       [](auto& status) { return status.standing.last_normal; });
   return replaces(replicas[*newest]->status.standing.generations, replica, own.generation);
 }
 
 nopaxos::Trust ClusterStatus::trust(std::uint8_t replica) const {
-  return replaced(replica) ? nopaxos::Trust::kLost : replicas[replica]->status.standing.trust;
+  if (replaced(replica) || foreign(replica)) return nopaxos::Trust::kLost;
+  return replicas[replica]->status.standing.trust;
 }
 
 std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
+  if (foreign(replica)) return "foreign";
   return replaced(replica) ? "replaced" : name(trust(replica));
 }
 
 bool ClusterStatus::has_quorum() const {
-  nopaxos::TrustCount tally;
+  std::map<nopaxos::Slot, nopaxos::TrustCount> by_history;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
-    if (!replicas[index]) continue;
+    if (!replicas[index] || replicas[index]->status.halted) continue;
     const nopaxos::Standing& disk = replicas[index]->status.standing;
+    nopaxos::TrustCount& tally = by_history[disk.origin];
     replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal) : tally.add(disk.trust);
   }
-  return tally.is_quorum({static_cast<std::uint8_t>(replicas.size())});
+  return std::ranges::any_of(by_history, [&](const auto& history) {
+    return history.second.is_quorum({static_cast<std::uint8_t>(replicas.size())});
+  });
 }
 
 bool ClusterStatus::empty_disks_would_make_a_quorum() const {

@@ -33,6 +33,10 @@ struct ClusterStatus {
   [[nodiscard]] bool could_lead(std::uint8_t replica) const;
   [[nodiscard]] std::size_t voters() const;
 
+  // The origin of the leader's history, or else of the one that has served last.
+  [[nodiscard]] nopaxos::Slot history() const;
+  // Of a replica that answered: its disk is from another history, and does not count in this one.
+  [[nodiscard]] bool foreign(std::uint8_t replica) const;
   // Of a replica that answered. It need not know yet that another disk holds its place.
   [[nodiscard]] bool replaced(std::uint8_t replica) const;
   [[nodiscard]] nopaxos::Trust trust(std::uint8_t replica) const;  // What it counts as.
@@ -40,7 +44,7 @@ struct ClusterStatus {
 
   // Whether the replicas that answered can be trusted to start a view.
   [[nodiscard]] bool has_quorum() const;
-  // Whether they could be, with an empty disk for each replica that is silent or replaced.
+  // Whether they could be, with an empty disk for each replica that is silent, replaced or foreign.
   [[nodiscard]] bool empty_disks_would_make_a_quorum() const;
 
   // Of a sequencer or a proxy that answered; otherwise null.

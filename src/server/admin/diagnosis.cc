@@ -17,6 +17,12 @@ constexpr const char* kUnansweredAdvice =
     "if this lasts, check the disks, that all servers run the same version, and that datagrams of "
     "1500 bytes pass between them";
 
+constexpr std::string_view kRunbookAdvice = "see docs/runbook.md#too-few-disks-are-left";
+constexpr std::string_view kLossAdvice = "see `tidelock accept-loss`, which ends every lease";
+constexpr std::string_view kStandInAdvice =
+    "and you are sure that no unproven disk is an old copy, start an empty replica in its place; "
+    "IF ONE IS A COPY, A LEASE MAY THEN HAVE TWO HOLDERS, so if in doubt see `tidelock accept-loss`";
+
 class Diagnosis {
  public:
   Diagnosis(const ClusterStatus& status, const config::Config& config)
@@ -36,6 +42,7 @@ class Diagnosis {
     check_charters();
     if (!status_.serving()) explain_outage();
     note_absences();
+    note_foreign_disks();
     note_unresolved_names();
     if (status_.serving()) {
       note_laggards();
@@ -62,15 +69,16 @@ class Diagnosis {
     if (status_.replicas.size() - down.size() < majority) {
       add(fmt::format("{} replicas are needed, so the group waits for {}", majority,
                       names_of(kReplica, down)),
-          fmt::format("bring back {} of them", majority + down.size() - status_.replicas.size()));
+          fmt::format("bring back {} of them; if their disks are gone for good, {}",
+                      majority + down.size() - status_.replicas.size(), kRunbookAdvice));
     } else if (status_.voters() < majority) {
       explain_lack_of_view(down);
     } else if (absent(kSequencer).size() == status_.sequencers.size()) {
       add("no sequencer answers", "start a controller, which runs them");
     } else if (sequencer_knows_a_lost_session()) {
       add("a sequencer remembers a saved session that the replicas' log lacks",
-          "if this lasts, a disk that was vouched for had forgotten saved writes, and tokens could "
-          "repeat; take a backup, stop the cluster, and `tidelock restore`");
+          "if this lasts, these disks have forgotten saved writes, or are from before an accepted "
+          "loss; stop them and start the latest disks, or else take a backup and `tidelock restore`");
     } else if (status_.has_every_role()) {
       add("the sequencer stamps requests, but none is answered", kUnansweredAdvice);
     } else {
@@ -99,10 +107,13 @@ class Diagnosis {
                                        names_of(kReplica, unheard),
                  "if this lasts, check that the replicas can reach each other, and their disks");
     }
-    const std::string otherwise =
-        status_.empty_disks_would_make_a_quorum()
-            ? "start an empty replica in the place of each, which loses nothing"
-            : "see `tidelock vouch --help`, since saved writes may be lost";
+    const Indexes halted = replicas_where([](const auto& replica) { return replica.halted; });
+    if (!halted.empty()) {
+      return add(fmt::format("halt_at_slot has stopped {}", names_of(kReplica, halted)),
+                 "run a mended program without that setting, or see `tidelock accept-loss`");
+    }
+    const std::string otherwise(status_.empty_disks_would_make_a_quorum() ? kStandInAdvice
+                                                                          : kLossAdvice);
     if (!replaced.empty()) {
       add(fmt::format("the group waits for another disk than the one that answers as {}, which "
                       "has been replaced or was made by a second `init`",
@@ -138,6 +149,20 @@ class Diagnosis {
     }
   }
 
+  // The others fetch the history by themselves.
+  void note_foreign_disks() {
+    const Indexes apart = replicas_where([&](const nopaxos::ReplicaStatus& replica) {
+      return replica.standing.origin != status_.history() &&
+             replica.resumed.value >= status_.history().value;
+    });
+    if (apart.empty()) return;
+    add(fmt::format("an accepted loss has parted {} from the rest", names_of(kReplica, apart)),
+        status_.serving()
+            ? "stop all of those, move their directories aside, and start them with empty ones; "
+              "what only they have saved is then lost"
+            : std::string(kRunbookAdvice));
+  }
+
   void note_unresolved_names() {
     for (const std::string& problem : status_.unresolved) {
       add(problem, "check its DNS record; running servers and clients find it once it is back");
@@ -146,9 +171,11 @@ class Diagnosis {
 
   void note_laggards() {
     for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
-      if (!status_.replicas[index] || status_.votes(index)) continue;
+      if (!status_.replicas[index] || status_.votes(index) || status_.foreign(index)) continue;
       add(fmt::format("replica {} does not vote yet", index),
-          "it catches up by itself; if its lag grows instead, check its network and its disk");
+          status_.replicas[index]->status.halted
+              ? "it has stopped at halt_at_slot; remove that setting, and restart it"
+              : "it catches up by itself; if its lag grows instead, check its network and its disk");
     }
   }
 
@@ -159,10 +186,10 @@ class Diagnosis {
     }
     if (leader.grants_in > 0s) {
       add(fmt::format(
-              "no lease is granted for another {}, because the cluster was restored",
+              "no lease is granted for another {}, because saved writes may have been lost",
               config::duration_text(std::chrono::ceil<std::chrono::seconds>(leader.grants_in))),
-          "holders from before the restore may still believe in their leases; wait, or see "
-          "`tidelock restore --help`");
+          "holders from before the loss may still believe in their leases; wait, or see "
+          "`tidelock shorten-wait --help`");
     }
     if (leader.leases_full) {
       add("no lease is granted, because there are `max_leases` already",
@@ -182,6 +209,14 @@ class Diagnosis {
                           : "has no two-way link with " + names_of(kReplica, unreached)),
           "if this lasts, check the firewall, and that every server has its present address");
     }
+  }
+
+  [[nodiscard]] Indexes replicas_where(auto holds) const {
+    Indexes indexes;
+    for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
+      if (status_.replicas[index] && holds(status_.replicas[index]->status)) indexes.push_back(index);
+    }
+    return indexes;
   }
 
   [[nodiscard]] Indexes absent(Member::Role role) const {

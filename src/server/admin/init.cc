@@ -128,6 +128,24 @@ bool create_config(const config::Path& file, const config::Config& config) {
   return true;
 }
 
+void record_predecessor(const config::Path& file, const config::Config& config) {
+  if (!create_config(file, config) &&
+      !(std::ofstream(file, std::ios::app) << format_predecessor(config) << std::flush)) {
+    throw Error("cannot write {}: {}", file.string(), net::last_error());
+  }
+}
+
+void count_tokens_above(const config::Path& file, std::uint64_t token) {
+  config::Config config = config::load(file);
+  if (config.limits.counts_from == token) return;
+  if (config.limits.counts_from != 0 || fs::exists(config.cluster_key) ||
+      std::ranges::any_of(config.replicas, holds_data)) {
+    throw Error("--tokens-above is for a cluster's first `init`, and this one has had that");
+  }
+  config.limits.counts_from = token;
+  record_predecessor(file, config);
+}
+
 bool create_cluster_key(const config::Config& config) {
   if (!prepare_for(config.cluster_key)) return false;
   // Running servers follow that file, so a new key would cut them off from the rest.

@@ -23,6 +23,11 @@ bool create_cluster_key(const config::Config& config);
 bool create_client_key(const config::Config& config);
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {});
 
+// Adds the [predecessor] table of `config` to `file`, or makes the whole file if there is none.
+void record_predecessor(const config::Path& file, const config::Config& config);
+// Has the cluster in `file` issue only tokens above `token`. Throws Error if it is too late.
+void count_tokens_above(const config::Path& file, std::uint64_t token);
+
 // Throws Error if the cluster may have begun. A whole set of fresh disks would begin it again,
 // under the same keys but with no memory of its tokens.
 void require_unborn(const config::Config& config);

@@ -41,6 +41,7 @@ config::Config LocalCluster::scratch_config(const config::Path& folder, std::siz
   config::Config config = config::on_one_machine(
       folder, net::Address::resolve(fmt::format("127.{}.{}.{}:7400", octet(), octet(), octet())),
       proxies);
+  config.limits.max_ttl = 24h;  // So that a lease can outlast a whole test or bench.
   for (config::Replica& replica : config.replicas) {
     replica.marker_directory =
         fmt::format("{}{}-{}", kScratchMarkers, config.cluster_id, replica.address.port());

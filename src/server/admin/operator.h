@@ -19,7 +19,9 @@ class Operator {
   ClusterStatus survey(Duration patience);
   // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
   ClusterStatus await(const Wanted& wanted, Duration patience);
-  // The same, repeating an order meanwhile.
+  // Sends it once. It takes effect only if that server has just answered a survey.
+  void order(nopaxos::Node to, const Order& order) { port_.send(to, {number_, order}); }
+  // As await(), repeating an order meanwhile.
   ClusterStatus insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
                        Duration patience);
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <numeric>
 
 #include "base/error.h"
@@ -55,10 +54,10 @@ void require_no_data(const config::Config& config, const std::vector<unsigned>& 
 }
 
 void require_unused(const config::Config& config) {
-  if (!config.restored_from.empty()) {
+  if (config.limits.counts_from != 0) {
     throw Error(
         "this configuration has been restored into already; add --replica to go on with that, or "
-        "delete its [restored] table to begin anew");
+        "delete its [predecessor] table to begin anew");
   }
   for (const config::Path& key : {config.cluster_key, config.client_key}) {
     if (fs::exists(key))
@@ -72,7 +71,7 @@ void require_unused(const config::Config& config) {
 }  // namespace
 
 config::Config found_successor(const config::Path& file, const Backup& backup,
-                               leases::Millis longest_ttl) {
+                               std::uint64_t tokens_above) {
   const leases::Limits& old = backup.label.limits;
   config::Config config = fs::exists(file) ? config::load(file) : default_config(file);
   if (!fs::exists(file)) config.limits = old;
@@ -84,12 +83,9 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
     throw Error("this machine's clock is behind the backup's, and tokens depend on it; set it");
   }
   config.limits =
-      successor_limits(config.limits, old, backup.state->census().revision, longest_ttl);
+      successor_limits(config.limits, old, backup.state->census().revision, tokens_above);
 
-  if (!create_config(file, config) &&
-      !(std::ofstream(file, std::ios::app) << format_restoration(config) << std::flush)) {
-    throw Error("cannot write {}: {}", file.string(), net::last_error());
-  }
+  record_predecessor(file, config);
   create_cluster_key(config);
   create_client_key(config);
   return config;
@@ -105,7 +101,7 @@ void restore_disks(const config::Config& config, const Backup& backup,
   if (age_of(config.limits) > kTimeToMakeDisks) {
     throw Error(
         "this restore began over an hour ago, so its tokens may be in use; start the "
-        "replica with an empty directory, or delete the [restored] table to begin anew");
+        "replica with an empty directory, or delete the [predecessor] table to begin anew");
   }
   require_ready_for(replicas, config);
   require_no_data(config, replicas);

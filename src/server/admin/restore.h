@@ -8,10 +8,9 @@ namespace tidelock::server {
 // These throw Error, having changed nothing, if it would not be safe.
 
 // Once for each new cluster: makes its keys, and notes in its configuration (a cluster on this
-// machine, if there is no `file`) where its tokens start and when it may first grant. `longest_ttl`
-// is zero, or the operator's word that the old cluster granted none longer.
+// machine, if there is no `file`) where its tokens start and when it may first grant.
 config::Config found_successor(const config::Path& file, const Backup& backup,
-                               leases::Millis longest_ttl);
+                               std::uint64_t tokens_above);
 
 void restore_disks(const config::Config& config, const Backup& backup,
                    const std::vector<unsigned>& replicas);

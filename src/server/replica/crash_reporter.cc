@@ -58,9 +58,9 @@ void CrashReporter::report() const {
   if (const nopaxos::Request* request = execution_.request) {
     const nopaxos::ConnectionId connection = request->caller.connection;
     fmt::format_to(fmt::appender(line),
-                   R"( principal={} connection={:016x}{:016x} request={}-{:016x} excerpt=")",
+                   R"( principal={} connection={:016x}{:016x} excerpt=")",
                    leases::principal_of(request->caller.credential), connection.high,
-                   connection.low, execution_.slot.value, hash_of(*request).value);
+                   connection.low);
     for (const char byte : request->body.substr(0, kExcerptBytes)) {
       line.push_back(absl::ascii_isprint(byte) && byte != '"' && byte != '\\' ? byte : '.');
     }

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "nopaxos/skipped_request.h"
+#include "nopaxos/execution.h"
 
 namespace tidelock::server {
 

@@ -4,6 +4,7 @@
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/replica/replica.h"
+#include "server/date.h"
 #include "server/disk_options.h"
 #include "server/home.h"
 #include "server/peer_port.h"
@@ -11,7 +12,6 @@
 #include "server/process/departure.h"
 #include "server/process/warm_heap.h"
 #include "server/replica/crash_reporter.h"
-#include "server/replica/skipped_requests.h"
 #include "server/words.h"
 #include "storage/posix/posix_disk.h"
 #include "storage/storage.h"
@@ -30,6 +30,7 @@ log::Fields describe(const nopaxos::ReplicaStatus& status) {
           {"view", view.number.value},
           {"leader", view.leader},
           {"session", status.session.number.value},
+          {"history", status.standing.origin.value},
           {"journal", fullness(status.journal)},
           {"trust", status.standing.replaced ? "replaced" : name(status.standing.trust)}};
 }
@@ -38,7 +39,7 @@ class ReplicaServer final : PeerPort::Listener {
  public:
   ReplicaServer(const Setup& setup, const Decorator& decorate)
       : setup_(setup),
-        owner_{disk_charter_of(setup.config), setup.self().index},
+        owner_{charter_of(setup.config), setup.self().index},
         port_(setup, node_of(setup.self()), poller_, kPeers),
         disk_(disk_options(setup.config, owner_.replica)),
         storage_(at_home(disk_, setup.config, owner_.replica), owner_, net::system_entropy,
@@ -48,7 +49,7 @@ class ReplicaServer final : PeerPort::Listener {
             owner_.replica, setup.config.protocol,
             {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
              net::system_entropy,
-             accept_skipped_requests(setup.config.skipped_requests, disk_, storage_.snapshots())},
+             date_now},
             storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
@@ -131,8 +132,7 @@ class ReplicaServer final : PeerPort::Listener {
       return BackupReport{.chunk = replica_.read_backup(read->snapshot, read->chunk)};
     }
     if (const auto* hand = std::get_if<HandOver>(&order)) replica_.hand_over(hand->view, now);
-    if (const auto* vouch = std::get_if<Vouch>(&order)) obey(*vouch, now);
-    if (const auto* start_over = std::get_if<StartOver>(&order)) obey(*start_over);
+    if (const auto* accept = std::get_if<AcceptLoss>(&order)) obey(*accept, now);
     const leases::Census census = machine_.census();
     return ReplicaReport{
         port_.report(),   replica_.status(),
@@ -141,27 +141,20 @@ class ReplicaServer final : PeerPort::Listener {
         census.grants_in, census.leases + census.waiters >= setup_.config.limits.max_leases};
   }
 
-  void obey(const Vouch& vouch, Instant now) {
+  void obey(const AcceptLoss& order, Instant now) {
     const nopaxos::ReplicaStatus before = replica_.status();
-    if (vouch.incarnation != before.incarnation) return;
-    if (vouch.origin) {
-      replica_.pardon_from(*vouch.origin, now);
-    } else {
-      vouch.successor_never_voted ? replica_.pardon() : replica_.vouch();
-    }
-    if (replica_.status().standing != before.standing) log::warn("disk vouched for by an operator");
-  }
-
-  void obey(const StartOver& order) {
-    if (order.incarnation != replica_.status().incarnation) return;
-    log::warn(
-        "loss of saved writes accepted by an operator",
-        {{"tokens_above", order.counts_from}, {"grants_after_ms", order.grants_from.count()}});
+    if (order.incarnation != before.incarnation) return;
     leases::Limits limits = setup_.config.limits;
-    limits.counts_from = order.counts_from;
+    limits.counts_from = order.loss.origin.value;
     limits.grants_from = order.grants_from;
-    replica_.start_over({order.counts_from},
-                        machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
+    if (order.majority_ready) {
+      return replica_.begin_history(
+          order.loss.origin, machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
+    }
+    replica_.accept_loss(order.loss, now);
+    if (replica_.status().entering == before.entering) return;
+    log::warn("an operator accepts the loss of saved writes",
+              {{"tokens_above", limits.counts_from}, {"grants_after_ms", limits.grants_from.count()}});
   }
 
   const Setup& setup_;

@@ -54,7 +54,7 @@ TEST(Config, WhatIsWrittenReadsBackTheSame) {
   config.limits.max_clients = 7;
   config.protocol.linger = 1500ns;
   config.protocol.max_clock_disagreement = 0.25;
-  config.skipped_requests = {{{7}, {0xabc}}, {{81}, {~0ULL}}};
+  config.protocol.halt_at_slot = 81;
   config.layout.segment_bytes = 1 << 16;
   config.protocol.snapshot_after_bytes = 1 << 20;
   config.restored_from = "0123";
@@ -89,7 +89,8 @@ TEST(Config, ABadValueIsNamedWithWhatIsAllowed) {
       {"[tuning]\nsegment_bytes = 100000", "a multiple of 4096"},
       {"[tuning]\nsnapshot_after_bytes = 1000000000", "would often fill its max_segments (160)"},
       {"[tuning]\nmax_segments = 8", "must be at most 16777216, or the journal"},
-      {"[restored]\nbackup = '0123'", "restored.counts_from is missing"},
+      {"[predecessor]\nbackup = '0123'", "predecessor.tokens_above is missing"},
+      {"[predecessor]\ntokens_above = 5\nbackup = '0123'", "predecessor.grants_after is missing"},
       {"[limits]\nmax_ttl = '100.5ms'", "whole number of milliseconds"},
       {"limits = 3", "limits must be a table"},
       {"multicast = '10.0.0.1:9'", "an IPv4 group"},

@@ -44,9 +44,7 @@ struct Outputs : nopaxos::OutputSink {
       called_connections.push_back(output.connection);
     }
   }
-  bool begin_request(const nopaxos::Request& /*request*/) override { return !skips; }
 
-  bool skips = false;
   Bytes transcript;
   std::vector<Result> replies;
   std::vector<Token> called;
@@ -55,7 +53,7 @@ struct Outputs : nopaxos::OutputSink {
 
 class Service {
  public:
-  explicit Service(const Limits& limits = {}) : machine(limits) {
+  explicit Service(const Limits& limits = {.max_ttl = 24h}) : machine(limits) {
     machine.begin_session();
     tick_at(clock);
   }

@@ -116,20 +116,6 @@ TEST(StoredResults, WhenRoomRunsOutEachClientStillGetsItsOldestWriteThrough) {
   EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, 4, 3))));
 }
 
-TEST_F(Retries, NoCopyOfASkippedWriteEverRunsAndAnEarlierResultStands) {
-  const Write earlier{ada.id, {1}, {}, Acquire{"scanner", {1}, {1s}}};
-  const Write poison{ada.id, {2}, {}, Acquire{"printer", {2}, {1s}}};
-  const Token token = as<Granted>(ada.send(earlier)).token;
-  service.outputs.skips = true;
-  EXPECT_EQ(as<Granted>(ada.send(earlier)).token, token);
-  EXPECT_EQ(reason(ada.send(poison)), Reason::kInvalid);
-  EXPECT_EQ(reason(service.send(Get{"printer"})), Reason::kInvalid);
-
-  service.outputs.skips = false;
-  EXPECT_EQ(reason(ada.send(poison)), Reason::kInvalid);
-  EXPECT_EQ(service.get("printer").holder_count, 0);
-}
-
 TEST(StoredResults, OneThatNoDatagramHoldsBecomesAFailureThatLeavesTheOutcomeOpen) {
   Bytes encoded;
   encode_result(Failed{Reason::kGone, Bytes(nopaxos::kMaxOutputBody, 'x')}, encoded);

@@ -105,7 +105,7 @@ TEST_F(Diagnosing, TwoReplicasMayBeDownButNotThree) {
   status.replicas[1].reset();
   EXPECT_FALSE(status.serving());
   EXPECT_THAT(first().problem, HasSubstr("waits for replicas 1, 3, 4"));
-  EXPECT_EQ(first().advice, "bring back 1 of them");
+  EXPECT_THAT(first().advice, testing::StartsWith("bring back 1 of them;"));
 }
 
 TEST_F(Diagnosing, AfterAPowerCutTheGroupWaitsForTheLastReplica) {
@@ -115,14 +115,23 @@ TEST_F(Diagnosing, AfterAPowerCutTheGroupWaitsForTheLastReplica) {
   EXPECT_THAT(first().advice, HasSubstr("bring back replica 2"));
 }
 
-TEST_F(Diagnosing, VouchingIsAdvisedOnlyWhereAnEmptyReplicaWouldNotEndTheWait) {
+TEST_F(Diagnosing, AnEmptyReplicaIsAdvisedWithItsRiskAndOnlyWhereItWouldEndTheWait) {
   restart_all(Trust::kUnproven);
   status.replicas[2].reset();
   status.replicas[3]->status.standing.trust = Trust::kLost;
-  EXPECT_THAT(first().advice, AllOf(HasSubstr("start an empty replica"), Not(HasSubstr("vouch"))));
+  EXPECT_THAT(first().advice, AllOf(HasSubstr("start an empty replica"), HasSubstr("TWO HOLDERS")));
 
   status.replicas[4].reset();
-  EXPECT_THAT(first().advice, AllOf(HasSubstr("vouch"), Not(HasSubstr("empty replica"))));
+  EXPECT_THAT(first().advice, AllOf(HasSubstr("accept-loss"), Not(HasSubstr("empty replica"))));
+}
+
+TEST_F(Diagnosing, ADiskOfAnotherHistoryIsNamedAndAddsNothingToAQuorum) {
+  status.replicas[4]->status = {.standing = {.trust = Trust::kVerified, .origin = {9}}, .resumed = {9}};
+  EXPECT_EQ(first().problem, "an accepted loss has parted replica 4 from the rest");
+  EXPECT_EQ(status.trust_word(4), "foreign");
+
+  status.replicas[2] = status.replicas[3] = std::nullopt;
+  EXPECT_FALSE(status.has_quorum());
 }
 
 TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {

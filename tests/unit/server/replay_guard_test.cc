@@ -18,7 +18,7 @@ class ReplayGuardTest : public testing::Test {
 
 TEST_F(ReplayGuardTest, AnOrderThatCanChangeSomethingIsObeyedOnce) {
   for (const Order& kind : std::initializer_list<Order>{
-           TakeOver{}, Vouch{}, HandOver{}, ReadAddresses{}, BeginBackup{}, StartOver{}}) {
+           TakeOver{}, AcceptLoss{}, HandOver{}, ReadAddresses{}, BeginBackup{}}) {
     const Numbered<Order> order = fresh(kind);
     EXPECT_TRUE(guard.admit(order, kNow)) << kind.index();
     EXPECT_FALSE(guard.admit(order, kNow)) << kind.index();
@@ -26,14 +26,14 @@ TEST_F(ReplayGuardTest, AnOrderThatCanChangeSomethingIsObeyedOnce) {
 }
 
 TEST_F(ReplayGuardTest, ReadsLeaveAnotherOperatorsChallengeGood) {
-  const Numbered<Order> vouch = fresh(Vouch{});
+  const Numbered<Order> accept = fresh(AcceptLoss{});
   EXPECT_TRUE(guard.admit(fresh(Inquire{}), kNow));
   EXPECT_TRUE(guard.admit(fresh(ReadBackup{}), kNow));
-  EXPECT_TRUE(guard.admit(vouch, kNow));
+  EXPECT_TRUE(guard.admit(accept, kNow));
 }
 
 TEST_F(ReplayGuardTest, AnOrderThatWasHeldBackIsNotObeyed) {
-  EXPECT_FALSE(guard.admit(fresh(Vouch{}), kNow + ReplayGuard::kChallengeLasts + 1ms));
+  EXPECT_FALSE(guard.admit(fresh(AcceptLoss{}), kNow + ReplayGuard::kChallengeLasts + 1ms));
 }
 
 TEST_F(ReplayGuardTest, AnOrderForAnEarlierProcessIsNotObeyed) {

@@ -9,23 +9,30 @@ namespace {
 
 // A restore is the way to raise max_ttl, and the cluster that it made may be lost in its turn.
 TEST(Succession, TheWaitCoversTheLongerOfTheOldAndTheNewMaxTtl) {
-  EXPECT_EQ(successor_limits({.max_ttl = 100s}, {.max_ttl = 3s}, 0, {}).grants_from, 101s);
-  EXPECT_EQ(successor_limits({.max_ttl = 3s}, {.max_ttl = 100s}, 0, {}).grants_from, 101s);
+  EXPECT_EQ(successor_limits({.max_ttl = 100s}, {.max_ttl = 3s}, 0).grants_from, 101s);
+  EXPECT_EQ(successor_limits({.max_ttl = 3s}, {.max_ttl = 100s}, 0).grants_from, 101s);
 }
 
 TEST(Succession, TheWaitCoversWhatTheOldClusterWasStillWaitingFor) {
   const leases::Limits old{.max_ttl = 3s, .grants_from = 100s};
-  EXPECT_EQ(successor_limits(old, old, 0, {}).grants_from, 101s);
+  EXPECT_EQ(successor_limits(old, old, 0).grants_from, 101s);
 }
 
-TEST(Succession, OnlyTheOperatorShortensTheWait) {
-  EXPECT_EQ(successor_limits({}, {}, 0, 100s).grants_from, 101s);
+TEST(Succession, TheDefaultWaitIsMinutes) {
+  EXPECT_LT(successor_limits({}, {}, 0).grants_from, 11min);
 }
 
 TEST(Succession, AClockThatIsBehindAKnownTokenIsRefused) {
-  const std::uint64_t next_year = successor_limits({}, {}, 0, {}).counts_from + 320'000'000'000'000;
-  EXPECT_THROW(std::ignore = successor_limits({}, {}, next_year, {}), Error);
-  EXPECT_THROW(std::ignore = successor_limits({}, {.counts_from = next_year}, 0, {}), Error);
+  const std::uint64_t next_year = successor_limits({}, {}, 0).counts_from + 320'000'000'000'000;
+  EXPECT_THROW(std::ignore = successor_limits({}, {}, next_year), Error);
+  EXPECT_THROW(std::ignore = successor_limits({}, {.counts_from = next_year}, 0), Error);
+  EXPECT_THROW(std::ignore = successor_limits({}, {}, next_year, next_year), Error);
+  EXPECT_GT(successor_limits({}, {}, next_year, next_year + 1).counts_from, next_year);
+}
+
+TEST(Succession, AnOperatorCanRaiseTheTokensButNotLowerThem) {
+  const std::uint64_t date = successor_limits({}, {}, 0).counts_from;
+  EXPECT_GE(successor_limits({}, {}, 0, 5).counts_from, date);
 }
 
 }  // namespace

@@ -1,0 +1,199 @@
+// The commands that end a wait which the group cannot end safely by itself.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/administrator.h"
+#include "cli/cluster/operating.h"
+#include "net/entropy.h"
+#include "seal/key_file.h"
+#include "server/admin/operator.h"
+#include "server/admin/succession.h"
+#include "storage/checksum.h"
+#include "wire/codec.h"
+
+namespace tidelock::cli {
+namespace {
+
+using nopaxos::ReplicaStatus;
+using server::ClusterStatus;
+using Indexes = std::vector<std::uint8_t>;
+
+// One run of the command, for the replicas that answered its first survey.
+class Attempt {
+ public:
+  Attempt(const config::Config& config, ClusterStatus status)
+      : config_(config), before_(std::move(status)) {
+    for (std::size_t index = 0; index < before_.replicas.size(); ++index) {
+      (before_.replicas[index] ? present_ : silent_).push_back(index);
+    }
+  }
+
+  [[nodiscard]] std::optional<std::string> objection() const {
+    if (present_.size() < config_.protocol.group.majority()) {
+      return fmt::format("{} replicas must answer; start more, with empty directories if need be",
+                         config_.protocol.group.majority());
+    }
+    for (const std::uint8_t index : present_) {
+      if (before_.replicas[index]->process.charter == server::charter_of(config_)) continue;
+      return fmt::format("replica {} runs with another configuration: {}", index, server::kCharterRule);
+    }
+    if (before_.has_quorum()) return "the replicas that answer can go on by themselves";
+    if (replica(source()).standing.sync_point == nopaxos::Slot{}) {
+      return "no replica that answers has any data; mount their volumes, or `tidelock restore`";
+    }
+    return std::nullopt;
+  }
+
+  // Names these processes and their histories, so that it is of no use in another incident.
+  [[nodiscard]] std::string code() const {
+    Bytes seen;
+    for (const std::uint8_t index : present_) {
+      seen += wire::encode(replica(index).incarnation) + wire::encode(replica(index).resumed);
+    }
+    return fmt::format("{:08x}", static_cast<std::uint32_t>(storage::checksum(seen, 0)));
+  }
+
+  [[nodiscard]] leases::Limits limits(std::uint64_t tokens_above) const {
+    std::uint64_t highest = 0;
+    for (const std::uint8_t index : present_) {
+      highest = std::max({highest, replica(index).end.value, replica(index).resumed.value,
+                          before_.replicas[index]->last_token});
+    }
+    return server::successor_limits(config_.limits, config_.limits, highest, tokens_above);
+  }
+
+  [[nodiscard]] std::string warning(const leases::Limits& limits) const {
+    return fmt::format(
+        "nothing was changed. If you go ahead:\n"
+        "- EVERY LEASE ENDS, even if missing disks return later.\n"
+        "- Nothing is granted until the cluster has served for {}. `tidelock shorten-wait` can "
+        "cut that.\n"
+        "- The principals and their keys are those that replica {} knows.\n"
+        "{}"
+        "To go ahead, add: --confirm {}",
+        config::duration_text(limits.grants_from), source(),
+        silent_.empty() ? ""
+                        : fmt::format("- Be sure that {} cannot serve: down, and not merely cut off.\n",
+                                      server::names_of(server::Member::Role::kReplica, silent_)),
+        code());
+  }
+
+  // Only memory changes until all are ready, and from then on the replicas finish by themselves.
+  [[nodiscard]] Exit carry_out(const Options& options, server::Operator& admin,
+                               const leases::Limits& limits) const {
+    const nopaxos::Slot origin{limits.counts_from};
+    server::AcceptLoss order{.loss = {origin, generations(), source()}, .grants_from = limits.grants_from};
+    const auto give_order = [&](std::uint8_t index) {
+      order.incarnation = replica(index).incarnation;
+      admin.order(nopaxos::replica_node(index), order);
+    };
+    const auto all_ready = [&](const ClusterStatus& now) {
+      return std::ranges::all_of(present_, [&](std::uint8_t index) {
+        return now.replicas[index] && now.replicas[index]->status.entering == origin;
+      });
+    };
+    const auto prepare = [&](const ClusterStatus& now) {
+      std::ranges::for_each(present_, give_order);
+      return all_ready(now);
+    };
+    if (!all_ready(admin.await(prepare, kOrderPatience))) {
+      return fail(options, Exit::kRefused,
+                  "nothing was changed, since not every replica took the order; see `tidelock status`");
+    }
+
+    order.majority_ready = true;
+    const auto led = [&](const ClusterStatus& now) { return now.leader() && now.history() == origin; };
+    const auto begin = [&](const ClusterStatus& now) {
+      if (all_ready(now)) give_order(source());
+      return led(now);
+    };
+    if (!led(admin.await(begin, kOrderPatience))) {
+      return fail(options, Exit::kUnknown, "the group has no leader yet; see `tidelock status`");
+    }
+    return answer_succession(options, {{"replicas", present_}},
+                             "every lease has ended; repeat any recent change to a principal", limits);
+  }
+
+ private:
+  [[nodiscard]] const ReplicaStatus& replica(std::uint8_t index) const {
+    return before_.replicas[index]->status;
+  }
+
+  // The replica that knows the most saved writes.
+  [[nodiscard]] std::uint8_t source() const {
+    return std::ranges::max(present_, {}, [&](std::uint8_t index) {
+      const nopaxos::Slot saved = replica(index).standing.sync_point;
+      return std::tuple(saved != nopaxos::Slot{}, !before_.foreign(index), saved);
+    });
+  }
+
+  // A silent replica's disk keeps its place, and so its vote once it has caught up.
+  [[nodiscard]] nopaxos::Generations generations() const {
+    nopaxos::Generations all = replica(source()).standing.generations;
+    for (const std::uint8_t index : present_) all[index] = nopaxos::Generation::draw(net::system_entropy);
+    return all;
+  }
+
+  const config::Config& config_;
+  ClusterStatus before_;
+  Indexes present_;
+  Indexes silent_;
+};
+
+struct AcceptLoss {
+  std::string code;
+  std::uint64_t tokens_above = 0;
+
+  void declare(CLI::App& app) {
+    app.add_option("--confirm", code, "The code that it prints. Without it, nothing is changed");
+    add_tokens_above(app, tokens_above, kTokensAboveHelp);
+    app.footer(
+        "For a group that cannot prove that it has every saved write. It ends every lease, goes on\n"
+        "above every token, and grants nothing for max_ttl. Keys stay valid. A majority of the\n"
+        "replicas must answer, and this machine's date must be right. See docs/runbook.md.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    server::Operator admin(config);
+    const Attempt attempt(config, admin.survey(kSurveyPatience));
+    if (const auto objection = attempt.objection()) {
+      return fail(options, Exit::kRefused, "nothing was changed: " + *objection);
+    }
+    const leases::Limits limits = attempt.limits(tokens_above);
+    if (code != attempt.code()) return fail(options, Exit::kRefused, attempt.warning(limits));
+    return attempt.carry_out(options, admin, limits);
+  }
+};
+
+struct ShortenWait {
+  Millis longest_ttl{};
+
+  void declare(CLI::App& app) {
+    add_duration(app, "--longest-ttl", longest_ttl, "The longest TTL that any lease had")->required();
+    app.footer(
+        "After `accept-loss` or `restore`, nothing is granted for max_ttl. This is your word that no\n"
+        "lease was longer. IF ONE WAS, IT MAY HAVE TWO HOLDERS, though the newer has the higher\n"
+        "token. The time that the cluster has served since the loss counts.");
+  }
+
+  [[nodiscard]] Exit run(const Options& options) const {
+    const config::Config config = options.load_config();
+    api::Administrator admin(config, seal::read_keyring(config.cluster_key),
+                             std::chrono::ceil<Millis>(kOrderPatience));
+    Result<Millis> left = admin.shorten_wait(longest_ttl);
+    if (!left) return report(options, left.failure());
+    return answer(options, {{"grants_after_ms", left->count()}},
+                  "leases are granted in " + config::duration_text(left.value()));
+  }
+};
+
+}  // namespace
+
+void add_accept_loss(Commands& commands) {
+  commands.add<AcceptLoss>("accept-loss", "End every lease and go on, when too few disks are left");
+  commands.add<ShortenWait>("shorten-wait", "Grant leases sooner, after `accept-loss` or `restore`");
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "nopaxos/batch.h"
+#include "nopaxos/entry.h"
+
+namespace tidelock::nopaxos {
+
+// What the state machine is executing at this instant, for the report of a crash.
+struct Execution {
+  Slot slot;                         // Zero between slots.
+  const Request* request = nullptr;  // Null during the work that belongs to no one request.
+};
+
+}  // namespace tidelock::nopaxos

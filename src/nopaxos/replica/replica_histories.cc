@@ -1,0 +1,118 @@
+// How a replica goes on when saved writes may be lost. spec/loss.pml is the model.
+//
+// After an accepted loss the group does not go on from an old log: slots and sessions would be used
+// twice, and a replica that returned with the lost writes would have another saved log. It starts a
+// new history, from a snapshot at a slot far above any that was used. Replicas of different
+// histories take no part in each other's views, so a history that no majority has entered never
+// has one, and can do nothing.
+#include <algorithm>
+
+#include "nopaxos/replica/replica.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kOrderLasts = 10s;
+// Longer than a failover, and shorter than an operator takes to accept a loss and change disks.
+constexpr Duration kOutage = 3s;
+
+// Only the messages that can draw a replica into a view name their history.
+std::optional<Slot> history_of(const Message& message) {
+  return std::visit(
+      []<class Body>(const Body& body) -> std::optional<Slot> {
+        if constexpr (requires { body.origin; } && !std::same_as<Body, Invitation>) {
+          return body.origin;
+        }
+        return std::nullopt;
+      },
+      message);
+}
+
+}  // namespace
+
+// Returns whether to handle the message.
+bool Replica::screen(ReplicaIndex from, const Message& message) {
+  const std::optional<Slot> history = history_of(message);
+  if (!history) return true;
+  const Standing& standing = ledger_.standing();
+  if (*history < origin() && standing.last_normal != View{} &&
+      std::holds_alternative<Suspicion>(message)) {
+    context_.send(from, Invitation{origin(), standing.generations});
+  }
+  return *history == origin() && !withdrawn();
+}
+
+void Replica::accept_loss(const AcceptedLoss& loss, Instant now) {
+  set_time(now);
+  prepare_to_enter({loss.origin, loss.generations}, loss.source);
+}
+
+void Replica::prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source) {
+  // If this history has resumed since that one began, it may have granted leases which that one has
+  // not waited out. Only another accepted loss can join the two.
+  if (history.origin.value <= ledger_.log().tip().resumed.value || has_working_leader()) return;
+  if (entering_ && std::pair(history.origin, source.has_value()) <
+                       std::pair(entering_->history.origin, entering_->source.has_value())) {
+    return;
+  }
+  if (!entering_) leave_view();
+  entering_ = {history, source, context_.real_time + kOrderLasts};
+}
+
+void Replica::begin_history(Slot origin, ByteView state) {
+  if (!entering_ || entering_->history.origin != origin || fetch_) return;
+  // The caller made `state` from the state machine, which must have run all that it can.
+  const bool executed = executor_.in_step() && executor_.executed() >= ledger_.sync_point();
+  if (!executed && !executor_.halted()) return;
+  snapshotter_.publish_instead({.mark = {origin, {context_.entropy()}},
+                                .session = {.number = {origin.value}, .opened_at = origin},
+                                .origin = origin,
+                                .resumed = {origin.value}},
+                               state);
+}
+
+void Replica::advance_history() {
+  if (std::exchange(seen_saved_, ledger_.sync_point()) != seen_saved_ && ledger_.installed()) {
+    saved_at_ = context_.real_time;
+  }
+  if (ledger_.standing().origin != origin()) {
+    // A restart may have come between the snapshot and this write. The disk is then lost.
+    const bool prepared = entering_ && entering_->history.origin == origin();
+    ledger_.enter_history(prepared ? entering_->history.generations : Generations{}, context_.self);
+    if (prepared && entering_->source) ledger_.admit(context_.self);
+    if (prepared) entering_.reset();
+    saved_at_.reset();
+    leave_view();
+    context_.events.count(Event::kHistoryEntered);
+  }
+  if (executor_.halted() && (!follower_ || ledger_.view().leader != context_.self)) leave_view();
+  if (!entering_ || snapshots_.publishing()) return;
+
+  const Slot wanted = entering_->history.origin;
+  if (context_.real_time > entering_->until) {
+    entering_.reset();
+    fetch_.reset();
+  } else if (entering_->source != context_.self) {
+    fetch_snapshot(wanted, wanted, wanted);
+  }
+}
+
+// It promises a view that it will never start.
+void Replica::leave_view() {
+  const ViewNumber number = std::max(ledger_.view().number.next(), ViewNumber{origin().value});
+  promise({number, context_.self, context_.incarnation});
+  resign(Reason::kReplicaRejoined);
+}
+
+// Before a view starts: see Resumed. A new cluster, whose log has only sessions, is left to count
+// its tokens from the start.
+void Replica::note_resumption() {
+  const Log& log = ledger_.log();
+  const bool after_outage = !saved_at_ || context_.real_time - *saved_at_ > kOutage;
+  const bool is_new = origin() == Slot{} && log.end().value == log.session().number.value;
+  if (is_new || (!after_outage && !candidacy_->needs_unproven())) return;
+  ledger_.append(Resumed{date_()});
+  context_.events.count(Event::kResumed);
+}
+
+}  // namespace tidelock::nopaxos

@@ -1,0 +1,175 @@
+// `accept-loss` and empty replicas, in the hands of an operator who changes their mind.
+#include "processes/losing.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+class AcceptLoss : public Losing {
+ protected:
+  // Its disk and its marker change places with those of a spare machine, which is empty at first.
+  void swap_machines(std::uint8_t replica) {
+    stop({replica});
+    const config::Replica& place = config.replicas[replica];
+    for (const config::Path& here : {place.data, place.marker_directory}) {
+      const config::Path there = here.string() + ".other";
+      fs::create_directories(here);
+      fs::create_directories(there);
+      fs::rename(here, here.string() + ".swap");
+      fs::rename(there, here);
+      fs::rename(here.string() + ".swap", there);
+    }
+  }
+  void TearDown() override {
+    for (const config::Replica& replica : config.replicas) {
+      fs::remove_all(replica.marker_directory.string() + ".other");
+    }
+  }
+  // Replicas 0 and 1 have rebooted, 3 and 4 are down, and an empty machine stands in for 2.
+  void lose_the_quorum() {
+    stop({2, 3, 4});
+    for (const std::uint8_t replica : {0, 1}) cluster->reboot(replica);
+    swap_machines(2);
+    run({0, 1, 2});
+  }
+  // So that they forget the last session.
+  void restart_sequencers() {
+    for (const std::uint8_t sequencer : {0, 1}) cluster->pause(sequencer_member(sequencer));
+    for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
+  }
+  // Only replicas 2, 3 and 4 hear of the lease. After a power cut, 2 is an old copy.
+  Lease grant_and_forget() {
+    stop({0, 1, 2});
+    cluster->back_up(2);
+    run({2});
+    Lease lease = await_grant("printer", config.limits.max_ttl);
+    for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+    restart_sequencers();
+    cluster->roll_back(2);
+    run({0, 1, 2});
+    return lease;
+  }
+  bool is_current(const Lease& lease) {
+    return client->validate(lease.name(), lease.token()).wait()->current;
+  }
+};
+
+TEST_F(AcceptLoss, SaysWhatItWillDoAndActsOnlyWhenConfirmedAndNeeded) {
+  config.limits.max_ttl = leases::Limits().max_ttl;
+  start();
+  EXPECT_THAT(tidelock("accept-loss"), Exits(1, "nothing was changed"));
+  EXPECT_EQ(confirmation(), "");
+  lose_the_quorum();
+  stop({2});
+  EXPECT_THAT(tidelock("accept-loss"), Exits(1, "3 replicas must answer"));
+  run({2});
+  EXPECT_THAT(tidelock("accept-loss"), Exits(1, "has served for 10m6s"));
+
+  const std::string stale = confirmation();
+  stop({2});
+  run({2});
+  EXPECT_THAT(tidelock("accept-loss " + stale), Exits(1, "nothing was changed"));
+  const std::string fresh = confirmation();
+  ASSERT_THAT(accept_loss(), Exits(0, "has served for 10m6s"));
+  EXPECT_THAT(tidelock("accept-loss " + fresh), Exits(1, "nothing was changed"));
+
+  EXPECT_THAT(client->acquire("printer").wait().failure().message, HasSubstr("grants nothing"));
+  ASSERT_THAT(tidelock("shorten-wait --longest-ttl 1s"), Exits(0, "leases are granted in"));
+  await_grant("printer", 1s);
+}
+
+TEST_F(AcceptLoss, RefusesWhenEveryDiskIsEmpty) {
+  start();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->wipe(replica);
+  run({0, 1, 2, 3, 4});
+  EXPECT_THAT(tidelock("accept-loss"), Exits(1, "mount their volumes"));
+}
+
+TEST_F(AcceptLoss, RefusesADateThatIsBehindAKnownToken) {
+  start();
+  lose_the_quorum();
+  const std::string far = "--tokens-above 1000000000000000000 ";
+  ASSERT_TRUE(eventually([&] { return tidelock("accept-loss " + far + confirmation()).exit == 0; }));
+  cluster->wipe(2);
+  run({2});
+  EXPECT_THAT(tidelock("accept-loss"), Exits(2, "clock is behind"));
+}
+
+TEST_F(AcceptLoss, KeepsTheKeysAndRepeatsNoTokenAndNoBeliefThoughADiskIsAnOldCopy) {
+  config.limits.max_ttl = 5s;
+  start();
+  const std::string key = folder.path() / "runners.key";
+  ASSERT_EQ(tidelock("add-principal runners " + key + " --hold printer").exit, 0);
+  const ClusterStatus enrolled = await_health();
+  cluster->await([&](const ClusterStatus& status) {
+    const nopaxos::Slot end = enrolled.replicas[*enrolled.leader()]->status.end;
+    return status.replicas[0] && status.replicas[0]->status.executed >= end &&
+           status.replicas[0]->status.durable > end + 10;
+  });
+  const Lease ada = grant_and_forget();
+
+  ASSERT_THAT(accept_loss(), Exits(0, "has served for 5.05s"));
+  client.emplace(ClientOptions{.config_file = file, .key_file = key, .retry_for = 60s});
+  EXPECT_GT(await_grant("printer", 1s).token(), ada.token());
+  EXPECT_FALSE(ada.safe());
+  run({3, 4});
+  await_health();
+}
+
+TEST_F(AcceptLoss, EmptyReplicasBesideAnOldCopyRepeatNoToken) {
+  start();
+  const Lease ada = grant_and_forget();
+  EXPECT_THAT(tidelock("status"), Exits(3, "A LEASE MAY THEN HAVE TWO HOLDERS"));
+
+  for (const std::uint8_t replica : {3, 4}) cluster->wipe(replica);
+  run({3, 4});
+  EXPECT_GT(await_grant("scanner", 1s).token(), ada.token());
+}
+
+// The missing replicas turn up, and the operator goes back to them.
+TEST_F(AcceptLoss, ThatWasGivenUpNeitherLowersTokensNorWipesTheClusterLater) {
+  config.limits.max_ttl = 10min;
+  start();
+  lose_the_quorum();
+  ASSERT_EQ(accept_loss().exit, 0);
+  ASSERT_EQ(tidelock("shorten-wait --longest-ttl 100ms").exit, 0);
+  const Token meanwhile = await_grant("scanner", 100ms).token();
+  stop({0, 1});
+  swap_machines(2);
+  restart_sequencers();
+  run({2, 3, 4});
+  const Lease ada = await_grant("printer", 10min);
+  EXPECT_GT(ada.token(), meanwhile);
+
+  stop({2, 3, 4});
+  run({0, 1, 2, 3, 4});
+  EXPECT_TRUE(is_current(ada));
+  EXPECT_THAT(tidelock("status").output, HasSubstr("has parted replicas 0, 1 from the rest"));
+  for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
+  run({0, 1});
+  await_health();
+  EXPECT_TRUE(is_current(ada));
+}
+
+TEST_F(AcceptLoss, AStandInThatHasBeenReplacedMakesNoQuorumWhenItReturns) {
+  config.limits.max_ttl = 500ms;
+  start();
+  lose_the_quorum();
+  ASSERT_EQ(accept_loss().exit, 0);
+  run({3, 4});
+  swap_machines(2);
+  run({2});
+  await_health();
+
+  stop({0, 1});
+  await_grant("printer", 500ms);
+  stop({3, 4});
+  swap_machines(2);
+  run({0, 1, 2});
+  EXPECT_THAT(tidelock("status"), Exits(3, "another disk than the one that answers as replica 2"));
+  EXPECT_EQ(tidelock("acquire printer --ttl 500ms --timeout 2s").output.find("token="), std::string::npos);
+}
+
+}  // namespace
+}  // namespace tidelock::server

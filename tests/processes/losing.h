@@ -1,0 +1,51 @@
+// Real servers whose disks are lost, and the operator's commands for that.
+#pragma once
+
+#include <regex>
+
+#include "processes/running.h"
+
+namespace tidelock::server {
+
+class Losing : public Running {
+ protected:
+  using Replicas = std::initializer_list<std::uint8_t>;
+
+  void stop(Replicas replicas) {
+    for (const std::uint8_t replica : replicas) cluster->kill(replica_member(replica));
+  }
+  // Returns once they answer.
+  void run(Replicas replicas) {
+    for (const std::uint8_t replica : replicas) cluster->start(replica_member(replica));
+    cluster->await(
+        [&](const ClusterStatus& status) {
+          return std::ranges::all_of(replicas, [&](auto it) { return status.replicas[it].has_value(); });
+        },
+        60s);
+  }
+
+  // The option that `accept-loss` asks for, or nothing if it does not offer to go ahead.
+  [[nodiscard]] std::string confirmation() const {
+    const std::string said = tidelock("accept-loss").output;
+    std::smatch offer;
+    return std::regex_search(said, offer, std::regex("--confirm \\w+")) ? offer.str() : "";
+  }
+  // On a busy machine a replica may miss a survey, and the command then refuses.
+  [[nodiscard]] Ran accept_loss() const {
+    Ran ran;
+    eventually([&] { return (ran = tidelock("accept-loss " + confirmation())).exit != 1; });
+    return ran;
+  }
+
+  Lease await_grant(const std::string& name, Millis ttl) {
+    std::optional<Lease> granted;
+    eventually([&] {
+      auto lease = client->acquire(name, {.ttl = ttl, .auto_renew = false}).wait();
+      if (lease) granted.emplace(std::move(lease.value()));
+      return granted.has_value();
+    });
+    return std::move(granted.value());
+  }
+};
+
+}  // namespace tidelock::server

@@ -49,7 +49,10 @@ void Cluster::calm() {
     Clock& clock = sequencer.clock();
     if (std::abs(clock.rate() - 1) > 2 * world_.plan.drift) clock.set_rate(1, world_.now());
   }
-  for (Server* server : servers()) server->resume();
+  for (Server* server : servers()) {
+    server->starve(1);
+    server->resume();
+  }
   for (ClientHost& client : clients_) client.resume();
 }
 

@@ -3,6 +3,14 @@
 #include "sim/world.h"
 
 namespace tidelock::sim {
+namespace {
+
+// Both are in the time that the thread needs to read them, so that they suit a fleet of any scale.
+// A real socket holds about 5,000 datagrams, and a real turn reads up to 64.
+constexpr Duration kClientSocket = 10ms;
+constexpr Duration kLongestRead = 128us;
+
+}  // namespace
 
 void FrontendHost::start_frontend() {
   nopaxos::Settings settings = world_.plan.settings;
@@ -18,9 +26,43 @@ void FrontendHost::stop_frontend() {
   world_.probes.add(stats());
   frontend_.reset();
   clients_.clear();
+  from_clients_.clear();
+  from_sequencers_.clear();
 }
 
-void FrontendHost::receive_from_client(const Packet& packet, Instant now) {
+void FrontendHost::receive_from_client(const Packet& packet) {
+  if (world_.plan.costs.receive * std::ssize(from_clients_) >= kClientSocket) {
+    return world_.trace("socket full", packet);
+  }
+  from_clients_.push_back(packet);
+}
+
+Instant FrontendHost::advance_frontend(Instant now) {
+  if (busy_until_ > world_.now()) return clock().read(busy_until_);
+  for (const Packet& packet : std::exchange(from_sequencers_, {})) {
+    const nopaxos::Message message = decode(packet);
+    frontend_->from_sequencer(packet.from.node().index, std::get<nopaxos::Downstream>(message), now);
+  }
+  read_client_socket(now);
+  const Instant next = frontend_->advance(now);
+  return from_clients_.empty() ? next : now;
+}
+
+void FrontendHost::read_client_socket(Instant now) {
+  for (Duration work{}; !from_clients_.empty(); work += world_.plan.costs.receive) {
+    if (work >= kLongestRead) return;
+    spend(world_.plan.costs.receive);
+    read(from_clients_.front(), now);
+    from_clients_.pop_front();
+  }
+  // The socket is empty here, and only here: the place of the real server's Intake::caught_up().
+}
+
+void FrontendHost::spend(Duration work) {
+  busy_until_ = cpu().finish(std::max(busy_until_, world_.now()), work);
+}
+
+void FrontendHost::read(const Packet& packet, Instant now) {
   Client& client = clients_[packet.connection];
   client.address = packet.from;
   const frontend::Host host{1, static_cast<std::uint8_t>(packet.from.index >> 8),
@@ -32,7 +74,11 @@ void FrontendHost::receive_from_client(const Packet& packet, Instant now) {
 
 void FrontendHost::to_client(nopaxos::ConnectionId connection, ByteView messages) {
   const auto client = clients_.find(connection);
-  if (client != clients_.end()) send_bytes(client->second.address, Bytes(messages), connection);
+  if (client == clients_.end()) return;
+  spend(world_.plan.costs.send);
+  world_.network.send(
+      {address(), client->second.address, std::make_shared<const Bytes>(messages), connection},
+      busy_until_ - world_.now());
 }
 
 void FrontendHost::to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) {

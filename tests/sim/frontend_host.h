@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
 #include "frontend/frontend.h"
@@ -9,7 +10,8 @@
 
 namespace tidelock::sim {
 
-// A server that runs the real frontend. Clients reach it in plaintext.
+// A server that runs the real frontend, on a thread of its own. Clients reach it in plaintext. Each
+// of their datagrams takes the thread some time, and waits in a socket while the thread is busy.
 class FrontendHost : public Server, private frontend::Outlet {
  public:
   using Server::Server;
@@ -23,7 +25,10 @@ class FrontendHost : public Server, private frontend::Outlet {
   [[nodiscard]] bool has_frontend() const { return frontend_ != nullptr; }
   void start_frontend();
   void stop_frontend();
-  void receive_from_client(const Packet& packet, Instant now);
+  // These two only queue their input for the thread's next turn.
+  void receive_from_client(const Packet& packet);
+  void receive_from_sequencer(const Packet& packet) { from_sequencers_.push_back(packet); }
+  Instant advance_frontend(Instant now);
 
  private:
   struct Client {
@@ -31,11 +36,17 @@ class FrontendHost : public Server, private frontend::Outlet {
     RateLimit bucket;
   };
 
+  void read_client_socket(Instant now);
+  void read(const Packet& packet, Instant now);
+  void spend(Duration work);
   void to_client(nopaxos::ConnectionId connection, ByteView messages) override;
   void to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) override;
 
   std::unique_ptr<frontend::Frontend> frontend_;
   absl::flat_hash_map<nopaxos::ConnectionId, Client> clients_;  // Those that it has heard from.
+  std::deque<Packet> from_clients_;
+  std::vector<Packet> from_sequencers_;
+  TrueTime busy_until_{};
 };
 
 }  // namespace tidelock::sim

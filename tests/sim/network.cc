@@ -44,12 +44,14 @@ Trap& Network::trap(Filter filter) {
   return traps_.back();
 }
 
-void Network::send(Packet packet) {
+void Network::send(Packet packet, Duration after) {
   const Bytes& bytes = *packet.bytes;
   require(bytes.size() <= wire::kMaxMessage, "every message fits a datagram", bytes);
   fingerprint_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(),
                                       fingerprint_ + world_.now().count() + packet.to.index);
-  pass(NetworkQueue::kSent, std::move(packet));
+  if (after == 0s) return pass(NetworkQueue::kSent, std::move(packet));
+  world_.timeline.after(after,
+                        [this, packet = std::move(packet)] { pass(NetworkQueue::kSent, packet); });
 }
 
 void Network::pass(NetworkQueue::Direction direction, Packet packet) {

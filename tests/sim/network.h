@@ -49,7 +49,7 @@ class Network {
   explicit Network(World& world) : world_(world) {}
 
   void attach(Process& process);
-  void send(Packet packet);
+  void send(Packet packet, Duration after = {});
   [[nodiscard]] const Weather& weather() const { return weather_; }
   void set_weather(const Weather& weather) { weather_ = weather; }
 

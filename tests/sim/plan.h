@@ -21,6 +21,13 @@ struct Weather {
   double replay = 0;  // A copy arrives up to seconds later.
 };
 
+// The CPU time that work takes. By default it takes none.
+struct Costs {
+  Duration execute{};  // For a replica to execute one request.
+  Duration receive{};  // For a frontend to read one datagram from a client,
+  Duration send{};     // and to send one to a client.
+};
+
 struct FleetPlan {
   std::size_t runners = 200;
   unsigned calls_per_runner = 8;  // A second, besides the automatic renewals.
@@ -47,6 +54,7 @@ struct Plan {
   std::uint8_t proxies = 0;
   std::uint8_t controllers = 0;
 
+  Costs costs;
   Weather weather;
   Weather storm;               // While faults are being injected.
   Duration sync_time = 300us;  // At most, on a healthy disk.

@@ -31,6 +31,11 @@ void Process::resume() {
   wake();
 }
 
+void Process::starve(double share) {
+  world_.trace(fmt::format("left {} of its CPU", share), address_);
+  cpu_.set_share(share);
+}
+
 void Process::enqueue(const Packet& packet) {
   if (socket_.size() < kSocketBuffer) socket_.push_back(packet);
   wake();
@@ -63,6 +68,7 @@ void Process::exited() {
 }
 
 void Process::take_turn_by(TrueTime time) {
+  time = cpu_.finish(time);
   if (next_turn_ && *next_turn_ <= time) return;
   next_turn_ = time;
   world_.timeline.after(time - world_.now(), [this] {

@@ -5,6 +5,7 @@
 
 #include "nopaxos/network.h"
 #include "sim/clock.h"
+#include "sim/cpu.h"
 #include "sim/packet.h"
 
 namespace tidelock::sim {
@@ -26,6 +27,8 @@ class Process {
   // A paused process gets no turns. Its clock runs on, and its socket fills up.
   void pause();
   void resume();
+  // Leaves it this share of its CPU, even across restarts. A share of 1 ends the fault.
+  void starve(double share);
 
   void on_exit(std::function<void()> observer) { on_exit_ = std::move(observer); }
 
@@ -38,6 +41,7 @@ class Process {
   virtual Instant advance(Instant now) = 0;  // Returns when it wants its next turn.
 
   [[nodiscard]] Instant now() const;
+  [[nodiscard]] const Cpu& cpu() const { return cpu_; }
   void send_bytes(Address to, Bytes bytes, nopaxos::ConnectionId connection = {});
   void wake();
   void exited();
@@ -52,6 +56,7 @@ class Process {
 
   Address address_;
   Clock clock_;
+  Cpu cpu_;
   bool paused_ = false;
   std::vector<Packet> socket_;
   std::vector<Address> hints_;

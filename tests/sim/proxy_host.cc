@@ -27,10 +27,8 @@ void ProxyHost::drain() {
   frontend().drain();
 }
 
-void ProxyHost::receive(const Packet& packet, Instant now) {
-  if (!packet.between_servers()) return receive_from_client(packet, now);
-  const nopaxos::Message message = decode(packet);
-  frontend().from_sequencer(packet.from.node().index, std::get<nopaxos::Downstream>(message), now);
+void ProxyHost::receive(const Packet& packet, Instant /*now*/) {
+  packet.between_servers() ? receive_from_sequencer(packet) : receive_from_client(packet);
 }
 
 }  // namespace tidelock::sim

@@ -16,7 +16,7 @@ class ProxyHost final : public FrontendHost {
 
  private:
   void receive(const Packet& packet, Instant now) override;
-  Instant advance(Instant now) override { return frontend().advance(now); }
+  Instant advance(Instant now) override { return advance_frontend(now); }
 };
 
 }  // namespace tidelock::sim

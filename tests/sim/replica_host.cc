@@ -41,15 +41,27 @@ class WatchedJournal final : public Journal {
   ReplicaIndex replica_;
 };
 
-class BlockableMachine final : public leases::LeaseMachine {
+// Takes time to execute, or is blocked. The replica logs and votes meanwhile: a real one does so
+// between every few slots.
+class TimedMachine final : public leases::LeaseMachine {
  public:
-  BlockableMachine(const leases::Limits& limits, const bool& blocked)
-      : LeaseMachine(limits), blocked_(blocked) {}
+  TimedMachine(const World& world, const Cpu& cpu, const bool& blocked)
+      : LeaseMachine(world.plan.limits), world_(world), cpu_(cpu), blocked_(blocked) {}
 
-  [[nodiscard]] bool ready() const override { return !blocked_; }
+  [[nodiscard]] bool ready() const override { return !blocked_ && busy_for() <= 0s; }
+  [[nodiscard]] Duration busy_for() const { return busy_until_ - world_.now(); }
+
+  void execute(Duration clock, std::span<const Request> requests, OutputSink& out) override {
+    const Duration work = world_.plan.costs.execute * std::ssize(requests);
+    busy_until_ = cpu_.finish(std::max(busy_until_, world_.now()), work);
+    LeaseMachine::execute(clock, requests, out);
+  }
 
  private:
+  const World& world_;
+  const Cpu& cpu_;
   const bool& blocked_;
+  TrueTime busy_until_{};
 };
 
 }  // namespace
@@ -59,7 +71,7 @@ struct ReplicaHost::Running {
   Running(ReplicaHost& host, World& world)
       : storage(host.disk_, owner_of(host.index()), world.random.entropy(), world.plan.layout),
         journal(storage, world, host.index()),
-        machine(world.plan.limits, host.executor_blocked_),
+        machine(world, host.cpu(), host.executor_blocked_),
         replica(host.index(), world.plan.settings,
                 {host, journal, storage.snapshots(), machine, world.random.entropy()},
                 recover(host, world), host.now()) {}
@@ -75,7 +87,7 @@ struct ReplicaHost::Running {
 
   storage::Storage storage;
   WatchedJournal journal;
-  BlockableMachine machine;
+  TimedMachine machine;
   Replica replica;
 };
 
@@ -266,7 +278,8 @@ Instant ReplicaHost::advance(Instant now) {
     world_.invariants.after_turn(index(), running_->replica, running_->machine);
     keep_account();
     keep_disk_busy();
-    return next;
+    const Duration busy = running_->machine.busy_for();
+    return busy > 0s ? std::min(next, now + busy) : next;
   } catch (const Error& error) {
     stop_for(error);
     return kNever;

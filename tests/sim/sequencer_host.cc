@@ -45,27 +45,21 @@ void SequencerHost::retire() {
 }
 
 void SequencerHost::receive(const Packet& packet, Instant now) {
-  if (!packet.between_servers()) return receive_from_client(packet, now);
-  dispatch(packet.from.node(), decode(packet), now);
-}
-
-void SequencerHost::dispatch(Node from, const Message& message, Instant now) {
-  const auto* downstream = std::get_if<Downstream>(&message);
-  if (downstream == nullptr) return sequencer_->receive(from, message, now);
-  frontend().from_sequencer(from.index, *downstream, now);
+  if (!packet.between_servers()) return receive_from_client(packet);
+  const Message message = decode(packet);
+  if (std::holds_alternative<Downstream>(message)) return receive_from_sequencer(packet);
+  sequencer_->receive(packet.from.node(), message, now);
 }
 
 Instant SequencerHost::advance(Instant now) {
-  for (const Bytes& letter : std::exchange(mailbox_, {})) {
-    dispatch(address().node(), *wire::decode<Message>(letter), now);
-  }
-  const Instant next = std::min(frontend().advance(now), sequencer_->advance());
+  for (const Packet& letter : std::exchange(mailbox_, {})) receive(letter, now);
+  const Instant next = std::min(advance_frontend(now), sequencer_->advance());
   return mailbox_.empty() ? next : now;
 }
 
 void SequencerHost::send(Node to, const Message& message) {
   if (to != address().node()) return Server::send(to, message);
-  mailbox_.push_back(wire::encode(message));
+  mailbox_.push_back({address(), address(), std::make_shared<const Bytes>(wire::encode(message))});
 }
 
 void SequencerHost::on_sending(const Message& message) {

@@ -29,10 +29,9 @@ class SequencerHost final : public FrontendHost {
   Instant advance(Instant now) override;
   void on_sending(const nopaxos::Message& message) override;
   void send(nopaxos::Node to, const nopaxos::Message& message) override;
-  void dispatch(nopaxos::Node from, const nopaxos::Message& message, Instant now);
 
   std::unique_ptr<nopaxos::Sequencer> sequencer_;
-  std::vector<Bytes> mailbox_;  // Messages between the sequencer and its own frontend.
+  std::vector<Packet> mailbox_;  // Messages between the sequencer and its own frontend.
 };
 
 }  // namespace tidelock::sim

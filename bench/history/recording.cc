@@ -9,9 +9,14 @@ void Counts::operator+=(const Counts& more) {
   datagrams_by_window.resize(more.datagrams_by_window.size());
   std::ranges::transform(datagrams_by_window, more.datagrams_by_window, datagrams_by_window.begin(),
                          std::plus());
-  beliefs_lapsed += more.beliefs_lapsed;
+  server_datagrams += more.server_datagrams;
+  beliefs.watched += more.beliefs.watched;
+  beliefs.lapsed += more.beliefs.lapsed;
+  beliefs.least_left = std::min(beliefs.least_left, more.beliefs.least_left);
+  names_unread += more.names_unread;
   preloads_seen_held += more.preloads_seen_held;
   preloads_missing += more.preloads_missing;
+  steal_percent = std::max(steal_percent, more.steal_percent);
 }
 
 }  // namespace tidelock::bench

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bench/history/archive.h"
+#include "bench/history/belief_counts.h"
 #include "bench/plan/plan.h"
 
 namespace tidelock::bench {
@@ -12,9 +13,12 @@ namespace tidelock::bench {
 struct Counts {
   std::uint64_t datagrams = 0;  // From the start of the measured time until the last answer.
   std::vector<std::uint64_t> datagrams_by_window;
-  std::uint64_t beliefs_lapsed = 0;
+  std::uint64_t server_datagrams = 0;  // That reached the clients, in the same time as `datagrams`.
+  BeliefCounts beliefs;
+  std::uint64_t names_unread = 0;  // A lease's last renewal failed, and so did the final read.
   std::uint64_t preloads_seen_held = 0;
   std::uint64_t preloads_missing = 0;
+  double steal_percent = 0;  // On the load machine that lost most.
 
   void operator+=(const Counts& more);
 };

@@ -21,12 +21,13 @@ net::Address Surroundings::next_source() {
 Endpoint::Endpoint(Surroundings& around)
     : around_(around),
       socket_(around.next_source()),
-      recorder_(around.ledger.operations, around.ledger.header->beliefs_lapsed, around.plan.names),
+      recorder_(around.ledger.operations, around.ledger.header->beliefs, around.plan.names),
       sealed_({around.config.protocol.group, around.frontends}, around.key, *this,
               std::ref(around.entropy), &recorder_) {}
 
 void Endpoint::receive(net::Inbox& inbox) {
   for (const net::Datagram& datagram : inbox.receive(socket_)) {
+    ++around_.datagrams_received;
     sealed_.receive(config::endpoint_of(datagram.peer), datagram.bytes, net::now());
   }
 }

@@ -22,6 +22,7 @@ struct Surroundings {
   Random entropy;  // For the client library.
   OpenOffers offers{ledger.offers};
   std::uint64_t datagrams_sent = 0;
+  std::uint64_t datagrams_received = 0;
   std::uint32_t sockets_opened = 0;
 
   // Where a new socket sends from. On loopback a few sockets share each address, like the

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <csignal>
+#include <fstream>
 
 #include "base/error.h"
 #include "bench/load/worker.h"
@@ -150,11 +151,21 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
 void Fleet::archive_records() {
   for (bool last = false; !last; std::this_thread::sleep_for(kArchiveInterval)) {
     last = disbanded_;
+    sample_cpu_ticks();
     for (Process& worker : workers_) {
       Ledger& ledger = worker.ledger;
       ledger.operations.drain([&](const Operation& each) { archivist_.add(each); });
       ledger.offers.drain([&](const Offer& each) { archivist_.add(each, ledger.header->start); });
     }
+  }
+}
+
+void Fleet::sample_cpu_ticks() {
+  const Instant start = workers_.front().ledger.header->start;
+  if (start == kNever) return;
+  const std::array edges{start, start + plan_.workload.length};
+  while (cpu_ticks_.size() < edges.size() && net::now() >= edges[cpu_ticks_.size()]) {
+    cpu_ticks_.push_back(read_cpu_ticks(std::ifstream("/proc/stat")));
   }
 }
 
@@ -197,11 +208,14 @@ Recording Fleet::recording() {
     const auto by_window = std::span(header.datagrams_by_window).first(windows);
     recording.facts.counts += {.datagrams = header.datagrams,
                                .datagrams_by_window = {by_window.begin(), by_window.end()},
-                               .beliefs_lapsed = header.beliefs_lapsed,
+                               .server_datagrams = header.server_datagrams,
+                               .beliefs = header.beliefs,
+                               .names_unread = header.names_unread,
                                .preloads_seen_held = header.preloads.held,
                                .preloads_missing = header.preloads.missing};
     recording.facts.worker_cpu.push_back(header.cpu);
   }
+  recording.facts.counts.steal_percent = steal_percent(cpu_ticks_.at(0), cpu_ticks_.at(1));
   return recording;
 }
 

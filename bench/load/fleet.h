@@ -5,9 +5,11 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <vector>
 
 #include "bench/history/recording.h"
 #include "bench/load/ledger.h"
+#include "bench/load/steal.h"
 #include "bench/plan/draws.h"
 #include "config/config.h"
 
@@ -40,10 +42,12 @@ class Fleet {
 
   [[nodiscard]] bool all_reached(Ledger::Stage stage);
   void archive_records();
+  void sample_cpu_ticks();
 
   const Plan& plan_;
   std::deque<Process> workers_;
   Archivist archivist_;
+  std::vector<CpuTicks> cpu_ticks_;  // At the start of the measured time, and at its end.
   std::atomic<bool> disbanded_ = false;
   std::future<void> archiving_;
 };

@@ -2,9 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <cstdint>
-
 #include "base/time.h"
+#include "bench/history/belief_counts.h"
 #include "leases/operations.h"
 
 namespace tidelock::bench {
@@ -13,7 +12,7 @@ namespace tidelock::bench {
 // release. It compares times and sets no timer, so it also sees a lapse that a renewal has ended.
 class Lapses {
  public:
-  explicit Lapses(std::uint64_t& count) : count_(count) {}
+  explicit Lapses(BeliefCounts& counts) : counts_(counts) {}
 
   void watch(leases::Token lease, Instant believed_until, Duration ttl);
   void on_belief(leases::Token lease, Instant until, Instant now);
@@ -30,9 +29,9 @@ class Lapses {
     Duration ttl{};
   };
 
-  void count_if_lapsed(Watched& lease, Instant now);
+  void inspect(Watched& lease, Instant now);
 
-  std::uint64_t& count_;
+  BeliefCounts& counts_;
   absl::flat_hash_map<leases::Token, Watched> watched_;
   Instant running_since_ = Instant::min();  // kNever during a pause.
 };

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "bench/history/belief_counts.h"
 #include "bench/history/offer.h"
 #include "bench/history/operation.h"
 #include "bench/load/ring.h"
@@ -24,9 +25,11 @@ struct Ledger {
     std::atomic<Stage> stage = Stage::kSettingUp;
     std::atomic<Instant> start = kNever;  // Of the measured time.
     Instant ended;
-    std::uint64_t datagrams = 0;  // These two are of the measured time.
+    std::uint64_t datagrams = 0;  // These three are of the measured time.
+    std::uint64_t server_datagrams = 0;
     Duration cpu{};
-    std::uint64_t beliefs_lapsed = 0;
+    BeliefCounts beliefs;
+    std::uint64_t names_unread = 0;
     PreloadSample preloads;
     std::array<char, 512> failure{};
     std::array<std::uint32_t, kLongestRun / kWindowLength> datagrams_by_window{};

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kWindow = 16;
 constexpr std::uint32_t kSampleSize = 2000;  // Over all workers.
+constexpr std::size_t kReadWindow = 256;
+constexpr Duration kReadPatience = 20s;
 
 void require_granted(const client::Reply& reply) {
   if (reply.as<leases::GrantedAll>()) return;
@@ -58,6 +60,23 @@ PreloadSample Preloader::look_at_sample() {
   }
   wait_until_at_most(0);
   return sample;
+}
+
+std::size_t Preloader::read(std::vector<NameId> names) {
+  const Names& all = household_.script.around.plan.names;
+  for (const Instant deadline = net::now() + kReadPatience;
+       !names.empty() && net::now() < deadline;) {
+    const NameId name = names.back();
+    names.pop_back();
+    ++in_flight_;
+    client().read(leases::Get{all.text(name)}, net::now(), [&, name](const client::Reply& reply) {
+      if (!reply.as<leases::Lease>()) names.push_back(name);
+      --in_flight_;
+    });
+    wait_until_at_most(names.empty() ? 0 : kReadWindow);
+  }
+  wait_until_at_most(0);
+  return names.size();
 }
 
 Bytes Preloader::name(std::uint32_t position) const {

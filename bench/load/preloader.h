@@ -5,12 +5,15 @@
 namespace tidelock::bench {
 
 // Takes one worker's share of the preloaded leases, and later looks whether they are still held.
+// Its connection carries no load, so it also makes the other reads that follow the run.
 class Preloader {
  public:
   Preloader(Crowd& crowd, const Script& script, Share share);
 
   void load(Duration ttl);  // Throws Error if one is not granted.
   [[nodiscard]] PreloadSample look_at_sample();
+  // Puts the state of each name on record, for the checker. Returns how many it could not read.
+  [[nodiscard]] std::size_t read(std::vector<NameId> names);
 
  private:
   [[nodiscard]] client::Client& client() { return household_.actors.front()->client(); }

@@ -112,13 +112,12 @@ Recorder::Pending Recorder::record_use(Token token, Operation operation) {
   } else {
     operation.token = token;
   }
-
-  Pending pending = draft(operation);
-  if (operation.kind == Kind::kRenew && claim.renewals_expected > 0) {
-    --claim.renewals_expected;
-    pending.draft->records.front().began = std::exchange(claim.renewal_began, operation.sent);
+  // The renewals that wait in a client share one request.
+  if (operation.kind == Kind::kRenew) {
+    operation.began = std::min(std::exchange(claim.renewal_waits_since, kNever), operation.sent);
+    claim.in_doubt = true;
   }
-  return pending;
+  return draft(operation);
 }
 
 void Recorder::on_cancel(nopaxos::CallId call) {
@@ -171,9 +170,9 @@ void Recorder::conclude(const std::shared_ptr<Draft>& draft, const leases::Resul
       [](const auto&) {}};
   std::visit(note, result);
 
-  if (first.outcome == Outcome::kReleased || first.outcome == Outcome::kGone) {
-    forget(first.kind == Kind::kConfirm ? first.place : first.token);
-  }
+  const bool ended = first.outcome == Outcome::kReleased || first.outcome == Outcome::kGone;
+  if (ended || first.outcome == Outcome::kRenewed) clear_doubt(first.token);
+  if (ended) forget(first.kind == Kind::kConfirm ? first.place : first.token);
 }
 
 void Recorder::grant(std::shared_ptr<Operation> operation, Token token, leases::Millis ttl) {
@@ -196,19 +195,50 @@ void Recorder::on_belief(const client::Belief& belief, Instant now) {
 }
 
 void Recorder::forget(Token lease) {
-  if (const auto claim = claims_.extract(lease)) {
-    claim.mapped().origin->believed_until = claim.mapped().believed_until;
-  }
+  const auto found = claims_.extract(lease);
+  if (!found) return;
+  const Claim& claim = found.mapped();
+  claim.origin->believed_until = claim.believed_until;
+  if (claim.in_doubt) forgotten_in_doubt_.push_back(claim.name);
+  if (claim.renewal_waits_since == kNever) return;
+  // It never left the client. Without a record, the loss of its lease would not count.
+  const Instant began = claim.renewal_waits_since;
+  draft({.began = began,
+         .sent = began,
+         .answered = began,
+         .token = lease,
+         .client = claim.origin->client,
+         .name = claim.name,
+         .ttl = claim.ttl,
+         .kind = Kind::kRenew,
+         .outcome = Outcome::kNotExecuted});
 }
 
 void Recorder::expect_renewal(Token lease, Instant now) {
   const auto found = claims_.find(lease);
-  if (found != claims_.end() && found->second.renewals_expected++ == 0) {
-    found->second.renewal_began = now;
+  if (found == claims_.end()) return;
+  Claim& claim = found->second;
+  claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
+}
+
+void Recorder::clear_doubt(Token lease) {
+  if (const auto found = claims_.find(lease); found != claims_.end())
+    found->second.in_doubt = false;
+}
+
+std::vector<NameId> Recorder::names_in_doubt() const {
+  std::vector<NameId> names = forgotten_in_doubt_;
+  for (const auto& [token, claim] : claims_) {
+    if (claim.in_doubt || claim.renewal_waits_since != kNever) names.push_back(claim.name);
   }
+  return names;
 }
 
 void Recorder::interrupt() {
+  for (auto& [token, claim] : claims_) {
+    claim.renewal_waits_since = kNever;
+    claim.in_doubt = false;
+  }
   for (auto& [call, pending] : pending_) pending.draft->records.front().interrupted = true;
   for (auto& [write, pending] : postponed_) pending.draft->records.front().interrupted = true;
 }

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <vector>
 
 #include "bench/history/operation.h"
 #include "bench/load/lapses.h"
@@ -17,8 +18,8 @@ namespace tidelock::bench {
 // library does of its own accord. A record is filed once nothing can change it any more.
 class Recorder final : public client::Observer {
  public:
-  Recorder(Ring<Operation>& filed, std::uint64_t& beliefs_lapsed, const Names& names)
-      : filed_(filed), names_(names), lapses_(beliefs_lapsed) {}
+  Recorder(Ring<Operation>& filed, BeliefCounts& beliefs, const Names& names)
+      : filed_(filed), names_(names), lapses_(beliefs) {}
 
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
@@ -31,6 +32,8 @@ class Recorder final : public client::Observer {
   void prefetch(Token lease) const { claims_.prefetch(lease); }
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.
+  // The names of the leases whose last renewal has not succeeded, and whose end nobody has seen.
+  [[nodiscard]] std::vector<NameId> names_in_doubt() const;
   void file_everything();
   [[nodiscard]] Lapses& lapses() { return lapses_; }
 
@@ -54,8 +57,8 @@ class Recorder final : public client::Observer {
     NameId name = 0;
     ShortMillis ttl{};
     Instant believed_until;
-    Instant renewal_began;
-    std::uint32_t renewals_expected = 0;
+    Instant renewal_waits_since = kNever;  // The oldest that has begun, and has not been sent.
+    bool in_doubt = false;                 // A renewal has been sent since the last one succeeded.
   };
 
   Pending draft(const Operation& first);
@@ -65,12 +68,14 @@ class Recorder final : public client::Observer {
   void conclude(const std::shared_ptr<Draft>& draft, const leases::Result& result);
   void grant(std::shared_ptr<Operation> operation, Token token, leases::Millis ttl);
   void claim(Token token, std::shared_ptr<Operation> origin);
+  void clear_doubt(Token lease);
 
   Ring<Operation>& filed_;
   const Names& names_;
   Lapses lapses_;
   absl::btree_map<nopaxos::CallId, Pending> pending_;
   absl::flat_hash_map<Token, Claim> claims_;
+  std::vector<NameId> forgotten_in_doubt_;
   // Writes that were told to come back later, or are about to be resolved. A copy that is still on
   // its way may yet be executed, so the next call with that number carries on with the same
   // records.

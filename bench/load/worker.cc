@@ -115,15 +115,21 @@ void Worker::run() {
 
   offer_until(0s);
   const std::uint64_t datagrams_before = around_.datagrams_sent;
+  const std::uint64_t received_before = around_.datagrams_received;
   const Duration cpu_before = cpu_time();
   offer_until(workload_.length);
   header.cpu = cpu_time() - cpu_before;
   drain();
   header.datagrams = around_.datagrams_sent - datagrams_before;
+  header.server_datagrams = around_.datagrams_received - received_before;
   header.ended = net::now();
+  std::vector<NameId> in_doubt;
   for (Household& household : crowd_.households()) {
-    household.endpoint.recorder().lapses().unwatch_all(header.ended);
+    Recorder& recorder = household.endpoint.recorder();
+    recorder.lapses().unwatch_all(header.ended);
+    std::ranges::copy(recorder.names_in_doubt(), std::back_inserter(in_doubt));
   }
+  header.names_unread = preloader_.read(std::move(in_doubt));
   header.preloads = preloader_.look_at_sample();
   around_.offers.give_up();
   for (Household& household : crowd_.households()) household.endpoint.recorder().file_everything();

@@ -17,18 +17,28 @@
 #include "bench/history/recording.h"
 #include "bench/merge/stream.h"
 
+template <>
+struct nlohmann::adl_serializer<tidelock::Duration> {
+  static void to_json(json& out, tidelock::Duration time) { out = time.count(); }
+  static void from_json(const json& in, tidelock::Duration& time) {
+    time = tidelock::Duration(in.get<std::int64_t>());
+  }
+};
+
 namespace tidelock::bench {
 
 using Message = nlohmann::json;
 
-inline constexpr std::string_view kShareProtocol = "tidelock bench-share 1";
+inline constexpr std::string_view kShareProtocol = "tidelock bench-share 2";
 inline constexpr Duration kLongestGathering = 2min;  // For the merger and its shares to connect.
 static_assert(kLongestGathering < Stream::kLongestSilence);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recipe, workload, seed, rate_factor, tag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, index, among)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, datagrams, datagrams_by_window, beliefs_lapsed,
-                                   preloads_seen_held, preloads_missing)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BeliefCounts, watched, lapsed, least_left)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, datagrams, datagrams_by_window, server_datagrams,
+                                   beliefs, names_unread, preloads_seen_held, preloads_missing,
+                                   steal_percent)
 
 inline std::int64_t nanoseconds_of(Instant time) { return time.time_since_epoch().count(); }
 inline Instant instant_of(const Message& value) {

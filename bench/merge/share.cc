@@ -34,10 +34,10 @@ void answer_polls(Stream& merger, Fleet& fleet, Duration warmup) {
 
 void send_records(Stream& merger, const Recording& recording) {
   const Shelves& shelves = recording.archive.first_machine();
-  Message header{{"ended", nanoseconds_of(recording.facts.ended)},
-                 {"counts", recording.facts.counts},
-                 {"bytes", shelves.size()}};
-  for (const Duration cpu : recording.facts.worker_cpu) header["worker_cpu"].push_back(cpu.count());
+  const Message header{{"ended", nanoseconds_of(recording.facts.ended)},
+                       {"counts", recording.facts.counts},
+                       {"worker_cpu", recording.facts.worker_cpu},
+                       {"bytes", shelves.size()}};
   send(merger, header);
   shelves.copy_to([&](ByteView bytes) { merger.write(bytes); });
   receive(merger);

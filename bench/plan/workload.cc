@@ -57,4 +57,19 @@ double Workload::expected_arrivals() const {
   return total;
 }
 
+bool Workload::has_outage() const {
+  constexpr std::ptrdiff_t kMajority = 3;
+  const auto replicas_struck_at = [&](Duration time) {
+    return std::ranges::count_if(faults, [&](const Fault& fault) {
+      return fault.target.replicas() && fault.at <= time &&
+             (!fault.length || time < fault.at + *fault.length);
+    });
+  };
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return fault.target.kind == Target::Kind::kAllReplicas ||
+           fault.target.kind == Target::Kind::kAllProxies ||
+           replicas_struck_at(fault.at) >= kMajority;
+  });
+}
+
 }  // namespace tidelock::bench

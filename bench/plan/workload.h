@@ -78,6 +78,7 @@ struct Target {
     kFollower,
     kAllReplicas,
     kProxy,
+    kAllProxies,
     kClients,
   };
 
@@ -101,9 +102,10 @@ enum class Action : std::uint8_t {
   kSlowDisk,
   kWipe,
   kRollback,
+  kStarve,
 };
-inline constexpr std::array<std::string_view, 9> kActionNames{
-    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback"};
+inline constexpr std::array<std::string_view, 10> kActionNames{
+    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback", "starve"};
 
 struct Fault {
   Duration at{};
@@ -136,6 +138,9 @@ struct Workload {
 
   [[nodiscard]] double peak_rate() const;
   [[nodiscard]] double expected_arrivals() const;  // Those of the warm-up too.
+  // Whether its faults strike all proxies, or a majority of the replicas at once. Only then may a
+  // running holder's belief lapse.
+  [[nodiscard]] bool has_outage() const;
 };
 
 // Throws an Error that names any key that is unknown, missing or out of range.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kNormalLatency = 20ms;
 
+bool is_slow(const Window& window) { return window.latency.p99 >= kNormalLatency; }
+
 std::uint64_t rank_of(std::uint64_t per_mille, std::uint64_t count) {
   return (count * per_mille + 999) / 1000;
 }
@@ -171,15 +173,20 @@ std::int64_t growth_of(const Tenths& tenths) {
   return peak_from(7) - peak_from(4);
 }
 
+Duration slow_time(std::span<const Window> timeline) {
+  return Window::kLength * std::ranges::count_if(timeline, is_slow);
+}
+
 Duration recovery_from(const Strike& strike, std::span<const Strike> all,
                        std::span<const Window> timeline) {
   const std::int64_t first = strike.at / Window::kLength;
   std::int64_t end = std::ssize(timeline);
   for (const Strike& other : all) {
-    if (const std::int64_t next = other.at / Window::kLength; next > first)
-      end = std::min(end, next);
+    if (other.at / Window::kLength <= first) continue;
+    // It also delays what was in flight, which fell due up to a normal latency before it.
+    end = std::min(end, std::max((other.at - kNormalLatency) / Window::kLength, first + 1));
   }
-  const auto slow = [&](std::int64_t i) { return timeline[i].latency.p99 >= kNormalLatency; };
+  const auto slow = [&](std::int64_t i) { return is_slow(timeline[i]); };
   // The next fault does not end a recovery that is still going on.
   while (end > first && end < std::ssize(timeline) && slow(end - 1) && slow(end)) ++end;
   while (end > first && !slow(end - 1)) --end;

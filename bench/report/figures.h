@@ -88,6 +88,9 @@ struct SlowInterval {
 };
 [[nodiscard]] std::vector<SlowInterval> slow_intervals(std::span<const Window> timeline);
 
+// The length of all the windows with a p99 of 20 ms or more, which recovery_from() calls slow.
+[[nodiscard]] Duration slow_time(std::span<const Window> timeline);
+
 // Until the end of the last slow window that follows `strike`, and comes before the next one.
 [[nodiscard]] Duration recovery_from(const Strike& strike, std::span<const Strike> all,
                                      std::span<const Window> timeline);

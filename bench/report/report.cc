@@ -58,11 +58,14 @@ void add_load(const Report& report, Json& out) {
   out["longest_stall_ms"] = in_ms(load.longest_stall);
   out["client_datagrams_per_op"] =
       per(static_cast<double>(report.recording.facts.counts.datagrams), load.latency.count);
+  out["server_datagrams_per_op"] =
+      per(static_cast<double>(report.recording.facts.counts.server_datagrams), load.latency.count);
   out["worst_datagrams_per_op"] = rounded(
       worst_datagrams_per_op(load.timeline, report.recording.facts.counts.datagrams_by_window));
   out["requests_executed"] = load.requests_executed;
   for (std::size_t i = 0; i < kEndingNames.size(); ++i)
     out["outcomes"][kEndingNames[i]] = load.endings[i];
+  out["slow_ms"] = in_ms(slow_time(load.timeline));
   out["slow_intervals"] = Json::array();
   for (const SlowInterval& slow : slow_intervals(load.timeline)) {
     out["slow_intervals"].push_back({{"from_s", rounded(in_seconds(slow.from))},
@@ -79,7 +82,13 @@ void add_findings(const Report& report, Json& out) {
     if (findings.counts[i] > 0) out["violations_by_kind"][kBreachNames[i]] = findings.counts[i];
   }
   out["live_leases_lost"] = findings.live_leases_lost;
-  out["beliefs_lapsed"] = report.recording.facts.counts.beliefs_lapsed;
+  out["names_unread"] = report.recording.facts.counts.names_unread;
+  const BeliefCounts& beliefs = report.recording.facts.counts.beliefs;
+  out["beliefs_lapsed"] = beliefs.lapsed;
+  out["holders_watched"] = beliefs.watched;
+  out["least_belief_left_ms"] =
+      beliefs.least_left == Duration::max() ? Json() : Json(in_ms(beliefs.least_left));
+  out["failures"] = report.failures();
   out["clock_uncertainty_ms"] = in_ms(report.clocks.uncertainty);
   out["records_checked"] = findings.records;
   out["preloads_seen_held"] = report.recording.facts.counts.preloads_seen_held;
@@ -145,6 +154,7 @@ void add_servers(const Report& report, Json& out) {
 
 void add_generator(const Report& report, Json& out) {
   const std::vector<Duration>& cpu = report.recording.facts.worker_cpu;
+  out["steal_percent"] = rounded(report.recording.facts.counts.steal_percent);
   out["generator_workers"] = cpu.size();
   out["generator_late_p50_us"] = in_us(report.load.lateness.p50);
   out["generator_late_p99_us"] = in_us(report.load.lateness.p99);
@@ -181,6 +191,16 @@ Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
   load = measuring.get();
   handover = delays_since(recording.facts.start, findings.handovers);
   expiry_lag = delays_since(recording.facts.start, findings.expiries);
+}
+
+std::vector<std::string_view> Report::failures() const {
+  std::vector<std::string_view> keys;
+  if (findings.violations() > 0) keys.emplace_back("violations");
+  if (findings.live_leases_lost > 0) keys.emplace_back("live_leases_lost");
+  if (recording.facts.counts.beliefs.lapsed > 0 && !plan.workload.has_outage()) {
+    keys.emplace_back("beliefs_lapsed");
+  }
+  return keys;
 }
 
 std::string Report::json() const { return to_json(*this).dump(); }

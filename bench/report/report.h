@@ -17,6 +17,8 @@ struct Report {
   [[nodiscard]] std::string summary() const;  // For a person.
   [[nodiscard]] std::string json() const;     // One line.
   [[nodiscard]] std::string timeline_csv() const;
+  // The keys of the result that fail the run, because they show a broken promise.
+  [[nodiscard]] std::vector<std::string_view> failures() const;
 
   [[nodiscard]] Duration recovery(const Strike& strike) const {
     return recovery_from(strike, strikes, load.timeline);

@@ -93,12 +93,13 @@ std::string Report::summary() const {
   const Json values = Json::parse(json());
   std::string text = fill(
       "operations  {completed} of {offered} completed, {ops_per_second} a second, "
-      "{client_datagrams_per_op} datagrams each, and {worst_datagrams_per_op} at worst\n",
+      "{client_datagrams_per_op} datagrams each, and {worst_datagrams_per_op} at worst; "
+      "{server_datagrams_per_op} came back\n",
       values);
   text += fmt::format("outcomes    {}\n", describe_counts(values["outcomes"]));
   text += fill(
       "latency     p50 {p50_us} us, p99 {p99_us} us, p99.9 {p999_us} us, max {max_us} us; "
-      "longest stall {longest_stall_ms} ms\n"
+      "longest stall {longest_stall_ms} ms; p99 at 20 ms or more for {slow_ms} ms\n"
       "waiters     p99 {handover_p99_us} us after {handovers} releases, "
       "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
       values);
@@ -128,9 +129,20 @@ std::string Report::summary() const {
       "late "
       "by {generator_late_p50_us} us at p50 and {generator_late_p99_us} us at p99\n"
       "checked     {records_checked} records: {violations} violations, {live_leases_lost} live "
-      "leases lost, {beliefs_lapsed} beliefs lapsed; {preloads_seen_held} sampled preloads still "
-      "held\n",
+      "leases lost; {preloads_seen_held} sampled preloads still held\n",
       values);
+  text += fill(values["least_belief_left_ms"].is_null()
+                   ? "holders     none was watched, so no lapse could be seen\n"
+                   : "holders     {beliefs_lapsed} beliefs lapsed among {holders_watched} leases; "
+                     "the closest had {least_belief_left_ms} ms left\n",
+               values);
+  if (values["names_unread"] > 0) {
+    text += fill("caution     {names_unread} leases may have been lost, but could not be read\n",
+                 values);
+  }
+  if (values["steal_percent"] > 1) {
+    text += fill("caution     the host took {steal_percent}% of the machine's time\n", values);
+  }
   if (load.lateness.p99 > load.latency.p99 / 4) {
     text +=
         "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
@@ -139,6 +151,7 @@ std::string Report::summary() const {
     text += fmt::format("VIOLATIONS  {}\n", describe_counts(values["violations_by_kind"]));
   }
   for (const Example& violation : findings.examples) text += describe(violation, *this);
+  if (!failures().empty()) text += fmt::format("FAILED      {}\n", fmt::join(failures(), ", "));
   return text;
 }
 

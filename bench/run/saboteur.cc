@@ -102,6 +102,9 @@ Saboteur::Members Saboteur::choose(const Target& target, const Members& taken) c
   for (std::size_t i = 0; target.kind == kAllReplicas && i < replicas; ++i) {
     chosen.push_back(server::replica_member(i));
   }
+  for (std::size_t i = 0; target.kind == kAllProxies && i < cluster_.config().proxies.size(); ++i) {
+    chosen.push_back(server::proxy_member(i));
+  }
   for (std::size_t i = 1; target.kind == kFollower && leader_ && i < replicas; ++i) {
     const Member next = server::replica_member((*leader_ + i) % replicas);
     if (voting_[next.index] && !afflicted(next) && std::ranges::count(taken, next) == 0)
@@ -155,6 +158,13 @@ void Saboteur::inflict(const Blow& blow, Member victim, bool on) {
       return;
     case Action::kSlowDisk:
       return cluster_.delay_syncs(victim.index, on ? kSlowSync : 0ms);
+    case Action::kStarve:
+      starvers_.erase(victim);
+      if (const pid_t pid = cluster_.pid(victim); on && pid != 0) {
+        if (auto process = server::Process::adopt(pid))
+          starvers_.emplace(victim, std::move(*process));
+      }
+      return;
   }
 }
 

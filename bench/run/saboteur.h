@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "bench/report/figures.h"
+#include "bench/run/starver.h"
 #include "server/admin/local_cluster.h"
 
 namespace tidelock::bench {
@@ -54,6 +56,7 @@ class Saboteur {
   std::deque<const Fault*> planned_;
   std::deque<Blow> blows_;
   std::vector<Return> returns_;
+  std::map<server::Member, Starver> starvers_;
 
   // A server that is slow to answer a status request is taken to be as it was.
   std::optional<std::uint8_t> leader_;

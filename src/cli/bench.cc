@@ -53,7 +53,7 @@ struct Outputs {
     if (!history.empty())
       write_json_lines(report.recording, report.plan, report.clocks.uncertainty, history);
     if (json) fmt::print("{}\n", report.json());
-    return report.findings.violations() == 0 ? Exit::kDone : Exit::kRefused;
+    return report.failures().empty() ? Exit::kDone : Exit::kRefused;
   }
 };
 

@@ -12,8 +12,8 @@ struct Lapsed : testing::Test {
   Lapsed() { lapses.watch(kLease, at(3000), 3s); }
 
   static constexpr Token kLease{7};
-  std::uint64_t count = 0;
-  Lapses lapses{count};
+  BeliefCounts counts;
+  Lapses lapses{counts};
 };
 
 TEST_F(Lapsed, NotIfItIsRenewedAndReleasedInTime) {
@@ -21,36 +21,36 @@ TEST_F(Lapsed, NotIfItIsRenewedAndReleasedInTime) {
   lapses.unwatch(kLease, at(3999));
   lapses.on_belief(kLease, at(3999), at(3999));
   lapses.unwatch_all(at(9000));
-  EXPECT_EQ(count, 0);
+  EXPECT_EQ(counts.lapsed, 0);
 }
 
 TEST_F(Lapsed, EachTimeEvenIfARenewalRevivesIt) {
   lapses.on_belief(kLease, at(4000), at(3001));
   lapses.on_belief(kLease, at(7000), at(4500));
   lapses.unwatch_all(at(5000));
-  EXPECT_EQ(count, 2);
+  EXPECT_EQ(counts.lapsed, 2);
 }
 
 TEST_F(Lapsed, WhenARenewalFindsItGone) {
   lapses.on_belief(kLease, at(1100), at(1100));
   lapses.unwatch(kLease, at(1200));
-  EXPECT_EQ(count, 1);
+  EXPECT_EQ(counts.lapsed, 1);
 }
 
 TEST_F(Lapsed, NotIfItsHolderWasPausedWhileTheRenewalWasDue) {
   lapses.pause(at(500));
   lapses.resume(at(2990));
   lapses.on_belief(kLease, at(5990), at(3010));
-  EXPECT_EQ(count, 0);
+  EXPECT_EQ(counts.lapsed, 0);
   lapses.unwatch_all(at(6000));
-  EXPECT_EQ(count, 1);
+  EXPECT_EQ(counts.lapsed, 1);
 }
 
 TEST_F(Lapsed, OnceIfItsHolderIsPausedOnlyAfterwards) {
   lapses.pause(at(3500));
   lapses.resume(at(3600));
   lapses.unwatch_all(at(6000));
-  EXPECT_EQ(count, 1);
+  EXPECT_EQ(counts.lapsed, 1);
 }
 
 }  // namespace

@@ -42,8 +42,8 @@ class Recorded : public testing::Test {
  private:
   const Names names_{Workload{.preload = 10}};
   Ring<Operation> operations_;
-  std::uint64_t beliefs_lapsed_ = 0;
-  Recorder recorder_{operations_, beliefs_lapsed_, names_};
+  BeliefCounts beliefs_;
+  Recorder recorder_{operations_, beliefs_, names_};
   nopaxos::CallId last_call_;
 };
 

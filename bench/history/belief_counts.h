@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace tidelock::bench {
+
+// How the beliefs of the auto-renewing holders fared.
+struct BeliefCounts {
+  std::uint64_t watched = 0;  // Leases.
+  std::uint64_t lapsed = 0;
+  Duration least_left = Duration::max();  // Zero if one lapsed.
+};
+
+}  // namespace tidelock::bench

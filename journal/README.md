@@ -12,6 +12,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [survey](survey.md): finding a leader that can serve under a partial partition (since replaced).
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
+- [remedies](remedies.md): five remedies for lost disks become one accepted loss, and tokens that follow the date.
 - [lost-data](lost-data.md): starts on the wrong directory, returning machines, and going on after saved writes are lost.
 - [generations](generations.md): keeping a replaced machine, a copy and a second `init` from voting, and nobody else.
 - [controller](controller.md): a controller that can be killed, paused or cut off.
@@ -49,7 +50,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [backpressure](backpressure.md): why the sequencer, and not the replica, slows down for a full journal.
-- [crashing-requests](crashing-requests.md): a way past a request that crashes every replica.
+- [crashing-requests](crashing-requests.md): the first way past a request that crashes every replica.
 - [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.
 - [restart-speed](restart-speed.md): rebuilding a million leases without going deaf.
 - [maintenance-under-load](maintenance-under-load.md): what handovers, backups and replacements cost.

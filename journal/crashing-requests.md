@@ -1,5 +1,7 @@
 # A request that crashes the state machine
 
+Skipping has since been removed; see [remedies](remedies.md).
+
 No such request is known. With a planted one, a single `acquire` killed three leaders in turn, and
 killed them again at every restart. The only ways out were a new program, or a restore with its wait.
 
@@ -29,6 +31,6 @@ and a hash of the connection and the body. The hash matches the client's retries
 
 Execution is not recorded on disk. If a crash depends on chance, a leader may have executed the write
 and answered before all replicas died, and skipping it would take back a saved result. So the
-[runbook](../docs/runbook.md#a-request-crashes-the-replicas) asks for repeated deaths of a majority, and
+runbook asked for repeated deaths of a majority, and
 lists this beside `vouch` as a way to break a promise. A crash outside any request, as in the expiry of
 leases, is reported with its slot and cannot be skipped.

@@ -33,6 +33,8 @@ now empties a former holder, but only when more than f replicas may be unverifie
 
 ## Accepting a loss
 
+`vouch` has since been replaced; see [remedies](remedies.md).
+
 **Problem.** After `vouch --saved-writes-may-be-lost` the group went on from whatever log was left. It issued token 1 again,
 granted a name whose holder still believed, and ignored its sequencers, which knew a later session than the log.
 

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include <algorithm>
 #include <array>
 
 #include "wire/codec.h"
@@ -23,9 +22,6 @@ Prefix Prefix::extended_by(const Entry& entry) const {
   } else if (const auto* opened = std::get_if<Session>(&entry)) {
     content = hash_of(wire::encode(*opened));
     longer.session = *opened;
-  } else if (const auto* resumption = std::get_if<Resumed>(&entry)) {
-    content = resumption->date.value;
-    longer.resumed = std::max(resumed, resumption->date);
   } else {
     longer.last_noop = longer.mark.slot;
   }

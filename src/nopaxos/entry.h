@@ -16,6 +16,11 @@ using SessionNumber = Ordinal<struct SessionNumberTag>;
 using SequencerId = Opaque<struct SequencerIdTag>;  // Drawn afresh for every session it asks for.
 using Digest = Opaque<struct DigestTag>;            // Of a whole log up to some slot.
 
+// The wall clock, in ticks of 100 ns since 2025. No group uses slots or issues tokens that fast, so
+// a date is above all that were used before it. It stays below 2^53, which any JSON reader can
+// hold, until 2053.
+using Date = Ordinal<struct DateTag>;
+
 // The right of one sequencer to stamp the slots after `opened_at`. As an entry, it ends the
 // session before it.
 struct Session {
@@ -23,6 +28,9 @@ struct Session {
   Slot opened_at;
   SequencerId sequencer;
   std::uint8_t sequencer_index = 0;
+  // When the group last resumed from a log that may lack saved writes, if ever. From this session
+  // on, tokens are above that date.
+  Date resumed{};
 
   friend bool operator==(const Session&, const Session&) = default;
 };
@@ -39,21 +47,7 @@ struct NoOp {
   friend bool operator==(NoOp, NoOp) = default;
 };
 
-// The wall clock, in ticks of 100 ns since 2025. No group uses slots or issues tokens that fast, so
-// a date is above all that were used before it. It stays below 2^53, which any JSON reader can
-// hold, until 2053.
-using Date = Ordinal<struct DateTag>;
-
-// Begins a view that follows an outage, or that relies on unproven disks. An operator may have
-// changed disks meanwhile, so the log may lack saved writes, and the state machine must go on above
-// every token that those can have issued. Like a no-op, it takes the place of that slot's stamp.
-struct Resumed {
-  Date date;
-
-  friend bool operator==(Resumed, Resumed) = default;
-};
-
-using Entry = std::variant<NoOp, Stamped, Session, Resumed>;
+using Entry = std::variant<NoOp, Stamped, Session>;
 
 // Names a log prefix: two logs with the same mark are equal up to it.
 struct Mark {
@@ -71,7 +65,6 @@ struct Prefix {
   // Names the history. It is zero, or the date on which an operator accepted the loss of saved
   // writes. The history's slots, sessions and views are numbered from there.
   Slot origin;
-  Date resumed;  // The origin, or the latest Resumed entry's date.
 
   [[nodiscard]] Prefix extended_by(const Entry& entry) const;
   friend bool operator==(const Prefix&, const Prefix&) = default;

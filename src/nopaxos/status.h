@@ -29,7 +29,6 @@ struct ReplicaStatus {
   bool rebuilding = false;     // It is reading its state from a snapshot.
   bool halted = false;         // It has reached Settings::halt_at_slot.
   Slot entering;  // The origin of a later history that it is about to enter, or zero.
-  Date resumed;
   Duration failure_timeout{};  // As false alarms have lengthened it.
   Session session;
   Slot trimmed;

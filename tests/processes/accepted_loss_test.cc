@@ -50,8 +50,8 @@ class AcceptLoss : public Losing {
     run({0, 1, 2});
     return lease;
   }
-  bool is_current(const Lease& lease) {
-    return client->validate(lease.name(), lease.token()).wait()->current;
+  bool holds_printer(const Lease& lease) {
+    return client->validate("printer", lease.token()).wait()->current;
   }
 };
 
@@ -144,12 +144,12 @@ TEST_F(AcceptLoss, ThatWasGivenUpNeitherLowersTokensNorWipesTheClusterLater) {
 
   stop({2, 3, 4});
   run({0, 1, 2, 3, 4});
-  EXPECT_TRUE(is_current(ada));
+  EXPECT_TRUE(holds_printer(ada));
   EXPECT_THAT(tidelock("status").output, HasSubstr("has parted replicas 0, 1 from the rest"));
   for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
   run({0, 1});
   await_health();
-  EXPECT_TRUE(is_current(ada));
+  EXPECT_TRUE(holds_printer(ada));
 }
 
 TEST_F(AcceptLoss, AStandInThatHasBeenReplacedMakesNoQuorumWhenItReturns) {

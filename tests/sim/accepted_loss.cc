@@ -84,7 +84,7 @@ class CarelessOperator {
     const Slot history = cluster_.world().invariants.newest_saved().origin;
     for (ReplicaHost& replica : cluster_.replicas()) {
       const ReplicaStatus status = replica.status();
-      if (status.standing.origin == history || status.resumed.value < history.value) continue;
+      if (status.standing.origin == history || status.session.resumed.value < history.value) continue;
       cluster_.world().probes.hit("foreign disk emptied");
       replica.wipe();
       replica.start();

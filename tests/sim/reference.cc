@@ -8,10 +8,10 @@ Reference::Reference(const leases::Limits& limits) : machine_(limits), steps_(1)
 
 const Reference::Step& Reference::execute(const nopaxos::Entry& entry) {
   steps_.emplace_back();
-  if (std::holds_alternative<nopaxos::Session>(entry)) machine_.begin_session();
-  if (const auto* resumed = std::get_if<nopaxos::Resumed>(&entry)) {
- machine_.resume_above(resumed->date.value);
-}
+  if (const auto* session = std::get_if<nopaxos::Session>(&entry)) {
+    machine_.begin_session();
+    machine_.resume_above(session->resumed.value);
+  }
   if (const auto* stamped = std::get_if<nopaxos::Stamped>(&entry)) execute_batch(stamped->batch);
   finish_step();
   return steps_.back();

@@ -49,7 +49,7 @@ class Attempt {
   [[nodiscard]] std::string code() const {
     Bytes seen;
     for (const std::uint8_t index : present_) {
-      seen += wire::encode(replica(index).incarnation) + wire::encode(replica(index).resumed);
+      seen += wire::encode(replica(index).incarnation) + wire::encode(replica(index).session.resumed);
     }
     return fmt::format("{:08x}", static_cast<std::uint32_t>(storage::checksum(seen, 0)));
   }
@@ -57,7 +57,7 @@ class Attempt {
   [[nodiscard]] leases::Limits limits(std::uint64_t tokens_above) const {
     std::uint64_t highest = 0;
     for (const std::uint8_t index : present_) {
-      highest = std::max({highest, replica(index).end.value, replica(index).resumed.value,
+      highest = std::max({highest, replica(index).end.value, replica(index).session.resumed.value,
                           before_.replicas[index]->last_token});
     }
     return server::successor_limits(config_.limits, config_.limits, highest, tokens_above);

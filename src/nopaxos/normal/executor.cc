@@ -80,14 +80,16 @@ void Executor::execute_next(bool leading) {
   const bool awaited = leading && executed_.slot > log.session().opened_at &&
                        lead(log.end(), executed_.slot) < context_.settings.max_unanswered_slots;
   if (!awaited) return apply(next.entry, nullptr);
-  if (std::holds_alternative<Stamped>(next.entry)) results_.begin(executed_.slot);
+  if (!std::holds_alternative<NoOp>(next.entry)) results_.begin(executed_.slot);
   apply(next.entry, &results_);
   results_.send(executed_.slot, ledger_.view(), log.session());
 }
 
 void Executor::apply(const Entry& entry, OutputSink* results) {
-  if (std::holds_alternative<Session>(entry)) machine_.begin_session();
-  if (const auto* resumed = std::get_if<Resumed>(&entry)) machine_.resume_above(resumed->date.value);
+  if (const auto* session = std::get_if<Session>(&entry)) {
+    machine_.begin_session();
+    machine_.resume_above(session->resumed.value);
+  }
   const auto* stamped = std::get_if<Stamped>(&entry);
   if (stamped == nullptr) return;
 

@@ -149,7 +149,6 @@ ReplicaStatus Replica::status() const {
                        .rebuilding = !executor_.in_step(),
                        .halted = executor_.halted(),
                        .entering = entering_ ? entering_->history.origin : Slot{},
-                       .resumed = log.tip().resumed,
                        .failure_timeout = context_.timeout(),
                        .session = log.session(),
                        .trimmed = log.trimmed(),

@@ -86,7 +86,7 @@ class Replica {
   void prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source);
   void advance_history();
   void leave_view();
-  void note_resumption();
+  [[nodiscard]] bool must_raise_tokens() const;
 
   // replica_views.cc: from one view to the next.
   void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);

@@ -50,7 +50,7 @@ void Replica::accept_loss(const AcceptedLoss& loss, Instant now) {
 void Replica::prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source) {
   // If this history has resumed since that one began, it may have granted leases which that one has
   // not waited out. Only another accepted loss can join the two.
-  if (history.origin.value <= ledger_.log().tip().resumed.value || has_working_leader()) return;
+  if (history.origin.value <= ledger_.log().session().resumed.value || has_working_leader()) return;
   if (entering_ && std::pair(history.origin, source.has_value()) <
                        std::pair(entering_->history.origin, entering_->source.has_value())) {
     return;
@@ -65,9 +65,8 @@ void Replica::begin_history(Slot origin, ByteView state) {
   const bool executed = executor_.in_step() && executor_.executed() >= ledger_.sync_point();
   if (!executed && !executor_.halted()) return;
   snapshotter_.publish_instead({.mark = {origin, {context_.entropy()}},
-                                .session = {.number = {origin.value}, .opened_at = origin},
-                                .origin = origin,
-                                .resumed = {origin.value}},
+                                .session = {.number = {origin.value}, .opened_at = origin, .resumed = {origin.value}},
+                                .origin = origin},
                                state);
 }
 
@@ -104,15 +103,14 @@ void Replica::leave_view() {
   resign(Reason::kReplicaRejoined);
 }
 
-// Before a view starts: see Resumed. A new cluster, whose log has only sessions, is left to count
-// its tokens from the start.
-void Replica::note_resumption() {
+// An operator may have changed disks during an outage, and unproven disks may be old copies. Either
+// way the view's log may lack tokens that were issued. A new cluster, whose log has only sessions,
+// is left to count from the start.
+bool Replica::must_raise_tokens() const {
   const Log& log = ledger_.log();
   const bool after_outage = !saved_at_ || context_.real_time - *saved_at_ > kOutage;
   const bool is_new = origin() == Slot{} && log.end().value == log.session().number.value;
-  if (is_new || (!after_outage && !candidacy_->needs_unproven())) return;
-  ledger_.append(Resumed{date_()});
-  context_.events.count(Event::kResumed);
+  return !is_new && (after_outage || candidacy_->needs_unproven());
 }
 
 }  // namespace tidelock::nopaxos

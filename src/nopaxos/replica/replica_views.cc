@@ -94,14 +94,21 @@ void Replica::advance_as_candidate() {
 void Replica::start_view() {
   StartView start = candidacy_->start();
   start.reasons.view = standing_because_;
-  note_resumption();
+  const bool raises_tokens = must_raise_tokens();
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
-  if (const auto next = context_.detector.next_session(ledger_.log().end().next())) {
-    ledger_.append(next->first);
-    start.reasons.session = next->second;
+  const Session last = ledger_.log().session();
+  const Slot slot = ledger_.log().end().next();
+  const auto next = context_.detector.next_session(slot);
+  if (next || raises_tokens) {
+    // With no sequencer at hand it is nobody's session, and the next view opens another.
+    Session session = next ? next->first : Session{last.number.next(), slot};
+    session.resumed = std::max(last.resumed, raises_tokens ? date_() : Date{});
+    ledger_.append(session);
+    if (next) start.reasons.session = next->second;
     context_.events.count(Event::kSessionOpened);
   }
+  if (raises_tokens) context_.events.count(Event::kResumed);
   install(start);
   check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
   leader_.emplace(context_, ledger_, gaps_, start);

@@ -5,6 +5,12 @@
 #include "base/check.h"
 
 namespace tidelock::nopaxos {
+namespace {
+
+// About what an entry takes in memory. It is fixed, so that no bound moves with a struct's layout.
+constexpr std::size_t kBytesPerEntry = 112;
+
+}  // namespace
 
 const Prefix& Log::tip() const { return entries_.empty() ? base_ : entries_.back().logged.prefix; }
 
@@ -37,7 +43,7 @@ void Log::append(Entry entry) {
   const Prefix longer = tip().extended_by(entry);
   if (longer.last_noop == longer.mark.slot) noops_.push_back(longer.last_noop);
   const auto* stamped = std::get_if<Stamped>(&entry);
-  const std::size_t size = sizeof(Held) + (stamped != nullptr ? stamped->batch.size() : 0);
+  const std::size_t size = kBytesPerEntry + (stamped != nullptr ? stamped->batch.size() : 0);
   entries_.push_back({{longer, std::move(entry)}, bytes_});
   bytes_ += size;
 }

@@ -59,7 +59,7 @@ nopaxos::Slot ClusterStatus::history() const {
       replicas, [](auto&) { return true; },
       [](auto& status) {
         return std::tuple(status.phase == nopaxos::ReplicaStatus::Phase::kLeading,
-                          status.standing.last_normal != nopaxos::View{}, status.resumed);
+                          status.standing.last_normal != nopaxos::View{}, status.session.resumed);
       });
   return latest ? replicas[*latest]->status.standing.origin : nopaxos::Slot{};
 }

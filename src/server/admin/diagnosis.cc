@@ -153,7 +153,7 @@ class Diagnosis {
   void note_foreign_disks() {
     const Indexes apart = replicas_where([&](const nopaxos::ReplicaStatus& replica) {
       return replica.standing.origin != status_.history() &&
-             replica.resumed.value >= status_.history().value;
+             replica.session.resumed.value >= status_.history().value;
     });
     if (apart.empty()) return;
     add(fmt::format("an accepted loss has parted {} from the rest", names_of(kReplica, apart)),

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidelock VERSION 0.1.0 LANGUAGES CXX)
+project(tidelock VERSION 0.2.0 LANGUAGES CXX)
 
 option(TIDELOCK_TESTS "Build the tests" ON)
 option(TIDELOCK_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)

@@ -22,12 +22,15 @@ Bytes encode_header(const FileHeader& header) {
   return out + body;
 }
 
-std::optional<FileHeader> decode_header(ByteView bytes) {
+std::optional<FileHeader> decode_header(ByteView bytes, std::string_view directory) {
   wire::Cursor in(bytes);
   if (in.take(kMagic.size()) != kMagic) return std::nullopt;
   if (const std::uint64_t sum = in.fixed(); sum != checksum(in.rest(), 0)) return std::nullopt;
   if (const std::uint64_t format = in.varint(); format != kFormat) {
-    throw Error("the data is in format {}, and this version reads only format {}", format, kFormat);
+    throw Error(
+        "{} is in format {}, and this release reads only format {}; nothing was changed. Run the "
+        "release that wrote it, or see \"Upgrades\" in docs/runbook.md",
+        directory, format, kFormat);
   }
   FileHeader header;
   wire::get(in, header);

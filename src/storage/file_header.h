@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <variant>
 
 #include "nopaxos/entry.h"
@@ -39,7 +40,9 @@ struct FileHeader {
 };
 
 [[nodiscard]] Bytes encode_header(const FileHeader& header);
-// Nothing if the header is damaged. Throws an Error if it is whole but in another format.
-[[nodiscard]] std::optional<FileHeader> decode_header(ByteView bytes);
+// Nothing if the header is damaged. Throws an Error if it is whole but in another format. The
+// header's size, magic, checksum and format number are the same in all formats, so that a file of
+// another release is never taken for a damaged one. `directory` is for the error's text.
+[[nodiscard]] std::optional<FileHeader> decode_header(ByteView bytes, std::string_view directory);
 
 }  // namespace tidelock::storage

@@ -15,7 +15,8 @@ Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) 
     shelf.files.push_back(file);
     const std::optional<Bytes> bytes = disk.read(file, 0, kHeaderBytes);
     if (bytes && bytes->find_first_not_of('\0') == Bytes::npos) continue;
-    const std::optional<FileHeader> header = bytes ? decode_header(*bytes) : std::nullopt;
+    const std::optional<FileHeader> header =
+        bytes ? decode_header(*bytes, disk.name()) : std::nullopt;
     if (header && header->owner != owner) {
       throw Error(
           "{} in {} belongs to replica {} of cluster {:016x}, but this is replica {} of cluster "

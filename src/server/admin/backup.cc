@@ -123,7 +123,10 @@ Backup take_backup(const config::Config& config, const ClusterStatus& status,
 Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
   const Bytes contents = read_all(file);
   if (!contents.starts_with(kFormat)) {
-    throw Error("{} is not a backup that this version can read", file.string());
+    throw Error(
+        "{} does not begin with \"{}\", so this release cannot read it; if it is a backup, use the "
+        "release that took it",
+        file.string(), kFormat.substr(0, kFormat.size() - 1));
   }
   std::optional<Backup> backup = parse(contents, on_progress);
   if (!backup) throw Error("{} is damaged or cut short; use another backup", file.string());

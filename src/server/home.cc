@@ -25,18 +25,19 @@ std::string home_file(const config::Replica& replica) {
                      storage::checksum(machine, 0));
 }
 
-void settle(storage::Disk& disk, const config::Replica& replica) {
+void settle(storage::PosixDisk& disk, const config::Replica& replica) {
   for (const std::string& file : disk.files()) {
-    if (names_a_home(file)) fs::remove(replica.data / file);
+    if (names_a_home(file)) disk.remove(file);
   }
   disk.write_now({.file = home_file(replica), .sync = storage::Sync::kWholeFile});
 }
 
 }  // namespace
 
-storage::Disk& at_home(storage::Disk& disk, const config::Config& config, std::uint8_t replica) {
+storage::Disk& at_home(storage::PosixDisk& disk, const config::Config& config,
+                       std::uint8_t replica) {
   const config::Replica& place = config.replicas.at(replica);
-  if (fs::exists(place.data / home_file(place))) return disk;
+  if (std::ranges::binary_search(disk.files(), home_file(place))) return disk;
   if (!take_inventory(disk, disk_options(config, replica).owner).empty()) {
     throw Error(
         "{} was made for another address or machine. If it is a copy, start with an empty "

@@ -5,13 +5,14 @@
 #include <cstdint>
 
 #include "config/config.h"
-#include "storage/disk.h"
+#include "storage/posix/posix_disk.h"
 
 namespace tidelock::server {
 
 // Returns `disk`, unless it has another home: then it throws an Error and changes nothing. A disk
 // with no data gets its home here.
-storage::Disk& at_home(storage::Disk& disk, const config::Config& config, std::uint8_t replica);
+storage::Disk& at_home(storage::PosixDisk& disk, const config::Config& config,
+                       std::uint8_t replica);
 
 // An operator's word that this directory will never again run where it came from.
 void move_in(const config::Config& config, std::uint8_t replica);

@@ -6,7 +6,7 @@
 #include "durability/durable_image.h"
 #include "server/admin/init.h"
 #include "server/admin/local_cluster.h"
-#include "storage/posix/file_writer.h"
+#include "storage/posix/directory.h"
 #include "storage/posix/posix_disk.h"
 #include "support/temp_folder.h"
 #include "unit/storage/machine.h"

@@ -84,6 +84,13 @@ class Configured(unittest.TestCase):
         self.addCleanup(process.terminate)
         return process
 
+    def status(self):
+        return json.loads(self.tidelock("status", "--json").stdout)
+
+    def acquire(self, name, *flags):
+        return json.loads(
+            self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
+
 
 class Running(Configured):
     proxies = 0
@@ -103,18 +110,11 @@ class Running(Configured):
         """Returns the body."""
         return eventually(lambda: (got := get(self.url + path, bearer))[0] == status and got)[1]
 
-    def status(self):
-        return json.loads(self.tidelock("status", "--json").stdout)
-
     def kill(self, *indexes, role="replicas"):
         for index in indexes:
             pid = eventually(lambda: self.status()[role][index].get("pid"))
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-
-    def acquire(self, name, *flags):
-        return json.loads(
-            self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
 
     def load(self, principal):
         """Adds it, and has it make calls until the test ends."""

@@ -15,7 +15,7 @@
 #include "server/admin/operator.h"
 #include "server/charter.h"
 #include "server/member.h"
-#include "storage/posix/file_writer.h"
+#include "storage/posix/directory.h"
 #include "storage/storage.h"
 
 namespace tidelock::server {

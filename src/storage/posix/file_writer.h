@@ -1,10 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 
-#include "base/error.h"
 #include "net/descriptor.h"
+#include "storage/posix/directory.h"
 #include "storage/posix/page_buffer.h"
 
 namespace tidelock::storage {
@@ -12,22 +11,19 @@ namespace tidelock::storage {
 // Carries out writes with blocking calls, past the page cache where the file system allows it.
 class FileWriter {
  public:
-  explicit FileWriter(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit FileWriter(const Directory& directory) : directory_(directory) {}
 
   void write(const DiskWrite& write);  // Throws an Error if it fails.
 
  private:
   void open(const std::string& file, bool sync_each_write);
 
-  std::filesystem::path directory_;
+  const Directory& directory_;
   std::string file_;  // The one that is open.
   bool syncs_each_write_ = false;
   net::Descriptor descriptor_;
   bool created_file_ = false;  // Since the directory was last synced.
   PageBuffer buffer_;
 };
-
-void sync_directory(const std::filesystem::path& directory);
-[[nodiscard]] Error write_failure(const std::filesystem::path& file, int error_number);
 
 }  // namespace tidelock::storage

@@ -1,16 +1,11 @@
 #include "storage/posix/posix_disk.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <cerrno>
-#include <cstdio>
-#include <thread>
 
-#include "base/error.h"
 #include "net/clock.h"
 #include "storage/posix/journal_lane.h"
 #include "storage/posix/marker_file.h"
@@ -18,52 +13,13 @@
 namespace tidelock::storage {
 namespace {
 
-namespace fs = std::filesystem;
-
 // Background writes are spread out while the journal is at work, since its syncs queue behind them.
 constexpr std::uint64_t kBackgroundBytesPerSecond = 64 << 20;
 constexpr Duration kJournalIdleAfter = 2ms;
 constexpr off_t kReadAheadFactor = 4;
-// A process that has just died keeps its lock until the kernel has finished its last write.
-constexpr Duration kLockPatience = 2s;
-
-net::Descriptor lock_directory(const fs::path& directory) {
-  if (std::error_code error; !fs::exists(directory, error) && !error) {
-    throw Error(
-        "the data directory {} does not exist; mount its volume or correct `data`. Only if this "
-        "replica's disk is gone for good, create the directory, and the replica copies the state "
-        "from its peers",
-        directory.string());
-  }
-  const std::string action = "open the data directory " + directory.string();
-  net::Descriptor lock(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC), action);
-  const Instant deadline = net::now() + kLockPatience;
-  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (net::now() > deadline) {
-      throw Error("another process is using {}; stop it, or choose another data directory",
-                  directory.string());
-    }
-    std::this_thread::sleep_for(2ms);
-  }
-  sync_directory(directory);  // A crashed process may have created a file and not synced its name.
-  return lock;
-}
-
-net::Descriptor open_for_reading(const fs::path& path) {
-  return {::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()};
-}
+constexpr Duration kPathCheckInterval = 100ms;
 
 }  // namespace
-
-void make_directory(const fs::path& directory) {
-  const fs::path absolute = fs::absolute(directory);
-  std::error_code error;
-  if (fs::exists(absolute, error)) return;
-  make_directory(absolute.parent_path());
-  fs::create_directory(absolute, error);
-  if (error) throw Error("cannot create {}: {}", absolute.string(), error.message());
-  sync_directory(absolute.parent_path());
-}
 
 struct PosixDisk::Parts {
   explicit Parts(Options given) : options(std::move(given)) {}
@@ -77,20 +33,21 @@ struct PosixDisk::Parts {
       }
       return total;
     };
-    return {name, options.directory, pause, progress};
+    return {name, directory, pause, progress};
   }
 
   WriteThread& background(Lane lane) { return lane == Lane::kSnapshot ? snapshot : preparation; }
 
   Options options;
-  net::Descriptor lock = lock_directory(options.directory);
+  Directory directory{options.directory};
+  Instant next_path_check;
   MarkerFile marker{options.marker_directory, options.owner};
   net::Waker progress;
   std::atomic<Duration> sync_delay{};
   std::atomic<Instant> last_journal_write{};
   std::atomic<bool> hurrying = false;
 
-  RingWriter ring{options.directory, lock, progress};
+  RingWriter ring{directory, progress};
   WriteThread journal_thread = start("journal", Lane::kJournal);
   JournalLane journal{ring, journal_thread};
   WriteThread preparation = start("preparation", Lane::kPreparation);
@@ -109,22 +66,17 @@ void PosixDisk::delay_syncs(Duration delay) { parts_->sync_delay = delay; }
 
 std::string PosixDisk::name() const { return parts_->options.directory.string(); }
 
-std::vector<std::string> PosixDisk::files() {
-  std::vector<std::string> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(parts_->options.directory)) {
-    if (entry.is_regular_file()) names.push_back(entry.path().filename());
-  }
-  std::ranges::sort(names);
-  return names;
-}
+std::vector<std::string> PosixDisk::files() { return parts_->directory.files(); }
 
 std::uint64_t PosixDisk::size(const std::string& file) {
-  return fs::file_size(parts_->options.directory / file);
+  const off_t size = ::lseek(parts_->directory.open(file, O_RDONLY).get(), 0, SEEK_END);
+  net::require(size, "find the size of " + file);
+  return size;
 }
 
 std::optional<Bytes> PosixDisk::read(const std::string& file, std::uint64_t offset,
                                      std::size_t size) {
-  const net::Descriptor opened = open_for_reading(parts_->options.directory / file);
+  const net::Descriptor opened = parts_->directory.open(file, O_RDONLY);
   const int fd = opened.get();
   const auto start = static_cast<off_t>(offset);
   const auto length = static_cast<off_t>(whole_pages(size));
@@ -145,16 +97,15 @@ std::optional<Bytes> PosixDisk::read(const std::string& file, std::uint64_t offs
 }
 
 void PosixDisk::write_now(const DiskWrite& write) {
-  FileWriter(parts_->options.directory).write(write);
+  FileWriter(parts_->directory).write(write);
+  parts_->directory.require_in_place();
 }
 
 void PosixDisk::rename(const std::string& file, const std::string& to) {
-  const fs::path& directory = parts_->options.directory;
-  if (std::rename((directory / file).c_str(), (directory / to).c_str()) != 0) {
-    throw write_failure(directory / file, errno);
-  }
-  sync_directory(directory);
+  parts_->directory.rename(file, to);
 }
+
+void PosixDisk::remove(const std::string& file) { parts_->directory.remove(file); }
 
 Ticket PosixDisk::submit(Lane lane, DiskWrite write) {
   if (lane != Lane::kJournal) return parts_->background(lane).submit(std::move(write));
@@ -162,7 +113,13 @@ Ticket PosixDisk::submit(Lane lane, DiskWrite write) {
   return parts_->journal.submit(std::move(write), parts_->sync_delay.load() > 0ns);
 }
 
+// Writes to a directory that its path no longer names would be missing after a restart, so that
+// counts as a failure of the disk.
 Ticket PosixDisk::finished(Lane lane) {
+  if (const Instant now = net::now(); now >= parts_->next_path_check) {
+    parts_->directory.require_in_place();
+    parts_->next_path_check = now + kPathCheckInterval;
+  }
   return lane == Lane::kJournal ? parts_->journal.finished() : parts_->background(lane).finished();
 }
 

@@ -7,10 +7,12 @@
 #include "net/poller.h"
 #include "storage/disk.h"
 #include "storage/owner.h"
+#include "storage/posix/directory.h"
 
 namespace tidelock::storage {
 
-// A real directory, written in the background.
+// A real directory, written in the background. It touches only the directory that it locked, and
+// fails once the path no longer names that directory.
 class PosixDisk final : public Disk {
  public:
   struct Options {
@@ -30,6 +32,7 @@ class PosixDisk final : public Disk {
   [[nodiscard]] const std::string& marker_problem() const;
   // For fault tests: every later sync takes this much longer. Any thread may call it.
   void delay_syncs(Duration delay);
+  void remove(const std::string& file);
 
   [[nodiscard]] std::string name() const override;
   [[nodiscard]] std::vector<std::string> files() override;
@@ -48,8 +51,5 @@ class PosixDisk final : public Disk {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
-
-// Creates `directory` and its parents, durably, unless they exist.
-void make_directory(const std::filesystem::path& directory);
 
 }  // namespace tidelock::storage

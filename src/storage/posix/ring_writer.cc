@@ -5,8 +5,6 @@
 #include <cerrno>
 #include <utility>
 
-#include "storage/posix/file_writer.h"
-
 namespace tidelock::storage {
 namespace {
 
@@ -14,11 +12,10 @@ constexpr std::size_t kMaxWrite = 256 << 10;  // More would hold up the caller.
 
 }  // namespace
 
-RingWriter::RingWriter(std::filesystem::path directory, const net::Descriptor& lock,
-                       const net::Waker& waker)
-    : directory_(std::move(directory)) {
+RingWriter::RingWriter(const Directory& directory, const net::Waker& waker)
+    : directory_(directory) {
   has_ring_ = io_uring_queue_init(1, &ring_, 0) == 0;
-  const int held = lock.get();
+  const int held = directory.lock().get();
   usable_ = has_ring_ && io_uring_register_eventfd(&ring_, waker.fd()) == 0 &&
             io_uring_register_files(&ring_, &held, 1) == 0;
 }
@@ -49,7 +46,7 @@ RingWriter::Progress RingWriter::progress() {
   const int result = completion->res;
   // These two say that the kernel would not try. Any other error stays in the ring for good.
   if (result < 0 && result != -EINVAL && result != -EAGAIN) {
-    throw write_failure(directory_ / file_, -result);
+    directory_.fail_to_write(file_, -result);
   }
   io_uring_cqe_seen(&ring_, completion);
   const std::size_t size = std::exchange(in_flight_, {}).size();
@@ -57,7 +54,7 @@ RingWriter::Progress RingWriter::progress() {
 }
 
 bool RingWriter::open(const std::string& file) {
-  const int fd = ::open((directory_ / file).c_str(), O_WRONLY | O_DSYNC | O_DIRECT | O_CLOEXEC);
+  const int fd = directory_.try_open(file, O_WRONLY | O_DSYNC | O_DIRECT);
   if (fd < 0) return false;
   descriptor_ = net::Descriptor(fd, "open a segment");
   file_ = file;

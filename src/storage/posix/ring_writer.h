@@ -3,11 +3,11 @@
 #include <liburing.h>
 
 #include <cstdint>
-#include <filesystem>
 #include <string>
 
 #include "net/descriptor.h"
 #include "net/poller.h"
+#include "storage/posix/directory.h"
 #include "storage/posix/page_buffer.h"
 
 namespace tidelock::storage {
@@ -18,8 +18,9 @@ class RingWriter {
  public:
   enum class Progress : std::uint8_t { kBusy, kDone, kGivenUp };
 
-  // The kernel holds on to `lock` until it is done writing, even after this process has died.
-  RingWriter(std::filesystem::path directory, const net::Descriptor& lock, const net::Waker& waker);
+  // The kernel holds the directory's lock until it is done writing, even after this process has
+  // died.
+  RingWriter(const Directory& directory, const net::Waker& waker);
   RingWriter(const RingWriter&) = delete;
   RingWriter& operator=(const RingWriter&) = delete;
   ~RingWriter();
@@ -32,7 +33,7 @@ class RingWriter {
  private:
   [[nodiscard]] bool open(const std::string& file);
 
-  std::filesystem::path directory_;
+  const Directory& directory_;
   io_uring ring_{};
   bool has_ring_ = false;
   bool usable_ = false;

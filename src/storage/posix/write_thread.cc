@@ -4,12 +4,9 @@
 
 namespace tidelock::storage {
 
-WriteThread::WriteThread(const char* name, std::filesystem::path directory, Pause pause,
+WriteThread::WriteThread(const char* name, const Directory& directory, Pause pause,
                          const net::Waker& waker)
-    : writer_(std::move(directory)),
-      pause_(std::move(pause)),
-      waker_(waker),
-      thread_([this] { run(); }) {
+    : writer_(directory), pause_(std::move(pause)), waker_(waker), thread_([this] { run(); }) {
   ::pthread_setname_np(thread_.native_handle(), name);
 }
 

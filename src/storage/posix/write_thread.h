@@ -19,8 +19,7 @@ class WriteThread {
  public:
   using Pause = std::function<Duration(const DiskWrite&)>;  // How long to wait before this write.
 
-  WriteThread(const char* name, std::filesystem::path directory, Pause pause,
-              const net::Waker& waker);
+  WriteThread(const char* name, const Directory& directory, Pause pause, const net::Waker& waker);
   ~WriteThread();
 
   Ticket submit(DiskWrite write);

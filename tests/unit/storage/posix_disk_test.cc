@@ -6,8 +6,12 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
+#include <thread>
 
+#include "storage/file_header.h"
 #include "unit/storage/machine.h"
+#include "wire/codec.h"
 
 namespace tidelock::storage {
 namespace {
@@ -114,6 +118,60 @@ TEST_F(RealDisk, AMissingDirectoryIsAnErrorAndAnEmptyOneIsLost) {
 
   make_directory(options.directory);
   EXPECT_EQ(restart(), Trust::kLost);
+}
+
+TEST_F(RealDisk, TouchesNothingInADirectoryThatTookItsPath) {
+  restart();
+  const std::vector<std::string> before = disk->files();
+  const fs::path moved = data / "moved";
+  fs::rename(options.directory, moved);
+  make_directory(options.directory);
+
+  EXPECT_EQ(disk->files(), before);
+  EXPECT_EQ(disk->read("journal-000", 0, 8), "TIDELOCK");
+  EXPECT_THAT(
+      [&] {
+        disk->write_now({"new", 0, "bytes", Sync::kWholeFile});
+      },
+      fails_saying("no longer the directory"));
+  disk->rename("new", "newer");
+  EXPECT_EQ(disk->size("newer"), kPage);
+  disk->remove("newer");
+  for (const Lane lane : {Lane::kPreparation, Lane::kSnapshot}) {
+    const std::string file = fmt::format("lane-{}", static_cast<int>(lane));
+    disk->submit(lane, {file, 0, "bytes", Sync::kThisWrite});
+    while (!fs::exists(moved / file) && fs::is_empty(options.directory)) std::this_thread::yield();
+  }
+  const auto poll_for_ever = [&] {
+    for (;; std::this_thread::sleep_for(1ms)) storage->poll();
+  };
+  EXPECT_THAT(poll_for_ever, fails_saying("no longer the directory"));
+  EXPECT_THAT([&] { storage->poll(); }, fails_saying("no longer the directory"));
+  stop();
+  EXPECT_TRUE(fs::is_empty(options.directory));
+}
+
+TEST_F(RealDisk, RefusesAnotherFormatUntouched) {
+  restart();
+  append(40);
+  stop();
+  // The format's number follows the magic and the checksum.
+  const fs::path file = options.directory / "journal-001";
+  Bytes body = disk.emplace(options).read(file.filename(), 0, kHeaderBytes)->substr(16);
+  ++body[0];
+  Bytes header = "TIDELOCK";
+  wire::put_fixed(header, checksum(body, 0));
+  std::fstream(file) << header << body;
+
+  const auto contents = [&] {
+    std::map<std::string, std::optional<Bytes>> all;
+    for (const std::string& name : disk->files()) all[name] = disk->read(name, 0, disk->size(name));
+    return all;
+  };
+  const auto before = contents();
+  EXPECT_THAT([&] { restart(); }, fails_saying(options.directory.string() + " is in format"));
+  EXPECT_THAT([&] { restart(); }, fails_saying("Run the release that wrote it"));
+  EXPECT_TRUE(contents() == before);
 }
 
 TEST_F(RealDisk, SetsADamagedFileAside) {

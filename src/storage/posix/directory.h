@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/descriptor.h"
+
+namespace tidelock::storage {
+
+// A data directory, open and locked. Files are reached only through its descriptor, never by path:
+// a volume that is mounted on the path later has files of the same names, and they must not be
+// touched. Any thread may use it.
+class Directory {
+ public:
+  // Throws an Error if the directory is unusable, or another process has it.
+  explicit Directory(std::filesystem::path path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }  // For messages.
+  [[nodiscard]] const net::Descriptor& lock() const { return descriptor_; }
+
+  // Throws an Error if the path now names another directory, or none.
+  void require_in_place() const;
+
+  [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
+  [[nodiscard]] bool has(const std::string& file) const;
+  // As the system call does, it returns a descriptor or -1.
+  [[nodiscard]] int try_open(const std::string& file, int flags) const;
+  [[nodiscard]] net::Descriptor open(const std::string& file, int flags) const;
+
+  // These three are durable once they return.
+  void rename(const std::string& file, const std::string& to) const;
+  void remove(const std::string& file) const;
+  void sync() const;
+
+  // Throws the Error that says what to do.
+  [[noreturn]] void fail_to_write(const std::string& file, int error_number) const;
+
+ private:
+  std::filesystem::path path_;
+  net::Descriptor descriptor_;
+};
+
+void sync_directory(const std::filesystem::path& directory);
+// Creates `directory` and its parents, durably, unless they exist.
+void make_directory(const std::filesystem::path& directory);
+
+}  // namespace tidelock::storage

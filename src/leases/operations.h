@@ -120,7 +120,10 @@ struct Administer {
     std::optional<std::uint64_t> based_on;
   };
   struct Rotate {
-    Millis grace{};  // How long the present key goes on working. Any older one stops at once.
+    Millis grace{};  // How long the present key goes on working.
+    // Any older key stops at once. So while one has grace left, a rotation is refused unless it is
+    // forced or gives no grace.
+    bool force = false;
   };
   struct Remove {};  // Its keys stop working. Only its leases run to their deadlines.
 

@@ -140,7 +140,7 @@ class Callers : private nopaxos::OutputSink {
       case 1:
         return Administer::Amend{policy};
       case 2:
-        return Administer::Rotate{time()};
+        return Administer::Rotate{time(), time() > 1s};
       default:
         return Administer::Remove{};
     }

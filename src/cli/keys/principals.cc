@@ -45,7 +45,18 @@ struct Session {
     if (!key_file.empty() && ::access(absolute(key_file).parent_path().c_str(), W_OK) != 0) {
       throw Error("cannot write in the folder of {}; nothing was changed", key_file.string());
     }
-    Result<leases::Principal> principal = administrator.change(request);
+    return conclude(administrator.change(request), key_file);
+  }
+
+  Result<leases::Principal> find(const std::string& name) {
+    auto all = administrator.list();
+    if (!all) return all.failure();
+    const auto found = std::ranges::find(all.value(), name, &leases::Principal::name);
+    if (found == all->end()) throw Error("there is no principal named {}", name);
+    return *found;
+  }
+
+  Exit conclude(Result<leases::Principal> principal, const fs::path& key_file) {
     if (!principal) return report(options, principal.failure());
     if (!key_file.empty()) {
       seal::write_key_file(key_file, to_text(keyring.issue(principal->credential)));
@@ -114,12 +125,10 @@ struct Set : Target {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     Session session(options, timeout);
-    auto all = session.administrator.list();
-    if (!all) return report(options, all.failure());
-    const auto found = std::ranges::find(all.value(), name, &leases::Principal::name);
-    if (found == all->end()) throw Error("there is no principal named {}", name);
+    Result<leases::Principal> found = session.find(name);
+    if (!found) return report(options, found.failure());
     const leases::Policy policy = flags.applied_to(without_dropped(found->policy));
-    if (!force && found->leases > 0) require_rights_to_hold_kept(*found, policy);
+    if (!force && found->leases > 0) require_rights_to_hold_kept(found.value(), policy);
     return session.change({name, Administer::Amend{policy, found->amendments}});
   }
 
@@ -149,16 +158,32 @@ struct Set : Target {
 struct Rotate : Target {
   std::string key_file;
   Millis grace = 24h;
+  bool force = false;
 
   void declare(CLI::App& app) {
     Target::declare(app);
     app.add_option("key-file", key_file, "Where to write its new key; running clients follow it")
         ->required();
     add_duration(app, "--grace", grace, "How long the present key goes on working; 0 if it leaked");
+    app.add_flag("--force", force, "Rotate though an older key has grace left, which ends it");
   }
   [[nodiscard]] Exit run(const Options& options) const {
     if (fs::exists(key_file)) seal::read_principal_key(key_file);  // Overwrite nothing else.
-    return Session(options, timeout).change({name, Administer::Rotate{grace}}, key_file);
+    return Session(options, timeout).change({name, Administer::Rotate{grace, force}}, key_file);
+  }
+};
+
+struct WriteKey : Target {
+  std::string key_file;
+
+  void declare(CLI::App& app) {
+    Target::declare(app);
+    app.add_option("key-file", key_file, "Where to write its current key")->required();
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    if (fs::exists(key_file)) seal::read_principal_key(key_file);  // Overwrite nothing else.
+    Session session(options, timeout);
+    return session.conclude(session.find(name), key_file);
   }
 };
 
@@ -175,6 +200,7 @@ void add_principals(Commands& commands) {
   commands.add<Add>("add-principal", "Make a principal, and a key file for it");
   commands.add<Set>("set-principal", "Change a principal's quotas, or add or drop rights");
   commands.add<Rotate>("rotate-principal", "Give a principal a new key");
+  commands.add<WriteKey>("write-principal-key", "Write a principal's current key file again");
   commands.add<Revoke>("revoke-principal", "Remove a principal; its leases run to their deadlines");
 }
 

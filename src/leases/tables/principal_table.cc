@@ -53,7 +53,7 @@ Result PrincipalTable::apply(const Administer& request) {
       Overloaded{
           [&](const Administer::Add& add) { return enroll(request.principal, add.policy); },
           [&](const Administer::Amend& change) { return amend(*found->second, change); },
-          [&](const Administer::Rotate& change) { return rotate(*found->second, change.grace); },
+          [&](const Administer::Rotate& change) { return rotate(*found->second, change); },
           [&](Administer::Remove) { return remove(*found->second); },
       },
       request.change);
@@ -91,13 +91,22 @@ Result PrincipalTable::amend(const Account& account, const Administer::Amend& ch
   return describe(amended);
 }
 
-Result PrincipalTable::rotate(const Account& account, Millis grace) {
+Result PrincipalTable::rotate(const Account& account, const Administer::Rotate& change) {
+  if (now_ < account.grace_until && change.grace > 0ms && !change.force) {
+    return Failed{
+        Failed::Reason::kInvalid,
+        fmt::format("{} was rotated already, and its old key works for another {} s; a second "
+                    "rotation would end the leases of every client that still uses it. To get the "
+                    "current key again, run `tidelock write-principal-key`; or add --force",
+                    account.name,
+                    std::chrono::ceil<std::chrono::seconds>(account.grace_until - now_).count())};
+  }
   if (account.credential + kGeneration > kLastCredential) {
     return full("keys for one principal", kGeneration);
   }
   Account& rotated = rows_.edit(account);
   rotated.credential = rotated.credential + kGeneration;
-  rotated.grace_until = now_ + grace;
+  rotated.grace_until = now_ + change.grace;
   return describe(rotated);
 }
 

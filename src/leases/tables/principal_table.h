@@ -51,7 +51,7 @@ class PrincipalTable {
  private:
   Result enroll(const Bytes& name, const Policy& policy);
   Result amend(const Account& account, const Administer::Amend& change);
-  Result rotate(const Account& account, Millis grace);
+  Result rotate(const Account& account, const Administer::Rotate& change);
   const Account& index(const Account& account);
   Result remove(const Account& account);
   [[nodiscard]] Principal describe(const Account& account) const;

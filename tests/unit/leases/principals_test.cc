@@ -86,6 +86,21 @@ TEST_F(Access, ARotatedKeyWorksForItsGraceAndTheClientKeepsItsIdentity) {
   EXPECT_EQ(reason(service.send(Register{}, {{}, new_key + kGeneration})), Reason::kDenied);
 }
 
+TEST_F(Access, ASecondRotationDoesNotEndAGraceByAccident) {
+  User ada(service, add("runners", holder()));
+  const auto rotate = [&](Administer::Rotate how) {
+    return root.write(Administer{"runners", how});
+  };
+  ASSERT_TRUE(is<Principal>(rotate({2s})));
+  service.pass(1999ms);
+  EXPECT_THAT(as<Failed>(rotate({2s})).message, HasSubstr("works for another 1 s"));
+  EXPECT_TRUE(is<Granted>(ada.try_acquire("jobs/1")));
+  service.pass(1ms);
+  EXPECT_TRUE(is<Principal>(rotate({2s})));
+  EXPECT_TRUE(is<Principal>(rotate({.grace = 2s, .force = true})));
+  EXPECT_TRUE(is<Principal>(rotate({0s}))) << "a leaked key can always be ended";
+}
+
 TEST_F(Access, ARevokedPrincipalsLeaseRunsOutAndItsKeyNeverWorksAgain) {
   User ada(service, add("runners", holder()));
   const Handle lease = ada.hold("jobs/1");

@@ -61,6 +61,9 @@ struct Config {
 // These throw an Error that names the file, the key and what is allowed. They resolve no name.
 [[nodiscard]] Config load(const Path& file);
 [[nodiscard]] Config parse(std::string_view text, const Path& file);
+// Also accepts a client's own file, which has no cluster_key: see docs/operate.md. Only what a
+// client needs is then filled in.
+[[nodiscard]] Config load_for_client(const Path& file);
 
 // The text of a `file` that load() turns into `config`.
 [[nodiscard]] std::string format(const Config& config, const Path& file);

@@ -41,7 +41,31 @@ class Parser {
     return std::move(config_);
   }
 
+  Config parse_clients_own(Table root) && {
+    config_.client_key = folder_ / root.text("client_key");
+    config_.protocol.group.replicas = count_replicas(root);
+    for (const auto& [key, servers] :
+         {std::pair{"proxies", &config_.proxies}, {"sequencers", &config_.sequencers}}) {
+      for (Table& table : root.tables(key, 0, nopaxos::kMaxProxies)) {
+        servers->push_back({.client_address = table.address("client_address")});
+      }
+    }
+    if (config_.proxies.empty() && config_.sequencers.empty()) {
+      root.reject("proxies", "a list with a client_address, unless there are sequencers");
+    }
+    read_limits(root.table("limits"));
+    return std::move(config_);
+  }
+
  private:
+  static std::size_t count_replicas(Table& root) {
+    const std::size_t count = root.count("replicas");
+    if (count != 3 && count != 5 && count != 7) {
+      root.reject("replicas", "the cluster's number of them: 3, 5 or 7");
+    }
+    return count;
+  }
+
   void read_replicas(Table& root) {
     for (Table& table : root.tables("replicas", 3, nopaxos::kMaxReplicas)) {
       Replica replica{peer_address(table, "address"), folder_ / table.text("data")};
@@ -177,12 +201,15 @@ class Parser {
   std::optional<net::Address> first_peer_ip_;
 };
 
-}  // namespace
+enum class Reader : std::uint8_t { kServer, kClient };
 
-Config parse(std::string_view text, const Path& file) {
+Config parse_for(Reader reader, std::string_view text, const Path& file) {
   try {
     const toml::table root = toml::parse(text);
-    return Parser(file.parent_path()).parse({&root, ""});
+    Parser parser(file.parent_path());
+    return reader == Reader::kClient && !root.contains("cluster_key")
+               ? std::move(parser).parse_clients_own({&root, ""})
+               : std::move(parser).parse({&root, ""});
   } catch (const toml::parse_error& error) {
     throw Error("{}, line {}: {}", file.string(), error.source().begin.line, error.description());
   } catch (const Error& error) {
@@ -190,7 +217,7 @@ Config parse(std::string_view text, const Path& file) {
   }
 }
 
-Config load(const Path& file) {
+std::string text_of(const Path& file) {
   const std::ifstream stream(file);
   if (!stream) {
     throw Error(
@@ -200,7 +227,17 @@ Config load(const Path& file) {
   }
   std::ostringstream text;
   text << stream.rdbuf();
-  return parse(text.str(), file);
+  return text.str();
 }
+
+}  // namespace
+
+Config parse(std::string_view text, const Path& file) {
+  return parse_for(Reader::kServer, text, file);
+}
+
+Config load(const Path& file) { return parse(text_of(file), file); }
+
+Config load_for_client(const Path& file) { return parse_for(Reader::kClient, text_of(file), file); }
 
 }  // namespace tidelock::config

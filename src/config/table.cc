@@ -87,6 +87,13 @@ Table Table::table(std::string_view key) {
   return {node ? node->as_table() : nullptr, fmt::format("{}{}.", path_, key)};
 }
 
+std::size_t Table::count(std::string_view key) {
+  const toml::node* node = find(key);
+  if (!node) return 0;
+  return node->is_array() ? node->as_array()->size()
+                          : node->value_exact<std::int64_t>().value_or(0);
+}
+
 void Table::read(std::string_view key, bool& value) {
   const toml::node* node = find(key);
   if (!node) return;

@@ -31,6 +31,7 @@ class Table {
 
   // Keys that may be left out.
   Table table(std::string_view key);
+  std::size_t count(std::string_view key);  // A number, or the length of a list; otherwise zero.
   void read(std::string_view key, bool& value);
   void read(std::string_view key, std::uint64_t& value, std::uint64_t least, std::uint64_t most);
   void read(std::string_view key, std::uint32_t& value, std::uint32_t least, std::uint32_t most);

@@ -39,12 +39,14 @@ void Access::declare(CLI::App& app) {
                "How long to retry, and then how long to ask whether the request took effect");
 }
 
-Client Access::connect(const Options& options) const {
-  return Client({options.config_file, key_file, timeout, timeout});
+ClientOptions Access::client_options(const Options& options) const {
+  return {options.config_file, key_file, timeout, timeout};
 }
 
+Client Access::connect(const Options& options) const { return Client(client_options(options)); }
+
 api::Administrator Access::connect_as_admin(const Options& options) const {
-  const config::Config config = options.load_config();
+  const config::Config config = config::load_for_client(options.config_file);
   if (key_file.empty() && ::access(config.cluster_key.c_str(), R_OK) == 0) {
     return {config, seal::read_keyring(config.cluster_key), timeout};
   }

@@ -19,6 +19,7 @@ struct Access {
   Millis timeout = 5s;
 
   void declare(CLI::App& app);
+  [[nodiscard]] ClientOptions client_options(const Options& options) const;
   [[nodiscard]] Client connect(const Options& options) const;
   // With --key, or else the cluster key if this user can read it, or else the client key.
   [[nodiscard]] api::Administrator connect_as_admin(const Options& options) const;

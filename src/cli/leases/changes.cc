@@ -23,9 +23,11 @@ struct Renew : WithHandle {
     WithHandle::declare(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    return conclude(options, access.connect(options).renew(handle, ttl), [&](auto safe_until) {
-      return Json{{"token", handle.token}, {"safe_for_ms", millis_until(safe_until)}};
-    });
+    // The client closes here, which can take a second, and safe_for_ms is worked out after that.
+    Result<Clock::time_point> safe_until = access.connect(options).renew(handle, ttl).wait();
+    if (!safe_until) return report(options, safe_until.failure());
+    print(options, {{"token", handle.token}, {"safe_for_ms", millis_until(safe_until.value())}});
+    return Exit::kDone;
   }
 };
 

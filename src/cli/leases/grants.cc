@@ -1,6 +1,10 @@
 // The commands that come by leases, and may go on holding them.
+#include <poll.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
+#include <thread>
 #include <vector>
 
 #include "cli/leases/access.h"
@@ -15,6 +19,17 @@ const char* name_of(Standing standing) {
   return kNames.at(static_cast<std::size_t>(standing));
 }
 
+// A script may take our exit as its signal to stop, so we do not wait for the client to close.
+[[noreturn]] void exit_unsafe() { std::_Exit(static_cast<int>(Exit::kRefused)); }
+
+// For the client's thread, which never writes. The main thread prints a last line and exits, unless
+// its output has stalled. A full pipe shows at once; a hung file system shows only by the wait.
+[[noreturn]] void exit_unless_main_thread_does() {
+  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
+  if (::poll(&output, 1, 0) > 0) std::this_thread::sleep_for(100ms);
+  exit_unsafe();
+}
+
 // Reports each change of standing, until it is interrupted or a lease is no longer safe.
 Exit keep(const Options& options, std::vector<Lease>& leases, Doorbell& doorbell) {
   std::vector<Standing> known(leases.size(), Standing::kHeld);
@@ -25,9 +40,7 @@ Exit keep(const Options& options, std::vector<Lease>& leases, Doorbell& doorbell
       print(options, {{"token", leases[i].token()},
                       {"standing", name_of(standing)},
                       {"safe_for_ms", millis_until(leases[i].safe_until())}});
-      // A script may take our exit as its signal to stop, so we do not wait for the client to
-      // close.
-      if (standing >= Standing::kLapsed) std::_Exit(static_cast<int>(Exit::kRefused));
+      if (standing >= Standing::kLapsed) exit_unsafe();
     }
   } while (!doorbell.wait());
 
@@ -66,18 +79,30 @@ struct Granting {
     Doorbell doorbell;
     LeaseOptions asked = terms;
     asked.auto_renew = hold;
-    asked.on_change = [&](Token, Standing) { doorbell.ring(); };
+    asked.on_change = [&](Token, Standing standing) {
+      doorbell.ring();
+      const bool unsafe = standing == Standing::kLapsed || standing == Standing::kLost;
+      if (hold && unsafe) exit_unless_main_thread_does();
+    };
 
-    Client client = access.connect(options);
-    Result<T> result = doorbell.await(ask(client, asked));
+    std::optional<Client> client(std::in_place, access.client_options(options));
+    Result<T> result = doorbell.await(ask(*client, asked));
     if (!result) return report(options, result.failure());
 
     std::vector<Lease> leases = as_list(std::move(result).value());
+    std::vector<Clock::time_point> safe_until;
+    std::vector<Handle> handles;
+    for (Lease& lease : leases) {
+      safe_until.push_back(lease.safe_until());
+      if (!hold) handles.push_back(lease.detach());
+    }
+    // Closing can take a second, which would make safe_for_ms stale before the command returns.
+    if (!hold) client.reset();
     for (std::size_t i = 0; i < leases.size(); ++i) {
       Json line = names.empty() ? Json::object() : Json{{"name", names[i]}};
       line["token"] = leases[i].token();
-      line["safe_for_ms"] = millis_until(leases[i].safe_until());
-      if (!hold) line["handle"] = leases[i].detach().text();
+      line["safe_for_ms"] = millis_until(safe_until[i]);
+      if (!hold) line["handle"] = handles[i].text();
       print(options, line);
     }
     return hold ? keep(options, leases, doorbell) : Exit::kDone;

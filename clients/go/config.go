@@ -1,6 +1,7 @@
 package tidelock
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -25,11 +26,11 @@ type Config struct {
 	ResolveFor time.Duration
 }
 
-// LoadConfig reads the cluster's tidelock.toml.
+// LoadConfig reads the cluster's tidelock.toml, or a client's own short one.
 func LoadConfig(file string) (Config, error) {
 	var cluster struct {
 		ClientKey           string `toml:"client_key"`
-		Replicas            []struct{}
+		Replicas            any    // A list of tables, or their number.
 		Sequencers, Proxies []struct {
 			ClientAddress string `toml:"client_address"`
 		}
@@ -41,7 +42,10 @@ func LoadConfig(file string) (Config, error) {
 	if _, err := toml.DecodeFile(file, &cluster); err != nil {
 		return Config{}, fmt.Errorf("tidelock: cannot use the configuration %s: %w", file, err)
 	}
-	config := Config{Replicas: len(cluster.Replicas), MaxWait: cluster.Limits.MaxWait,
+	if cluster.ClientKey == "" {
+		return Config{}, fmt.Errorf("tidelock: the configuration %s lacks client_key", file)
+	}
+	config := Config{Replicas: count(cluster.Replicas), MaxWait: cluster.Limits.MaxWait,
 		KeyFile: cluster.ClientKey, RetryFor: 5 * time.Second, ResolveFor: 5 * time.Second}
 	if !filepath.IsAbs(config.KeyFile) {
 		config.KeyFile = filepath.Join(filepath.Dir(file), config.KeyFile)
@@ -55,12 +59,27 @@ func LoadConfig(file string) (Config, error) {
 	return config, nil
 }
 
+func count(value any) int {
+	switch value := value.(type) {
+	case int64:
+		return int(value)
+	case []any:
+		return len(value)
+	case []map[string]any:
+		return len(value)
+	}
+	return 0
+}
+
 // check validates the configuration and parses the frontends' addresses, the proxies' first. It
 // resolves no name.
 func (c Config) check() (frontends []hostPort, err error) {
-	if (c.Replicas != 3 && c.Replicas != 5 && c.Replicas != 7) || len(c.Sequencers) == 0 {
-		return nil, fmt.Errorf("the configuration has %d replicas and %d sequencers; "+
-			"a cluster has 3, 5 or 7, and at least 1", c.Replicas, len(c.Sequencers))
+	if c.Replicas != 3 && c.Replicas != 5 && c.Replicas != 7 {
+		return nil, fmt.Errorf("the configuration has %d replicas; "+
+			"set replicas to the cluster's number of them: 3, 5 or 7", c.Replicas)
+	}
+	if len(c.Proxies)+len(c.Sequencers) == 0 {
+		return nil, errors.New("the configuration needs the client_address of a proxy or a sequencer")
 	}
 	if c.MaxWait <= 0 || c.RetryFor <= 0 || c.ResolveFor <= 0 {
 		return nil, fmt.Errorf("MaxWait is %v, RetryFor %v and ResolveFor %v; all must be above zero",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidelock/internal/seal"
@@ -25,6 +26,8 @@ type connection struct {
 	socket   *net.UDPConn
 	wake     chan struct{} // For the sender.
 	closed   chan struct{}
+
+	keyChangedAt atomic.Int64 // An Instant.
 
 	mu         sync.Mutex
 	channel    *seal.Channel

@@ -5,16 +5,19 @@ import (
 	"time"
 )
 
-// A write under an identity that was evicted for idleness would end as unknown.
-func (who *identity) mayBeEvicted(now Instant) bool {
-	return who.last == who.acknowledged && now.Sub(who.lastSeen) > who.IdleLimit/2
+// The service gives an identity 10 s to write under a new key, once the old key is out of force.
+const longestKeepaliveNap = time.Second
+
+// A write under an identity that was evicted, for idleness or with its key, would end as unknown.
+func (who *identity) mayBeEvicted(now, keyChangedAt Instant) bool {
+	return who.last == who.acknowledged && (now.Sub(who.lastSeen) > who.IdleLimit/2 || who.lastSeen < keyChangedAt)
 }
 
 // keepIdentity makes who last as long as its leases. A new identity could take a second place in a
 // semaphore, or be refused by the quota, and then nothing could be renewed.
 func (s *session) keepIdentity(who *identity, interval time.Duration) {
 	ctx := context.Background()
-	for current := true; current && nap(interval, nil, s.closed); {
+	for current := true; current && nap(least(interval, longestKeepaliveNap), nil, s.closed); {
 		enter(ctx, s.numbering)
 		s.identityMu.Lock()
 		current = s.identity == who
@@ -33,7 +36,7 @@ func (s *session) keepIdentity(who *identity, interval time.Duration) {
 func (s *session) checkIdentity(ctx context.Context) bool {
 	s.identityMu.Lock()
 	who := s.identity
-	if who == nil || !who.mayBeEvicted(Now()) {
+	if who == nil || !who.mayBeEvicted(Now(), Instant(s.keyChangedAt.Load())) {
 		s.identityMu.Unlock()
 		return true
 	}

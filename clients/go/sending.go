@@ -23,7 +23,9 @@ func (c *connection) reloadKey() {
 	if key, err := seal.ReadKey(c.config.KeyFile); err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.channel.Rekey(key)
+		if c.channel.Rekey(key) {
+			c.keyChangedAt.Store(int64(Now()))
+		}
 	}
 }
 

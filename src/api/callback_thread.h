@@ -1,12 +1,11 @@
 #pragma once
 
-#include <unistd.h>
-
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
 
+#include "net/fork_detector.h"
 #include "tidelock/pending.h"
 
 namespace tidelock::api {
@@ -18,14 +17,14 @@ class CallbackThread final : public detail::Executor {
   ~CallbackThread() override { stop(); }
 
   void run(std::function<void()> task) override;
-  [[nodiscard]] bool inherited() const override { return ::getpid() != owner_; }
+  [[nodiscard]] bool inherited() const override { return fork_.in_child(); }
   // Waits for the tasks that it has. Later ones run in their caller's thread.
   void stop();
 
  private:
   void serve();
 
-  const pid_t owner_ = ::getpid();
+  net::ForkDetector fork_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> tasks_;  // At most one for each call and change of standing.

@@ -15,7 +15,7 @@ std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
     if (timeout >= 1ms && timeout <= leases::kWidestLimits.max_wait) continue;
     throw Error("a timeout is {} ms; it must be from 1 ms to a year", timeout.count());
   }
-  const config::Config config = config::load(options.config_file);
+  const config::Config config = config::load_for_client(options.config_file);
   const seal::PrincipalKeyWatch file(options.key_file.empty() ? config.client_key
                                                               : options.key_file);
   return std::make_shared<Engine>(config,

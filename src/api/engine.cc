@@ -31,7 +31,7 @@ Engine::Engine(const config::Config& config, const client::Settings& settings,
       connection_({config.protocol.group, socket_.frontends()}, key, *this, net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
-  if (file) key_file_.emplace(*file);
+  if (file) key_file_.emplace(*file, [this] { waker_.wake(); });
   for (const int fd : {waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
 }
@@ -97,8 +97,12 @@ Instant Engine::step() {
     for (const net::Datagram& datagram : datagrams) {
       connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now);
     }
-    if (key_file_ && key_file_->poll()) connection_.rekey(key_file_->key());
-    run_jobs(now);  // It clears the waker, so news of names is looked for after it.
+    waker_.clear();  // Before looking for any of the news that it announces.
+    if (key_file_ && key_file_->poll()) {
+      connection_.rekey(key_file_->key());
+      client_.on_new_key(now);
+    }
+    run_jobs(now);
     if (socket_.poll()) connection_.connection().set_known_frontends(socket_.frontends());
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
@@ -107,7 +111,6 @@ Instant Engine::step() {
 }
 
 void Engine::run_jobs(Instant now) {
-  waker_.clear();
   std::unique_lock lock(jobs_mutex_);
   const std::vector jobs = std::exchange(jobs_, {});
   lock.unlock();

@@ -47,6 +47,9 @@ class Client {
   void enrol(Instant now);
   // Lets the service forget this identity. Only when idle(); a later write takes a new one.
   void leave(Instant now);
+  // Call when the connection has moved to a rotated key. The service soon evicts an identity that
+  // has written only under a key that is out of force, so this one writes under the new key.
+  void on_new_key(Instant now);
   // Ends every request at once, as unknown or not executed.
   void abandon(Instant now);
 
@@ -111,6 +114,7 @@ class Client {
   void on_identity_timer(Instant now);
   void send_keepalive(Instant now);
   void note_seen(Instant sent, const leases::Result& result, Instant now);
+  [[nodiscard]] Instant keepalive_time() const;
   [[nodiscard]] bool may_be_evicted(Instant now) const;
   void finish(Tasks::iterator task, Outcome outcome, std::optional<leases::Result> result,
               Instant now);
@@ -137,7 +141,8 @@ class Client {
   nopaxos::CallId registering_;  // A Register or a keepalive. Writes wait for it.
   Duration idle_limit_{};
   bool keepalive_failed_ = false;  // The last one came too late to keep its identity.
-  Instant last_seen_;    // The service has heard from this identity at this time or later.
+  Instant last_seen_;  // The service has heard from this identity at this time or later.
+  Instant key_changed_at_;
   Instant holds_until_;  // The latest deadline of any lease that it was granted or renewed.
   Timer identity_timer_{connection_.schedule(), [this](Instant now) { on_identity_timer(now); }};
 };

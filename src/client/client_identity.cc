@@ -53,11 +53,20 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
   }
 }
 
+void Client::on_new_key(Instant now) {
+  key_changed_at_ = now;
+  if (now < holds_until_) identity_timer_.set(now);
+}
+
+Instant Client::keepalive_time() const {
+  return last_seen_ < key_changed_at_ ? key_changed_at_ : last_seen_ + idle_limit_ / 2;
+}
+
 // A write under an identity that was evicted for idleness would end as unknown.
 bool Client::may_be_evicted(Instant now) const {
   // If calls are so slow that keepalives come too late, we would otherwise register for ever.
   if (keepalive_failed_ && last_number_ == leases::RequestNumber{}) return false;
-  return now >= last_seen_ + idle_limit_ / 2 && acknowledged() == last_number_;
+  return now >= keepalive_time() && acknowledged() == last_number_;
 }
 
 // Resolving a number that no write has used changes nothing, but counts as a write.
@@ -81,7 +90,7 @@ void Client::send_keepalive(Instant now) {
 void Client::note_seen(Instant sent, const leases::Result& result, Instant now) {
   last_seen_ = std::max(last_seen_, sent);
   holds_until_ = std::max(holds_until_, now + ttl_in(result));
-  const Instant due = last_seen_ + idle_limit_ / 2;
+  const Instant due = keepalive_time();
   identity_timer_.set(std::max(due, now) < holds_until_ ? due : kNever);
 }
 

@@ -1,7 +1,6 @@
 #include "net/resolver.h"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -14,6 +13,7 @@
 #include "base/background_thread.h"
 #include "base/error.h"
 #include "net/entropy.h"
+#include "net/fork_detector.h"
 
 namespace tidelock::net {
 namespace {
@@ -41,7 +41,7 @@ struct Resolver::Shared {
   void publish(Host& host, Found latest);
 
   const Options options;
-  const pid_t owner = ::getpid();
+  ForkDetector fork{};
   std::atomic<std::uint64_t> version = 0;  // Counts changes to any Host::found.
 
   std::mutex mutex;  // Guards the hosts.
@@ -88,7 +88,7 @@ Resolver::Resolver(std::vector<HostPort> names, Options options)
 
 // A forked child has none of the threads, and one of them may have held the mutex.
 Resolver::~Resolver() {
-  if (shared_->owner == ::getpid()) set_names({});
+  if (!shared_->fork.in_child()) set_names({});
 }
 
 void Resolver::set_names(std::vector<HostPort> names) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -18,9 +19,11 @@ namespace tidelock::seal {
 template <class Watch>
 class KeyFollower {
  public:
-  explicit KeyFollower(const Watch& file)
+  // The thread calls `wake` when poll() has news, but never after the destructor has returned.
+  explicit KeyFollower(const Watch& file, std::function<void()> wake = {})
       : current_(file),
-        thread_(start_background_thread([shared = shared_, file] { follow(*shared, file); })) {}
+        thread_(start_background_thread(
+            [shared = shared_, file, wake = std::move(wake)] { follow(*shared, file, wake); })) {}
   KeyFollower(const KeyFollower&) = delete;
   KeyFollower& operator=(const KeyFollower&) = delete;
 
@@ -57,7 +60,7 @@ class KeyFollower {
     bool stopping = false;
   };
 
-  static void follow(Shared& shared, Watch file) {
+  static void follow(Shared& shared, Watch file, const std::function<void()>& wake) {
     std::unique_lock lock(shared.mutex);
     for (Instant poll_time;; poll_time += Watch::kInterval) {  // So that every poll is due.
       if (shared.changed.wait_for(lock, Watch::kInterval, [&] { return shared.stopping; })) return;
@@ -69,6 +72,7 @@ class KeyFollower {
       if (replaced) {
         shared.update = file;
         shared.has_update = true;
+        if (wake && !shared.stopping) wake();
       }
       shared.changed.notify_all();
     }

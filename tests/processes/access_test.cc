@@ -133,9 +133,39 @@ TEST_F(Access, ARunningClientFollowsItsRotatedKeyAndTheOldOneStops) {
   std::this_thread::sleep_for(2 * seal::PrincipalKeyWatch::kInterval);
   renewer.await_more();
 
-  EXPECT_THAT(patiently(fmt::format("rotate-principal runners {}", key)), Exits(0, ""));
+  // A script is run again, and its key file has been lost.
+  const std::string again = key + ".again";
+  EXPECT_THAT(patiently("rotate-principal runners " + again), Exits(2, "write-principal-key"));
+  EXPECT_FALSE(fs::exists(again));
+  EXPECT_THAT(patiently("write-principal-key runners " + again), Exits(0, "name=runners"));
+  EXPECT_EQ(to_text(seal::read_principal_key(again)), to_text(seal::read_principal_key(key)));
+  EXPECT_THAT(patiently("write-principal-key runners " + config.cluster_key.string()),
+              Exits(2, "this is the cluster key"));
+  EXPECT_THAT(patiently("get jobs/1 --key " + stolen), Exits(0, "holder_count=1"));
+
+  EXPECT_THAT(patiently(fmt::format("rotate-principal runners {} --force", key)), Exits(0, ""));
   EXPECT_THAT(patiently("get jobs/1 --key " + stolen), Exits(2, "replaced by a newer one"));
   renewer.await_more();
+}
+
+TEST_F(Access, AQuietHolderKeepsItsIdentityThroughARotationWithNoGrace) {
+  add_runners("--hold jobs/");
+  const std::string stolen = key + ".stolen";
+  fs::copy_file(key, stolen);
+  const LeaseOptions terms{.ttl = 1h, .limit = 2};
+  Client ada = runner();
+  const Lease lease = ada.acquire("jobs/1", terms).wait().value();
+  Client thief({.config_file = file, .key_file = stolen, .retry_for = 60s});
+  std::ignore = thief.acquire("jobs/2").wait()->detach();
+
+  EXPECT_THAT(patiently(fmt::format("rotate-principal runners {} --grace 0s", key)), Exits(0, ""));
+  // The thief's identity is evicted when Ada's would be.
+  ASSERT_TRUE(eventually([&] {
+    const std::string listed = patiently("principals").output;
+    return listed.find("name=runners clients=") != std::string::npos &&
+           listed.find("name=runners clients=2") == std::string::npos;
+  }));
+  EXPECT_EQ(ada.acquire("jobs/1", terms).wait().failure().code, Failure::Code::kBusy);
 }
 
 TEST_F(Access, TheClusterKeyIsRotatedWithoutOneFailedCall) {

@@ -17,7 +17,6 @@ from support import Relay, eventually, patient, vectors
 import tidelock
 from tidelock import AsyncClient, ChangeKind, Client, Standing, errors
 from tidelock._clock import believe_until
-from tidelock._key_follower import KEY_INTERVAL
 from tidelock._messages import Goodbye
 from tidelock._window import MAX_IN_FLIGHT
 
@@ -272,5 +271,24 @@ def test_a_client_follows_its_key_file(name: str, tmp_path: Path) -> None:
         with pytest.raises(errors.DeniedError):
             client.acquire("other")
         subprocess.run([program, "rotate-principal", "python", key, "--grace", "0s"], check=True)
-        time.sleep(2 * KEY_INTERVAL)
+        # It has nothing to renew for minutes, but it must write under the new key or be evicted.
+        who = client._client._session._identity
+        assert who
+        eventually(lambda: who.last > 2)
         lease.renew()
+
+
+def test_a_clients_own_file_needs_only_a_key_the_number_of_replicas_and_one_proxy(
+    name: str, tmp_path: Path
+) -> None:
+    cluster, file = patient(), tmp_path / "own.toml"
+    text = f'client_key = "{cluster.key_file}"\n'
+    text += f'proxies = [{{ client_address = "{cluster.sequencers[0]}" }}]\n'
+    file.write_text(text)
+    with pytest.raises(errors.ConfigError, match="lacks 'replicas'"):
+        Client(file)
+    file.write_text(text + "replicas = 5")
+    config = tidelock.Config.load(file)
+    config.retry_for = cluster.retry_for
+    with Client(config) as client:
+        assert client.acquire(name, ttl=LONG).safe

@@ -11,6 +11,7 @@ from typing import Any, Self, TypeVar
 from . import errors
 from ._client import AsyncClient, AsyncWatch
 from ._config import Config
+from ._fork import ForkDetector
 from ._lease import AsyncLease, Standing
 from ._messages import Change, Handle, NameInfo, Page, Revocation, Validity
 from ._session import at_most
@@ -20,14 +21,14 @@ T = TypeVar("T")
 
 class _Loop:
     def __init__(self) -> None:
-        self._loop, self._pid = asyncio.new_event_loop(), os.getpid()
+        self._loop, self._fork = asyncio.new_event_loop(), ForkDetector()
         self._open, self._lock = True, threading.Lock()
         self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
         self._thread.start()
 
     @property
     def inherited(self) -> bool:
-        return os.getpid() != self._pid
+        return self._fork.in_child
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         if self.inherited:

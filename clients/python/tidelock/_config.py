@@ -30,12 +30,13 @@ class Config:
 
     @classmethod
     def load(cls, file: str | os.PathLike[str]) -> Self:
-        """Reads the cluster's tidelock.toml."""
+        """Reads the cluster's tidelock.toml, or a client's own short one."""
         try:
             cluster = tomllib.loads(Path(file).read_text())
+            replicas = cluster["replicas"]
             return cls(
-                [sequencer["client_address"] for sequencer in cluster["sequencers"]],
-                len(cluster["replicas"]),
+                [sequencer["client_address"] for sequencer in cluster.get("sequencers", [])],
+                replicas if isinstance(replicas, int) else len(replicas),
                 Path(file).absolute().parent / cluster["client_key"],
                 _seconds(cluster.get("limits", {}).get("max_wait", "24h")),
                 proxies=[proxy["client_address"] for proxy in cluster.get("proxies", [])],
@@ -48,11 +49,13 @@ class Config:
 
 def check(config: Config) -> KnownFrontends:
     """Validates the configuration and parses the frontends' addresses. It resolves no name."""
-    if config.replicas not in (3, 5, 7) or not config.sequencers:
+    if config.replicas not in (3, 5, 7):
         raise ConfigError(
-            f"the configuration has {config.replicas} replicas and {len(config.sequencers)} "
-            "sequencers; a cluster has 3, 5 or 7, and at least 1"
+            f"the configuration has {config.replicas} replicas; "
+            "set replicas to the cluster's number of them: 3, 5 or 7"
         )
+    if not config.proxies and not config.sequencers:
+        raise ConfigError("the configuration needs the client_address of a proxy or a sequencer")
     if min(config.max_wait, config.retry_for, config.resolve_for) <= 0:
         raise ConfigError("max_wait, retry_for and resolve_for must all be above zero")
     return KnownFrontends(

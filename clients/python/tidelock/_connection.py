@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import os
 import secrets
 import socket
 from functools import partial
@@ -11,6 +10,7 @@ from ._clock import now
 from ._codec import encode
 from ._config import Config, check
 from ._dispatcher import Dispatcher
+from ._fork import ForkDetector
 from ._frontend_list import Address
 from ._key_follower import KeyFollower
 from ._messages import Failed, Reason, Request, Result
@@ -48,7 +48,7 @@ class Connection:
         self._config, names = config, check(config)
         self._key_file = KeyFollower(config.key_file)
         self._channel = Channel(self._key_file.key, secrets.token_bytes(32), secrets.randbits(63))
-        self._loop, self._pid = asyncio.get_running_loop(), os.getpid()
+        self._loop, self._fork = asyncio.get_running_loop(), ForkDetector()
         self._resolver = Resolver(names, self._follow_addresses)
         # A fleet must spread out even if its programs seed the `random` module alike.
         random, known = partial(secrets.randbits, 64), self._resolver.addresses
@@ -71,7 +71,11 @@ class Connection:
     @property
     def inherited(self) -> bool:
         """Is this a forked child of the process that made it?"""
-        return os.getpid() != self._pid
+        return self._fork.in_child
+
+    @property
+    def key_changed_at(self) -> float:
+        return self._key_file.changed_at
 
     def require_same_process(self) -> None:
         if self.inherited:  # A copy would repeat its parent's nonces.

@@ -1,9 +1,11 @@
 import contextlib
+import math
 import os
 import threading
 import weakref
 
 from . import errors
+from ._clock import now
 from ._seal import Key
 
 KEY_INTERVAL = 0.25
@@ -14,6 +16,7 @@ class KeyFollower:
 
     def __init__(self, file: str | os.PathLike[str]) -> None:
         self.key = Key.read(file)
+        self.changed_at = -math.inf  # Whatever is sent after this has the present key.
         self._stopped = threading.Event()
         arguments = weakref.ref(self), file, self._stopped
         threading.Thread(target=_follow, args=arguments, name="tidelock-key", daemon=True).start()
@@ -27,5 +30,7 @@ def _follow(
 ) -> None:
     while not stopped.wait(KEY_INTERVAL) and (follower := weak()):
         with contextlib.suppress(errors.ConfigError):  # The key that we have may still work.
-            follower.key = Key.read(file)
+            if (key := Key.read(file)) != follower.key:
+                follower.key = key
+                follower.changed_at = now()
         del follower

@@ -18,6 +18,8 @@ T = TypeVar("T")
 
 _REGISTER_BACKOFF = 1
 _CLOSING_TIME = 1
+# The service gives an identity 10 s to write under a new key, once the old key is out of force.
+_LONGEST_KEEPALIVE_SLEEP = 1
 
 _FINAL_ERRORS = {
     m.Reason.INVALID: errors.InvalidError,
@@ -72,10 +74,9 @@ class _Identity:
         """How many writes have finished before an older one."""
         return self.last - self.acknowledged - len(self.open)
 
-    @property
-    def may_be_evicted(self) -> bool:
-        """A write under an identity that was evicted for idleness would end as unknown."""
-        return not self.open and now() - self.last_seen > self.idle_limit / 2
+    def may_be_evicted(self, key_changed_at: float) -> bool:
+        """A write would end as unknown after an eviction, for idleness or with an old key."""
+        return not self.open and self.last_seen < max(now() - self.idle_limit / 2, key_changed_at)
 
 
 @dataclasses.dataclass
@@ -294,7 +295,7 @@ class Session:
                     registered = expect(m.Registered, result)
                     self._identity = _Identity(registered.client, registered.idle_limit, now())
                     self._start_keepalives(self._identity)
-                elif who.may_be_evicted and not checked:
+                elif who.may_be_evicted(self.connection.key_changed_at) and not checked:
                     if not (checked := await self._send_keepalive(who)):
                         break
                 else:
@@ -312,9 +313,10 @@ class Session:
 
         async def keep() -> None:
             while self._identity is who and not self.closing:
-                await asyncio.sleep(who.idle_limit / 8)
+                await asyncio.sleep(min(who.idle_limit / 8, _LONGEST_KEEPALIVE_SLEEP))
                 async with self._numbering:
-                    if who.may_be_evicted and now() < who.holds_until:
+                    holds = now() < who.holds_until
+                    if holds and who.may_be_evicted(self.connection.key_changed_at):
                         await self._send_keepalive(who)
 
         if self._keepalive:

@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <future>
 #include <latch>
 #include <list>
 
+#include "api/engine.h"
 #include "unit/api/loopback_service.h"
 
 namespace tidelock {
@@ -21,6 +24,18 @@ struct Api : ::testing::Test {
   Client ada{{.config_file = service.config_file}};
   Client bob{{.config_file = service.config_file}};
 };
+
+// Runs `body` in a forked child, in new namespaces if `flags` ask for them.
+int exit_code_of_child(const std::function<int()>& body, long flags = 0) {
+  const long child = flags == 0 ? ::fork() : ::syscall(SYS_clone, flags | SIGCHLD, 0, 0, 0, 0);
+  if (child == 0) {
+    ::alarm(120);
+    ::_exit(body());
+  }
+  int status = -1;
+  ::waitpid(static_cast<pid_t>(child), &status, 0);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
 
 TEST_F(Api, ALeaseKeepsOthersOutUntilItIsDestroyed) {
   std::optional lease = ada.acquire("printer", {.ttl = 1h, .value = "ada"}).wait().value();
@@ -187,6 +202,54 @@ TEST_F(Api, AForkedChildNeitherBelievesNorReleasesNorHangs) {
   EXPECT_EQ(status, 0);
   EXPECT_TRUE(lease->safe());
   EXPECT_TRUE(lease->renew().wait());
+}
+
+// The parent's threads may have been in the middle of anything, and have held any mutex.
+TEST_F(Api, AForkedChildNeverTouchesTheCore) {
+  const config::Config config = config::load(service.config_file);
+  const auto engine = std::make_shared<api::Engine>(config, client::Settings{},
+                                                    seal::read_principal_key(config.client_key));
+  const auto child_drops_its_job = [&] {
+    return exit_code_of_child([&] {
+             const auto ran = std::make_shared<bool>(false);
+             engine->post([ran](Instant) { *ran = true; });
+             return *ran || ran.use_count() > 1;
+           }) == 0;
+  };
+  EXPECT_TRUE(child_drops_its_job());
+  engine->close();  // From now on, a job runs in the thread that posts it.
+  EXPECT_TRUE(child_drops_its_job());
+}
+
+// A runner that is process 1 of its container starts a job in a PID namespace of its own.
+TEST(Fork, IsNoticedThoughTheChildHasItsParentsProcessId) {
+  constexpr int kForbidden = 77;
+  const int code = exit_code_of_child([&] {
+    if (::unshare(CLONE_NEWPID) != 0 && ::unshare(CLONE_NEWUSER | CLONE_NEWPID) != 0) {
+      return kForbidden;
+    }
+    return exit_code_of_child([&] {
+      const testing::LoopbackService service;
+      Client runner({.config_file = service.config_file, .retry_for = 60s});
+      const Lease lease = runner.acquire("printer", {.ttl = 1h}).wait().value();
+      const int job =
+          exit_code_of_child([&] { return ::getpid() != 1 || lease.safe(); }, CLONE_NEWPID);
+      return ::getpid() != 1 || job != 0 || !lease.safe();
+    });
+  });
+  if (code == kForbidden) GTEST_SKIP() << "this system forbids PID namespaces";
+  EXPECT_EQ(code, 0);
+}
+
+TEST_F(Api, AClientsOwnFileNeedsOnlyAKeyTheNumberOfReplicasAndOneProxy) {
+  const config::Path file = service.folder / "own.toml";
+  std::ofstream(file) << fmt::format(
+      "client_key = 'client.key'\nproxies = [{{ client_address = '{}' }}]\n",
+      config::load(service.config_file).sequencers[0].client_address.text());
+  EXPECT_THAT([&] { Client({.config_file = file}); },
+              ::testing::ThrowsMessage<std::exception>(HasSubstr("replicas is missing")));
+  std::ofstream(file, std::ios::app) << "replicas = 5";
+  EXPECT_TRUE(Client({.config_file = file}).acquire("printer").wait());
 }
 
 TEST_F(Api, AKeyFileThatHangsStopsNeitherCallsNorClosing) {

@@ -71,13 +71,14 @@ func NewChannel(key Key, private [32]byte, lastHello uint64) *Channel {
 }
 
 // Rekey moves to a rotated key. The old one is used again only if the new one is rejected.
-func (c *Channel) Rekey(key Key) {
+func (c *Channel) Rekey(key Key) (changed bool) {
 	if key == c.key {
-		return
+		return false
 	}
 	agreed := must(curve25519.X25519(c.private, key.sequencers[:]))
 	c.key, c.welcome = key, newCipher(derive(key, "welcome", append(agreed, c.public...)))
 	c.settledHello, c.welcomed, c.rejected = c.lastHello, false, false
+	return true
 }
 
 func (c *Channel) Connected() bool  { return c.current != nil }

@@ -1,0 +1,84 @@
+"""What the lease commands tell a script is still true when the script can act on it."""
+
+import json
+import os
+import select
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+from running import Running
+
+SO_TIMESTAMPNS = 35
+
+
+class Holders(Running):
+    def test_a_holder_whose_log_has_stalled_exits_when_it_is_no_longer_safe(self):
+        holders = []
+        for words in (["campaign", "scheduler"], ["acquire", "printer", "--hold"]):
+            log, into_log = os.pipe()
+            self.addCleanup(os.close, log)
+            self.addCleanup(os.close, into_log)
+            holder = self.spawn(*words, "--ttl", "5s", "--timeout", "60s", stdout=into_log)
+            self.addCleanup(holder.kill)
+            self.assertIn(b"token=", os.read(log, 4096))
+            while select.select([], [into_log], [], 0)[1]:
+                os.write(into_log, bytes(4096))
+            holders.append(holder)
+
+        for replica in self.status()["replicas"]:
+            os.kill(replica["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, replica["pid"], signal.SIGCONT)
+        self.assertEqual([holder.wait(60) for holder in holders], [1, 1])
+
+    def test_safe_for_ms_leaves_out_the_time_that_the_command_takes_to_close(self):
+        ttl = 100
+        longest_belief_ms = ttl * 990
+
+        def remaining_ms():
+            holders = json.loads(self.must("get", "printer", "--json", "--timeout", "60s"))["holders"]
+            return holders[0]["remaining_ms"] if holders else 0
+
+        lease, closing_ms = self.behind_a_failing_relay(
+            remaining_ms, "acquire", "printer", "--ttl", f"{ttl}s")
+        self.assertLessEqual(lease["safe_for_ms"], longest_belief_ms - closing_ms)
+        lease, closing_ms = self.behind_a_failing_relay(
+            lambda: remaining_ms() > ttl * 1000, "renew", lease["handle"], "--ttl", f"{2 * ttl}s")
+        self.assertLessEqual(lease["safe_for_ms"], 2 * longest_belief_ms - closing_ms)
+
+    def behind_a_failing_relay(self, took_effect, *words):
+        """Loses all that the command sends once it has taken effect.
+
+        Returns its output, and for how many milliseconds after that moment it went on sending.
+        """
+        frontend = (self.host, 7405)
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind((self.host, 0))
+        relay.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        config = self.folder / "relayed.toml"
+        config.write_text(f"""
+            client_key = "client.key"
+            replicas = 5
+            proxies = [{{ client_address = "{self.host}:{relay.getsockname()[1]}" }}]
+            """)
+        command = self.spawn(*words, "--json", "--timeout", "60s", "--config", config,
+                             stdout=subprocess.PIPE)
+        failed_at = last_sent = 0
+        while command.poll() is None:
+            if not select.select([relay], [], [], 0.01)[0]:
+                continue
+            datagram, stamps, _, source = relay.recvmsg(2000, 64)
+            if source == frontend:
+                if not failed_at and took_effect():
+                    failed_at = time.time_ns()
+                relay.sendto(datagram, asker)
+            elif failed_at:
+                seconds, nanoseconds = struct.unpack("ll", stamps[0][2])
+                last_sent = seconds * 10**9 + nanoseconds
+            else:
+                asker = source
+                relay.sendto(datagram, frontend)
+        self.assertEqual(command.returncode, 0)
+        return json.loads(command.stdout.read()), max(last_sent - failed_at, 0) // 10**6

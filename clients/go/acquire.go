@@ -139,6 +139,9 @@ func waitIsOver(ctx context.Context) error {
 
 // ask makes a write that ends in leases, or in a place in line, or in an error.
 func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lease, *placeInLine, error) {
+	if !hasSafeClock {
+		return nil, nil, errNoSafeClock()
+	}
 	r, firstSent, err := c.session.timedWrite(ctx, op)
 	if err != nil {
 		return nil, nil, err

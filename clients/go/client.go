@@ -1,4 +1,5 @@
-// Package tidelock is a client for Tidelock, a replicated lease and lock service. It runs on Linux.
+// Package tidelock is a client for Tidelock, a replicated lease and lock service. It holds leases only
+// on Linux; elsewhere it can read, watch, revoke and release.
 //
 //	lease, err := client.Acquire(ctx, "machine/7", tidelock.Options{TTL: 10 * time.Second})
 //	if err != nil {
@@ -23,7 +24,7 @@ import (
 type Client struct {
 	session *session
 	open    context.Context // Until Close begins.
-	stop    context.CancelFunc
+	stop    func(cause error)
 	closing sync.Once
 	grids   renewalGrids
 }
@@ -43,14 +44,14 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tidelock: %w", err)
 	}
-	open, stop := context.WithCancel(context.Background())
+	open, stop := withCancelCause(context.Background())
 	return &Client{session: newSession(connection), open: open, stop: stop}, nil
 }
 
 // Close ends all waits, cancels the contexts of all leases, and gives the writes in flight up to a
 // second to finish. It releases nothing, since the work may not have stopped: the leases expire.
 func (c *Client) Close() {
-	c.stop()
+	c.stop(causeClosed)
 	c.closing.Do(c.session.leave)
 }
 
@@ -94,6 +95,9 @@ func (c *Client) Revoke(ctx context.Context, name string, token Token) (Revocati
 // and says until when it is safe. It fails as ErrNotExecuted while this client has a release or a
 // transfer of the lease unresolved, since a renewal could overtake that write.
 func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (Instant, error) {
+	if !hasSafeClock {
+		return 0, errNoSafeClock()
+	}
 	if c.session.givingUp.contains(lease.Token) {
 		return 0, &Error{Code: ErrNotExecuted,
 			Message: "nothing was done: a release or a transfer of this lease may yet take effect"}
@@ -106,9 +110,15 @@ func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (In
 	return believeUntil(firstSent, done.TTL), nil
 }
 
-// Release gives up a detached lease, or a ticket. It goes ahead even if ctx has ended, which only
-// stops the wait for its result. After ErrUnknown it is sent until it takes effect, or Close.
+// Release gives up a detached lease, or a ticket. The end of ctx only stops the wait for its result.
+// If ctx has ended already, as in a deferred call after SIGTERM, Release waits for up to a second.
+// After ErrUnknown the release is sent until it takes effect, or Close.
 func (c *Client) Release(ctx context.Context, handle Handle) error {
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.Background(), closingTime)
+		defer cancel()
+	}
 	waiting, cancel := context.WithTimeout(ctx, c.session.config.RetryFor+c.session.config.ResolveFor)
 	defer cancel()
 	select {

@@ -37,6 +37,29 @@ func TestALeaseIsHeldUntilItIsReleased(t *testing.T) {
 	awaitCounts(t, c, 0, 0)
 }
 
+func TestAReleaseWhoseContextHasEndedStillGetsItsAnswer(t *testing.T) {
+	c := connect(t, patient(t))
+	terminated, cancel := context.WithCancel(ctx)
+	cancel()
+	// On a starved machine, one answer may take longer than the second that Release waits.
+	eventually(t, func() bool {
+		err := must(c.Acquire(ctx, t.Name(), long)).Release(terminated)
+		equal(t, errors.Is(err, context.Canceled), false)
+		return err == nil
+	})
+}
+
+func TestAClientsOwnFileNeedsOnlyAKeyTheNumberOfReplicasAndOneProxy(t *testing.T) {
+	cluster, file := patient(t), filepath.Join(t.TempDir(), "own.toml")
+	text := fmt.Sprintf("client_key = %q\nproxies = [{ client_address = %q }]\n", cluster.KeyFile, cluster.Sequencers[0])
+	must(0, os.WriteFile(file, []byte(text), 0o600))
+	equal(t, strings.Contains(errOf(Open(file)).Error(), "set replicas"), true)
+	must(0, os.WriteFile(file, []byte(text+"replicas = 5"), 0o600))
+	config := must(LoadConfig(file))
+	config.RetryFor = cluster.RetryFor
+	must(connect(t, config).Acquire(ctx, t.Name(), long))
+}
+
 func TestWaitersAreServedInOrderAndMayLeave(t *testing.T) {
 	c := connect(t, patient(t))
 	first := must(c.Acquire(ctx, t.Name(), long))
@@ -237,6 +260,8 @@ func TestAClientFollowsItsKeyFile(t *testing.T) {
 	lease := must(c.Acquire(ctx, t.Name(), long))
 	failsAs(t, errOf(c.Acquire(ctx, "other", long)), ErrDenied)
 	tidelock("rotate-principal", "go", config.KeyFile, "--grace", "0s")
-	time.Sleep(2 * keyInterval)
+	// It has nothing to renew for minutes, but it must write under the new key or be evicted.
+	who := locked(&c.session.identityMu, &c.session.identity)
+	eventually(t, func() bool { return locked(&c.session.identityMu, &who.last) > 2 })
 	failsAs(t, lease.Renew(ctx, 0), nil)
 }

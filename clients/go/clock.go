@@ -2,40 +2,21 @@ package tidelock
 
 import (
 	"math"
+	"runtime"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // An Instant is CLOCK_MONOTONIC_RAW plus the time that the machine has spent suspended, in
 // nanoseconds. Unlike the clock behind time.Now it is not slewed by NTP, and it runs on through a
-// suspension, as leases do.
+// suspension, as leases do. On systems other than Linux it is Go's own monotonic clock.
 type Instant int64
 
 const never = Instant(math.MaxInt64)
 
-// Now reads the clock that beliefs rest on.
-func Now() Instant { return nowFrom(readClock) }
-
-// CLOCK_BOOTTIME and CLOCK_MONOTONIC are slewed alike, so they differ by just the time suspended.
-// A pause between the two would be measured with the slew, so a slow reading is repeated.
-func nowFrom(read func(clock int32) time.Duration) Instant {
-	for {
-		raw := read(unix.CLOCK_MONOTONIC_RAW)
-		awake := read(unix.CLOCK_MONOTONIC)
-		suspended := read(unix.CLOCK_BOOTTIME) - awake
-		if read(unix.CLOCK_MONOTONIC_RAW)-raw <= time.Millisecond {
-			return Instant(raw + suspended)
-		}
-	}
-}
-
-func readClock(clock int32) time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(clock, &now); err != nil {
-		panic(err)
-	}
-	return time.Duration(now.Nano())
+// errNoSafeClock refuses a call that would give its caller a belief.
+func errNoSafeClock() error {
+	return &Error{Code: ErrUnsupported, Message: "nothing was done: this client cannot hold a lease on " + runtime.GOOS +
+		", where it knows of no clock that counts a suspension and is never slewed; hold leases on Linux"}
 }
 
 // Add returns the instant that is d later.

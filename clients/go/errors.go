@@ -18,6 +18,7 @@ const (
 	ErrRejected    Code = "rejected"     // The cluster does not accept this client's key or version.
 	ErrHistoryGone Code = "history_gone" // The changes that a watch needs next are forgotten.
 	ErrNotExecuted Code = "not_executed" // No answer in time. Calling again is safe.
+	ErrUnsupported Code = "unsupported"  // This system has no clock that is safe for holding a lease.
 )
 
 const (
@@ -26,6 +27,20 @@ const (
 	// ErrUnknown means that the call may have taken effect, or may yet. Until the client is closed
 	// it goes on asking, and gives back any lease or ticket that turns out to have been granted.
 	ErrUnknown Code = "unknown"
+)
+
+// Why a lease's context ended, as context.Cause gives it. It can also be ErrRevoked or ErrGone.
+const (
+	ErrInDoubt Code = "in_doubt" // No renewal succeeded before a quarter of the TTL was left.
+	ErrGivenUp Code = "given_up" // It was released, transferred or detached, or its client was closed.
+)
+
+var (
+	causeInDoubt = &Error{Code: ErrInDoubt, Message: "the lease was not renewed in time, and may soon pass on"}
+	causeRevoked = &Error{Code: ErrRevoked, Message: "the lease was revoked"}
+	causeLost    = &Error{Code: ErrGone, Message: "the lease has ended"}
+	causeGivenUp = &Error{Code: ErrGivenUp, Message: "the lease was released, transferred or detached"}
+	causeClosed  = &Error{Code: ErrGivenUp, Message: "the lease's client was closed"}
 )
 
 // An Error is what every call on a cluster fails with. If the call's context ended it, it also

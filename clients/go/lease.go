@@ -37,19 +37,19 @@ type Lease struct {
 	handle Handle
 	ttl    time.Duration
 	over   context.Context // Ends with the lease, or the client.
-	stop   context.CancelFunc
+	stop   func(cause error)
 
 	mu      sync.Mutex
 	until   Instant
 	revoked bool
 	ending  Standing        // Empty until it is Lost or GivenUp.
 	spell   context.Context // For the present spell of being Held, or the last.
-	doubt   context.CancelFunc
+	doubt   func(cause error)
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
 	l := &Lease{client: c, handle: handle, ttl: ttl, until: until}
-	l.over, l.stop = context.WithCancel(c.open)
+	l.over, l.stop = withCancelCause(c.open)
 	l.beginSpell()
 	if autoRenew {
 		go l.keepRenewing()
@@ -62,7 +62,8 @@ func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoR
 func (l *Lease) Token() Token { return l.handle.Token }
 
 // Context is cancelled as soon as the lease is anything but Held. That normally leaves a quarter of
-// the TTL to wind down. If the lease returns to Held, a later call gives a new context.
+// the TTL to wind down. If the lease returns to Held, a later call gives a new context. From Go 1.20
+// on, context.Cause says why it ended: ErrInDoubt, ErrRevoked, ErrGone or ErrGivenUp.
 func (l *Lease) Context() context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -139,7 +140,11 @@ func (l *Lease) Detach() Handle {
 
 func (l *Lease) end(how Standing) {
 	l.ending, l.until = how, least(l.until, Now())
-	l.stop()
+	if how == Lost {
+		l.stop(causeLost)
+	} else {
+		l.stop(causeGivenUp)
+	}
 }
 
 // review returns the standing, and ends the spell unless that is Held.
@@ -151,7 +156,11 @@ func (l *Lease) review() Standing {
 	if l.ending == "" && !l.revoked && now < l.until.Add(-l.ttl/4) {
 		return Held
 	}
-	l.doubt()
+	if l.revoked {
+		l.doubt(causeRevoked)
+	} else {
+		l.doubt(causeInDoubt)
+	}
 	if l.ending != "" {
 		return l.ending
 	}
@@ -162,7 +171,7 @@ func (l *Lease) review() Standing {
 }
 
 func (l *Lease) beginSpell() {
-	l.spell, l.doubt = context.WithCancel(l.over)
+	l.spell, l.doubt = withCancelCause(l.over)
 	doubtAt := func() Instant { return l.SafeUntil().Add(-l.ttl / 4) }
 	go func(spell context.Context) {
 		for sleepUntil(spell, doubtAt) && l.Standing() == Held {

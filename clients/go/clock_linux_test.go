@@ -1,6 +1,7 @@
 package tidelock
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -43,4 +44,20 @@ func TestASlewDoesNotCountAndASuspensionDoes(t *testing.T) {
 		m.pauseBeforeBoottime = 10 * time.Second
 		hasPassed(20500 * time.Millisecond)
 	}
+}
+
+func TestWithoutASafeClockAClientReadsButHoldsNothing(t *testing.T) {
+	c := connect(t, patient(t))
+	handle := must(c.TryAcquire(ctx, t.Name(), long)).Detach()
+	hasSafeClock = false
+	defer func() { hasSafeClock = true }()
+	for _, err := range []error{
+		errOf(c.Acquire(ctx, "a", long)), errOf(c.TryAcquire(ctx, "a", long)), errOf(c.Redeem(ctx, handle, long)),
+		errOf(c.TryAcquireAll(ctx, []string{"a"}, long)), errOf(c.Renew(ctx, handle, 0)),
+	} {
+		failsAs(t, err, ErrUnsupported)
+		equal(t, strings.Contains(err.Error(), "no clock"), true)
+	}
+	awaitCounts(t, c, 1, 0)
+	failsAs(t, c.Release(ctx, handle), nil)
 }

@@ -1,0 +1,34 @@
+package tidelock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// hasSafeClock is a variable only so that tests can play another system.
+var hasSafeClock = true
+
+// Now reads the clock that beliefs rest on.
+func Now() Instant { return nowFrom(readClock) }
+
+// CLOCK_BOOTTIME and CLOCK_MONOTONIC are slewed alike, so they differ by just the time suspended.
+// A pause between the two would be measured with the slew, so a slow reading is repeated.
+func nowFrom(read func(clock int32) time.Duration) Instant {
+	for {
+		raw := read(unix.CLOCK_MONOTONIC_RAW)
+		awake := read(unix.CLOCK_MONOTONIC)
+		suspended := read(unix.CLOCK_BOOTTIME) - awake
+		if read(unix.CLOCK_MONOTONIC_RAW)-raw <= time.Millisecond {
+			return Instant(raw + suspended)
+		}
+	}
+}
+
+func readClock(clock int32) time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(clock, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}

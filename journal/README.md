@@ -13,6 +13,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
 - [lost-data](lost-data.md): starts on the wrong directory, returning machines, and going on after saved writes are lost.
+- [late-mounts](late-mounts.md): a volume that is mounted under a running replica.
 - [generations](generations.md): keeping a replaced machine, a copy and a second `init` from voting, and nobody else.
 - [controller](controller.md): a controller that can be killed, paused or cut off.
 
@@ -65,6 +66,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [watch](watch.md): watches as reads of a bounded history, and prompt expiries.
 - [clocks](clocks.md): clocks that NTP does not slew, shown with the real chronyd.
 - [client-belief](client-belief.md): what a client believes, and when a lapsed lease may come back.
+- [stale-believers](stale-believers.md): forks, stalled logs, a stale `safe_for_ms`, and key rotations.
 - [renew-together](renew-together.md): a grid of renewal times, so that a client's leases share datagrams.
 - [run](run.md): how `tidelock run` kills a command when it cannot run itself, or hardly can.
 - [other-languages](other-languages.md): the Go and Python clients, and the contest that holds them to the rules.

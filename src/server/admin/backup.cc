@@ -124,8 +124,8 @@ Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
   const Bytes contents = read_all(file);
   if (!contents.starts_with(kFormat)) {
     throw Error(
-        "{} does not begin with \"{}\", so this release cannot read it; if it is a backup, use the "
-        "release that took it",
+        "{} is not a backup that this release can read, which would begin with \"{}\"; if another "
+        "release took it, use that release",
         file.string(), kFormat.substr(0, kFormat.size() - 1));
   }
   std::optional<Backup> backup = parse(contents, on_progress);

@@ -14,7 +14,7 @@
 namespace tidelock::bench {
 namespace {
 
-constexpr Duration kLongestSetup = 10min;
+constexpr Duration kLongestSetup = 5min;  // It adds to the TTL of the preloaded leases.
 constexpr Duration kNotice = 2s;  // For the shares to learn of the start, on a lossy network.
 constexpr Duration kPollInterval = 100ms;
 // A TTL runs on the sequencer's clock, which nobody samples. This allows it 200 parts in a million.

@@ -15,8 +15,8 @@
 namespace tidelock::bench {
 namespace {
 
-constexpr Duration kLongestSetup = 10min;
-constexpr Duration kNotice = 20ms;  // For the workers to learn of the start.
+constexpr Duration kLongestSetup = 5min;  // It adds to the TTL of the preloaded leases.
+constexpr Duration kNotice = 20ms;        // For the workers to learn of the start.
 constexpr Duration kStatusPatience = 20ms;
 constexpr Duration kStatusInterval = 50ms;
 constexpr Duration kReturnInterval = 10ms;  // While a replica's return is being timed.

@@ -2,6 +2,8 @@
 
 #include <csignal>
 #include <map>
+#include <set>
+#include <thread>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -47,6 +49,17 @@ void swallow_renewals(Fate& fate) {
   if (write_of<Renew>(fate)) fate.executed = false;
 }
 
+// They are executed, so beliefs lapse and no lease is lost.
+void say_renewals_are_denied(Fate& fate) {
+  if (write_of<Renew>(fate)) fate.answer = Failed{Failed::Reason::kDenied};
+}
+
+void read_slowly(Fate& fate) {
+  if (std::holds_alternative<Get>(fate.request)) std::this_thread::sleep_for(25ms);
+}
+
+void send_needless_notices(Fate& fate) { fate.needless_notices = 4; }
+
 void grant_held_names_again(Fate& fate) {
   auto* acquire = write_of<Acquire>(fate);
   if (acquire && std::get<Write>(fate.request).number.value % 4 == 0) acquire->name += "-again";
@@ -64,12 +77,16 @@ void crash_if_asked(ByteView request) {
   if (has("please-fault")) std::raise(SIGSEGV);
 }
 
-// Tells clients the TTL that they asked for.
-class ExtraLifeHider final : public nopaxos::OutputSink {
+using Call = std::pair<nopaxos::ConnectionId, nopaxos::CallId>;
+
+// Tells clients the TTL that they asked for, and drops the answers that the bug has replaced.
+class OutputFilter final : public nopaxos::OutputSink {
  public:
-  explicit ExtraLifeHider(nopaxos::OutputSink& out) : out_(out) {}
+  OutputFilter(nopaxos::OutputSink& out, const std::set<Call>& answered)
+      : out_(out), answered_(answered) {}
 
   void emit(const nopaxos::Output& output) override {
+    if (answered_.contains({output.connection, output.call})) return;
     auto result =
         output.call != nopaxos::CallId{} ? wire::decode<Result>(output.body) : std::nullopt;
     if (!result) return out_.emit(output);
@@ -87,6 +104,7 @@ class ExtraLifeHider final : public nopaxos::OutputSink {
 
  private:
   nopaxos::OutputSink& out_;
+  const std::set<Call>& answered_;
 };
 
 }  // namespace
@@ -98,6 +116,9 @@ Bug bug_named(std::string_view name) {
                                              {"extra-hour", keep_leases_an_extra_hour},
                                              {"revoked", say_renewals_are_revoked},
                                              {"swallowed", swallow_renewals},
+                                             {"denied", say_renewals_are_denied},
+                                             {"slow-reads", read_slowly},
+                                             {"talkative", send_needless_notices},
                                              {"granted-again", grant_held_names_again},
                                              {"not-extended", acknowledge_renewals_only}};
   if (!bugs.contains(name)) throw Error("there is no planted bug named \"{}\"", name);
@@ -108,12 +129,17 @@ void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> r
                              nopaxos::OutputSink& out) {
   bodies_.clear();
   executed_.clear();
+  std::set<Call> answered;
   for (nopaxos::Request request : requests) {
     if (auto decoded = wire::decode<Request>(request.body)) {
       Fate fate{std::move(*decoded)};
       bug_(fate);
       if (fate.answer && out.listens()) {
         out.emit({request.caller.connection, request.call, wire::encode(*fate.answer)});
+        answered.emplace(request.caller.connection, request.call);
+      }
+      for (unsigned i = 0; i < fate.needless_notices && out.listens(); ++i) {
+        out.emit({request.caller.connection, {}, Bytes(1000, '?')});
       }
       if (!fate.executed) continue;
       request.body = bodies_.emplace_back(wire::encode(fate.request));
@@ -122,8 +148,8 @@ void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> r
     if (bug_ == keep_leases_an_extra_hour) request.caller.credential = kOperator;
     executed_.push_back(request);
   }
-  ExtraLifeHider hider(out);
-  real_.execute(clock, executed_, hider);
+  OutputFilter filter(out, answered);
+  real_.execute(clock, executed_, filter);
 }
 
 }  // namespace tidelock::planted

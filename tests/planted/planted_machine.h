@@ -14,7 +14,8 @@ namespace tidelock::planted {
 struct Fate {
   leases::Request request;
   bool executed = true;
-  std::optional<leases::Result> answer;  // For a request that is not executed.
+  std::optional<leases::Result> answer;  // In place of the real one.
+  unsigned needless_notices = 0;         // Each fills a datagram to the caller.
 };
 
 // A bug changes the fate of some requests. It must do the same on every replica.

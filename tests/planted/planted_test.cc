@@ -13,6 +13,7 @@ namespace tidelock::planted {
 namespace {
 
 using nlohmann::json;
+using testing::ElementsAre;
 
 // Half of the runners die with leases, behind which the schedulers wait.
 constexpr std::string_view kRunners = R"(
@@ -67,6 +68,18 @@ constexpr std::string_view kJobs = R"(
   factor = 0
 )";
 
+constexpr std::string_view kReaders = R"(
+  name = "readers"
+  seconds = 2
+  [[clients]]
+  name = "readers"
+  count = 5
+  ops_per_second = 20
+  mix = { get = 1 }
+  keys = { prefix = "job/", count = 100 }
+  ttl_ms = [1200, 1200]
+)";
+
 struct Planted : testing::Test {
   void run(std::string_view bug, std::string_view workload, std::string_view more = "") {
     const std::string file = folder.path() / "workload.toml";
@@ -82,6 +95,7 @@ struct Planted : testing::Test {
   [[nodiscard]] int violations(const char* kind) const {
     return result.at("violations_by_kind").value(kind, 0);
   }
+  [[nodiscard]] std::vector<std::string> failures() const { return result.at("failures"); }
   [[nodiscard]] int not_completed() const {
     return result.at("offered").get<int>() - result.at("completed").get<int>();
   }
@@ -98,6 +112,8 @@ TEST_F(Planted, WithNoBugThereIsNoViolationAndNoError) {
   EXPECT_EQ(not_completed(), ended("unknown") + ended("not_executed"));
   EXPECT_GT(result.at("requests_executed"), 0);
   EXPECT_LE(result.at("requests_executed"), result.at("completed"));
+  EXPECT_EQ(result.at("holders_watched"), 0);
+  EXPECT_TRUE(result.at("least_belief_left_ms").is_null());
 }
 
 TEST_F(Planted, MalformedAnswersDoNotCompleteAndThePreloadsAreMissed) {
@@ -128,16 +144,40 @@ TEST_F(Planted, RevokedRenewalsDoNotCompleteAndBeliefsLapse) {
   EXPECT_EQ(result.at("beliefs_lapsed"), ended("granted"));
 }
 
+// With a million names, no reader comes upon one of the lost leases during the run.
 TEST_F(Planted, RenewalsThatAreNeverAnsweredLoseLiveLeases) {
-  std::string few_names(kJobs);
-  for (std::size_t at = 0; (at = few_names.find("1000000")) != std::string::npos;) {
-    few_names.replace(at, 7, "50");  // So that the readers see the leases gone.
-  }
-  run("swallowed", few_names);
+  run("swallowed", kJobs);
   EXPECT_EQ(ended("renewed"), 0);
   EXPECT_GT(not_completed(), 0);
-  EXPECT_GT(result.at("live_leases_lost"), 0);
+  EXPECT_GT(result.at("live_leases_lost"), ended("granted") / 2);
+  EXPECT_EQ(result.at("names_unread"), 0);
   EXPECT_GT(result.at("worst_datagrams_per_op"), 1);
+  EXPECT_THAT(failures(), ElementsAre("live_leases_lost", "beliefs_lapsed"));
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, AnOutageDoesNotExcuseALostLease) {
+  run("revoked", kJobs, "[[faults]]\nat_s = 3\ndo = 'pause'\ntarget = 'all-replicas'\nfor_s = 0.1");
+  EXPECT_THAT(failures(), ElementsAre("live_leases_lost"));
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, LapsedBeliefsFailARunThatLosesNoLease) {
+  run("denied", kJobs);
+  EXPECT_EQ(result.at("holders_watched"), ended("granted"));
+  EXPECT_EQ(result.at("least_belief_left_ms"), 0);
+  EXPECT_THAT(failures(), ElementsAre("beliefs_lapsed"));
+  EXPECT_EQ(exit_code, 1);
+}
+
+TEST_F(Planted, SlowReadsMakeSlowWindows) {
+  run("slow-reads", kReaders);
+  EXPECT_GE(result.at("slow_ms"), 100);
+}
+
+TEST_F(Planted, NeedlessNoticesCountAsTheServersDatagrams) {
+  run("talkative", kReaders);
+  EXPECT_GT(result.at("server_datagrams_per_op"), 3);
 }
 
 TEST_F(Planted, AHeldNameThatIsGrantedAgainIsAViolation) {

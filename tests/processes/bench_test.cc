@@ -46,11 +46,28 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
   EXPECT_EQ(result.at("preloads_seen_held"), 2000);
   EXPECT_EQ(result.at("faults").size(), 13);
   for (const json& fault : result.at("faults")) EXPECT_TRUE(fault.value("caught_up", true));
-  for (const char* key :
-       {"offered", "completed", "ops_per_second", "p50_us", "p99_us", "p999_us", "max_us",
-        "longest_stall_ms", "recovery_ms", "handover_p99_us", "expiry_lag_p99_ms", "catch_up_s",
-        "gaps_per_second", "view_changes", "view_change_reasons", "client_datagrams_per_op",
-        "server_cpu_us_per_op", "peak_rss_mb", "peak_disk_mb"}) {
+  for (const char* key : {"offered",
+                          "completed",
+                          "ops_per_second",
+                          "p50_us",
+                          "p99_us",
+                          "p999_us",
+                          "max_us",
+                          "longest_stall_ms",
+                          "recovery_ms",
+                          "handover_p99_us",
+                          "expiry_lag_p99_ms",
+                          "catch_up_s",
+                          "gaps_per_second",
+                          "view_changes",
+                          "view_change_reasons",
+                          "client_datagrams_per_op",
+                          "server_datagrams_per_op",
+                          "holders_watched",
+                          "slow_ms",
+                          "server_cpu_us_per_op",
+                          "peak_rss_mb",
+                          "peak_disk_mb"}) {
     EXPECT_GT(result.at(key), 0) << key;
   }
 
@@ -66,6 +83,33 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
 
 TEST_F(Bench, DelaysEachOfTheFourHopsOfAnOperation) {
   EXPECT_GT(figures("bench " + small_workload("[network]\ndelay_ms = 4")).at("p50_us"), 16'000);
+}
+
+// The proxy is stopped for 12 ms at a time, and operations fall due all the while.
+TEST_F(Bench, AStarvedServerIsSlowAndStillAnswers) {
+  const json result = figures("bench " + small_workload(R"(
+    [cluster]
+    proxies = 1
+    [[faults]]
+    at_s = 0
+    do = "starve"
+    target = "proxy"
+  )"));
+  EXPECT_GT(result.at("p99_us"), 10'000);
+  EXPECT_GT(result.at("completed"), 0);
+}
+
+TEST_F(Bench, StrikesAllProxiesAtOnce) {
+  const json result = figures("bench " + small_workload(R"(
+    [cluster]
+    proxies = 2
+    [[faults]]
+    at_s = 0.2
+    do = "kill"
+    target = "all-proxies"
+    for_s = 0.5
+  )"));
+  EXPECT_EQ(result.at("faults").at(0).at("victims"), "proxy 0, proxy 1");
 }
 
 // Each of the two sequencers can pass 2,000 datagrams a second, and an operation takes two.
@@ -104,12 +148,23 @@ TEST_F(Bench, SaysWhatIsWrongBeforeItStartsAnything) {
   EXPECT_THAT(tidelock("bench " + path("absent.toml")), Exits(2, "cannot read"));
 }
 
+constexpr const char* kJobs = R"(
+  [[clients]]
+  name = "jobs"
+  count = 4
+  ops_per_second = 50
+  mix = { acquire = 1 }
+  keys = { prefix = "job/", count = 1000 }
+  ttl_ms = [60000, 60000]
+  auto_renew = true
+)";
+
 struct Merging : Bench {
   std::future<Ran> in_background(const std::string& arguments) {
     return std::async(std::launch::async, [=, this] { return tidelock(arguments); });
   }
   std::string merge(int machines) {
-    return fmt::format("bench-merge {} --listen {} --machines {}", small_workload(), address,
+    return fmt::format("bench-merge {} --listen {} --machines {}", small_workload(kJobs), address,
                        machines);
   }
 
@@ -126,6 +181,9 @@ TEST_F(Merging, ChecksAndReportsTheSharesOfSeveralLoadMachines) {
   EXPECT_EQ(result.at("preloads_seen_held"), 100);
   EXPECT_EQ(result.at("generator_workers"), 2);
   EXPECT_GT(result.at("completed"), 0);
+  EXPECT_GT(result.at("holders_watched"), 0);
+  EXPECT_LT(result.at("least_belief_left_ms"), 60'000);
+  EXPECT_GT(result.at("server_datagrams_per_op"), 0);
   EXPECT_GT(result.at("clock_uncertainty_ms"), 0);
   EXPECT_TRUE(result.at("peak_rss_mb").is_null());
 }

@@ -75,6 +75,26 @@ TEST_F(Figures, RecoveryLastsThroughARelapseButNotIntoTheNextFault) {
   EXPECT_EQ(recovery_from(strikes[2], strikes, timeline), 0ms);
 }
 
+TEST_F(Figures, OperationsInFlightAtTheNextFaultAreNoRelapse) {
+  const std::vector<Strike> strikes{{.at = 100ms}, {.at = 700ms}};
+  stall(100, 150);
+  stall(695, 750);
+  EXPECT_EQ(recovery_from(strikes[0], strikes, measure().timeline), 100ms);
+}
+
+TEST_F(Figures, AWindowThatEndsWellBeforeTheNextFaultIsARelapse) {
+  const std::vector<Strike> strikes{{.at = 100ms}, {.at = 750ms}};
+  stall(600, 650);
+  EXPECT_EQ(recovery_from(strikes[0], strikes, measure().timeline), 600ms);
+}
+
+TEST_F(Figures, SlowTimeIsThatOfAllSlowWindows) {
+  stall(100, 260);
+  stall(500, 530);
+  stall(800, 810);
+  EXPECT_EQ(slow_time(measure().timeline), 300ms);
+}
+
 TEST_F(Figures, SlowWindowsInARowAreOneInterval) {
   stall(100, 260);
   stall(500, 540);

@@ -22,6 +22,8 @@ TEST_F(Lapsed, NotIfItIsRenewedAndReleasedInTime) {
   lapses.on_belief(kLease, at(3999), at(3999));
   lapses.unwatch_all(at(9000));
   EXPECT_EQ(counts.lapsed, 0);
+  EXPECT_EQ(counts.watched, 1);
+  EXPECT_EQ(counts.least_left, 1ms);
 }
 
 TEST_F(Lapsed, EachTimeEvenIfARenewalRevivesIt) {
@@ -29,6 +31,7 @@ TEST_F(Lapsed, EachTimeEvenIfARenewalRevivesIt) {
   lapses.on_belief(kLease, at(7000), at(4500));
   lapses.unwatch_all(at(5000));
   EXPECT_EQ(counts.lapsed, 2);
+  EXPECT_EQ(counts.least_left, 0ms);
 }
 
 TEST_F(Lapsed, WhenARenewalFindsItGone) {
@@ -42,6 +45,7 @@ TEST_F(Lapsed, NotIfItsHolderWasPausedWhileTheRenewalWasDue) {
   lapses.resume(at(2990));
   lapses.on_belief(kLease, at(5990), at(3010));
   EXPECT_EQ(counts.lapsed, 0);
+  EXPECT_GT(counts.least_left, 0ms);
   lapses.unwatch_all(at(6000));
   EXPECT_EQ(counts.lapsed, 1);
 }

@@ -43,6 +43,21 @@ TEST(Workload, TheStandardOnesAreValid) {
   }
 }
 
+TEST(Workload, HasAnOutageOnlyIfAllProxiesOrAMajorityAreStruckAtOnce) {
+  const auto fault = [](const std::string& target, const std::string& at) {
+    return "[[faults]]\ndo = 'kill'\nfor_s = 0.2\ntarget = '" + target + "'\nat_s = " + at + "\n";
+  };
+  const auto has_outage = [](const std::string& faults) {
+    return parse_workload(kSmallest + "[cluster]\nproxies = 2\n" + faults, "test").has_outage();
+  };
+  const std::string two = fault("leader", "0") + fault("follower", "0.1");
+  EXPECT_FALSE(has_outage(two + fault("proxy", "0.1") + fault("follower", "0.2")));
+  EXPECT_TRUE(has_outage(two + fault("follower", "0.15")));
+  EXPECT_TRUE(has_outage(fault("all-replicas", "0")));
+  EXPECT_TRUE(has_outage(fault("all-proxies", "0")));
+  EXPECT_THAT(complaint_about(kSmallest + fault("all-proxies", "0")), HasSubstr("has proxies"));
+}
+
 TEST(Workload, AnUnknownKeyIsNamedWhereverItIs) {
   EXPECT_THAT(complaint_about("secnds = 3"), HasSubstr("secnds is not a known key"));
   EXPECT_THAT(complaint_about(kSmallest + "colour = 1"), HasSubstr("clients[0].colour"));

@@ -16,6 +16,22 @@ class Recorded : public testing::Test {
     recorder_.on_call(++last_call_, write, Instant(at));
     return last_call_;
   }
+  // Ada's lease, with a TTL of a second from time zero.
+  void grant_lease() { answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 1ms); }
+  void begin_renewal(Duration at) { recorder_.expect_renewal(kLease, Instant(at)); }
+  nopaxos::CallId send(leases::Operation operation, Duration at) {
+    ++last_call_;
+    const leases::Write write{
+        .client = {kAda}, .number = {last_call_.value}, .operation = std::move(operation)};
+    recorder_.on_call(last_call_, write, Instant(at));
+    return last_call_;
+  }
+  void interrupt() { recorder_.interrupt(); }
+  std::vector<NameId> names_in_doubt() { return recorder_.names_in_doubt(); }
+  std::uint64_t leases_lost() {
+    file_everything();
+    return check_history(archive_of(filed())).live_leases_lost;
+  }
   void answer(nopaxos::CallId call, const leases::Result& result, Duration at) {
     recorder_.on_answer(call, result, {}, Instant(at));
   }
@@ -37,6 +53,9 @@ class Recorded : public testing::Test {
 
   static constexpr std::uint32_t kAda = 1;
   static constexpr std::uint32_t kBob = 2;
+  static constexpr Token kLease{7};
+  const leases::Renew kRenew{{kLease}};
+  const leases::Result kGone = leases::Failed{leases::Failed::Reason::kGone};
   const leases::Result kComeBackLater = leases::Failed{leases::Failed::Reason::kTooManyInFlight};
 
  private:
@@ -85,6 +104,49 @@ TEST_F(Recorded, AWriteThatIsNeverAnsweredIsFiledAtTheEnd) {
   EXPECT_TRUE(filed().empty());
   file_everything();
   EXPECT_EQ(filed().size(), 2);
+}
+
+TEST_F(Recorded, ANameIsInDoubtFromARenewalsBeginningUntilItsSuccess) {
+  grant_lease();
+  EXPECT_TRUE(names_in_doubt().empty());
+  begin_renewal(100ms);
+  EXPECT_EQ(names_in_doubt(), std::vector{kAda});
+  answer(send(kRenew, 200ms), leases::NotExecuted{}, 300ms);
+  EXPECT_EQ(names_in_doubt(), std::vector{kAda});
+  answer(send(kRenew, 400ms), leases::Renewed{1s}, 500ms);
+  EXPECT_TRUE(names_in_doubt().empty());
+}
+
+TEST_F(Recorded, ANameStaysInDoubtAfterItsHolderHasDroppedIt) {
+  grant_lease();
+  send(kRenew, 200ms);
+  forget(kLease);
+  EXPECT_EQ(names_in_doubt(), std::vector{kAda});
+}
+
+TEST_F(Recorded, AKilledHoldersNameIsNotInDoubt) {
+  grant_lease();
+  send(kRenew, 200ms);
+  begin_renewal(300ms);
+  interrupt();
+  EXPECT_TRUE(names_in_doubt().empty());
+}
+
+TEST_F(Recorded, ALeaseIsLostAlthoughItsRenewalNeverLeftTheClient) {
+  grant_lease();
+  begin_renewal(100ms);
+  answer(send(leases::Release{{kLease}}, 2s), kGone, 2001ms);
+  EXPECT_EQ(leases_lost(), 1);
+}
+
+TEST_F(Recorded, RenewalsThatSharedARequestDoNotMakeALaterOneSeemEarly) {
+  grant_lease();
+  begin_renewal(100ms);
+  begin_renewal(110ms);
+  answer(send(kRenew, 120ms), leases::Renewed{1s}, 130ms);
+  begin_renewal(1110ms);
+  answer(send(kRenew, 1110ms), kGone, 1200ms);
+  EXPECT_EQ(leases_lost(), 0);
 }
 
 }  // namespace

@@ -87,6 +87,22 @@ std::string describe_faults(const Json& faults) {
   return text;
 }
 
+std::string describe_cautions(const Json& values, const LoadFigures& load) {
+  std::string text;
+  if (values["names_unread"] > 0) {
+    text += fill("caution     {names_unread} leases may have been lost, but could not be read\n",
+                 values);
+  }
+  if (values["steal_percent"] > 1) {
+    text += fill("caution     the host took {steal_percent}% of the machine's time\n", values);
+  }
+  if (load.lateness.p99 > load.latency.p99 / 4) {
+    text +=
+        "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string Report::summary() const {
@@ -136,17 +152,7 @@ std::string Report::summary() const {
                    : "holders     {beliefs_lapsed} beliefs lapsed among {holders_watched} leases; "
                      "the closest had {least_belief_left_ms} ms left\n",
                values);
-  if (values["names_unread"] > 0) {
-    text += fill("caution     {names_unread} leases may have been lost, but could not be read\n",
-                 values);
-  }
-  if (values["steal_percent"] > 1) {
-    text += fill("caution     the host took {steal_percent}% of the machine's time\n", values);
-  }
-  if (load.lateness.p99 > load.latency.p99 / 4) {
-    text +=
-        "caution     the generator's own lateness, which latency includes, is over 1/4 of p99\n";
-  }
+  text += describe_cautions(values, load);
   if (findings.violations() > 0) {
     text += fmt::format("VIOLATIONS  {}\n", describe_counts(values["violations_by_kind"]));
   }

@@ -14,6 +14,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
 - [remedies](remedies.md): five remedies for lost disks become one accepted loss, and tokens that follow the date.
 - [lost-data](lost-data.md): starts on the wrong directory, returning machines, and going on after saved writes are lost.
+- [late-mounts](late-mounts.md): a volume that is mounted under a running replica.
 - [generations](generations.md): keeping a replaced machine, a copy and a second `init` from voting, and nobody else.
 - [controller](controller.md): a controller that can be killed, paused or cut off.
 
@@ -66,6 +67,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [watch](watch.md): watches as reads of a bounded history, and prompt expiries.
 - [clocks](clocks.md): clocks that NTP does not slew, shown with the real chronyd.
 - [client-belief](client-belief.md): what a client believes, and when a lapsed lease may come back.
+- [stale-believers](stale-believers.md): forks, stalled logs, a stale `safe_for_ms`, and key rotations.
 - [renew-together](renew-together.md): a grid of renewal times, so that a client's leases share datagrams.
 - [run](run.md): how `tidelock run` kills a command when it cannot run itself, or hardly can.
 - [other-languages](other-languages.md): the Go and Python clients, and the contest that holds them to the rules.
@@ -93,3 +95,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
+- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, and when a lapse fails a run.

@@ -338,9 +338,10 @@ struct Failed {
   Bytes message;  // For a person: what is wrong, and what is allowed.
 };
 
-using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
-                            Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
-                            Failed, Principal, Principals, Changes, HistoryGone, LineCleared, WaitLeft>;
+using Result =
+    std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred, Revoked,
+                 NotExecuted, Registered, Farewell, Lease, Page, Validity, Failed, Principal,
+                 Principals, Changes, HistoryGone, LineCleared, WaitLeft>;
 
 // Notices.
 

@@ -97,31 +97,32 @@ Problem in_change(const Administer& request) {
 }  // namespace
 
 Problem find_problem(const Operation& operation, const Limits& limits) {
-  return std::visit(Overloaded{
-                        [&](const Acquire& acquire) {
-                          return first_of({in_name(acquire.name), in_terms(acquire.terms, limits),
-                                           in_time("wait", acquire.wait, 0ms, limits.max_wait)});
-                        },
-                        [&](const AcquireAll& all) {
-                          return first_of({in_members(all.members), in_terms(all.terms, limits)});
-                        },
-                        [&](const Renew& renew) {
-                          return renew.ttl == 0ms ? Problem{} : in_ttl(renew.ttl, limits);
-                        },
-                        [&](const Redeem& redeem) {
-                          return first_of({in_ttl(redeem.ttl, limits),
-                                           in_size("value", redeem.value, kMaxValue)});
-                        },
-                        [](const Revoke& revoke) { return in_name(revoke.name); },
-                        [](const ClearLine& clear) { return in_name(clear.name); },
-                        [](const ShortenWait& shorten) { return in_ttl(shorten.longest_ttl, kWidestLimits); },
-                        [](const Administer& request) {
-                          return first_of({in_size("name", request.principal, kMaxPrincipalName),
-                                           in_name(request.principal), in_change(request)});
-                        },
-                        [](const auto&) { return Problem{}; },
-                    },
-                    operation);
+  return std::visit(
+      Overloaded{
+          [&](const Acquire& acquire) {
+            return first_of({in_name(acquire.name), in_terms(acquire.terms, limits),
+                             in_time("wait", acquire.wait, 0ms, limits.max_wait)});
+          },
+          [&](const AcquireAll& all) {
+            return first_of({in_members(all.members), in_terms(all.terms, limits)});
+          },
+          [&](const Renew& renew) {
+            return renew.ttl == 0ms ? Problem{} : in_ttl(renew.ttl, limits);
+          },
+          [&](const Redeem& redeem) {
+            return first_of(
+                {in_ttl(redeem.ttl, limits), in_size("value", redeem.value, kMaxValue)});
+          },
+          [](const Revoke& revoke) { return in_name(revoke.name); },
+          [](const ClearLine& clear) { return in_name(clear.name); },
+          [](const ShortenWait& shorten) { return in_ttl(shorten.longest_ttl, kWidestLimits); },
+          [](const Administer& request) {
+            return first_of({in_size("name", request.principal, kMaxPrincipalName),
+                             in_name(request.principal), in_change(request)});
+          },
+          [](const auto&) { return Problem{}; },
+      },
+      operation);
 }
 
 Problem find_problem(const Request& request, const Limits& limits) {

@@ -246,11 +246,10 @@ struct Chunk {
   ByteView bytes;
 };
 
-using Message =
-    std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
-                 SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
-                 LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream,
- Invitation>;
+using Message = std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest,
+                             GapCommit, Sync, SyncReply, Suspicion, StartViewChange, DoViewChange,
+                             StartView, LogRequest, LogEntry, SessionRequest, SessionSaved,
+                             SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk,
+                             SessionEnding, Ping, Upstream, Downstream, Invitation>;
 
 }  // namespace tidelock::nopaxos

@@ -28,7 +28,7 @@ struct ReplicaStatus {
   bool voting = false;         // Verified, in a view, and close behind its leader.
   bool rebuilding = false;     // It is reading its state from a snapshot.
   bool halted = false;         // It has reached Settings::halt_at_slot.
-  Slot entering;  // The origin of a later history that it is about to enter, or zero.
+  Slot entering;               // The origin of a later history that it is about to enter, or zero.
   Duration failure_timeout{};  // As false alarms have lengthened it.
   Session session;
   Slot trimmed;

@@ -113,8 +113,8 @@ struct ReadBackup {
   nopaxos::SnapshotId snapshot;
   std::uint64_t chunk = 0;
 };
-using Order = std::variant<Inquire, TakeOver, AcceptLoss, HandOver, ReadAddresses, BeginBackup,
-                           ReadBackup>;
+using Order =
+    std::variant<Inquire, TakeOver, AcceptLoss, HandOver, ReadAddresses, BeginBackup, ReadBackup>;
 
 // Names a server's process at one moment between two orders. See replay_guard.h.
 struct Challenge {

@@ -36,7 +36,8 @@ class CrashingRequest : public Losing {
     ASSERT_TRUE(eventually([&] { return !crash_line(words).empty(); }));
     const std::string line = crash_line(words);
     std::smatch named;
-    ASSERT_TRUE(std::regex_search(line, named, std::regex(R"( slot=(\d+) principal=1 connection=)")))
+    ASSERT_TRUE(
+        std::regex_search(line, named, std::regex(R"( slot=(\d+) principal=1 connection=)")))
         << line;
     config.protocol.halt_at_slot = std::stoull(named.str(1));
     std::ofstream(file) << config::format(config, file);

@@ -90,7 +90,8 @@ TEST_F(AcceptLoss, RefusesADateThatIsBehindAKnownToken) {
   start();
   lose_the_quorum();
   const std::string far = "--tokens-above 1000000000000000000 ";
-  ASSERT_TRUE(eventually([&] { return tidelock("accept-loss " + far + confirmation()).exit == 0; }));
+  ASSERT_TRUE(
+      eventually([&] { return tidelock("accept-loss " + far + confirmation()).exit == 0; }));
   cluster->wipe(2);
   run({2});
   EXPECT_THAT(tidelock("accept-loss"), Exits(2, "clock is behind"));
@@ -168,7 +169,8 @@ TEST_F(AcceptLoss, AStandInThatHasBeenReplacedMakesNoQuorumWhenItReturns) {
   swap_machines(2);
   run({0, 1, 2});
   EXPECT_THAT(tidelock("status"), Exits(3, "another disk than the one that answers as replica 2"));
-  EXPECT_EQ(tidelock("acquire printer --ttl 500ms --timeout 2s").output.find("token="), std::string::npos);
+  EXPECT_EQ(tidelock("acquire printer --ttl 500ms --timeout 2s").output.find("token="),
+            std::string::npos);
 }
 
 }  // namespace

@@ -156,7 +156,8 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   const Instant began = net::now();
   cluster.emplace(new_file, planned, LocalCluster::Options{TIDELOCK_PROGRAM});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
-  ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 3s" + there).exit == 0; }));
+  ASSERT_TRUE(
+      eventually([&] { return tidelock("shorten-wait --longest-ttl 3s" + there).exit == 0; }));
   Token token{};
   ASSERT_TRUE(eventually([&] {
     auto lease = client->acquire("printer").wait();

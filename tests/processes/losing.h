@@ -19,7 +19,8 @@ class Losing : public Running {
     for (const std::uint8_t replica : replicas) cluster->start(replica_member(replica));
     cluster->await(
         [&](const ClusterStatus& status) {
-          return std::ranges::all_of(replicas, [&](auto it) { return status.replicas[it].has_value(); });
+          return std::ranges::all_of(replicas,
+                                     [&](auto it) { return status.replicas[it].has_value(); });
         },
         60s);
   }

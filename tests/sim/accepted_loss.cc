@@ -70,7 +70,8 @@ class CarelessOperator {
     const auto has_leader = [&] { return std::ranges::any_of(cluster_.replicas(), leads); };
     const auto is_entering = [](const ReplicaHost& it) { return it.status().entering != Slot{}; };
     cluster_.eventually(
-        "abandoned orders expire", [&] { return std::ranges::none_of(cluster_.replicas(), is_entering); },
+        "abandoned orders expire",
+        [&] { return std::ranges::none_of(cluster_.replicas(), is_entering); },
         kOrdersExpire + kProgressBound);
     for (int look = 0; look < 100 && !has_leader(); ++look) wait(20ms);
     if (!has_leader()) LossAttempt(cluster_, kWait).finish();
@@ -84,7 +85,8 @@ class CarelessOperator {
     const Slot history = cluster_.world().invariants.newest_saved().origin;
     for (ReplicaHost& replica : cluster_.replicas()) {
       const ReplicaStatus status = replica.status();
-      if (status.standing.origin == history || status.session.resumed.value < history.value) continue;
+      if (status.standing.origin == history || status.session.resumed.value < history.value)
+        continue;
       cluster_.world().probes.hit("foreign disk emptied");
       replica.wipe();
       replica.start();
@@ -134,7 +136,9 @@ class CarelessOperator {
 }  // namespace
 
 LossAttempt::LossAttempt(Cluster& cluster, leases::Millis wait)
-    : cluster_(cluster), loss_{.origin = {cluster.world().date().value}}, limits_(cluster.world().plan.limits) {
+    : cluster_(cluster),
+      loss_{.origin = {cluster.world().date().value}},
+      limits_(cluster.world().plan.limits) {
   limits_.counts_from = loss_.origin.value;
   limits_.grants_from = wait;
   Slot most_saved;

@@ -69,12 +69,14 @@ class AcceptedLoss : public testing::Test {
   }
   void expect_all_to_vote() {
     cluster.eventually("all five vote", [&] {
-      return std::ranges::all_of(cluster.replicas(), [](auto& replica) { return replica.status().voting; });
+      return std::ranges::all_of(cluster.replicas(),
+                                 [](auto& replica) { return replica.status().voting; });
     });
   }
 
   // Logs are short, so that laggards need snapshots.
-  Cluster cluster{{.settings = {.repair_window_slots = 8, .snapshot_after_bytes = 4096, .log_tail_bytes = 0}}};
+  Cluster cluster{
+      {.settings = {.repair_window_slots = 8, .snapshot_after_bytes = 4096, .log_tail_bytes = 0}}};
   ReplicaHost& stand_in = cluster.leader();
   ReplicaHost& late = cluster.follower(0);
   ReplicaHost& later = cluster.follower(1);
@@ -157,7 +159,8 @@ TEST_F(AcceptedLoss, AReplicaWithAWorkingLeaderIgnoresTheOrder) {
   cluster.settle();
 
   LossAttempt(cluster, kWait).order_all();
-  for (const ReplicaHost& replica : cluster.replicas()) EXPECT_EQ(replica.status().entering, Slot{});
+  for (const ReplicaHost& replica : cluster.replicas())
+    EXPECT_EQ(replica.status().entering, Slot{});
 }
 
 TEST_F(AcceptedLoss, AHistoryThatOneDiskHasEnteredNeverDisturbsTheOldOne) {

@@ -49,9 +49,9 @@ class Invariants {
   // A sequencer's clock is faster than the bound, so lease time and beliefs promise nothing.
   void excuse_time() { time_excused_ = true; }
 
-  // An operator has accepted the loss of saved writes, and a new history may begin. Logs and answers
-  // are no longer compared with the reference, which knows only one history. Promises, sync points,
-  // tokens and beliefs are still checked.
+  // An operator has accepted the loss of saved writes, and a new history may begin. Logs and
+  // answers are no longer compared with the reference, which knows only one history. Promises, sync
+  // points, tokens and beliefs are still checked.
   void excuse_history() { history_excused_ = true; }
   [[nodiscard]] bool history_excused() const { return history_excused_; }
 

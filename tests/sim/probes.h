@@ -18,7 +18,7 @@ inline constexpr std::array<std::string_view, 23> kProbeNames{"restarted verifie
                                                               "restarted lost",
                                                               "stopped by its disk",
                                                               "loss abandoned",
-"foreign disk emptied",
+                                                              "foreign disk emptied",
                                                               "controller stepped in",
                                                               "controller killed a sequencer",
                                                               "served by a bare majority",

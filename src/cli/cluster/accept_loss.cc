@@ -36,7 +36,8 @@ class Attempt {
     }
     for (const std::uint8_t index : present_) {
       if (before_.replicas[index]->process.charter == server::charter_of(config_)) continue;
-      return fmt::format("replica {} runs with another configuration: {}", index, server::kCharterRule);
+      return fmt::format("replica {} runs with another configuration: {}", index,
+                         server::kCharterRule);
     }
     if (before_.has_quorum()) return "the replicas that answer can go on by themselves";
     if (replica(source()).standing.sync_point == nopaxos::Slot{}) {
@@ -49,7 +50,8 @@ class Attempt {
   [[nodiscard]] std::string code() const {
     Bytes seen;
     for (const std::uint8_t index : present_) {
-      seen += wire::encode(replica(index).incarnation) + wire::encode(replica(index).session.resumed);
+      seen +=
+          wire::encode(replica(index).incarnation) + wire::encode(replica(index).session.resumed);
     }
     return fmt::format("{:08x}", static_cast<std::uint32_t>(storage::checksum(seen, 0)));
   }
@@ -73,9 +75,10 @@ class Attempt {
         "{}"
         "To go ahead, add: --confirm {}",
         config::duration_text(limits.grants_from), source(),
-        silent_.empty() ? ""
-                        : fmt::format("- Be sure that {} cannot serve: down, and not merely cut off.\n",
-                                      server::names_of(server::Member::Role::kReplica, silent_)),
+        silent_.empty()
+            ? ""
+            : fmt::format("- Be sure that {} cannot serve: down, and not merely cut off.\n",
+                          server::names_of(server::Member::Role::kReplica, silent_)),
         code());
   }
 
@@ -83,7 +86,8 @@ class Attempt {
   [[nodiscard]] Exit carry_out(const Options& options, server::Operator& admin,
                                const leases::Limits& limits) const {
     const nopaxos::Slot origin{limits.counts_from};
-    server::AcceptLoss order{.loss = {origin, generations(), source()}, .grants_from = limits.grants_from};
+    server::AcceptLoss order{.loss = {origin, generations(), source()},
+                             .grants_from = limits.grants_from};
     const auto give_order = [&](std::uint8_t index) {
       order.incarnation = replica(index).incarnation;
       admin.order(nopaxos::replica_node(index), order);
@@ -98,12 +102,15 @@ class Attempt {
       return all_ready(now);
     };
     if (!all_ready(admin.await(prepare, kOrderPatience))) {
-      return fail(options, Exit::kRefused,
-                  "nothing was changed, since not every replica took the order; see `tidelock status`");
+      return fail(
+          options, Exit::kRefused,
+          "nothing was changed, since not every replica took the order; see `tidelock status`");
     }
 
     order.majority_ready = true;
-    const auto led = [&](const ClusterStatus& now) { return now.leader() && now.history() == origin; };
+    const auto led = [&](const ClusterStatus& now) {
+      return now.leader() && now.history() == origin;
+    };
     const auto begin = [&](const ClusterStatus& now) {
       if (all_ready(now)) give_order(source());
       return led(now);
@@ -112,7 +119,8 @@ class Attempt {
       return fail(options, Exit::kUnknown, "the group has no leader yet; see `tidelock status`");
     }
     return answer_succession(options, {{"replicas", present_}},
-                             "every lease has ended; repeat any recent change to a principal", limits);
+                             "every lease has ended; repeat any recent change to a principal",
+                             limits);
   }
 
  private:
@@ -131,7 +139,8 @@ class Attempt {
   // A silent replica's disk keeps its place, and so its vote once it has caught up.
   [[nodiscard]] nopaxos::Generations generations() const {
     nopaxos::Generations all = replica(source()).standing.generations;
-    for (const std::uint8_t index : present_) all[index] = nopaxos::Generation::draw(net::system_entropy);
+    for (const std::uint8_t index : present_)
+      all[index] = nopaxos::Generation::draw(net::system_entropy);
     return all;
   }
 
@@ -149,7 +158,8 @@ struct AcceptLoss {
     app.add_option("--confirm", code, "The code that it prints. Without it, nothing is changed");
     add_tokens_above(app, tokens_above, kTokensAboveHelp);
     app.footer(
-        "For a group that cannot prove that it has every saved write. It ends every lease, goes on\n"
+        "For a group that cannot prove that it has every saved write. It ends every lease, goes "
+        "on\n"
         "above every token, and grants nothing for max_ttl. Keys stay valid. A majority of the\n"
         "replicas must answer, and this machine's date must be right. See docs/runbook.md.");
   }
@@ -171,9 +181,11 @@ struct ShortenWait {
   Millis longest_ttl{};
 
   void declare(CLI::App& app) {
-    add_duration(app, "--longest-ttl", longest_ttl, "The longest TTL that any lease had")->required();
+    add_duration(app, "--longest-ttl", longest_ttl, "The longest TTL that any lease had")
+        ->required();
     app.footer(
-        "After `accept-loss` or `restore`, nothing is granted for max_ttl. This is your word that no\n"
+        "After `accept-loss` or `restore`, nothing is granted for max_ttl. This is your word that "
+        "no\n"
         "lease was longer. IF ONE WAS, IT MAY HAVE TWO HOLDERS, though the newer has the higher\n"
         "token. The time that the cluster has served since the loss counts.");
   }
@@ -193,7 +205,8 @@ struct ShortenWait {
 
 void add_accept_loss(Commands& commands) {
   commands.add<AcceptLoss>("accept-loss", "End every lease and go on, when too few disks are left");
-  commands.add<ShortenWait>("shorten-wait", "Grant leases sooner, after `accept-loss` or `restore`");
+  commands.add<ShortenWait>("shorten-wait",
+                            "Grant leases sooner, after `accept-loss` or `restore`");
 }
 
 }  // namespace tidelock::cli

@@ -102,7 +102,8 @@ struct Restore {
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
     return answer_succession(options, {{"replicas", made}},
-                             fmt::format("restored replicas [{}]", fmt::join(made, ", ")), config.limits);
+                             fmt::format("restored replicas [{}]", fmt::join(made, ", ")),
+                             config.limits);
   }
 };
 

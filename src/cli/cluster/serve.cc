@@ -37,8 +37,9 @@ struct Init {
     const config::Path file = options.config_file;
     // Tokens move up to the date after an outage, which protects them only if they are below it.
     if (tokens_above != 0 && tokens_above >= server::date_now().value) {
-      throw Error("--tokens-above must be less than the date in 100 ns since 2025, which is {} here",
-                  server::date_now().value);
+      throw Error(
+          "--tokens-above must be less than the date in 100 ns since 2025, which is {} here",
+          server::date_now().value);
     }
     if (replicas.empty() && !exists(file)) {
       note(server::create_config(file, server::default_config(file)), file);

@@ -109,8 +109,9 @@ bool Leader::needs_room(ReplicaIndex peer) const {
 void Leader::send_sync(ReplicaIndex peer) {
   const Log& log = ledger_.log();
   const Slot saved = peers_[peer].told_saved = saved_at(peer);
-  context_.send(peer, Sync{start_.view, log.prefix(saved).mark, log.trimmed(),
-                           ledger_.durable_end(), log.end(), context_.real_time, upheld(), start_.origin});
+  context_.send(peer,
+                Sync{start_.view, log.prefix(saved).mark, log.trimmed(), ledger_.durable_end(),
+                     log.end(), context_.real_time, upheld(), start_.origin});
 }
 
 bool Leader::supports(ReplicaIndex peer) const {

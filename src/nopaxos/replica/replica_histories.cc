@@ -64,10 +64,11 @@ void Replica::begin_history(Slot origin, ByteView state) {
   // The caller made `state` from the state machine, which must have run all that it can.
   const bool executed = executor_.in_step() && executor_.executed() >= ledger_.sync_point();
   if (!executed && !executor_.halted()) return;
-  snapshotter_.publish_instead({.mark = {origin, {context_.entropy()}},
-                                .session = {.number = {origin.value}, .opened_at = origin, .resumed = {origin.value}},
-                                .origin = origin},
-                               state);
+  snapshotter_.publish_instead(
+      {.mark = {origin, {context_.entropy()}},
+       .session = {.number = {origin.value}, .opened_at = origin, .resumed = {origin.value}},
+       .origin = origin},
+      state);
 }
 
 void Replica::advance_history() {

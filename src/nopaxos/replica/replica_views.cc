@@ -59,9 +59,9 @@ void Replica::advance_as_follower() {
 
   if (verdict.action != Action::kPreVote) return pre_vote_.withdraw();
   const Trust trust = withdrawn() ? Trust::kLost : ledger_.standing().counts_as();
-  const std::optional<ViewNumber> number = pre_vote_.advance(
-      {ledger_.view(), context_.incarnation, trust, verdict.reason, origin()},
-      context_.detector.election_delay());
+  const std::optional<ViewNumber> number =
+      pre_vote_.advance({ledger_.view(), context_.incarnation, trust, verdict.reason, origin()},
+                        context_.detector.election_delay());
   if (number && !fetch_) stand(*number, {}, verdict.reason);
 }
 

@@ -33,7 +33,8 @@ void SnapshotFetch::receive(ReplicaIndex from, const SnapshotPending& /*pending*
 void SnapshotFetch::receive(ReplicaIndex from, const SnapshotOffer& offer) {
   if (from != donor_ || offer_ || snapshots_.publishing()) return;
   const Slot slot = offer.prefix.mark.slot;
-  if (offer.prefix.origin != origin_ || slot < wanted_.at_least || slot <= ledger_.sync_point()) return;
+  if (offer.prefix.origin != origin_ || slot < wanted_.at_least || slot <= ledger_.sync_point())
+    return;
   offer_ = offer;
   heard_at_ = context_.now();
   snapshots_.begin(offer.prefix);

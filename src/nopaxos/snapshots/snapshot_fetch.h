@@ -22,8 +22,8 @@ class SnapshotFetch {
   };
 
   // It takes only a snapshot of the history that began at `origin`.
-  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, Slot origin, SnapshotRequest wanted,
-                Lesson lesson);
+  SnapshotFetch(Context& context, Ledger& ledger, SnapshotStore& snapshots, Slot origin,
+                SnapshotRequest wanted, Lesson lesson);
 
   void receive(ReplicaIndex from, const SnapshotPending& pending);
   void receive(ReplicaIndex from, const SnapshotOffer& offer);

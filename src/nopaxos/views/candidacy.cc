@@ -9,8 +9,7 @@ namespace {
 // Followers learn a view's no-ops in order. So a log with a later no-op equals the leader's up to
 // that no-op, and a log that lacks it cannot have helped to save anything beyond.
 auto rank(const DoViewChange& promise) {
-  return std::tuple(promise.last_normal, promise.log.last_noop,
-                    promise.log.mark.slot);
+  return std::tuple(promise.last_normal, promise.log.last_noop, promise.log.mark.slot);
 }
 
 bool is_replaced(const DoViewChange& promise, ReplicaIndex from, const Generations& present) {
@@ -115,7 +114,8 @@ bool Candidacy::awaits_newcomers() const {
 }
 
 void Candidacy::decide(const DoViewChange& best, const DoViewChange& own_log) {
-  start_ = {.view = view_, .roster = roster_, .generations = best.generations, .origin = best.log.origin};
+  start_ = {
+      .view = view_, .roster = roster_, .generations = best.generations, .origin = best.log.origin};
   // If another view has come between, it may have admitted these, or their successors.
   if (best.last_normal == own_log.last_normal) start_->newcomers = newcomers_;
   const bool first_view = best.generations == Generations{};

@@ -21,7 +21,8 @@ constexpr std::string_view kRunbookAdvice = "see docs/runbook.md#too-few-disks-a
 constexpr std::string_view kLossAdvice = "see `tidelock accept-loss`, which ends every lease";
 constexpr std::string_view kStandInAdvice =
     "and you are sure that no unproven disk is an old copy, start an empty replica in its place; "
-    "IF ONE IS A COPY, A LEASE MAY THEN HAVE TWO HOLDERS, so if in doubt see `tidelock accept-loss`";
+    "IF ONE IS A COPY, A LEASE MAY THEN HAVE TWO HOLDERS, so if in doubt see `tidelock "
+    "accept-loss`";
 
 class Diagnosis {
  public:
@@ -78,7 +79,8 @@ class Diagnosis {
     } else if (sequencer_knows_a_lost_session()) {
       add("a sequencer remembers a saved session that the replicas' log lacks",
           "if this lasts, these disks have forgotten saved writes, or are from before an accepted "
-          "loss; stop them and start the latest disks, or else take a backup and `tidelock restore`");
+          "loss; stop them and start the latest disks, or else take a backup and `tidelock "
+          "restore`");
     } else if (status_.has_every_role()) {
       add("the sequencer stamps requests, but none is answered", kUnansweredAdvice);
     } else {
@@ -175,7 +177,8 @@ class Diagnosis {
       add(fmt::format("replica {} does not vote yet", index),
           status_.replicas[index]->status.halted
               ? "it has stopped at halt_at_slot; remove that setting, and restart it"
-              : "it catches up by itself; if its lag grows instead, check its network and its disk");
+              : "it catches up by itself; if its lag grows instead, check its network and its "
+                "disk");
     }
   }
 
@@ -214,7 +217,8 @@ class Diagnosis {
   [[nodiscard]] Indexes replicas_where(auto holds) const {
     Indexes indexes;
     for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
-      if (status_.replicas[index] && holds(status_.replicas[index]->status)) indexes.push_back(index);
+      if (status_.replicas[index] && holds(status_.replicas[index]->status))
+        indexes.push_back(index);
     }
     return indexes;
   }

@@ -11,8 +11,8 @@ namespace tidelock::server {
 
 // Returns `next` with a `counts_from` above all that any earlier cluster has counted, and a
 // `grants_from` that outlasts every belief in a lease granted under `old` or under `next` itself.
-// It is the date, unless the operator gives a higher `tokens_above`. Throws an Error if it would not
-// be above `highest_known`, a token, a slot or a date that is known to have been used.
+// It is the date, unless the operator gives a higher `tokens_above`. Throws an Error if it would
+// not be above `highest_known`, a token, a slot or a date that is known to have been used.
 [[nodiscard]] leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
                                               std::uint64_t highest_known,
                                               std::uint64_t tokens_above = 0);

@@ -57,8 +57,7 @@ void CrashReporter::report() const {
                  execution_.slot.value);
   if (const nopaxos::Request* request = execution_.request) {
     const nopaxos::ConnectionId connection = request->caller.connection;
-    fmt::format_to(fmt::appender(line),
-                   R"( principal={} connection={:016x}{:016x} excerpt=")",
+    fmt::format_to(fmt::appender(line), R"( principal={} connection={:016x}{:016x} excerpt=")",
                    leases::principal_of(request->caller.credential), connection.high,
                    connection.low);
     for (const char byte : request->body.substr(0, kExcerptBytes)) {

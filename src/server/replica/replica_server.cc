@@ -45,12 +45,10 @@ class ReplicaServer final : PeerPort::Listener {
         storage_(at_home(disk_, setup.config, owner_.replica), owner_, net::system_entropy,
                  setup.config.layout),
         machine_(setup.config.limits),
-        replica_(
-            owner_.replica, setup.config.protocol,
-            {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
-             net::system_entropy,
-             date_now},
-            storage_.take_recovered(), net::now()) {
+        replica_(owner_.replica, setup.config.protocol,
+                 {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
+                  net::system_entropy, date_now},
+                 storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
     if (!disk_.marker_problem().empty()) log::warn("no marker", {{"why", disk_.marker_problem()}});
@@ -149,12 +147,14 @@ class ReplicaServer final : PeerPort::Listener {
     limits.grants_from = order.grants_from;
     if (order.majority_ready) {
       return replica_.begin_history(
-          order.loss.origin, machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
+          order.loss.origin,
+          machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept));
     }
     replica_.accept_loss(order.loss, now);
     if (replica_.status().entering == before.entering) return;
-    log::warn("an operator accepts the loss of saved writes",
-              {{"tokens_above", limits.counts_from}, {"grants_after_ms", limits.grants_from.count()}});
+    log::warn(
+        "an operator accepts the loss of saved writes",
+        {{"tokens_above", limits.counts_from}, {"grants_after_ms", limits.grants_from.count()}});
   }
 
   const Setup& setup_;

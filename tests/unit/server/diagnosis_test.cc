@@ -126,7 +126,8 @@ TEST_F(Diagnosing, AnEmptyReplicaIsAdvisedWithItsRiskAndOnlyWhereItWouldEndTheWa
 }
 
 TEST_F(Diagnosing, ADiskOfAnotherHistoryIsNamedAndAddsNothingToAQuorum) {
-  status.replicas[4]->status = {.standing = {.trust = Trust::kVerified, .origin = {9}}, .session = {.resumed = {9}}};
+  status.replicas[4]->status = {.standing = {.trust = Trust::kVerified, .origin = {9}},
+                                .session = {.resumed = {9}}};
   EXPECT_EQ(first().problem, "an accepted loss has parted replica 4 from the rest");
   EXPECT_EQ(status.trust_word(4), "foreign");
 

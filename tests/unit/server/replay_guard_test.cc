@@ -17,8 +17,8 @@ class ReplayGuardTest : public testing::Test {
 };
 
 TEST_F(ReplayGuardTest, AnOrderThatCanChangeSomethingIsObeyedOnce) {
-  for (const Order& kind : std::initializer_list<Order>{
-           TakeOver{}, AcceptLoss{}, HandOver{}, ReadAddresses{}, BeginBackup{}}) {
+  for (const Order& kind : std::initializer_list<Order>{TakeOver{}, AcceptLoss{}, HandOver{},
+                                                        ReadAddresses{}, BeginBackup{}}) {
     const Numbered<Order> order = fresh(kind);
     EXPECT_TRUE(guard.admit(order, kNow)) << kind.index();
     EXPECT_FALSE(guard.admit(order, kNow)) << kind.index();

@@ -5,5 +5,8 @@ find_package(CLI11 REQUIRED)
 add_executable(tidelock-sim main.cc)
 target_link_libraries(tidelock-sim PRIVATE tidelock_sim CLI11::CLI11)
 
+add_executable(tidelock-fleet fleet/main.cc)
+target_link_libraries(tidelock-fleet PRIVATE tidelock_sim CLI11::CLI11)
+
 tidelock_test(sim tidelock_sim)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/sweep.cmake)

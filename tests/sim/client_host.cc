@@ -132,6 +132,7 @@ client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
     world_.invariants.on_reply(reply);
     call->reply = reply;
     --running_->open_calls;
+    if (call->on_end) call->on_end(*call);
   };
 }
 
@@ -144,6 +145,12 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto
       world_.probes.hit("lapsed lease renewed");
     }
   };
+  const auto on_renewal = [this, call](const client::Holding& holding, Instant, Instant) {
+    ++traffic_->automatic_renewals;
+    return [call, until = holding.belief().until](const client::Reply& reply) {
+      call->least_margin = std::min(call->least_margin, until - reply.ended);
+    };
+  };
   const auto on_end = [this, call](client::Acquired&& acquired) {
     if (acquired.ending == client::Acquired::Ending::kTooLate)
       world_.probes.hit("granted too late");
@@ -153,10 +160,11 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto
     }
     ends(call)(acquired.reply);
   };
-  return {.upkeep = {auto_renew, on_change}, .on_end = on_end};
+  return {.upkeep = {auto_renew, on_change, on_renewal}, .on_end = on_end};
 }
 
 void ClientHost::receive(const Packet& packet, Instant now) {
+  ++traffic_->received;
   if (packet.connection != running_->id) return;
   running_->connection.receive(*packet.bytes, now);
 }
@@ -164,7 +172,7 @@ void ClientHost::receive(const Packet& packet, Instant now) {
 Instant ClientHost::advance(Instant now) { return running_->connection.advance(now); }
 
 void ClientHost::send(const nopaxos::Endpoint& to, ByteView datagram) {
-  ++datagrams_sent_;
+  ++traffic_->sent;
   world_.network.send({address(), Address::at(to), std::make_shared<const Bytes>(datagram),
                        running_->id, credential_});
 }

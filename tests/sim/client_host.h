@@ -14,6 +14,8 @@ struct Call {
   std::optional<client::Reply> reply;                         // Once it has ended.
   std::vector<std::weak_ptr<client::Holding>> holdings;       // What it won.
   client::Standing worst_standing = client::Standing::kHeld;  // Of those, at any time.
+  Duration least_margin = Duration::max();  // Left of a belief, when an automatic renewal ended.
+  mutable std::function<void(const Call&)> on_end;  // The caller may set this.
 
   [[nodiscard]] bool ended() const { return reply.has_value(); }
   [[nodiscard]] bool granted() const { return !holdings.empty(); }
@@ -24,6 +26,13 @@ struct Call {
   }
 };
 using CallPtr = std::shared_ptr<const Call>;
+
+// Running totals, for any number of clients.
+struct Traffic {
+  std::uint64_t sent = 0;  // These two are datagrams.
+  std::uint64_t received = 0;
+  std::uint64_t automatic_renewals = 0;
+};
 
 struct Wish {
   leases::Millis ttl = 10s;
@@ -45,6 +54,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   void restart();
 
   void use_key(nopaxos::Credential credential) { credential_ = credential; }
+  void count_in(Traffic& traffic) { traffic_ = &traffic; }
 
   CallPtr acquire(Bytes name, const Wish& wish = {});
   CallPtr acquire_all(std::vector<Bytes> names, const Wish& wish);
@@ -63,9 +73,10 @@ class ClientHost final : public Process, private client::Link, private client::O
     return call.granted() && call.holding().believes(now());
   }
   [[nodiscard]] std::size_t open_calls() const;
-  // These two count across restarts. A call is one request, however often it is sent.
+  // These three count across restarts. A call is one request, however often it is sent.
   [[nodiscard]] std::uint64_t calls_begun() const { return calls_begun_; }
-  [[nodiscard]] std::uint64_t datagrams_sent() const { return datagrams_sent_; }
+  [[nodiscard]] std::uint64_t datagrams_sent() const { return traffic_->sent; }
+  [[nodiscard]] std::uint64_t datagrams_received() const { return traffic_->received; }
   [[nodiscard]] Address frontend() const;  // Where its next datagram would go.
   [[nodiscard]] bool up() const override { return true; }
 
@@ -87,7 +98,8 @@ class ClientHost final : public Process, private client::Link, private client::O
   client::Settings settings_;
   nopaxos::Credential credential_ = kDefaultCredential;
   std::uint64_t calls_begun_ = 0;
-  std::uint64_t datagrams_sent_ = 0;
+  Traffic own_traffic_;
+  Traffic* traffic_ = &own_traffic_;
   std::unique_ptr<Running> running_;
 };
 

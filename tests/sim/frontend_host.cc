@@ -41,7 +41,8 @@ Instant FrontendHost::advance_frontend(Instant now) {
   if (busy_until_ > world_.now()) return clock().read(busy_until_);
   for (const Packet& packet : std::exchange(from_sequencers_, {})) {
     const nopaxos::Message message = decode(packet);
-    frontend_->from_sequencer(packet.from.node().index, std::get<nopaxos::Downstream>(message), now);
+    frontend_->from_sequencer(packet.from.node().index, std::get<nopaxos::Downstream>(message),
+                              now);
   }
   read_client_socket(now);
   const Instant next = frontend_->advance(now);

@@ -39,8 +39,8 @@ void Network::reset_loads() {
   }
 }
 
-Trap& Network::trap(Filter filter) {
-  set_.push_back(&traps_.emplace_back(*this, std::move(filter)));
+Trap& Network::delay(Filter filter, Duration delay) {
+  set_.push_back(&traps_.emplace_back(*this, std::move(filter), delay));
   return traps_.back();
 }
 
@@ -63,8 +63,11 @@ void Network::pass(NetworkQueue::Direction direction, Packet packet) {
 }
 
 void Network::depart(Packet packet) {
+  Duration held{};
   for (Trap* trap : set_) {
     if (!trap->filter_.matches(packet)) continue;
+    held += trap->delay_;
+    if (trap->delay_ > 0s) continue;
     world_.trace("trapped", packet);
     if (trap->caught_.size() < Trap::kMaxCaught) trap->caught_.push_back(std::move(packet));
     return;
@@ -74,11 +77,13 @@ void Network::depart(Packet packet) {
   if (random.chance(weather_.duplication)) carry(packet, random.spread(1us, 5ms));
   if (random.chance(weather_.replay)) carry(packet, random.spread(20ms, 3s));
   if (random.chance(weather_.loss)) return world_.trace("lost", packet);
-  carry(std::move(packet), random.chance(weather_.reordering) ? random.spread(50us, 20ms) : 0s);
+  if (random.chance(weather_.reordering)) held += random.spread(50us, 20ms);
+  carry(std::move(packet), held);
 }
 
 void Network::carry(Packet packet, Duration extra_delay) {
-  const Duration delay = weather_.delay + world_.random.between(0s, weather_.jitter) + extra_delay;
+  const Duration delay = weather_.delay + world_.random.between(0s, weather_.jitter) + extra_delay +
+                         (packet.from.site() == packet.to.site() ? 0s : weather_.between_sites);
   world_.timeline.after(delay, [this, packet = std::move(packet), extra_delay, epoch = epoch_] {
     if (extra_delay == 0s || epoch == epoch_) pass(NetworkQueue::kReceived, packet);
   });

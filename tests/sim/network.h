@@ -17,7 +17,8 @@ struct World;
 // Catches the packets that match a filter, as they are sent. Every partition is one of these.
 class Trap {
  public:
-  Trap(Network& network, Filter filter) : network_(network), filter_(std::move(filter)) {}
+  Trap(Network& network, Filter filter, Duration delay)
+      : network_(network), filter_(std::move(filter)), delay_(delay) {}
 
   // Stops catching. What it has caught stays lost, unless it is replayed.
   void lift();
@@ -35,6 +36,7 @@ class Trap {
 
   Network& network_;
   Filter filter_;
+  Duration delay_;  // If it has one, it only holds each packet up for that long.
   std::vector<Packet> caught_;
 };
 
@@ -60,7 +62,8 @@ class Network {
   void reset_loads();
 
   // The trap lives as long as the network.
-  Trap& trap(Filter filter);
+  Trap& trap(Filter filter) { return delay(std::move(filter), 0s); }
+  Trap& delay(Filter filter, Duration delay);
   void lift_all_traps() { set_.clear(); }
   // Loses every packet that is on its way and running late.
   void drop_stragglers() { ++epoch_; }

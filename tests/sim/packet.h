@@ -17,6 +17,7 @@ struct Address {
   std::uint16_t index = 0;
 
   [[nodiscard]] bool is_server() const { return kind != Kind::kClient; }
+  [[nodiscard]] unsigned site() const { return index % 3; }
   [[nodiscard]] nopaxos::Node node() const {
     return {nopaxos::Role(kind), static_cast<std::uint8_t>(index)};
   }
@@ -75,6 +76,10 @@ Filter to(const auto&... receivers) {
   }};
 }
 Filter touching(const auto&... processes) { return from(processes...) || to(processes...); }
+
+inline Filter with_clients() {
+  return {[](const Packet& packet) { return !packet.between_servers(); }};
+}
 
 inline Filter carrying(std::size_t message_index) {
   return {[=](const Packet& packet) {

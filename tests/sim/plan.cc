@@ -2,6 +2,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include "sim/fleet/scenario.h"
 #include "sim/random.h"
 
 namespace tidelock::sim {
@@ -71,41 +72,11 @@ Weather draw_storm(Random& random, Weather weather) {
   return weather;
 }
 
-// A fleet has a hundredth of the real one's runners, and the real timeouts. So that the servers'
-// own datagrams do not outnumber the runners' by far, they linger for longer than real ones do.
-Plan draw_with_fleet(std::uint64_t seed, Random& random) {
-  const FleetPlan fleet{.runners = 200 + random.below(200),
-                        .calls_per_runner = random.one_of({4U, 8U, 8U, 12U}),
-                        .utilization = random.one_of({0.5, 0.7, 0.8})};
-  const auto sequencers = random.one_of<std::uint8_t>({2, 3});
-  Plan plan{.seed = seed,
-            .sequencers = sequencers,
-            .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
-            .controllers = random.one_of<std::uint8_t>({0, 1}),
-            .weather = {.delay = random.spread(50us, 1ms), .jitter = 100us, .loss = 0.01},
-            .sync_time = random.spread(100us, 2ms),
-            .wake_time = random.spread(5us, 100us),
-            .drift = random.one_of({0.0, 0.001}),
-            .icmp = random.one_of({0.0, 1.0}),
-            .fleet = fleet};
-  plan.settings.group = {random.one_of<std::uint8_t>({3, 5})};
-  plan.settings.sequencer_hosts = sequencers;
-  plan.settings.linger = 2ms;
-  // It fills a 25th of the real one's slots, so these bounds cover as much time as the real ones.
-  plan.settings.max_unanswered_slots /= 25;
-  plan.settings.repair_window_slots /= 25;
-  plan.settings.fetch_window /= 25;
-  plan.settings.catch_up_bytes_per_second /= 100;
-  plan.settings.capacity = static_cast<std::uint32_t>(6 * fleet.calls_per_second());
-  plan.settings.max_backlog = plan.settings.capacity / 4;
-  return plan;
-}
-
 }  // namespace
 
 Plan Plan::draw(std::uint64_t seed) {
   Random random(~seed);
-  if (seed % kFleetSeeds == 0) return draw_with_fleet(seed, random);
+  if (seed % kFleetSeeds == 0) return draw_fleet_plan(seed);
   const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
   const auto sequencers = random.one_of<std::uint8_t>({2, 2, 3});
   return {

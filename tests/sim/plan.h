@@ -2,6 +2,7 @@
 // trouble.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -14,6 +15,7 @@ namespace tidelock::sim {
 struct Weather {
   Duration delay = 100us;
   Duration jitter = 0s;
+  Duration between_sites = 0s;  // On top of the delay.
   // The odds for each packet.
   double loss = 0;
   double duplication = 0;
@@ -28,13 +30,27 @@ struct Costs {
   Duration send{};     // and to send one to a client.
 };
 
-struct FleetPlan {
-  std::size_t runners = 200;
-  unsigned calls_per_runner = 8;  // A second, besides the automatic renewals.
-  leases::Millis ttl = 3s;
-  double utilization = 0.7;  // Of the machines' budgets, once one frontend is lost.
+struct Scenario;
 
-  [[nodiscard]] double calls_per_second() const { return runners * calls_per_runner; }
+struct FleetPlan {
+  static constexpr std::size_t kRealRunners = 28'000;
+
+  const Scenario* scenario = nullptr;
+  std::size_t runners = 200;
+  double calls_per_runner = 7;  // A second, besides the automatic renewal.
+  leases::Millis retry_for = 5s;
+  // Of the machines' budgets of datagrams, once one frontend is lost.
+  double frontend_utilization = 0.3;
+  double server_utilization = 0.7;
+
+  [[nodiscard]] double scale() const { return static_cast<double>(runners) / kRealRunners; }
+  [[nodiscard]] std::size_t scaled(std::size_t real) const {
+    return std::max<std::size_t>(real * runners / kRealRunners, 1);
+  }
+  // Fewer in a tiny fleet, whose load would otherwise be mostly one keeper's.
+  [[nodiscard]] std::size_t leases_per_keeper() const {
+    return std::min<std::size_t>(runners, 1000);
+  }
 };
 
 struct Plan {
@@ -67,7 +83,7 @@ struct Plan {
   Duration think_time{};    // at most this far apart.
   std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
 
-  std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet_run.h.
+  std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet/run.h.
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);

@@ -1,11 +1,14 @@
 #include "sim/sweep.h"
 
+#include <fmt/format.h>
+
 #include <atomic>
 #include <csignal>
 #include <mutex>
 #include <thread>
 
-#include "sim/fleet_run.h"
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
 #include "sim/nemesis.h"
 #include "sim/trials.h"
 #include "sim/workload.h"
@@ -62,13 +65,20 @@ void live_through(Cluster& cluster) {
   finish_calls();
 }
 
+void live_with_a_fleet(Cluster& cluster) {
+  const FleetReport report = run_fleet(cluster);
+  if (report.misses.empty()) return;
+  violated(fmt::format("{}: {}\n  {}", cluster.world().plan.fleet->scenario->name,
+                       fmt::join(report.misses, "; "), report.figures));
+}
+
 }  // namespace
 
 Outcome run(const Plan& plan) {
   running_seed = plan.seed;
   try {
     Cluster cluster(plan);
-    plan.fleet ? run_fleet(cluster) : live_through(cluster);
+    plan.fleet ? live_with_a_fleet(cluster) : live_through(cluster);
     return {{}, cluster.probes(), cluster.world().network.fingerprint(), cluster.world().now()};
   } catch (const std::exception& violation) {
     return {.violation = violation.what()};
@@ -105,7 +115,7 @@ std::vector<std::string_view> Sweep::silent_probes() const {
   names.insert(names.end(), nopaxos::kReasonNames.begin(), nopaxos::kReasonNames.end());
   for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
   for (const Trial& trial : trials()) names.push_back(trial.name);
-  for (const Disturbance& disturbance : disturbances()) names.push_back(disturbance.name);
+  for (const Scenario& scenario : scenarios()) names.push_back(scenario.name);
   std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });
   return names;
 }

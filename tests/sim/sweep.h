@@ -1,5 +1,5 @@
 // Runs seeds. Most are a storm, a recovery with a bare majority, a full recovery, and one trial.
-// The others are a fleet and one disturbance.
+// The others are a fleet and one scenario.
 #pragma once
 
 #include <cstdint>

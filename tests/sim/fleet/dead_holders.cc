@@ -1,0 +1,46 @@
+#include "sim/fleet/dead_holders.h"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr Duration kInterval = 200ms;
+constexpr leases::Millis kTtl = 2s;
+constexpr std::size_t kWaiters = 8;  // So that they use several frontends.
+constexpr client::Settings kPatient{.retry_for = 1h};
+
+}  // namespace
+
+DeadHolders::DeadHolders(Cluster& cluster)
+    : world_(cluster.world()), holder_(cluster.add_client(kPatient)) {
+  while (waiters_.size() < kWaiters) waiters_.push_back(&cluster.add_client(kPatient));
+  take_next();
+}
+
+void DeadHolders::take_next() {
+  if (stopped_) return;
+  world_.timeline.after(kInterval, [this] { take_next(); });
+  if (holder_.open_calls() > 0) return;
+  const Bytes name = fmt::format("dead/{}", ++names_);
+  holder_.write(leases::Acquire{name, {}, {.ttl = kTtl}})->on_end = [this, name](const Call& call) {
+    require(call.as<leases::Granted>(), "a free name is granted", name);
+    await(name);
+  };
+}
+
+void DeadHolders::await(const Bytes& name) {
+  awaited_[name] = world_.now() + kTtl;
+  const CallPtr wait = world_.random.pick(waiters_)->acquire(name, {.ttl = 1h, .wait = 1h});
+  wait->on_end = [this, name](const Call& call) {
+    require(call.granted(), "a dead holder's lease reaches its waiter", name);
+    longest_delay_ = std::max(longest_delay_, world_.now() - awaited_.extract(name).mapped());
+  };
+}
+
+Duration DeadHolders::longest_delay() const {
+  Duration longest = longest_delay_;
+  for (const auto& [name, deadline] : awaited_)
+    longest = std::max(longest, world_.now() - deadline);
+  return longest;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sim/cluster.h"
+
+namespace tidelock::sim {
+
+// Watches P8 from a client's side. Five times a second a holder takes a lease and never renews it,
+// and another client waits for that lease. If anything stops lease time, the waiter's grant is
+// late.
+class DeadHolders {
+ public:
+  explicit DeadHolders(Cluster& cluster);
+  DeadHolders(const DeadHolders&) = delete;
+
+  void stop() { stopped_ = true; }
+  [[nodiscard]] bool all_passed_on() const { return awaited_.empty(); }
+  // The most by which a grant followed the deadline. One that is still awaited counts until now.
+  [[nodiscard]] Duration longest_delay() const;
+
+ private:
+  void take_next();
+  void await(const Bytes& name);
+
+  World& world_;
+  ClientHost& holder_;
+  std::vector<ClientHost*> waiters_;
+  std::map<Bytes, TrueTime> awaited_;  // The deadlines, at the latest.
+  Duration longest_delay_{};
+  std::uint64_t names_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,202 @@
+// Scenarios in which one machine, or one site, fails. No belief may lapse in any of them.
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
+
+namespace tidelock::sim {
+namespace {
+
+// One to replace a server, and one more in case that election fails or the server rejoins.
+constexpr std::uint64_t kViewsOfAFailover = 2;
+// Long enough for every kept lease to expire, and to see whether lease time has stopped.
+constexpr Duration kLasting = 4s;
+
+Server& leader(FleetRun& run) { return run.cluster().leader(); }
+Server& sequencer(FleetRun& run) { return run.cluster().sequencer(); }
+// The one with the most to lose.
+Server& keepers_frontend(FleetRun& run) {
+  for (FrontendHost* frontend : run.frontends()) {
+    if (frontend->address() == run.fleet().keeper().frontend()) return *frontend;
+  }
+  return *run.frontends().front();
+}
+Server& any_frontend(FleetRun& run) {
+  const std::vector<FrontendHost*> frontends = run.frontends();
+  return run.random().chance(0.5) ? keepers_frontend(run) : *run.random().pick(frontends);
+}
+Server& any_server(FleetRun& run) {
+  if (run.random().chance(0.7)) return run.random().one_of({leader, sequencer, any_frontend})(run);
+  const std::vector<Server*> servers = run.cluster().servers();
+  return *run.random().pick(servers);
+}
+
+void allow_failover_of(const Server& server, FleetRun& run) {
+  if (&server == &leader(run) || &server == &sequencer(run)) run.allow().views += kViewsOfAFailover;
+}
+
+// Most of the proxies are sound, and they have room for the others' clients.
+void eight_proxies(Plan& plan) {
+  plan.proxies = 8;
+  plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
+}
+
+void calm(FleetRun& run) {
+  run.allow().passing_on = 100ms;
+  run.expect_normal_within(0s, 2s);
+}
+
+// A call that meets a hiccup waits for it, and for about as long again while the queues drain.
+void hiccups(FleetRun& run) {
+  constexpr Duration kHiccup = 10ms;
+  const TrueTime began = run.now();
+  for (int i = 0; i < 10; ++i) {
+    Server& server = any_server(run);
+    server.pause();
+    run.cluster().run_for(kHiccup);
+    server.resume();
+    run.cluster().run_for(200ms);
+  }
+  const TrueTime ended = run.now();
+  run.expect_normal_within(0s);
+  const Duration p99 = run.fleet().tally().latency(0.99, began, ended);
+  run.expect(p99 <= run.calm_p99() + 2 * kHiccup, "a hiccup costs little more than its length",
+             p99);
+}
+
+void pause_a_machine(FleetRun& run) {
+  Server& server = any_server(run);
+  allow_failover_of(server, run);
+  server.pause();
+  run.cluster().run_for(run.random().one_of<Duration>({30ms, 100ms, 400ms, 1500ms}));
+  server.resume();
+  run.expect_normal_within(kAfterAFault);
+}
+
+// Nothing tells the others. The machine comes back as it was, or restarted.
+template <Server& (*Victim)(FleetRun&)>
+void lose(FleetRun& run) {
+  Server& server = Victim(run);
+  allow_failover_of(server, run);
+  Trap& silence = run.cluster().trap(touching(server));
+  run.expect_normal_within(kAfterAFault, 2s);
+  if (run.random().chance(0.5)) server.crash();
+  silence.lift();
+  server.start();
+  run.expect_normal_within(kAfterAFault);
+}
+
+template <Server& (*Victim)(FleetRun&)>
+void starve(FleetRun& run) {
+  Server& server = Victim(run);
+  allow_failover_of(server, run);
+  server.starve(0.2);
+  run.cluster().run_for(6s);
+  server.starve(1);
+  run.expect_normal_within(kAfterOverload);
+}
+
+void cut_a_frontend_off(FleetRun& run) {
+  const Filter links = run.random().chance(0.5) ? with_clients() : !with_clients();
+  const Server& server = any_frontend(run);
+  allow_failover_of(server, run);
+  run.cluster().trap(links && run.random().one_of({to(server), from(server), touching(server)}));
+  run.expect_normal_within(kAfterOverload, 2s);
+}
+
+void restart_a_frontend(FleetRun& run) {
+  Server& server = any_frontend(run);
+  allow_failover_of(server, run);
+  server.crash();
+  run.cluster().run_for(run.random().spread(1ms, 500ms));
+  server.start();
+  run.expect_normal_within(kAfterAFault);
+}
+
+// The frontend is drained, stays away, and then joins as a new one would.
+void replace_a_frontend(FleetRun& run) {
+  const std::vector<FrontendHost*> frontends = run.frontends();
+  FrontendHost& frontend = *run.random().pick(frontends);
+  if (&frontend == &sequencer(run)) run.allow().views = 1;
+  frontend.drain();
+  run.expect_normal_within(0s, 1s);
+  frontend.crash();
+  run.expect_normal_within(0s);
+  frontend.start();
+  run.expect_normal_within(0s);
+}
+
+void restart_the_proxies_in_turn(FleetRun& run) {
+  for (ProxyHost& proxy : run.cluster().proxies()) {
+    proxy.drain();
+    run.expect_normal_within(0s);
+    proxy.crash();
+    proxy.start();
+  }
+  run.expect_normal_within(0s);
+}
+
+// Two complaints may be worth one try of another sequencer, but not one every few seconds.
+void deafen_two_proxies(FleetRun& run) {
+  run.allow().views = 1;
+  run.cluster().trap(to(run.cluster().proxies()[0], run.cluster().proxies()[1]));
+  run.expect_normal_within(kAfterAFault, 2 * kLasting);
+}
+
+// Small calls and answers pass. A keeper's renewals make large datagrams.
+void drop_large_datagrams(FleetRun& run) {
+  const Server& proxy = keepers_frontend(run);
+  const Filter large{[](const Packet& packet) { return packet.bytes->size() > 300; }};
+  const Filter links = run.random().chance(0.5) ? with_clients() : !with_clients();
+  run.cluster().trap(large && links && touching(proxy));
+  run.expect_normal_within(kAfterOverload, kLasting);
+}
+
+// It takes a while to tell a slow proxy from a passing queue.
+void slow_down_a_proxy(FleetRun& run) {
+  const Duration delay = run.random().one_of<Duration>({50ms, 200ms});
+  run.cluster().world().network.delay(from(keepers_frontend(run)) && !with_clients(), delay);
+  run.expect_normal_within(2s, 2 * kLasting);
+}
+
+// The sites are 5 ms apart, there and back.
+void three_sites(Plan& plan) {
+  eight_proxies(plan);
+  plan.weather.between_sites = 2500us;
+}
+
+// The site's clients still reach the other sites.
+void lose_the_leaders_site(FleetRun& run) {
+  const auto is_lost = [lost = leader(run).address().site()](Address address) {
+    return address.is_server() && address.site() == lost;
+  };
+  run.allow().views = 2 * kViewsOfAFailover;
+  run.cluster().trap(
+      {[=](const Packet& packet) { return is_lost(packet.from) != is_lost(packet.to); }});
+  run.expect_normal_within(1s, 2s);
+}
+
+}  // namespace
+
+std::span<const Scenario> faults_of_one_machine() {
+  static constexpr auto kScenarios = std::to_array<Scenario>({
+      {"calm", calm},
+      {"hiccups", hiccups},
+      {"pause", pause_a_machine},
+      {"lost-leader", lose<leader>},
+      {"lost-sequencer", lose<sequencer>},
+      {"lost-frontend", lose<any_frontend>},
+      {"starved-leader", starve<leader>},
+      {"starved-sequencer", starve<sequencer>},
+      {"starved-frontend", starve<keepers_frontend>},
+      {"frontend-half-cut-off", cut_a_frontend_off},
+      {"frontend-restarted", restart_a_frontend},
+      {"frontend-replaced", replace_a_frontend},
+      {"proxies-restarted", restart_the_proxies_in_turn, eight_proxies},
+      {"two-deaf-proxies", deafen_two_proxies, eight_proxies},
+      {"large-datagrams-lost", drop_large_datagrams, eight_proxies},
+      {"slow-proxy", slow_down_a_proxy, eight_proxies},
+      {"lost-site", lose_the_leaders_site, three_sites},
+  });
+  return kScenarios;
+}
+
+}  // namespace tidelock::sim

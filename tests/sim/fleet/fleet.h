@@ -1,0 +1,82 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster.h"
+#include "sim/fleet/tally.h"
+
+namespace tidelock::sim {
+
+// The clients of bench/workloads/narrow-peak.toml, at any scale. They make calls at random times,
+// whether or not their earlier calls have ended. Every automatically renewed lease is watched.
+//
+//   runners     renew, acquire, release and read; and each keeps one lease of 3 s
+//   schedulers  read, and take locks briefly, 40 times a second
+//   jobs        acquire a lease of 3 s now and then, and keep it for 6 to 12 s
+//   keepers     keep up to 1,000 leases of 3 s each, and also call as schedulers do
+class Fleet {
+ public:
+  static constexpr leases::Millis kTtl = 3s;
+
+  struct Beliefs {
+    std::uint64_t watched = 0;
+    std::uint64_t lapsed = 0;   // At any time, those that expired included.
+    std::uint64_t expired = 0;  // Although the holder was running.
+    // The least that was left of any belief when its renewal ended.
+    Duration least_margin = kTtl;
+  };
+
+  Fleet(Cluster& cluster, const FleetPlan& plan);
+  Fleet(const Fleet&) = delete;
+
+  // Each client starts as a new process, at a random time within `spread`.
+  void start(Duration spread);
+  void set_load(double factor) { runners_.load = factor; }  // Of the runners. 1 is the plan's rate.
+  void stop() { stopped_ = true; }                          // Leases are still kept.
+
+  [[nodiscard]] ClientHost& keeper() { return *keepers_.hosts.front(); }
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] Beliefs beliefs() const;
+  // Whether each kept lease is either believed or known to have expired.
+  [[nodiscard]] bool no_lease_is_in_doubt() const;
+  [[nodiscard]] std::size_t open_calls() const;
+
+ private:
+  struct Group {
+    void (Fleet::*act)(ClientHost&);
+    double calls_per_second = 0;  // Of each client.
+    std::size_t kept_leases = 0;  // Likewise.
+    double load = 1;
+    std::vector<ClientHost*> hosts;
+  };
+  struct Kept {
+    ClientHost* host;
+    CallPtr call;
+  };
+
+  void populate(Cluster& cluster, Group& group, std::size_t count);
+  void restart(const Group& group, ClientHost& host);
+  void offer_next(Group& group);
+  void act_as_runner(ClientHost& host);
+  void act_as_scheduler(ClientHost& host);
+  void act_as_job(ClientHost& host);
+
+  void offer(const CallPtr& call, std::function<void(const Call&)> then = {});
+  CallPtr keep(ClientHost& host);
+  void release_after(Duration time, ClientHost& host, std::weak_ptr<client::Holding> holding,
+                     bool renewing = false);
+  Bytes new_name(std::string_view prefix);
+
+  World& world_;
+  leases::Millis retry_for_;
+  Tally tally_;
+  Group runners_;
+  Group schedulers_;
+  Group jobs_;
+  Group keepers_;
+  std::vector<Kept> kept_;
+  bool stopped_ = false;
+  std::uint64_t names_ = 0;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,102 @@
+// Scenarios in which many machines fail at once. However long that lasts, no lease may expire.
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr Duration kAfterAnOutage = 5s;
+
+// Beliefs run out, and calls time out. A dead holder's lease is late by the outage's length.
+void allow_an_outage(FleetRun& run, Duration length) {
+  run.allow() = {.lapses = true, .timeouts = true, .passing_on = length + kAfterAnOutage};
+}
+
+void patient_clients(Plan& plan) { plan.fleet->retry_for = 1h; }
+
+// Either the replicas stop, and the frontends go on taking calls, or every server stops.
+void crash_briefly(FleetRun& run) {
+  Cluster& cluster = run.cluster();
+  const Duration length = run.random().between(300ms, 3s);
+  allow_an_outage(run, length);
+  run.allow().timeouts = false;
+  run.allow().views = 2;
+  const bool everything = run.random().chance(0.5);
+  for (Server* server : cluster.servers()) {
+    if (everything || server->address().kind == Address::Kind::kReplica) server->crash();
+  }
+  cluster.run_for(length);
+  cluster.heal();
+  // The replicas execute their logs again, and then the calls that piled up.
+  run.expect_normal_within(1s + kAfterOverload + length);
+}
+
+template <int Seconds>
+void pause_the_replicas(FleetRun& run) {
+  allow_an_outage(run, Seconds * 1s);
+  run.allow().views = 2;
+  for (ReplicaHost& replica : run.cluster().replicas()) replica.pause();
+  run.cluster().run_for(Seconds * 1s);
+  run.cluster().calm();
+  run.expect_normal_within(kAfterAnOutage);
+}
+
+void cut_the_replicas_power(FleetRun& run) {
+  constexpr Duration kLength = 10s;
+  allow_an_outage(run, kLength);
+  run.allow().views = 2;
+  for (ReplicaHost& replica : run.cluster().replicas()) replica.cut_power();
+  run.cluster().run_for(kLength);
+  run.cluster().heal();
+  run.expect_normal_within(kAfterAnOutage);
+}
+
+void some_proxies(Plan& plan) { plan.proxies = std::max<std::uint8_t>(plan.proxies, 4); }
+
+// Either the sequencers' frontends are hidden from the clients, or they get more than they can
+// take.
+template <bool Hidden>
+void pause_the_proxies(FleetRun& run) {
+  constexpr Duration kLength = 10s;
+  Cluster& cluster = run.cluster();
+  allow_an_outage(run, kLength);
+  for (const SequencerHost& sequencer : cluster.sequencers()) {
+    if (Hidden) cluster.trap(to(sequencer) && with_clients());
+  }
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(kLength);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  run.expect_normal_within(kAfterAnOutage);
+}
+
+// The load is light, so that the survivors can take it all. What counts is how soon they are found.
+template <std::uint8_t Proxies>
+void many_idle_proxies(Plan& plan) {
+  plan.proxies = Proxies;
+  plan.fleet->calls_per_runner = 1;
+  plan.fleet->frontend_utilization = plan.fleet->server_utilization = 0.1;
+}
+
+template <std::size_t Count>
+void kill_proxies(FleetRun& run) {
+  for (std::size_t i = 0; i < Count; ++i) run.cluster().proxies()[i].crash();
+  run.expect_normal_within(kAfterOverload, 4s);
+}
+
+}  // namespace
+
+std::span<const Scenario> outages() {
+  static constexpr auto kScenarios = std::to_array<Scenario>({
+      {"brief-outage", crash_briefly, patient_clients},
+      {"outage-5s", pause_the_replicas<5>},
+      {"outage-60s", pause_the_replicas<60>},
+      {"power-cut", cut_the_replicas_power},
+      {"proxies-paused", pause_the_proxies<false>, some_proxies},
+      {"proxies-paused-no-fallback", pause_the_proxies<true>, some_proxies},
+      {"16-of-16-proxies-die", kill_proxies<16>, many_idle_proxies<16>},
+      {"32-of-64-proxies-die", kill_proxies<32>, many_idle_proxies<64>},
+  });
+  return kScenarios;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,107 @@
+// Scenarios in which more is asked of the service than it can do. None may cause a failover.
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
+#include "sim/flooder.h"
+
+namespace tidelock::sim {
+namespace {
+
+void thin_frontends(Plan& plan) { plan.fleet->frontend_utilization = 0.8; }
+
+void raise_load(FleetRun& run, double factor, Duration length) {
+  run.fleet().set_load(factor);
+  run.cluster().run_for(length);
+  run.fleet().set_load(1);
+}
+
+template <int Factor>
+void burst(FleetRun& run) {
+  raise_load(run, Factor, Factor == 3 ? 5s : 2s);
+  run.expect_normal_within(kAfterOverload);
+}
+
+// Calls may time out, and then as many have piled up as the timeout allows.
+void allow_a_lasting_backlog(FleetRun& run) { run.allow().timeouts = true; }
+
+void overload_for_long(FleetRun& run) {
+  allow_a_lasting_backlog(run);
+  raise_load(run, 6, 12s);
+  run.expect_normal_within(5s);
+}
+
+// The group then executes two thirds of the peak, which is far more than the renewals that are due.
+void starve_the_replicas(FleetRun& run) {
+  allow_a_lasting_backlog(run);
+  for (ReplicaHost& replica : run.cluster().replicas()) replica.starve(0.2);
+  run.cluster().run_for(8s);
+  run.cluster().calm();
+  run.expect_normal_within(kAfterOverload);
+}
+
+void cold_start(FleetRun& run) {
+  run.fleet().start(run.random().one_of<Duration>({0ms, 100ms}));
+  run.expect_normal_within(kAfterOverload, 2s);
+}
+
+// The journals hold about 24 s of the peak. So once they are half full, the sequencer allows about
+// the peak's rate, and 5 s later about half of it.
+void small_journals(Plan& plan) {
+  constexpr std::size_t kBytesPerRunner = 24 * 600;
+  const std::size_t bytes = kBytesPerRunner * plan.fleet->runners;
+  plan.layout.max_segments = 16;
+  plan.layout.segment_bytes = std::max<std::size_t>(bytes / 16 >> 12 << 12, 4 << 10);
+  plan.settings.snapshot_after_bytes = bytes / 4;
+  plan.settings.log_tail_bytes = 0;
+}
+
+void hold_snapshots_up(FleetRun& run) {
+  Cluster& cluster = run.cluster();
+  allow_a_lasting_backlog(run);
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_snapshots(1h);
+  run.fleet().set_load(2);
+  cluster.eventually(
+      "the sequencer slows down", [&] { return cluster.count(nopaxos::Event::kStampSlowed) > 0; },
+      30s);
+  raise_load(run, 2, 5s);
+  cluster.calm();
+  run.expect_normal_within(5s);
+}
+
+// Nothing can help a machine whose own network queue is flooded. So the flood, with a large reply
+// to each of its datagrams, takes just what the fleet leaves of one machine's budget.
+template <Flood::Kind Kind>
+void flood(FleetRun& run) {
+  const double budget_per_datagram = Kind == Flood::Kind::kCopies ? 4 : 3;
+  Flood flood{.datagrams_per_second = run.spare_datagrams() / budget_per_datagram,
+              .targets = {run.fleet().keeper().frontend()},
+              .kind = Kind};
+  if (run.random().chance(0.5)) {
+    flood.targets.clear();
+    for (const Server* frontend : run.frontends()) flood.targets.push_back(frontend->address());
+  }
+  const Flooder flooder(run.cluster(), flood);
+  run.expect_normal_within(kAfterAFault, 4s);
+  run.expect(flooder.datagrams_received() <= 1.5 * flooder.datagrams_sent(),
+             "a flooder's datagram draws about one in reply", flooder.datagrams_received(),
+             flooder.datagrams_sent());
+}
+
+}  // namespace
+
+std::span<const Scenario> overloads() {
+  static constexpr auto kScenarios = std::to_array<Scenario>({
+      {"burst-3", burst<3>},
+      {"burst-6", burst<6>},
+      {"burst-3-thin", burst<3>, thin_frontends},
+      {"burst-6-thin", burst<6>, thin_frontends},
+      {"lasting-overload", overload_for_long},
+      {"starved-replicas", starve_the_replicas},
+      {"back-pressure", hold_snapshots_up, small_journals},
+      {"cold-start", cold_start},
+      {"flood-of-calls", flood<Flood::Kind::kNewCalls>},
+      {"flood-of-copies", flood<Flood::Kind::kCopies>},
+  });
+  return kScenarios;
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,195 @@
+#include "sim/fleet/run.h"
+
+#include <cmath>
+
+#include "sim/fleet/scenario.h"
+
+namespace tidelock::sim {
+namespace {
+
+// The fleet is normal if, over this long,
+constexpr Duration kObservation = 500ms;
+// 99% of its calls take at most this long, or at most twice as long as in the calm,
+constexpr Duration kNormalLatency = 50ms;
+// and it sends at most this many datagrams for each call.
+constexpr double kNormalDatagramsPerCall = 1.15;
+
+constexpr int kCalmP99InP50s = 3;
+constexpr double kMostDatagramsPerCall = 1.5;  // Each way, in any second.
+// A runner sends about this many in a second while it searches for a working frontend, however
+// seldom it calls.
+constexpr std::uint64_t kDatagramsOfASearch = 11;
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+}  // namespace
+
+FleetRun::FleetRun(Cluster& cluster)
+    : cluster_(cluster), fleet_(cluster, *cluster.world().plan.fleet), dead_holders_(cluster) {
+  fleet_.start(0s);
+  cluster.run_for(Fleet::kTtl / 3 + 100ms);
+  size_machines();
+  began_at_ = now();
+  probes_before_ = cluster.world().probes;
+  measure_calm();
+}
+
+std::vector<FrontendHost*> FleetRun::frontends() {
+  std::vector<FrontendHost*> all;
+  for (ProxyHost& proxy : cluster_.proxies()) all.push_back(&proxy);
+  if (!all.empty()) return all;
+  for (SequencerHost& sequencer : cluster_.sequencers()) all.push_back(&sequencer);
+  return all;
+}
+
+// This measures the traffic, and gives the machines a budget of which it uses the plan's share once
+// one frontend is lost. The proxies are sized apart from the rest.
+void FleetRun::size_machines() {
+  constexpr Duration kMeasurement = 250ms;
+  Network& network = cluster_.world().network;
+  network.reset_loads();
+  cluster_.run_for(kMeasurement);
+
+  double clients = 0;
+  double busiest_proxy = 0;
+  double busiest_other = 0;
+  for (const Server* server : cluster_.servers()) {
+    const Network::Load load = network.load(server->address());
+    clients += load.with_clients;
+    double& busiest =
+        server->address().kind == Address::Kind::kProxy ? busiest_proxy : busiest_other;
+    busiest = std::max<double>(busiest, load.with_servers);
+  }
+  const FleetPlan& plan = *cluster_.world().plan.fleet;
+  // A few hundred runners do not spread evenly. This is the mean, and two standard deviations.
+  const auto survivors = static_cast<double>(frontends().size() - 1);
+  const auto runners = static_cast<double>(plan.runners);
+  const double share = clients / survivors * (1 + 2 * std::sqrt((survivors - 1) / runners));
+  const bool has_proxies = !cluster_.proxies().empty();
+  const double frontend = (1s / kMeasurement) / plan.frontend_utilization *
+                          (share + (has_proxies ? busiest_proxy : busiest_other));
+  const double other =
+      std::max(frontend, (1s / kMeasurement) / plan.server_utilization * busiest_other);
+  for (const Server* server : cluster_.servers()) {
+    const bool is_proxy = server->address().kind == Address::Kind::kProxy;
+    network.set_budget(server->address(), is_proxy ? frontend : other);
+  }
+  spare_datagrams_ = frontend * (1 - plan.frontend_utilization);
+  cluster_.world().trace("budgets", static_cast<unsigned>(frontend), static_cast<unsigned>(other));
+}
+
+void FleetRun::measure_calm() {
+  const TrueTime from = now();
+  cluster_.run_for(1s + 2 * kNormalLatency);
+  calm_p50_ = fleet_.tally().latency(0.5, from, from + 1s);
+  calm_p99_ = fleet_.tally().latency(0.99, from, from + 1s);
+  expect(calm_p99_ <= kCalmP99InP50s * calm_p50_, "a calm fleet's p99 is close to its p50",
+         calm_p99_, calm_p50_);
+  const double sent = fleet_.tally().datagrams_per_call(from, from + 1s).sent;
+  expect(sent <= kNormalDatagramsPerCall, "a calm fleet sends about one datagram for each call");
+}
+
+bool FleetRun::is_normal(TrueTime from) const {
+  const Tally& tally = fleet_.tally();
+  const TrueTime to = from + kObservation;
+  return tally.latency(0.99, from, to) <= std::max(kNormalLatency, 2 * calm_p99_) &&
+         tally.datagrams_per_call(from, to).sent <= kNormalDatagramsPerCall;
+}
+
+void FleetRun::expect_normal_within(Duration bound, Duration watched) {
+  constexpr Duration kStep = 50ms;
+  const TrueTime began = now();
+  const Duration patience = bound + watched + kProgressBound;
+  Duration normal_after{};
+  for (Duration at{}; at + kObservation <= std::max(bound, normal_after) + watched && at < patience;
+       at += kStep) {
+    const TrueTime judged_at = began + at + kObservation + std::max(kNormalLatency, 2 * calm_p99_);
+    cluster_.run_for(judged_at - now());
+    if (!is_normal(began + at)) normal_after = at + kStep;
+  }
+  slowest_return_ = std::max(slowest_return_, normal_after);
+  expect(normal_after <= bound, "the fleet is normal again in time", normal_after, bound);
+}
+
+Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
+  const std::uint64_t searching = kDatagramsOfASearch * cluster_.world().plan.fleet->runners;
+  Tally::Ratios worst;
+  bool sent_too_much = false;
+  for (TrueTime from = began_at_; from + 1s <= end; from += Tally::kInterval) {
+    const Tally::Ratios ratios = fleet_.tally().datagrams_per_call(from, from + 1s);
+    worst = {std::max(worst.sent, ratios.sent), std::max(worst.received, ratios.received)};
+    sent_too_much |= ratios.sent > kMostDatagramsPerCall &&
+                     fleet_.tally().traffic(from, from + 1s).sent > searching;
+  }
+  expect(!sent_too_much, "the fleet sends little more than it offers");
+  expect(worst.received <= kMostDatagramsPerCall, "the fleet is sent little more than it offers");
+  return worst;
+}
+
+std::string FleetRun::check_views() {
+  std::uint64_t views = 0;
+  std::string reasons;
+  for (const std::string_view reason : nopaxos::kReasonNames) {
+    const std::uint64_t count = cluster_.world().probes[reason] - probes_before_[reason];
+    if (count > 0) reasons += fmt::format(" {}*{}", reason, count);
+    views += count;
+  }
+  expect(views <= allowed_.views, "no needless view or session begins", views, allowed_.views);
+  return fmt::format("{}{}", views, reasons);
+}
+
+std::string FleetRun::timeline(TrueTime end) const {
+  constexpr Duration kLine = 100ms;
+  const Tally& tally = fleet_.tally();
+  std::string lines;
+  for (TrueTime from = began_at_; from + kLine <= end; from += kLine) {
+    const Tally::Ratios ratios = tally.datagrams_per_call(from, from + kLine);
+    lines +=
+        fmt::format("{:6.2f} s  p50 {:9.1f} ms  p99 {:9.1f} ms  sent {:.2f}  received {:.2f}\n",
+                    seconds(from), tally.latency(0.5, from, from + kLine) / 1.0ms,
+                    tally.latency(0.99, from, from + kLine) / 1.0ms, ratios.sent, ratios.received);
+  }
+  return lines;
+}
+
+FleetReport FleetRun::finish() {
+  const TrueTime end = now();
+  fleet_.stop();
+  dead_holders_.stop();
+  const auto settled = [&] {
+    return fleet_.open_calls() == 0 && fleet_.no_lease_is_in_doubt() &&
+           dead_holders_.all_passed_on();
+  };
+  while (!settled() && now() < end + kProgressBound) cluster_.run_for(100ms);
+  expect(settled(), "every call ends, and every lease is renewed or passed on");
+
+  const Fleet::Beliefs beliefs = fleet_.beliefs();
+  const std::uint64_t incomplete = fleet_.tally().failed() + fleet_.open_calls();
+  const Duration passing_on = dead_holders_.longest_delay();
+  expect(beliefs.expired == 0, "no running holder's lease expires", beliefs.expired);
+  expect(beliefs.lapsed == 0 || allowed_.lapses, "a running holder stays safe", beliefs.lapsed);
+  expect(incomplete == 0 || allowed_.timeouts, "every call is completed", incomplete);
+  expect(passing_on <= allowed_.passing_on, "a dead holder's lease passes on in time", passing_on,
+         allowed_.passing_on);
+  const Tally::Ratios worst = check_worst_second(end);
+  const std::string views = check_views();
+  return {
+      fmt::format("p50={:.1f}ms p99={:.1f}ms lapsed={} expired={} of={} margin={:.2f}s "
+                  "incomplete={} normal={:.2f}s sent={:.2f} received={:.2f} passed_on={:.2f}s "
+                  "views={}",
+                  calm_p50_ / 1.0ms, calm_p99_ / 1.0ms, beliefs.lapsed, beliefs.expired,
+                  beliefs.watched, seconds(beliefs.least_margin), incomplete,
+                  seconds(slowest_return_), worst.sent, worst.received, seconds(passing_on), views),
+      misses_, timeline(end)};
+}
+
+FleetReport run_fleet(Cluster& cluster) {
+  const Scenario& scenario = *cluster.world().plan.fleet->scenario;
+  FleetRun run(cluster);
+  cluster.world().trace(scenario.name);
+  cluster.world().probes.hit(scenario.name);
+  scenario.run(run);
+  return run.finish();
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,98 @@
+#include "sim/fleet/scenario.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "sim/random.h"
+
+namespace tidelock::sim {
+namespace {
+
+// Measured on real machines. A replica executes about 3.3 times the peak, and the peak takes a
+// fifth of each of eight proxies.
+constexpr Costs kRealCosts{.execute = 1250ns, .receive = 2us, .send = 5us};
+constexpr unsigned kRealProxies = 8;
+constexpr unsigned kThreadsOfASequencer = 6;  // For its frontends, if there are no proxies.
+
+// The timeouts stay real, so a longer linger than this would distort them.
+constexpr Duration kLongestLinger = 2ms;
+
+Duration times(Duration duration, double factor) {
+  return std::chrono::ceil<Duration>(duration * factor);
+}
+
+// Makes the machines as much slower as the fleet is smaller, and shrinks the queues so that each
+// holds as much time as a real one.
+void scale_to_the_fleet(Plan& plan) {
+  const double scale = plan.fleet->scale();
+  const double threads =
+      plan.proxies == 0 ? kThreadsOfASequencer : std::max(1.0, 1.0 * kRealProxies / plan.proxies);
+  plan.costs = {.execute = times(kRealCosts.execute, 1 / scale),
+                .receive = times(kRealCosts.receive, 1 / scale / threads),
+                .send = times(kRealCosts.send, 1 / scale / threads)};
+
+  nopaxos::Settings& settings = plan.settings;
+  const Duration linger = std::min(times(settings.linger, 1 / scale), kLongestLinger);
+  const double slot_rate = 1.0 * std::exchange(settings.linger, linger) / linger;
+  const auto shrink = [](auto& value, double factor) { value = std::llround(value * factor); };
+  shrink(settings.max_unanswered_slots, slot_rate);
+  shrink(settings.repair_window_slots, slot_rate);
+  shrink(settings.fetch_window, slot_rate);
+  shrink(settings.catch_up_bytes_per_second, scale);
+  shrink(settings.capacity, scale);
+  shrink(settings.max_backlog, scale);
+}
+
+Plan completed(Plan plan) {
+  plan.settings.sequencer_hosts = plan.sequencers;
+  plan.fleet->scenario->prepare(plan);
+  scale_to_the_fleet(plan);
+  return plan;
+}
+
+}  // namespace
+
+std::span<const Scenario> scenarios() {
+  static const std::vector<Scenario> all = [] {
+    std::vector<Scenario> joined;
+    for (const std::span part : {faults_of_one_machine(), outages(), overloads()}) {
+      joined.insert(joined.end(), part.begin(), part.end());
+    }
+    return joined;
+  }();
+  return all;
+}
+
+Plan peak_plan(const Scenario& scenario, double scale, std::uint64_t seed) {
+  const auto runners = static_cast<std::size_t>(std::llround(scale * FleetPlan::kRealRunners));
+  return completed({.seed = seed,
+                    .settings = {.group = {5}},
+                    .proxies = kRealProxies,
+                    .weather = {.delay = 350us, .jitter = 20us, .loss = 0.01},
+                    .sync_time = 1ms,
+                    .fleet = FleetPlan{.scenario = &scenario, .runners = runners}});
+}
+
+Plan draw_fleet_plan(std::uint64_t seed) {
+  Random random(~seed);
+  const double utilization = random.one_of({0.5, 0.7, 0.8});
+  const FleetPlan fleet{.scenario = &scenarios()[seed / Plan::kFleetSeeds % scenarios().size()],
+                        .runners = 200 + random.below(200),
+                        .calls_per_runner = random.one_of({4.0, 7.0, 7.0, 11.0}),
+                        .frontend_utilization = utilization,
+                        .server_utilization = utilization};
+  return completed({.seed = seed,
+                    .settings = {.group = {random.one_of<std::uint8_t>({3, 5})}},
+                    .sequencers = random.one_of<std::uint8_t>({2, 3}),
+                    .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
+                    .controllers = random.one_of<std::uint8_t>({0, 1}),
+                    .weather = {.delay = random.spread(50us, 1ms), .jitter = 100us, .loss = 0.01},
+                    .sync_time = random.spread(100us, 2ms),
+                    .wake_time = random.spread(5us, 100us),
+                    .drift = random.one_of({0.0, 0.001}),
+                    .icmp = random.one_of({0.0, 1.0}),
+                    .fleet = fleet});
+}
+
+}  // namespace tidelock::sim

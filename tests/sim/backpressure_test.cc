@@ -59,6 +59,36 @@ TEST(Backpressure, SlowSnapshotsSlowTheStampsButCostNoLeaseAndNoView) {
   EXPECT_EQ(cluster.world().invariants.newest_view(), view);
 }
 
+// The followers have room, but no quorum is without the leader.
+TEST(Backpressure, TheLeadersJournalAloneSlowsTheStamps) {
+  Cluster cluster(with_journals_of(8 << 20));
+  const View view = cluster.world().invariants.newest_view();
+  ReplicaHost& leader = cluster.leader();
+  leader.slow_snapshots(1h);
+  Load load(cluster);
+  load.run_until("its journal is half full", [&] { return leader.status().journal.over_half(); });
+  load.run_for(3s);
+
+  EXPECT_EQ(cluster.count(Event::kJournalFilled), 0);
+  EXPECT_EQ(cluster.world().invariants.newest_view(), view);
+}
+
+// The dead last said that they had room, and with the leader they would be a majority.
+TEST(Backpressure, TheJournalsOfDeadReplicasMakeNoRoom) {
+  Cluster cluster(with_journals_of(8 << 20));
+  const View view = cluster.world().invariants.newest_view();
+  cluster.follower(2).crash();
+  cluster.follower(3).crash();
+  ReplicaHost& needed = cluster.follower(0);
+  needed.slow_snapshots(1h);
+  Load load(cluster);
+  load.run_until("its journal is half full", [&] { return needed.status().journal.over_half(); });
+  load.run_for(3s);
+
+  EXPECT_EQ(cluster.count(Event::kJournalFilled), 0);
+  EXPECT_EQ(cluster.world().invariants.newest_view(), view);
+}
+
 TEST(Backpressure, AFollowerWithAFullJournalSlowsNobodyAndCatchesUpLater) {
   Cluster cluster(with_journals_of(1 << 20));
   ReplicaHost& follower = cluster.follower(0);

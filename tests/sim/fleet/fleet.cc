@@ -22,6 +22,7 @@ Fleet::Fleet(Cluster& cluster, const FleetPlan& plan)
     : world_(cluster.world()),
       retry_for_(plan.retry_for),
       tally_(world_.timeline),
+      keepers_tally_(world_.timeline),
       runners_{&Fleet::act_as_runner, plan.calls_per_runner, 1},
       schedulers_{&Fleet::act_as_scheduler, 40},
       jobs_{&Fleet::act_as_job, 0.25},
@@ -35,7 +36,6 @@ Fleet::Fleet(Cluster& cluster, const FleetPlan& plan)
 void Fleet::populate(Cluster& cluster, Group& group, std::size_t count) {
   while (group.hosts.size() < count) {
     group.hosts.push_back(&cluster.add_client({.retry_for = retry_for_}));
-    // A keeper's renewals share datagrams, which would hide what the others send.
     if (&group != &keepers_) group.hosts.back()->count_in(tally_.traffic());
   }
   offer_next(group);
@@ -73,34 +73,38 @@ void Fleet::offer_next(Group& group) {
 void Fleet::act_as_runner(ClientHost& host) {
   Random& random = world_.random;
   const std::uint64_t roll = random.below(100);
-  if (roll < 5) return offer(host.read(leases::Get{"machine/1"}));
+  if (roll < 5) return offer(host, host.read(leases::Get{"machine/1"}));
 
   ClientHost::Holdings held;
   std::ranges::copy_if(host.holdings(), std::back_inserter(held), is_renewed_by_hand);
-  if (roll >= 16 && !held.empty()) return offer(host.renew(*random.pick(held)));
+  if (roll >= 16 && !held.empty()) return offer(host, host.renew(*random.pick(held)));
   if (held.size() > kLeasesOfARunner) return release_after(0s, host, held.front());
   const auto ttl = std::chrono::floor<leases::Millis>(random.between(10s, 30s));
-  offer(host.acquire(new_name("machine"), {.ttl = ttl, .value = Bytes(random.below(65), 'v')}));
+  offer(host,
+        host.acquire(new_name("machine"), {.ttl = ttl, .value = Bytes(random.below(65), 'v')}));
 }
 
 void Fleet::act_as_scheduler(ClientHost& host) {
-  if (world_.random.chance(0.5)) return offer(host.read(leases::Get{"lock/1"}));
-  offer(host.acquire(new_name("lock"), {.ttl = kTtl}), [this, &host](const Call& call) {
+  if (world_.random.chance(0.5)) return offer(host, host.read(leases::Get{"lock/1"}));
+  offer(host, host.acquire(new_name("lock"), {.ttl = kTtl}), [this, &host](const Call& call) {
     if (call.granted()) release_after(world_.random.between(1ms, 10ms), host, call.holdings[0]);
   });
 }
 
 void Fleet::act_as_job(ClientHost& host) {
-  offer(keep(host), [this, &host](const Call& call) {
+  offer(host, keep(host), [this, &host](const Call& call) {
     if (call.granted())
       release_after(world_.random.between(6s, 12s), host, call.holdings[0], /*renewing=*/true);
   });
 }
 
-void Fleet::offer(const CallPtr& call, std::function<void(const Call&)> then) {
-  tally_.on_offer();
-  call->on_end = [this, offered_at = world_.now(), then = std::move(then)](const Call& ended) {
-    tally_.on_end(offered_at, is_done(ended));
+void Fleet::offer(const ClientHost& host, const CallPtr& call,
+                  std::function<void(const Call&)> then) {
+  const bool is_keeper = std::ranges::find(keepers_.hosts, &host) != keepers_.hosts.end();
+  Tally& tally = is_keeper ? keepers_tally_ : tally_;
+  tally.on_offer();
+  call->on_end = [&tally, offered_at = world_.now(), then = std::move(then)](const Call& ended) {
+    tally.on_end(offered_at, is_done(ended));
     if (then) then(ended);
   };
 }
@@ -119,7 +123,7 @@ void Fleet::release_after(Duration time, ClientHost& host, std::weak_ptr<client:
     if (renewing && !held->believes(host.clock().read(world_.now()))) {
       return release_after(1s, host, weak, renewing);
     }
-    offer(host.release(*held));
+    offer(host, host.release(*held));
     std::erase(host.holdings(), held);
   });
 }

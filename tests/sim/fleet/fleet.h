@@ -35,7 +35,10 @@ class Fleet {
   void stop() { stopped_ = true; }                          // Leases are still kept.
 
   [[nodiscard]] ClientHost& keeper() { return *keepers_.hosts.front(); }
-  [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] const Tally& tally() const { return tally_; }  // Of all but the keepers.
+  [[nodiscard]] std::uint64_t failed_calls() const {
+    return tally_.failed() + keepers_tally_.failed();
+  }
   [[nodiscard]] Beliefs beliefs() const;
   // Whether each kept lease is either believed or known to have expired.
   [[nodiscard]] bool no_lease_is_in_doubt() const;
@@ -61,7 +64,8 @@ class Fleet {
   void act_as_scheduler(ClientHost& host);
   void act_as_job(ClientHost& host);
 
-  void offer(const CallPtr& call, std::function<void(const Call&)> then = {});
+  void offer(const ClientHost& host, const CallPtr& call,
+             std::function<void(const Call&)> then = {});
   CallPtr keep(ClientHost& host);
   void release_after(Duration time, ClientHost& host, std::weak_ptr<client::Holding> holding,
                      bool renewing = false);
@@ -70,6 +74,9 @@ class Fleet {
   World& world_;
   leases::Millis retry_for_;
   Tally tally_;
+  // A keeper's renewals share datagrams, which would hide what the others send. And in a small
+  // fleet its other calls, which wait behind those renewals, would be the slowest 1% of all.
+  Tally keepers_tally_;
   Group runners_;
   Group schedulers_;
   Group jobs_;

@@ -164,7 +164,7 @@ FleetReport FleetRun::finish() {
   expect(settled(), "every call ends, and every lease is renewed or passed on");
 
   const Fleet::Beliefs beliefs = fleet_.beliefs();
-  const std::uint64_t incomplete = fleet_.tally().failed() + fleet_.open_calls();
+  const std::uint64_t incomplete = fleet_.failed_calls() + fleet_.open_calls();
   const Duration passing_on = dead_holders_.longest_delay();
   expect(beliefs.expired == 0, "no running holder's lease expires", beliefs.expired);
   expect(beliefs.lapsed == 0 || allowed_.lapses, "a running holder stays safe", beliefs.lapsed);

@@ -39,27 +39,39 @@ void eight_proxies(Plan& plan) {
   plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
 }
 
+// Short round trips make the clients' timeouts short, as in peak-loss.toml.
+void loopback(Plan& plan) {
+  plan.proxies = 0;
+  plan.weather.delay = 20us;
+  plan.sync_time = 300us;
+}
+
 void calm(FleetRun& run) {
   run.allow().passing_on = 100ms;
   run.expect_normal_within(0s, 2s);
 }
 
-// A call that meets a hiccup waits for it, and for about as long again while the queues drain.
+// A call that meets a hiccup waits for it, and a little longer while the queues drain. A
+// hiccup is no reason to change frontends, though a few runners do so after a run of losses.
+template <Server& (*Victim)(FleetRun&)>
 void hiccups(FleetRun& run) {
-  constexpr Duration kHiccup = 10ms;
   const TrueTime began = run.now();
+  std::map<const ClientHost*, Address> homes;
+  for (const ClientHost* runner : run.fleet().runners()) homes[runner] = runner->frontend();
   for (int i = 0; i < 10; ++i) {
-    Server& server = any_server(run);
+    Server& server = Victim(run);
     server.pause();
-    run.cluster().run_for(kHiccup);
+    run.cluster().run_for(i % 2 == 0 ? 10ms : 15ms);
     server.resume();
     run.cluster().run_for(200ms);
   }
   const TrueTime ended = run.now();
+  const std::size_t moved = std::ranges::count_if(
+      homes, [](const auto& home) { return home.first->frontend() != home.second; });
+  run.expect(moved <= homes.size() / 50, "runners keep their frontends through a hiccup", moved);
   run.expect_normal_within(0s);
   const Duration p99 = run.fleet().tally().latency(0.99, began, ended);
-  run.expect(p99 <= run.calm_p99() + 2 * kHiccup, "a hiccup costs little more than its length",
-             p99);
+  run.expect(p99 <= run.calm_p99() + 20ms, "a hiccup costs little more than its length", p99);
 }
 
 void pause_a_machine(FleetRun& run) {
@@ -179,7 +191,8 @@ void lose_the_leaders_site(FleetRun& run) {
 std::span<const Scenario> faults_of_one_machine() {
   static constexpr auto kScenarios = std::to_array<Scenario>({
       {"calm", calm},
-      {"hiccups", hiccups},
+      {"hiccups", hiccups<any_server>},
+      {"hiccups-on-loopback", hiccups<sequencer>, loopback},
       {"pause", pause_a_machine},
       {"lost-leader", lose<leader>},
       {"lost-sequencer", lose<sequencer>},

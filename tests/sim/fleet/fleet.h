@@ -35,6 +35,7 @@ class Fleet {
   void stop() { stopped_ = true; }                          // Leases are still kept.
 
   [[nodiscard]] ClientHost& keeper() { return *keepers_.hosts.front(); }
+  [[nodiscard]] const std::vector<ClientHost*>& runners() const { return runners_.hosts; }
   [[nodiscard]] const Tally& tally() const { return tally_; }  // Of all but the keepers.
   [[nodiscard]] std::uint64_t failed_calls() const {
     return tally_.failed() + keepers_tally_.failed();

@@ -16,11 +16,15 @@ struct Rate {
 struct RateLimit {
   Instant full_at{};
 
+  // Takes the tokens even if the bucket lacks them.
+  void charge(std::uint32_t per_second, Instant now, std::uint32_t tokens) {
+    full_at = std::max(full_at, now) + Duration(1s) / per_second * tokens;
+  }
   [[nodiscard]] bool admit(Rate rate, Instant now, std::uint32_t tokens = 1) {
-    const Duration each = Duration(1s) / rate.per_second;
-    const Instant after = std::max(full_at, now) + each * tokens;
-    if (after - now > each * rate.burst) return false;
-    full_at = after;
+    RateLimit after = *this;
+    after.charge(rate.per_second, now, tokens);
+    if (after.full_at - now > Duration(1s) / rate.per_second * rate.burst) return false;
+    *this = after;
     return true;
   }
 };

@@ -75,8 +75,19 @@ void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
   if (const auto* one = reply.as<leases::Granted>()) return on_granted(attempt, one->ttl, reply);
   if (const auto* all = reply.as<leases::GrantedAll>()) return on_granted(attempt, all->ttl, reply);
   if (reply.as<leases::Queued>() != nullptr) return on_queued(attempt, reply);
-  if (reply.as<leases::Busy>() != nullptr) return on_busy(attempt, reply);
-  if (!attempt->place) return end(attempt, {.reply = reply});
+  if (reply.as<leases::Busy>() != nullptr && attempt->claim.outwaits_itself) {
+    return ask_again_later(attempt, reply);
+  }
+  if (!attempt->place) {
+    // A wait outlasts an outage, but not a refusal to register this client.
+    const bool refused = reply.outcome == Outcome::kNotExecuted && reply.result &&
+                         std::holds_alternative<leases::Failed>(*reply.result);
+    if (reply.outcome == Outcome::kDone || refused || reply.abandoned) {
+      return end(attempt, {.reply = reply});
+    }
+    attempt->claim.outwaits_itself |= reply.outcome == Outcome::kUnknown;  // It may have won.
+    return ask_again_later(attempt, reply);
+  }
 
   // A Confirm has failed.
   if (reply.failed_as(leases::Failed::Reason::kGone)) {
@@ -87,9 +98,37 @@ void Acquirer::on_reply(Attempts::iterator attempt, const Reply& reply) {
   poll_later(*attempt, reply.ended);
 }
 
+// A grant that waited long leaves too little time for its first renewal, so that renewal comes
+// before the grant is handed over.
 void Acquirer::on_granted(Attempts::iterator attempt, Millis ttl, const Reply& reply) {
-  const Instant now = reply.ended;
   const Instant until = believe_until(reply.first_sent, ttl);
+  if (!attempt->claim.upkeep.auto_renew || until - reply.ended >= ttl * 2 / 3) {
+    return hand_over(attempt, ttl, until, reply);
+  }
+  struct Renewals {
+    Reply grant;
+    std::size_t left = 0;
+    Instant until = kNever;  // For all of the leases.
+  };
+  const Handles handles = handles_won(attempt->operation, *reply.result);
+  const auto renewals = std::make_shared<Renewals>(Renewals{reply, handles.size()});
+  attempt->asking = true;
+  for (const leases::Handle handle : handles) {
+    client_.write(leases::Renew{handle}, reply.ended, [=, this](const Reply& renewal) {
+      const bool renewed = renewal.as<leases::Renewed>() != nullptr;
+      renewals->until =
+          std::min(renewals->until, renewed ? believe_until(renewal.first_sent, ttl) : until);
+      if (--renewals->left > 0) return;
+      attempt->asking = false;
+      renewals->grant.ended = renewal.ended;
+      hand_over(attempt, ttl, renewals->until, renewals->grant);
+    });
+  }
+}
+
+void Acquirer::hand_over(Attempts::iterator attempt, Millis ttl, Instant until,
+                         const Reply& reply) {
+  const Instant now = reply.ended;
   const Handles handles = handles_won(attempt->operation, *reply.result);
   if (until <= now) {
     for (const leases::Handle handle : handles) client_.write(leases::Release{handle}, now, {});
@@ -115,10 +154,8 @@ void Acquirer::join_again_or_end(Attempts::iterator attempt, Acquired&& acquired
   join(attempt, now);
 }
 
-void Acquirer::on_busy(Attempts::iterator attempt, const Reply& reply) {
-  if (!attempt->claim.outwaits_itself || reply.ended >= attempt->wait_until) {
-    return end(attempt, {.reply = reply});
-  }
+void Acquirer::ask_again_later(Attempts::iterator attempt, const Reply& reply) {
+  if (reply.ended >= attempt->wait_until) return end(attempt, {.reply = reply});
   attempt->last_reply = reply;
   attempt->timer.emplace(client_.connection().schedule(), [this, attempt](Instant now) {
     if (attempt->asking) return;

@@ -43,8 +43,8 @@ class Acquirer {
   Acquirer& operator=(const Acquirer&) = delete;
   ~Acquirer();
 
-  // Waits for up to `wait`. A waiter that misses its turn, or hears of its grant too late, joins
-  // the line again.
+  // Waits for up to `wait`, through outages too. A waiter that misses its turn, or hears of its
+  // grant too late, joins the line again.
   void acquire(Bytes name, leases::Terms terms, leases::Millis wait, Instant now, Claim claim);
   void acquire_all(std::vector<Bytes> names, leases::Terms terms, Instant now, Claim claim);
   // The ticket decides the name and the limit. Here they only label the Belief.
@@ -78,7 +78,8 @@ class Acquirer {
   void join_again_or_end(Attempts::iterator attempt, Acquired&& acquired);
   void on_reply(Attempts::iterator attempt, const Reply& reply);
   void on_granted(Attempts::iterator attempt, leases::Millis ttl, const Reply& reply);
-  void on_busy(Attempts::iterator attempt, const Reply& reply);
+  void hand_over(Attempts::iterator attempt, leases::Millis ttl, Instant until, const Reply& reply);
+  void ask_again_later(Attempts::iterator attempt, const Reply& reply);
   void on_queued(Attempts::iterator attempt, const Reply& reply);
   void on_timer(Attempts::iterator attempt, Instant now);
   void poll_later(Attempt& attempt, Instant now);

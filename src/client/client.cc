@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "client/handles.h"
-#include "leases/urgency.h"
 
 namespace tidelock::client {
 namespace {
@@ -12,8 +11,8 @@ namespace {
 using leases::Failed;
 using leases::Write;
 
-// Other requests wait longest at a frontend, so they may not keep renewals from being sent.
-constexpr std::size_t kMaxOrdinaryInFlight = leases::kMaxInFlight / 2;
+// The other half of the write numbers is kept for urgent requests.
+constexpr std::size_t kMaxBatch = leases::kMaxInFlight / 2;
 constexpr std::size_t kMaxRiders = 256;
 
 bool failed_as(const leases::Result& result, Failed::Reason reason) {
@@ -50,12 +49,36 @@ Client::~Client() {
 }
 
 void Client::write(leases::Operation operation, Instant now, ReplyHandler on_reply) {
-  if (Task* twin = waiting_twin(operation)) return twin->riders.push_back(std::move(on_reply));
-  submit(Write{.operation = std::move(operation)}, now, std::move(on_reply));
+  if (const auto* renewal = std::get_if<leases::Renew>(&operation)) {
+    return renew(*renewal, now, now, std::move(on_reply));
+  }
+  const Instant urgent_at = std::holds_alternative<leases::Confirm>(operation) ? now : kNever;
+  submit(Write{.operation = std::move(operation)}, urgent_at, now, std::move(on_reply));
+}
+
+// Since it is sent after both were asked for, one renewal does all that two would. So however often
+// a lease is renewed, a batch has one renewal of it.
+void Client::renew(leases::Renew renewal, Instant urgent_at, Instant now, ReplyHandler on_reply) {
+  if (const auto found = waiting_renewals_.find(renewal.lease.token);
+      found != waiting_renewals_.end()) {
+    Task& twin = *found->second;
+    const bool unsent = twin.stage == Stage::kQueued || !connection_.may_have_sent(twin.call);
+    if (unsent && *renewal_in(twin.request) == renewal && twin.riders.size() < kMaxRiders) {
+      twin.riders.push_back(std::move(on_reply));
+      if (twin.priority == Priority::kOrdinary)
+        twin.urgent_at = std::min(twin.urgent_at, urgent_at);
+      return twin.set_timer();
+    }
+  }
+  const auto task = submit(Write{.operation = renewal}, urgent_at, now, std::move(on_reply));
+  // The only request in flight is about to be sent, so it is not worth remembering.
+  if (task->stage == Stage::kQueued || in_flight_.size() > 1) {
+    waiting_renewals_.insert_or_assign(renewal.lease.token, task);
+  }
 }
 
 void Client::read(leases::Request request, Instant now, ReplyHandler on_reply) {
-  submit(std::move(request), now, std::move(on_reply));
+  submit(std::move(request), kNever, now, std::move(on_reply));
 }
 
 std::shared_ptr<const RenewalGrid> Client::join_renewal_grid() {
@@ -65,11 +88,13 @@ std::shared_ptr<const RenewalGrid> Client::join_renewal_grid() {
   return renewal_grid_;
 }
 
-void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply) {
-  const bool parked = should_park(request);
-  Tasks& queue = parked ? parked_ : leases::is_urgent(request) ? urgent_ : ordinary_;
+Client::Tasks::iterator Client::submit(leases::Request request, Instant urgent_at, Instant now,
+                                       ReplyHandler on_reply) {
+  const Priority priority = urgent_at <= now ? Priority::kUrgent : Priority::kOrdinary;
+  Tasks& queue = queued_[priority];
   const auto task = queue.emplace(queue.end());
-  task->parked = parked;
+  task->priority = priority;
+  if (priority == Priority::kOrdinary) task->urgent_at = urgent_at;
   task->request = std::move(request);
   task->on_reply = std::move(on_reply);
   task->deadline = queue.size() > kMaxQueued ? now : now + settings_.retry_for;
@@ -80,37 +105,22 @@ void Client::submit(leases::Request request, Instant now, ReplyHandler on_reply)
       task->gives_up.emplace(giving_up_, *token);
   }
   task->timer.emplace(connection_.schedule(), [this, task](Instant at) { on_timer(task, at); });
-  task->timer->set(task->deadline);
+  task->set_timer();
   start_queued(now);
-  const leases::Renew* renewal = renewal_in(task->request);
-  // The only request in flight is about to be sent, so it is not worth remembering.
-  if (renewal != nullptr &&
-      (task->stage == Stage::kQueued || in_flight_.size() > 1 || connection_.congested())) {
-    const auto [latest, is_first] = waiting_renewals_.try_emplace(renewal->lease.token, task);
-    if (!is_first) unpark(std::exchange(latest->second, task));
+  return task;
+}
+
+// A request that is out gets a new call, which overtakes the old one. Its number stays the same.
+void Client::make_urgent(Tasks::iterator task, Instant now) {
+  task->urgent_at = kNever;
+  if (std::exchange(task->priority, Priority::kUrgent) == Priority::kUrgent) return;
+  if (task->stage == Stage::kQueued) {
+    queued_.urgent.splice(queued_.urgent.end(), queued_.ordinary, task);
+  } else if (task->call != nopaxos::CallId{}) {
+    stop_sharing(*task);
+    connection_.cancel(task->call);
+    send(task, now);
   }
-}
-
-// Since it is sent after both were asked for, one renewal does all that two would. So however often
-// a lease is renewed, the next renewal waits for at most one of each other lease.
-Client::Task* Client::waiting_twin(const leases::Operation& operation) {
-  const auto* renewal = std::get_if<leases::Renew>(&operation);
-  if (renewal == nullptr) return nullptr;
-  const auto found = waiting_renewals_.find(renewal->lease.token);
-  if (found == waiting_renewals_.end()) return nullptr;
-  Task* twin = &*found->second;
-  const bool unsent = twin->stage == Stage::kQueued || !connection_.may_have_sent(twin->call);
-  const bool alike = *renewal_in(twin->request) == *renewal;
-  return unsent && alike && twin->riders.size() < kMaxRiders ? twin : nullptr;
-}
-
-// Under overload a lease has one renewal in flight, and its later ones wait to share the next. So
-// the service's backlog of renewals is bounded by the number of leases.
-bool Client::should_park(const leases::Request& request) const {
-  const leases::Renew* renewal = renewal_in(request);
-  if (renewal == nullptr || !connection_.congested()) return false;
-  const auto earlier = waiting_renewals_.find(renewal->lease.token);
-  return earlier != waiting_renewals_.end() && earlier->second->stage == Stage::kRetrying;
 }
 
 // A task that is resolved, sent under a new call or reported can no longer be shared.
@@ -118,49 +128,53 @@ void Client::stop_sharing(const Task& task) {
   const leases::Renew* renewal = renewal_in(task.request);
   if (renewal == nullptr || waiting_renewals_.empty()) return;
   const auto found = waiting_renewals_.find(renewal->lease.token);
-  if (found == waiting_renewals_.end()) return;
-  if (&*found->second != &task) return unpark(found->second);
-  waiting_renewals_.erase(found);
-}
-
-void Client::unpark(Tasks::iterator task) {
-  if (std::exchange(task->parked, false)) urgent_.splice(urgent_.end(), parked_, task);
+  if (found != waiting_renewals_.end() && &*found->second == &task) waiting_renewals_.erase(found);
 }
 
 void Client::start_queued(Instant now) {
-  while (backlog() > 0 && has_room(!urgent_.empty())) {
-    const auto task = (urgent_.empty() ? ordinary_ : urgent_).begin();
-    if (auto* write = std::get_if<Write>(&task->request)) {
-      if (identity_ == leases::ClientId{}) return enrol(now);
-      if (may_be_evicted(now)) return send_keepalive(now);
-      write->client = identity_;
-      write->number = ++last_number_;
-    }
-    in_flight_.splice(in_flight_.end(), queue_for(*task), task);
-    task->stage = Stage::kRetrying;
-    task->first_sent = now;
-    // Or else, behind a long backlog, every write would be resolved as soon as it was sent.
-    task->deadline = std::max(task->deadline, now + settings_.retry_for / 2);
-    send(task, now);
+  while (start_first(Priority::kUrgent, now)) continue;
+  if (!queued_.urgent.empty()) {
+    // Priority inheritance: the writes that are out hold the numbers that an urgent write needs.
+    for (auto task = in_flight_.begin(); task != in_flight_.end(); ++task) make_urgent(task, now);
+    return;
   }
+  if (queued_.ordinary.empty()) return;
+  const auto batch = std::ranges::find(in_flight_, Priority::kOrdinary, &Task::priority);
+  if (batch != in_flight_.end() && connection_.may_have_sent(batch->call)) return;
+  while (start_first(Priority::kOrdinary, now)) continue;
+}
+
+bool Client::start_first(Priority priority, Instant now) {
+  Tasks& queue = queued_[priority];
+  if (queue.empty() || !has_room(priority)) return false;
+  const auto task = queue.begin();
+  if (auto* write = std::get_if<Write>(&task->request)) {
+    if (identity_ == leases::ClientId{} || may_be_evicted(now)) {
+      identity_ == leases::ClientId{} ? enrol(now) : send_keepalive(now);
+      return false;
+    }
+    write->client = identity_;
+    write->number = ++last_number_;
+  }
+  in_flight_.splice(in_flight_.end(), queue, task);
+  task->stage = Stage::kRetrying;
+  task->first_sent = now;
+  // Or else, behind a long backlog, every write would be resolved as soon as it was sent.
+  task->deadline = std::max(task->deadline, now + settings_.retry_for / 2);
+  send(task, now);
+  return true;
 }
 
 // A write's number must be within kMaxInFlight of the oldest write that is unanswered.
-bool Client::has_room(bool urgent) const {
-  const std::size_t most = urgent ? leases::kMaxInFlight : kMaxOrdinaryInFlight;
+bool Client::has_room(Priority priority) const {
+  const std::size_t most = priority == Priority::kUrgent ? leases::kMaxInFlight : kMaxBatch;
   return in_flight_.size() < most && lead(last_number_, acknowledged()) < most;
-}
-
-Client::Tasks& Client::queue_for(const Task& task) {
-  if (task.parked) return parked_;
-  return leases::is_urgent(task.request) ? urgent_ : ordinary_;
 }
 
 Client::Tasks Client::take_queued() {
   waiting_renewals_.clear();
-  Tasks queued = std::exchange(urgent_, {});
-  queued.splice(queued.end(), parked_);
-  queued.splice(queued.end(), ordinary_);
+  Tasks queued = std::exchange(queued_.urgent, {});
+  queued.splice(queued.end(), queued_.ordinary);
   return queued;
 }
 
@@ -183,9 +197,12 @@ void Client::send(Tasks::iterator task, Instant now) {
   auto* write = std::get_if<Write>(&task->request);
   if (write != nullptr) write->acknowledged = acknowledged();
   const auto call = [&](const leases::Request& request) {
-    return connection_.call(request, now, [this, task](leases::Result&& result, Instant at) {
-      on_result(task, std::move(result), at);
-    });
+    return connection_.call(
+        request, now,
+        [this, task](leases::Result&& result, Instant at) {
+          on_result(task, std::move(result), at);
+        },
+        task->priority);
   };
   task->call =
       write == nullptr || task->stage == Stage::kRetrying || task->persistent
@@ -194,6 +211,11 @@ void Client::send(Tasks::iterator task, Instant now) {
 }
 
 void Client::on_timer(Tasks::iterator task, Instant now) {
+  if (now >= task->urgent_at) {
+    make_urgent(task, now);
+    task->set_timer();
+    return start_queued(now);
+  }
   stop_sharing(*task);
   if (task->stage == Stage::kQueued) {
     if (task->persistent) return report(*task, Outcome::kUnknown, {}, now);
@@ -213,7 +235,7 @@ void Client::on_timer(Tasks::iterator task, Instant now) {
     }
   }
   if (task->call == nopaxos::CallId{}) send(task, now);
-  task->timer->set(task->deadline);
+  task->set_timer();
   start_queued(now);
   if (task->stage == Stage::kOrphaned) report(*task, Outcome::kUnknown, {}, now);
 }
@@ -243,7 +265,8 @@ void Client::finish(Tasks::iterator task, Outcome outcome, std::optional<leases:
                     Instant now) {
   connection_.cancel(task->call);
   Tasks ended;
-  ended.splice(ended.end(), task->stage == Stage::kQueued ? queue_for(*task) : in_flight_, task);
+  ended.splice(ended.end(), task->stage == Stage::kQueued ? queued_[task->priority] : in_flight_,
+               task);
   resume_oldest_write(now);
   start_queued(now);
   report(*task, outcome, std::move(result), now);
@@ -253,6 +276,7 @@ void Client::report(Task& task, Outcome outcome, std::optional<leases::Result> r
                     Instant now) {
   Reply reply{
       .outcome = outcome, .result = std::move(result), .first_sent = task.first_sent, .ended = now};
+  reply.abandoned = task.abandoned;
   if (const auto* write = std::get_if<Write>(&task.request)) {
     reply.client = write->client;
     reply.number = write->number;
@@ -269,6 +293,9 @@ void Client::abandon(Instant now) {
   Tasks sent = std::exchange(in_flight_, {});
   Tasks unsent = take_queued();
   for (const Task& task : sent) connection_.cancel(task.call);
+  for (Tasks* tasks : {&sent, &unsent}) {
+    for (Task& task : *tasks) task.abandoned = true;
+  }
   for (Task& task : sent) report(task, Outcome::kUnknown, {}, now);
   for (Task& task : unsent) report(task, Outcome::kNotExecuted, {}, now);
 }

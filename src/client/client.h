@@ -26,10 +26,13 @@ struct Settings {
 // One identity: it registers, numbers its writes so that each takes effect at most once, and
 // acknowledges their results. Every request ends in exactly one Reply, unless the client is
 // destroyed first, which is like a crash.
+//
+// It has one batch of ordinary requests out at a time. Later ones wait here, where renewals of one
+// lease merge. So the slower the service is, the less its clients send. Urgent requests leave at
+// once.
 class Client {
  public:
-  // Up to kMaxInFlight requests are out, and this many of each kind, urgent or not, wait their
-  // turn. More are not executed.
+  // This many requests of each priority may wait their turn. More are not executed.
   static constexpr std::size_t kMaxQueued = 16'384;
 
   explicit Client(Connection& connection, const Settings& settings = {});
@@ -40,7 +43,10 @@ class Client {
   // What a write wins here is not believed: for that, see Acquirer and Holding. A renewal that
   // finds its like still waiting to be sent shares that one's request and reply. A release is never
   // barred: after its timeouts it is reported as unknown, and sent until it has an answer.
+  // A Confirm or a Renew is urgent, and any other write is ordinary.
   void write(leases::Operation operation, Instant now, ReplyHandler on_reply);
+  // For a renewal that is ordinary until `urgent_at`.
+  void renew(leases::Renew renewal, Instant urgent_at, Instant now, ReplyHandler on_reply);
   void read(leases::Request request, Instant now, ReplyHandler on_reply);  // Get, List or Validate.
 
   // Registers now. Otherwise the first write does, which costs it a round trip.
@@ -56,12 +62,15 @@ class Client {
   // Whether a release or a transfer of `token` may yet take effect. Then a renewal of it is no
   // ground for belief, since it may overtake that write.
   [[nodiscard]] bool is_giving_up(leases::Token token) const { return giving_up_.contains(token); }
-  [[nodiscard]] bool idle() const { return backlog() == 0 && in_flight_.empty(); }
+  [[nodiscard]] bool idle() const {
+    return queued_.urgent.empty() && queued_.ordinary.empty() && in_flight_.empty();
+  }
   [[nodiscard]] leases::ClientId identity() const { return identity_; }  // Zero while it has none.
   [[nodiscard]] Connection& connection() const { return connection_; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
  private:
+  using Priority = nopaxos::Priority;
   enum class Stage : std::uint8_t {
     kQueued,
     kRetrying,
@@ -86,22 +95,26 @@ class Client {
     ReplyHandler on_reply;
     std::vector<ReplyHandler> riders;  // Of the renewals that share this one.
     Stage stage = Stage::kQueued;
-    nopaxos::CallId call;  // Zero while none is out.
+    Priority priority = Priority::kOrdinary;
+    Instant urgent_at = kNever;  // While it is ordinary.
+    nopaxos::CallId call;        // Zero while none is out.
     Instant first_sent = kNever;
     Instant deadline;  // Of this stage.
     std::optional<Timer> timer;
-    bool parked = false;      // A queued renewal that waits for an earlier one of its lease to end.
     bool persistent = false;  // A release, which is sent until it has an answer.
+    bool abandoned = false;
     std::optional<Entry> gives_up;
+
+    void set_timer() { timer->set(std::min(deadline, urgent_at)); }
   };
   using Tasks = std::list<Task>;
 
-  void submit(leases::Request request, Instant now, ReplyHandler on_reply);
-  [[nodiscard]] Task* waiting_twin(const leases::Operation& operation);
-  [[nodiscard]] bool should_park(const leases::Request& request) const;
-  void unpark(Tasks::iterator task);
+  Tasks::iterator submit(leases::Request request, Instant urgent_at, Instant now,
+                         ReplyHandler on_reply);
+  void make_urgent(Tasks::iterator task, Instant now);
   void stop_sharing(const Task& task);
   void start_queued(Instant now);
+  [[nodiscard]] bool start_first(Priority priority, Instant now);
   void resume_oldest_write(Instant now);
   void send(Tasks::iterator task, Instant now);
   void on_timer(Tasks::iterator task, Instant now);
@@ -116,19 +129,15 @@ class Client {
               Instant now);
   void report(Task& task, Outcome outcome, std::optional<leases::Result> result, Instant now);
   void give_back(const leases::Operation& operation, const leases::Result& result, Instant now);
-  [[nodiscard]] Tasks& queue_for(const Task& task);
   [[nodiscard]] Tasks take_queued();
-  [[nodiscard]] std::size_t backlog() const { return urgent_.size() + ordinary_.size(); }
-  [[nodiscard]] bool has_room(bool urgent) const;
+  [[nodiscard]] bool has_room(Priority priority) const;
   [[nodiscard]] leases::RequestNumber acknowledged() const;
 
   Connection& connection_;
   Settings settings_;
   std::shared_ptr<const RenewalGrid> renewal_grid_;  // The newest.
   Tokens giving_up_;
-  Tasks urgent_;  // These two wait to be sent, in this order.
-  Tasks ordinary_;
-  Tasks parked_;
+  nopaxos::ByPriority<Tasks> queued_;
   absl::btree_map<leases::Token, Tasks::iterator> waiting_renewals_;  // Of each lease, the latest.
   Tasks in_flight_;  // In the order of their numbers.
 

@@ -45,7 +45,8 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
   for (auto next = refused.begin(); next != refused.end();) {
     const auto task = next++;
     tasks.push_back(&*task);
-    if (task->persistent) urgent_.splice(urgent_.end(), refused, task);
+    if (task->persistent)
+      queued_[task->priority].splice(queued_[task->priority].end(), refused, task);
   }
   identity_timer_.set(now + kRegisterBackoff);
   for (Task* task : tasks) {
@@ -113,7 +114,7 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
 void Client::leave(Instant now) {
   check(idle(), "a client leaves only when it is idle");
   if (identity_ == leases::ClientId{}) return;
-  submit(leases::Goodbye{std::exchange(identity_, {})}, now, {});
+  submit(leases::Goodbye{std::exchange(identity_, {})}, kNever, now, {});
 }
 
 }  // namespace tidelock::client

@@ -14,21 +14,35 @@ namespace tidelock::client {
 using nopaxos::CallId;
 using nopaxos::Micros;
 
+namespace {
+
+// Rule 2. A pause of this process makes round trips look long, and must not delay retries for long.
+constexpr Duration kLongestRoundTrip = 100ms;
+// Rule 3.
+constexpr Duration kLongestSpacing = 10ms;
+// Rule 4: the least time to wait after each of a call's copies. Their sum is about the servers' own
+// failure timeout, so a frontend that only pauses keeps its clients.
+constexpr std::array<Duration, 3> kLeastWaits{0ms, 8ms, 32ms};
+
+}  // namespace
+
 // Joins calls into datagrams for the present frontend, each with a Preamble (rule 1).
 class Connection::Packer {
  public:
   Packer(Connection& connection, Instant now) : connection_(connection), now_(now) {}
 
-  [[nodiscard]] bool fits(ByteView message) const {
-    return datagram_.size() + message.size() <= wire::kMaxMessage;
+  [[nodiscard]] bool fits(const Call& call) const {
+    return calls_ < nopaxos::kMaxCallsPerDatagram &&
+           datagram_.size() + call.message.size() <= wire::kMaxMessage;
   }
-  void add(ByteView message) {
-    if (!fits(message)) flush();
-    if (datagram_.empty()) begin();
-    datagram_ += message;
+  void add(CallId id, const Call& call) {
+    if (!fits(call)) flush();
+    if (calls_++ == 0) begin();
+    datagram_ += call.message;
+    connection_.last_sent_ = std::max(connection_.last_sent_, id);
   }
   void flush() {
-    if (datagram_.empty()) return;
+    if (std::exchange(calls_, 0) == 0) return;
     const FrontendList& frontends = connection_.frontends_;
     if (!frontends.empty()) connection_.link_.send(frontends.current(), datagram_);
     connection_.sent_at_ = now_;
@@ -36,16 +50,19 @@ class Connection::Packer {
   }
 
  private:
+  // A wait of zero makes a frontend that works reply at once.
   void begin() {
     if (!connection_.origin_) connection_.origin_ = now_;
+    const Duration wait = connection_.searching_since_ ? 0ns : connection_.wait_;
     const nopaxos::Preamble preamble{std::chrono::floor<Micros>(now_ - *connection_.origin_),
-                                     std::chrono::floor<Micros>(connection_.pacing_.wait()),
+                                     std::chrono::floor<Micros>(wait),
                                      connection_.frontends_.route_digest(now_)};
     wire::put(datagram_, nopaxos::ToFrontend(preamble));
   }
 
   Connection& connection_;
   Instant now_;
+  std::size_t calls_ = 0;
   // One thread may run many thousands of connections, and a Link never calls back.
   static inline thread_local Bytes datagram_;
 };
@@ -57,29 +74,34 @@ Connection::Connection(Topology topology, Link& link, Entropy entropy, Observer*
       observer_(observer),
       frontends_(std::move(topology.frontends), entropy_()) {}
 
-CallId Connection::call(const leases::Request& request, Instant now, AnswerHandler on_answer) {
+CallId Connection::call(const leases::Request& request, Instant now, AnswerHandler on_answer,
+                        nopaxos::Priority priority) {
+  if (calls_.empty()) start_over();
   const CallId id = ++last_call_;
   const Bytes body = wire::encode(request);
   check_le(body.size(), nopaxos::kMaxRequestBody, "a request fits a datagram");
 
-  calls_.emplace_hint(calls_.end(), id,
-                      Call{.message = wire::encode(nopaxos::ToFrontend{nopaxos::Call{id, body}}),
-                           .on_answer = std::move(on_answer)});
+  calls_.emplace_hint(
+      calls_.end(), id,
+      Call{.message = wire::encode(nopaxos::ToFrontend{nopaxos::Call{id, body, priority}}),
+           .on_answer = std::move(on_answer)});
+  if (!searching_since_) due_at_ = Instant::min();
   if (observer_ != nullptr) observer_->on_call(id, request, now);
   return id;
 }
 
 void Connection::cancel(CallId id) {
   if (calls_.erase(id) == 0) return;
-  if (id <= last_sent_) --calls_out_;
   if (observer_ != nullptr) observer_->on_cancel(id);
 }
 
 void Connection::start_over() {
-  last_sent_ = {};
-  calls_out_ = 0;
-  due_at_ = move_at_ = kNever;
-  probing_ = false;
+  for (auto& [id, call] : calls_) {
+    call.due_at = Instant::min();
+    call.unacknowledged = 0;
+  }
+  due_at_ = sent_at_ = Instant::min();
+  searching_since_.reset();
 }
 
 void Connection::set_known_frontends(KnownFrontends known) {
@@ -101,7 +123,7 @@ void Connection::receive(ByteView datagram, Instant now) {
         newest = on_advice(advice, now);
       },
       [&](nopaxos::Route& route) {
-        if (newest) frontends_.follow(std::move(route));  // Rule 8.
+        if (newest) frontends_.follow(std::move(route));  // Rule 7.
       },
       [&](const nopaxos::Deferral& deferral) {
         if (echo) on_deferral(deferral, *echo, now);
@@ -122,20 +144,23 @@ bool Connection::on_advice(const nopaxos::Advice& advice, Instant now) {
   const Instant echo = *origin_ + advice.echo;
   if (echo <= latest_echo_) return false;
   latest_echo_ = std::min(echo, now);
-  pacing_.on_advice(now - latest_echo_, std::min(advice.wait, nopaxos::kMaxWait));
-  move_at_ = kNever;
-  probing_ = false;
+  round_trips_ = {std::min(now - latest_echo_, kLongestRoundTrip), round_trips_[0]};
+  wait_ = std::min(advice.wait, nopaxos::kMaxWait);
+  if (searching_since_) {
+    searching_since_.reset();
+    due_at_ = Instant::min();
+  }
   return true;
 }
 
-// Rule 6.
+// Rule 5. A replayed deferral has run out, so it cannot keep us at a dead frontend either.
 void Connection::on_deferral(const nopaxos::Deferral& deferral, Instant echo, Instant now) {
   const auto found = calls_.find(deferral.call);
-  if (found == calls_.end() || deferral.call > last_sent_) return;
-  Call& call = found->second;
-  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxDeferral) + pacing_.margin();
-  call.due_at = std::max(call.due_at, until);
-  call.early = false;
+  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxDeferral) + margin();
+  if (found == calls_.end() || deferral.call > last_sent_ || until < now) return;
+  found->second.due_at = until;
+  found->second.unacknowledged = 0;
+  due_at_ = std::min(due_at_, until);
   if (deferral.reason != nopaxos::Deferral::Reason::kInProgress) {
     last_refusal_ = {deferral.reason, now};
   }
@@ -151,7 +176,6 @@ void Connection::on_answer(const nopaxos::Answer& answer, const nopaxos::Certifi
 
   const AnswerHandler handler = std::move(found->second.on_answer);
   calls_.erase(found);
-  if (answer.call <= last_sent_) --calls_out_;
   if (observer_ != nullptr) observer_->on_answer(answer.call, *result, proof, now);
   handler(std::move(*result), now);
 }
@@ -167,85 +191,52 @@ void Connection::on_notice(ByteView body, Instant now) {
 
 Instant Connection::advance(Instant now) {
   schedule_.run(now);
-  if (calls_.empty()) {
-    start_over();
-    last_sent_ = last_call_;
-    return schedule_.next();
-  }
-  if (now >= move_at_) {
-    probe_next_frontend(now);
-  } else if (now >= next_send()) {
-    Packer packer(*this, now);
-    if (now >= due_at_) send_due(packer, now);
-    send_new(packer, now);
-    packer.flush();
-  }
-  return std::min({next_send(), move_at_, schedule_.next()});
+  if (now >= next_send()) searching_since_ ? try_next_frontend(now) : send_due(now);
+  return std::min(next_send(), schedule_.next());
 }
-
-bool Connection::has_unsent() const { return calls_out_ < std::min(calls_.size(), kWindow); }
 
 // Rule 3.
 Instant Connection::next_send() const {
-  if (probing_) return kNever;
-  if (calls_out_ == 0) return Instant::min();
-  const Instant spaced = sent_at_ + pacing_.spacing();
-  return has_unsent() ? spaced : std::max(spaced, due_at_);
+  if (calls_.empty()) return kNever;
+  return std::max(due_at_, sent_at_ + std::min(timeout() / 3, kLongestSpacing));
 }
 
 // Rule 4.
-void Connection::send_new(Packer& packer, Instant now) {
-  for (auto next = calls_.upper_bound(last_sent_); has_unsent(); ++next, ++calls_out_) {
-    Call& call = next->second;
-    packer.add(call.message);
-    last_sent_ = next->first;
-    ever_sent_ = std::max(ever_sent_, last_sent_);
-    pacing_.earn();
-    call.first_sent = now;
-    call.early = true;
-    call.due_at = now + pacing_.timeout();
-    due_at_ = std::min(due_at_, call.due_at);
-  }
-}
+void Connection::send_due(Instant now) {
+  const auto is_ignored = [&](const auto& each) {
+    return each.second.due_at <= now && each.second.unacknowledged == kLeastWaits.size();
+  };
+  if (std::ranges::any_of(calls_, is_ignored)) return try_next_frontend(now);
 
-// Rule 5. A live frontend replies to a retry within the timeout, so the retry starts rule 7's
-// clock.
-void Connection::send_due(Packer& packer, Instant now) {
-  const std::uint64_t random = entropy_();  // One for all, so that a burst's retries stay together.
+  Packer packer(*this, now);
   due_at_ = kNever;
   for (auto& [id, call] : calls_) {
-    if (id > last_sent_) break;
     if (call.due_at <= now) {
-      call.due_at = now + pacing_.backoff(now - call.first_sent, random);
-      if (!std::exchange(call.early, false) || pacing_.try_spend()) {
-        packer.add(call.message);
-        move_at_ = std::min(move_at_, std::max(call.due_at, now + Pacing::kShortestSilence));
-      }
+      packer.add(id, call);
+      call.due_at = now + std::max(timeout(), kLeastWaits[call.unacknowledged++]);
     }
     due_at_ = std::min(due_at_, call.due_at);
   }
+  packer.flush();
 }
 
-// Rule 7. An outage costs one datagram for each backoff, however many calls pile up.
-void Connection::probe_next_frontend(Instant now) {
-  const Duration waited = calls_out_ == 0 ? 0ns : now - calls_.begin()->second.first_sent;
-  probing_ = true;
+// Rule 6. An outage costs one datagram for each backoff, however many calls pile up.
+void Connection::try_next_frontend(Instant now) {
+  const Instant since = searching_since_.value_or(now);
+  start_over();
+  searching_since_ = since;
   frontends_.move_on(now);
-  move_at_ = now + std::max(pacing_.backoff(waited, entropy_()), Pacing::kShortestSilence);
+  const Duration backoff =
+      std::clamp<Duration>(now - since, kLeastWaits.back(), nopaxos::kMaxDeferral);
+  due_at_ = now + std::max(timeout(), backoff);
 
   Packer packer(*this, now);
   for (auto& [id, call] : calls_) {
-    if (!packer.fits(call.message)) break;
-    packer.add(call.message);
-    if (id > last_sent_) {
-      ever_sent_ = std::max(ever_sent_, last_sent_ = id);
-      ++calls_out_;
-      call.first_sent = now;
-    }
-    call.early = false;
-    call.due_at = move_at_;
+    if (!packer.fits(call)) break;
+    packer.add(id, call);
+    call.due_at = due_at_;
+    call.unacknowledged = 1;
   }
-  due_at_ = std::min(due_at_, move_at_);
   packer.flush();
 }
 

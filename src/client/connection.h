@@ -11,6 +11,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -18,7 +20,6 @@
 #include "base/entropy.h"
 #include "client/frontend_list.h"
 #include "client/observer.h"
-#include "client/pacing.h"
 #include "client/timer.h"
 #include "leases/operations.h"
 #include "nopaxos/client_messages.h"
@@ -39,13 +40,11 @@ class Link {
 
 // Sends each call to one frontend until it has an answer that is proven saved. The frontend deals
 // with losses behind it and with failovers, so a connection sends a call again only when the
-// frontend has neither answered nor deferred it in time. docs/protocol.md has the numbered rules.
+// frontend has neither answered nor deferred it in time. docs/protocol.md has the numbered rules,
+// which the Go and Python clients follow too.
 class Connection {
  public:
   using AnswerHandler = std::function<void(leases::Result&&, Instant now)>;
-
-  // The most calls that are out at once. The rest wait here, where waiting costs nothing.
-  static constexpr std::size_t kWindow = 1024;
 
   // A frontend's reason for not taking a call, or for holding it back.
   struct Refusal {
@@ -69,10 +68,10 @@ class Connection {
   void set_known_frontends(KnownFrontends known);  // As DNS changes.
 
   // For the clients. `request` must fit kMaxRequestBody, as every valid one does.
-  nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer);
+  nopaxos::CallId call(const leases::Request& request, Instant now, AnswerHandler on_answer,
+                       nopaxos::Priority priority = nopaxos::Priority::kOrdinary);
   void cancel(nopaxos::CallId id);  // A copy may still arrive.
-  [[nodiscard]] bool congested() const { return pacing_.congested(); }
-  [[nodiscard]] bool may_have_sent(nopaxos::CallId id) const { return id <= ever_sent_; }
+  [[nodiscard]] bool may_have_sent(nopaxos::CallId id) const { return id <= last_sent_; }
 
   // Makes `timer` due at each notice that the turn of `place` has come.
   void await_turn(leases::Token place, Timer& timer) { waiters_[place] = &timer; }
@@ -87,9 +86,8 @@ class Connection {
   struct Call {
     Bytes message;  // An encoded nopaxos::ToFrontend.
     AnswerHandler on_answer;
-    Instant first_sent;
-    Instant due_at;      // Of the next copy.
-    bool early = false;  // The next copy comes before any backoff, so it needs budget.
+    Instant due_at = Instant::min();  // Of the next copy.
+    std::uint8_t unacknowledged = 0;  // Copies since the frontend last deferred it.
   };
   class Packer;
 
@@ -98,32 +96,30 @@ class Connection {
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
   void on_notice(ByteView body, Instant now);
 
-  [[nodiscard]] bool has_unsent() const;
+  [[nodiscard]] Duration margin() const { return 2 * std::min(round_trips_[0], round_trips_[1]); }
+  [[nodiscard]] Duration timeout() const { return wait_ + margin(); }
   [[nodiscard]] Instant next_send() const;
-  void send_new(Packer& packer, Instant now);
-  void send_due(Packer& packer, Instant now);
-  void probe_next_frontend(Instant now);
+  void send_due(Instant now);
+  void try_next_frontend(Instant now);
 
   nopaxos::Group group_;
   Link& link_;
   Entropy entropy_;
   Observer* observer_;
   Schedule schedule_;
-  Pacing pacing_;
 
   absl::btree_map<nopaxos::CallId, Call> calls_;
   absl::btree_map<leases::Token, Timer*> waiters_;
   nopaxos::CallId last_call_;
-  nopaxos::CallId last_sent_;  // Since start_over().
-  nopaxos::CallId ever_sent_;
-  std::size_t calls_out_ = 0;  // Those in calls_ up to last_sent_.
-  Instant due_at_ = kNever;    // No call is due before this.
+  nopaxos::CallId last_sent_;
+  Instant due_at_ = kNever;  // No call is due before this.
+  Instant sent_at_ = Instant::min();
+  std::optional<Instant> searching_since_;  // We have moved, and have heard no frontend since.
 
   std::optional<Instant> origin_;  // Of our timestamps.
-  Instant sent_at_;
   Instant latest_echo_ = Instant::min();
-  Instant move_at_ = kNever;  // Set by a retry, and cleared when a frontend is heard.
-  bool probing_ = false;      // We have moved, and have heard nothing since.
+  Duration wait_ = 10ms;
+  std::array<Duration, 2> round_trips_{5ms, 5ms};  // The last two.
   std::optional<Refusal> last_refusal_;
   FrontendList frontends_;
 };

@@ -30,6 +30,8 @@ void FrontendList::move_on(Instant now) {
   use(position_ + 1);
 }
 
+// Any frontend that works knows which others do. So the sequencers come early, or else a client
+// would try every proxy in vain when all have died.
 void FrontendList::put_in_order() {
   order_.clear();
   const auto add = [&](const std::vector<nopaxos::Endpoint>& group, std::uint64_t first) {
@@ -40,7 +42,10 @@ void FrontendList::put_in_order() {
   };
   add(route_.frontends, 0);
   add(known_.proxies, random_);
+  const std::size_t proxies = order_.size();
   add(known_.sequencers, random_);
+  const auto at = [&](std::size_t position) { return order_.begin() + std::ptrdiff_t(position); };
+  std::rotate(at(std::min(proxies, kTriedBeforeSequencers)), at(proxies), order_.end());
 }
 
 void FrontendList::use(std::size_t position) {

@@ -12,7 +12,7 @@ namespace tidelock::client {
 // The frontends that a client's configuration names. Either list may be empty.
 struct KnownFrontends {
   std::vector<nopaxos::Endpoint> proxies;
-  std::vector<nopaxos::Endpoint> sequencers;  // A last resort, if there are proxies.
+  std::vector<nopaxos::Endpoint> sequencers;  // A fallback, if there are proxies.
 
   friend bool operator==(const KnownFrontends&, const KnownFrontends&) = default;
 };
@@ -40,6 +40,8 @@ class FrontendList {
   }
 
  private:
+  static constexpr std::size_t kTriedBeforeSequencers = 3;
+
   void put_in_order();
   void use(std::size_t position);
 

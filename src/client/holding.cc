@@ -27,12 +27,19 @@ Standing Holding::standing(Instant now) const {
   return revoked_ || stopped_ || now >= doubt_at() ? Standing::kInDoubt : Standing::kHeld;
 }
 
+// A renewal is due once a sixth of the TTL has passed. One due renewal keeps the lease, so however
+// often the holder asks, only one of its requests at a time can become urgent.
 void Holding::renew(Instant now, ReplyHandler on_reply, leases::Millis ttl) {
-  client_.write(leases::Renew{handle(), ttl}, now,
-                [weak = weak_from_this(), on_reply = std::move(on_reply)](const Reply& reply) {
-                  if (const std::shared_ptr self = weak.lock()) self->on_renewed(reply);
-                  if (on_reply) on_reply(reply);
-                });
+  const bool first = !std::exchange(renewing_, true);
+  client_.renew(
+      {handle(), ttl}, first ? belief_.until - ttl_ * 5 / 6 : kNever, now,
+      [weak = weak_from_this(), first, on_reply = std::move(on_reply)](const Reply& reply) {
+        if (const std::shared_ptr self = weak.lock()) {
+          if (first) self->renewing_ = false;
+          self->on_renewed(reply);
+        }
+        if (on_reply) on_reply(reply);
+      });
 }
 
 void Holding::on_renewed(const Reply& reply) {
@@ -102,15 +109,17 @@ void Holding::on_timer(Instant now) {
   if (const Instant due = renew_at(); now >= due) {
     no_renewal_before_ = kNever;
     ReplyHandler tell = upkeep_.on_renewal ? upkeep_.on_renewal(*this, due, now) : nullptr;
-    renew(now, [weak = weak_from_this(), tell = std::move(tell)](const Reply& reply) {
-      if (tell) tell(reply);
-      const std::shared_ptr holding = weak.lock();
-      if (!holding) return;
-      // One that fails at once must not be repeated at once.
-      const bool done = reply.as<leases::Renewed>() != nullptr;
-      holding->no_renewal_before_ = done ? reply.ended : reply.ended + holding->ttl_ / 20;
-      holding->set_timer(reply.ended);
-    });
+    client_.renew({handle()}, now, now,
+                  [weak = weak_from_this(), tell = std::move(tell)](const Reply& reply) {
+                    if (const std::shared_ptr holding = weak.lock()) {
+                      // One that fails at once must not be repeated at once.
+                      const bool done = reply.as<leases::Renewed>() != nullptr;
+                      holding->no_renewal_before_ =
+                          done ? reply.ended : reply.ended + holding->ttl_ / 20;
+                      holding->on_renewed(reply);
+                    }
+                    if (tell) tell(reply);
+                  });
   }
   const Standing present = standing(now);
   const bool changed = std::exchange(announced_, present) != present;

@@ -71,6 +71,7 @@ class Holding : public std::enable_shared_from_this<Holding> {
   Timer timer_;
 
   Instant no_renewal_before_;  // kNever while an automatic one is out.
+  bool renewing_ = false;      // A renewal from renew() is out, and will become urgent.
   bool revoked_ = false;
   bool stopped_ = false;
   std::optional<Standing> ending_;

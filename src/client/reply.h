@@ -24,8 +24,9 @@ struct Reply {
   leases::RequestNumber number;
   Instant first_sent = kNever;  // No copy left before this.
   Instant ended;
-  bool still_trying =
-      false;  // An unknown release, even one not yet sent, goes on in the background.
+  // An unknown release, even one not yet sent, goes on in the background.
+  bool still_trying = false;
+  bool abandoned = false;  // The client's owner ended the request, so asking again is pointless.
 
   // The result, if the request is done and that is its type.
   template <class Result>

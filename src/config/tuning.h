@@ -41,9 +41,10 @@ void each_tuning_key(auto& config, auto key) {
   key("max_stamp_wait", protocol.max_stamp_wait, 10ms, 60s);
   key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
   key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);
-  key("capacity", protocol.capacity, 1000U, 100'000'000U);
+  key("frontend_window", protocol.flow.window.ordinary, 16U, 1U << 20);
+  key("frontend_urgent_window", protocol.flow.window.urgent, 16U, 1U << 20);
   key("frontend_timeouts", protocol.frontend_timeouts, 2U, 10'000U);
-  key("max_backlog", protocol.max_backlog, 256U, 1U << 24);
+  key("max_backlog", protocol.flow.max_backlog, 256U, 1U << 24);
   key("fetch_window", protocol.fetch_window, 1U, 4096U);
   key("max_buffered_bytes", protocol.max_buffered_bytes, 4096U, kMaxTunedBytes);
   key("snapshot_after_bytes", protocol.snapshot_after_bytes, 4096U, kMaxTunedBytes);

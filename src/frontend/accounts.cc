@@ -9,9 +9,7 @@
 namespace tidelock::frontend {
 namespace {
 
-constexpr Duration kListInterval = 250ms;
 constexpr Duration kListIntervalPerPage = 20ms;
-constexpr Duration kDemandPeriod = 100ms;
 constexpr Duration kRankingPeriod = 1s;
 
 constexpr std::uint32_t kCallsPerHello = 50;
@@ -19,7 +17,9 @@ constexpr std::uint32_t kLeastHellos = 10;
 
 }  // namespace
 
-Accounts::Accounts() { by_id(kStrangers).rate = kStrangersRate; }
+Accounts::Accounts(const nopaxos::FlowSettings& settings) : settings_(settings) {
+  by_id(kStrangers).rate = kStrangersRate;
+}
 
 Account& Accounts::by_id(leases::PrincipalId id) {
   return accounts_.try_emplace(id, id).first->second;
@@ -45,7 +45,7 @@ std::optional<leases::ListPrincipals> Accounts::next_request(Instant now) {
   if (now < ask_at_) return std::nullopt;
   if (after_.empty()) {
     if (!std::exchange(in_use_, false)) return std::nullopt;
-    pause_ = kListInterval;
+    pause_ = settings_.list_interval;
   }
   ask_at_ = kNever;
   return leases::ListPrincipals{after_};
@@ -80,7 +80,7 @@ void Accounts::on_listed(ByteView result, Instant now) {
 void Accounts::measure_demands(Instant now) {
   if (!measured_at_) measured_at_ = now;
   const Duration period = now - *measured_at_;
-  if (period < kDemandPeriod) return;
+  if (period < settings_.demand_period) return;
   measured_at_ = now;
 
   demands_.clear();

@@ -7,6 +7,7 @@
 #include "frontend/flow.h"
 #include "frontend/stats.h"
 #include "leases/operations.h"
+#include "nopaxos/flow_settings.h"
 
 namespace tidelock::frontend {
 
@@ -20,7 +21,7 @@ class Accounts {
   // For all keys that are not in force, together: enough to tell their owners so.
   static constexpr std::uint32_t kStrangersRate = 1000;
 
-  Accounts();
+  explicit Accounts(const nopaxos::FlowSettings& settings);
 
   [[nodiscard]] Account& of(nopaxos::Credential credential);
   [[nodiscard]] Account& operators() { return by_id(leases::principal_of(leases::kOperator)); }
@@ -41,6 +42,7 @@ class Accounts {
  private:
   [[nodiscard]] Account& by_id(leases::PrincipalId id);
 
+  const nopaxos::FlowSettings& settings_;
   std::map<leases::PrincipalId, Account> accounts_;
   std::vector<Account*> with_allowance_;
 

@@ -1,77 +1,61 @@
 #pragma once
 
-#include <array>
 #include <vector>
 
-#include "frontend/connection_queues.h"
-#include "frontend/flow_table.h"
-#include "frontend/window_control.h"
+#include "frontend/flow.h"
+#include "nopaxos/flow_settings.h"
 
 namespace tidelock::frontend {
 
-// The calls that wait for room in the window, and the order in which they get it:
+// The open calls of one frontend, and the order in which the queued ones are forwarded.
 //
-//   1. the operator's calls, whether or not there is room;
-//   2. hosts within their share of the window, and then the other hosts;
-//   3. renewals, confirmations and releases, which get half, or nearly all once they have to wait;
-//   4. principals in turn, each within its rate;
-//   5. a principal's hosts in turn;
-//   6. a host's connections in turn.
-//
-// Turns are charged by cost, not by calls.
+// Each priority has its own window and its own queue, so an urgent call never waits for an ordinary
+// one. In each queue the principals take turns, then a principal's hosts, then a host's
+// connections. A principal is passed over while it is beyond its rate, and a host while it has its
+// share of the window in flight.
 class Backlog {
  public:
-  Backlog(std::uint32_t max_cost, const Entropy& entropy);
-  Backlog(const Backlog&) = delete;
-  Backlog& operator=(const Backlog&) = delete;
+  explicit Backlog(const nopaxos::FlowSettings& settings) : settings_(settings) {}
 
-  [[nodiscard]] FlowTable& flows() { return flows_; }
-  [[nodiscard]] const FlowTable& flows() const { return flows_; }
-  void set_window(Window window) { window_ = window; }
+  // These two are about a new call from the connection `flow`.
+  [[nodiscard]] bool has_room(const Flow& flow, Priority priority) const;
+  [[nodiscard]] bool would_hold_back(const Flow& flow, Priority priority) const;
 
-  // Whether the flow has no call here, and may add one however many the other flows have.
-  [[nodiscard]] bool reserves_room_for(const Flow& flow) const;
-  // Whether a call may join that queue. If not, the call could not be served in useful time.
-  [[nodiscard]] bool has_room(const Flow& flow, nopaxos::ConnectionId connection, bool urgent,
-                              Instant now) const;
   void push(Flow& flow, Call& call);
-  // The next call to forward, if the window and the rates allow any. It then counts as in flight.
+  // The next call to forward, if the windows and the rates allow any. It then counts as in flight.
   [[nodiscard]] Call* pop(Instant now);
   void finish(Call& call);  // A call in flight has been answered or abandoned.
 
-  // How long the calls of hosts with short queues are waiting here.
-  [[nodiscard]] Duration usual_wait(bool urgent) const { return usual_wait_[urgent]; }
+  // Whether some queued call is within its rate and its share, and needs only room in the window.
+  [[nodiscard]] bool has_ready(Priority priority) const {
+    return lanes_[priority].turns.has_work();
+  }
   // When a principal that is over its rate may continue.
   [[nodiscard]] Instant next_refill() const;
-  [[nodiscard]] std::uint64_t queued() const { return queued_; }
-  [[nodiscard]] std::uint64_t in_flight() const { return in_flight_; }
-  // As the last pop() left it. Calls that wait for their rate put no pressure on the window.
-  [[nodiscard]] Pressure pressure() const { return pressure_; }
-  [[nodiscard]] bool window_is_full() const { return queued_ + in_flight_ >= window_.full; }
+  [[nodiscard]] std::uint64_t queued() const {
+    return lanes_.urgent.queued + lanes_.ordinary.queued;
+  }
+  [[nodiscard]] std::uint64_t in_flight() const {
+    return lanes_.urgent.in_flight + lanes_.ordinary.in_flight;
+  }
 
  private:
-  [[nodiscard]] Tier tier_of(const Flow& flow) const;
-  [[nodiscard]] bool is_open(Tier tier) const;
-  void schedule(Flow& flow);
-  void record_wait(const Call& call, Instant now);
-  void set_over_rate(Account& account, bool over);
-  [[nodiscard]] Call& take(Flow::Queue& queue, Instant now);
+  struct Lane {
+    RoundRobin turns;
+    std::uint64_t queued = 0;  // These two are in units of cost.
+    std::uint64_t in_flight = 0;
+    std::uint32_t hosts = 0;  // That have open calls.
+  };
 
-  std::uint32_t max_cost_;
-  Window window_;
-  Pressure pressure_ = Pressure::kNone;
-  ByUrgency<Duration> usual_wait_{};
-  std::uint64_t queued_ = 0;
-  std::uint64_t in_flight_ = 0;
-  // The part of `in_flight_` that did not wait for room. It takes none either, or else one operator
-  // who keeps a costly call in flight could fill a small window for ever.
-  std::uint64_t outside_window_ = 0;
-  std::size_t busy_flows_ = 0;  // Those with a call that is queued or in flight.
+  [[nodiscard]] std::uint32_t host_share(Priority priority) const;
+  [[nodiscard]] Call& take(Priority priority);
+  void charge_rate(Account& account, std::uint32_t cost, Instant now);
+  [[nodiscard]] Instant refill_at(const Account& account) const {
+    return account.bucket.full_at - settings_.rate_burst;
+  }
 
-  std::array<FairNode, kTiers> tiers_;
-  std::deque<FairNode> lanes_;  // Two for each tier, by urgency.
-  FlowTable flows_;
-  ConnectionQueues connections_;
+  const nopaxos::FlowSettings& settings_;
+  ByPriority<Lane> lanes_;
   std::vector<Account*> over_rate_;
 };
 

@@ -3,13 +3,16 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
 #include "nopaxos/frontend_messages.h"
 
 namespace tidelock::frontend {
+
+using nopaxos::ByPriority;
+using nopaxos::kUrgentFirst;
+using nopaxos::Priority;
 
 // The IP address that a datagram came from, as IPv6. An IPv4 address is mapped (::ffff:a.b.c.d).
 using Host = std::array<std::uint8_t, 16>;
@@ -27,37 +30,28 @@ struct Arrival {
   Instant at;
 };
 
-struct ConnectionQueue;
 struct Flow;
 
 struct Call {
   enum class Stage : std::uint8_t { kFree, kQueued, kForwarded, kAnswered };
 
-  [[nodiscard]] bool open() const { return stage == Stage::kQueued || stage == Stage::kForwarded; }
-
-  // How long it has waited for room in the window. Lingering is shorter, and counts as no wait.
-  [[nodiscard]] Duration time_in_backlog(Instant now) const {
-    const Duration waited = (stage == Stage::kQueued ? now : forwarded_at) - began_at;
-    return waited > 4ms ? waited : 0ns;
-  }
-
   CallKey key;
   Stage stage = Stage::kFree;
-  bool urgent = false;
-  bool outside_window = false;
-  std::uint8_t resends = 0;  // It stops counting at 255.
+  Priority priority = Priority::kOrdinary;
+  bool held_back = false;   // When it came, it had to wait for the window, a share or a rate.
+  std::uint8_t losses = 0;  // See FlowSettings::steady_loss.
   std::uint32_t cost = 0;
-  Bytes encoded;  // The Request while the call is open, and then the messages that answer it.
+  Bytes encoded;  // The Request while the call is open, and then its Certified and its Answer.
+  std::uint32_t answer_offset = 0;  // In `encoded`.
+  std::uint64_t certificate = 0;    // Calls with the same number have the same Certified.
 
   Arrival latest;
   Instant began_at;
-  Instant defer_at;  // The client will send another copy unless it hears from us by then.
+  Instant forwarded_at;  // For the first time.
+  Instant replied_at;    // With a deferral or the answer.
 
-  Flow* flow = nullptr;                    // While it is open.
-  const ConnectionQueue* queue = nullptr;  // While it is queued.
-  Call* next = nullptr;                    // In that queue.
-
-  Instant forwarded_at;            // For the first time.
+  Flow* flow = nullptr;            // Its connection's, while it is open.
+  Call* next = nullptr;            // In that flow's queue.
   nopaxos::ForwardNumber forward;  // The latest that carried it.
 };
 

@@ -15,7 +15,8 @@ Call& CallTable::add(const CallKey& key) {
   free_.pop_back();
   call.key = key;
   call.encoded.clear();
-  call.resends = 0;
+  call.losses = 0;
+  call.replied_at = Instant::min();
   check(index_.emplace(key, &call).second, "a call is added once");
   return call;
 }
@@ -23,7 +24,7 @@ Call& CallTable::add(const CallKey& key) {
 void CallTable::mark_answered(Call& call) {
   call.stage = Call::Stage::kAnswered;
   answered_.push_back(&call);
-  if (answered_.size() <= kMaxAnswered) return;
+  if (answered_.size() <= max_answered_) return;
 
   forget(*answered_.front());
   answered_.pop_front();

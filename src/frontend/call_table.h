@@ -17,7 +17,8 @@ namespace tidelock::frontend {
 // keep plain pointers, and check on use that the Call is still the one that they meant.
 class CallTable {
  public:
-  explicit CallTable(const Entropy& entropy) : index_(0, Hash{KeyedHash(entropy)}) {}
+  CallTable(std::size_t max_answered, const Entropy& entropy)
+      : max_answered_(max_answered), index_(0, Hash{KeyedHash(entropy)}) {}
 
   [[nodiscard]] Call* find(const CallKey& key);
   [[nodiscard]] Call& add(const CallKey& key);  // For a key that find() does not know.
@@ -25,15 +26,14 @@ class CallTable {
   void forget(Call& call);  // One that is open.
 
  private:
-  static constexpr std::size_t kMaxAnswered = 1 << 13;
-
   struct Hash : KeyedHash {
     std::size_t operator()(const CallKey& key) const {
       return mix(key.connection.high, key.id.value);
     }
   };
 
-  std::deque<Call> calls_;  // The backlog's bound, the window and kMaxAnswered bound it.
+  std::size_t max_answered_;
+  std::deque<Call> calls_;  // The backlog's bound, the windows and `max_answered_` bound it.
   std::vector<Call*> free_;
   std::deque<Call*> answered_;  // Oldest first.
   absl::flat_hash_map<CallKey, Call*, Hash> index_;

@@ -8,28 +8,41 @@ namespace tidelock::frontend {
 namespace {
 
 constexpr Duration kScanPeriod = 1s;
+// For the frontend's own calls, and for connections that find the table full. Its host is zero.
+constexpr nopaxos::ConnectionId kNoConnection{1};
 
 }  // namespace
 
 std::size_t FlowTable::Hash::operator()(const Key& key) const {
   const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(key.host);
-  return mix(mix(words[0], words[1]), key.principal);
+  return mix(mix(words[0], words[1]), key.connection.high + key.principal);
 }
 
-Flow& FlowTable::of(Account& account, const Host& host) {
-  if (const auto found = index_.find(Key{account.id, host}); found != index_.end()) {
-    return *found->second;
-  }
-  if (index_.size() >= kMaxFlows && host != Host{}) return of(account, Host{});
+Flow& FlowTable::of(Account& account, const Host& host, nopaxos::ConnectionId connection) {
+  const Key key{account.id, host, connection};
+  const bool shared = connection == nopaxos::kFrontendsConnection ||
+                      (index_.size() >= kMaxFlows && !index_.contains(key));
+  return find_or_add(account, shared ? Key{account.id, Host{}, kNoConnection} : key);
+}
 
+Flow& FlowTable::find_or_add(Account& account, const Key& key) {
+  if (const auto found = index_.find(key); found != index_.end()) return *found->second;
+
+  const bool is_host = key.connection == nopaxos::ConnectionId{};
+  Flow* parent = is_host ? nullptr : &find_or_add(account, {key.principal, key.host, {}});
   if (free_.empty()) free_.push_back(&flows_.emplace_back());
   Flow& flow = *free_.back();
   free_.pop_back();
   flow.account = &account;
-  flow.host = host;
-  for (Flow::Queue& queue : flow.queues) queue.flow = &flow;
-  index_.emplace(Key{account.id, host}, &flow);
-  if (!is_operator(account)) ++active_;
+  flow.parent = parent;
+  flow.host = key.host;
+  flow.connection = key.connection;
+  for (const Priority priority : kUrgentFirst) {
+    flow.queues[priority].set_parent(is_host ? account.turns[priority] : parent->queues[priority]);
+  }
+  if (!is_host) ++parent->connections;
+  if (!is_host && key.host != Host{}) ++connections_;
+  index_.emplace(key, &flow);
   return flow;
 }
 
@@ -46,14 +59,16 @@ void FlowTable::scan(Instant now) {
 
 void FlowTable::visit(Flow& flow) {
   if (flow.account == nullptr) return;
-  const std::uint64_t arrived = std::exchange(flow.arrived, 0);
-  if (flow.host != Host{} && !is_operator(*flow.account)) {
-    rank(ranking_, {flow.account->id, flow.host, arrived});
+  const std::uint64_t asked = std::exchange(flow.asked, 0);
+  if (flow.parent == nullptr && flow.host != Host{} && !is_operator(*flow.account)) {
+    rank(ranking_, {flow.account->id, flow.host, asked});
   }
-  if (arrived > 0 || flow.open_calls > 0) return;
+  const bool has_calls = flow.queues.urgent.open() + flow.queues.ordinary.open() > 0;
+  if (asked > 0 || has_calls || flow.connections > 0) return;
 
-  index_.erase(Key{flow.account->id, flow.host});
-  if (!is_operator(*flow.account)) --active_;
+  index_.erase(Key{flow.account->id, flow.host, flow.connection});
+  if (flow.parent != nullptr) --flow.parent->connections;
+  if (flow.parent != nullptr && flow.host != Host{}) --connections_;
   flow.account = nullptr;
   free_.push_back(&flow);
 }

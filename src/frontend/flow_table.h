@@ -12,24 +12,25 @@
 namespace tidelock::frontend {
 
 // The flows that have called within the last second or two. A scan visits each flow once a second,
-// a few at a time, to rank the busiest and to free the idle.
+// a few at a time, to rank the busiest hosts and to free the idle flows.
 class FlowTable {
  public:
   explicit FlowTable(const Entropy& entropy) : index_(0, Hash{KeyedHash(entropy)}) {}
 
-  [[nodiscard]] Flow& of(Account& account, const Host& host);
+  [[nodiscard]] Flow& of(Account& account, const Host& host, nopaxos::ConnectionId connection);
   void scan(Instant now);
 
-  [[nodiscard]] std::size_t active() const { return active_; }  // Without the operator's.
+  [[nodiscard]] std::uint32_t connections() const { return connections_; }  // Clients' only.
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
 
  private:
-  // Beyond this, a principal's new hosts share one flow.
-  static constexpr std::size_t kMaxFlows = 1 << 18;
+  // Beyond this, a principal's new connections share one flow.
+  static constexpr std::size_t kMaxFlows = 1 << 19;
 
   struct Key {
     leases::PrincipalId principal = 0;
     Host host{};
+    nopaxos::ConnectionId connection;
 
     friend bool operator==(const Key&, const Key&) = default;
   };
@@ -37,12 +38,13 @@ class FlowTable {
     std::size_t operator()(const Key& key) const;
   };
 
+  [[nodiscard]] Flow& find_or_add(Account& account, const Key& key);
   void visit(Flow& flow);
 
   std::deque<Flow> flows_;
   std::vector<Flow*> free_;
   absl::flat_hash_map<Key, Flow*, Hash> index_;
-  std::size_t active_ = 0;
+  std::uint32_t connections_ = 0;
 
   std::optional<Instant> scan_began_at_;
   std::size_t scanned_ = 0;

@@ -1,16 +1,15 @@
 #pragma once
 
 #include <functional>
-#include <queue>
 #include <vector>
 
 #include "frontend/accounts.h"
 #include "frontend/advisor.h"
 #include "frontend/backlog.h"
 #include "frontend/call_table.h"
+#include "frontend/flow_table.h"
 #include "frontend/replies.h"
 #include "frontend/uplink.h"
-#include "leases/urgency.h"
 
 namespace tidelock::frontend {
 
@@ -37,6 +36,8 @@ class Frontend {
   // `messages` is an opened datagram. False if it is malformed; then none of it counts.
   [[nodiscard]] bool from_client(const Sender& sender, ByteView messages, Instant now);
   void from_sequencer(std::uint8_t sequencer, const nopaxos::Downstream& message, Instant now);
+  // The host has just passed in every datagram that was waiting at its socket.
+  void caught_up(Instant now) { caught_up_at_ = now; }
   // Sends all that is due, and returns when to call again.
   Instant advance(Instant now);
 
@@ -52,24 +53,16 @@ class Frontend {
   [[nodiscard]] Stats stats(Instant now) const;
 
  private:
-  struct Deadline {
-    Instant at;
-    Call* call;
-
-    friend bool operator>(const Deadline& one, const Deadline& other) { return one.at > other.at; }
-  };
-
   void on_call(const Sender& sender, Flow& flow, const nopaxos::Call& call, const Arrival& arrival);
   void on_copy(Call& call, const Arrival& arrival);
-  void refuse(const CallKey& key, const Arrival& arrival, nopaxos::Deferral::Reason reason);
-  Call& enqueue(Flow& flow, const nopaxos::Request& request, leases::RequestClass kind,
+  void defer(Call& call, Instant now);
+  void refuse(const CallKey& key, const Arrival& arrival, bool over_rate);
+  Call& enqueue(Flow& flow, const nopaxos::Request& request, Priority priority, std::uint32_t cost,
                 Instant now);
   void on_answers(const nopaxos::Answers& answers, Instant now);
   void on_output(const nopaxos::Output& output, Instant now);
 
-  void note_time(Instant now);
-  void defer(Call& call, Instant now);
-  void defer_overdue(Instant now);
+  [[nodiscard]] Duration expected_latency(Instant now) const;
   void list_principals(Instant now);
   void send_heartbeat(Instant now);
 
@@ -81,17 +74,16 @@ class Frontend {
   nopaxos::Agenda agenda_;
 
   CallTable calls_;
-  Accounts accounts_;
-  Backlog backlog_;
+  Backlog backlog_{settings_.flow};
+  Accounts accounts_{settings_.flow};
+  FlowTable flows_;
   Uplink uplink_;
-  Advisor advisor_;
+  Advisor advisor_{settings_.flow.advice_samples};
   Replies replies_;
-  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
 
-  // No answer has come for so long that another frontend might do better. We then defer no call, so
-  // that clients find us silent and move on.
-  bool stalled_ = true;
   bool draining_ = false;
+  Instant caught_up_at_ = kNever;
+  std::size_t repeated_bytes_ = 0;  // Of answers, for the datagram that is being read.
   Instant last_call_at_ = Instant::min();
   Instant heartbeat_at_ = Instant::min();
   nopaxos::CallId last_own_call_;

@@ -19,9 +19,8 @@ constexpr std::size_t kMaxHeader = 104;  // An Advice and a Route.
 
 }  // namespace
 
-void Replies::set_advice(Duration wait, Duration in_backlog, Instant now) {
-  in_backlog_ = in_backlog;
-  wait_ = wait;
+void Replies::set_advice(Duration wait, Instant now) {
+  wait_ = std::min(std::chrono::ceil<Micros>(wait), kMaxWait);
   now_ = now;
 }
 
@@ -33,52 +32,36 @@ void Replies::certify(const Certificate& certificate) {
 
 void Replies::answer(Call& call, ByteView result) {
   call.encoded = certified_;
+  call.answer_offset = certified_.size();
+  call.certificate = certificates_;
   wire::put(call.encoded, ToClient(Answer{call.key.id, result}));
+  repeat_answer(call);
+}
+
+std::size_t Replies::repeat_answer(const Call& call) {
   Buffer& buffer = buffer_for(call.key.connection, call.encoded.size());
-  note_call(buffer, call);
-  add_certified(buffer, ByteView(call.encoded).substr(certified_.size()));
+  const bool certified = std::exchange(buffer.certified, call.certificate) == call.certificate;
+  const ByteView messages = ByteView(call.encoded).substr(certified ? call.answer_offset : 0);
+  buffer.arrival = call.latest;
+  buffer.messages += messages;
+  return messages.size();
 }
 
 void Replies::notify(ConnectionId connection, ByteView notice) {
-  encoded_.clear();
+  encoded_ = certified_;
   wire::put(encoded_, ToClient(Answer{CallId{}, notice}));
-  add_certified(buffer_for(connection, certified_.size() + encoded_.size()), encoded_);
+  Buffer& buffer = buffer_for(connection, encoded_.size());
+  buffer.certified = certificates_;
+  buffer.messages += encoded_;
 }
 
-void Replies::add_certified(Buffer& buffer, ByteView answer) {
-  if (std::exchange(buffer.certified, certificates_) != certificates_)
-    buffer.messages += certified_;
-  buffer.messages += answer;
-}
-
-void Replies::repeat_answer(const Call& call) {
-  Buffer& buffer = buffer_for(call.key.connection, call.encoded.size());
-  note_call(buffer, call);
-  buffer.messages += call.encoded;
-  buffer.certified = 0;
-}
-
-void Replies::defer(const Call& call, Deferral::Reason reason, Duration delay) {
-  note_call(add_deferral(call.key, reason, delay), call);
-}
-
-void Replies::refuse(const CallKey& key, const Arrival& arrival, Deferral::Reason reason,
-                     Duration delay) {
-  add_deferral(key, reason, delay).arrival = arrival;
-}
-
-Replies::Buffer& Replies::add_deferral(const CallKey& key, Deferral::Reason reason,
-                                       Duration delay) {
+void Replies::defer(const CallKey& key, const Arrival& arrival, Deferral::Reason reason,
+                    Duration delay) {
   encoded_.clear();
   wire::put(encoded_, ToClient(Deferral{key.id, reason, std::chrono::ceil<Micros>(delay)}));
   Buffer& buffer = buffer_for(key.connection, encoded_.size());
+  buffer.arrival = arrival;
   buffer.messages += encoded_;
-  return buffer;
-}
-
-void Replies::note_call(Buffer& buffer, const Call& call) const {
-  buffer.arrival = call.latest;
-  buffer.time_in_backlog = std::max(buffer.time_in_backlog, call.time_in_backlog(now_));
 }
 
 Replies::Buffer& Replies::buffer_for(ConnectionId connection, std::size_t room) {
@@ -100,10 +83,7 @@ void Replies::send(Buffer& buffer) {
   datagram_.clear();
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
     const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival->at, 0ns));
-    const Duration in_backlog = std::max(std::exchange(buffer.time_in_backlog, 0ns), in_backlog_);
-    const auto wait = std::chrono::ceil<Micros>(wait_ + in_backlog);
-    const Advice advice{arrival->preamble.timestamp + held, std::min(wait, kMaxWait)};
-    wire::put(datagram_, ToClient(advice));
+    wire::put(datagram_, ToClient(Advice{arrival->preamble.timestamp + held, wait_}));
     if (!in_service_.frontends.empty() && arrival->preamble.route != in_service_.digest) {
       wire::put(datagram_, ToClient(route_for(buffer.connection)));
     }

@@ -2,159 +2,145 @@
 
 #include <algorithm>
 
-#include "leases/urgency.h"
-
 namespace tidelock::frontend {
-namespace {
 
 using namespace nopaxos;
-
-// A call is forwarded again for only this long after it would have stalled the frontend, unless its
-// client sends another copy. Otherwise a request that can never reach the replicas would be stamped
-// for ever.
-constexpr Duration kAbandonAfter = 500ms;
-// A call that is lost this many times is not merely unlucky.
-constexpr std::uint8_t kSteadyLoss = 5;
-
-}  // namespace
-
-Uplink::Uplink(const Settings& settings, FrontendId self, Incarnation incarnation, Outlet& outlet)
-    : settings_(settings), self_(self), incarnation_(incarnation), outlet_(outlet) {}
 
 bool Uplink::is_current(std::uint8_t from, SessionNumber session) const {
   return session_ && session_->sequencer == from && session_->number == session;
 }
 
 // A lower session can be the working one, after an operator has accepted the loss of the log's end.
-void Uplink::on_grant(std::uint8_t from, SessionNumber session, const Grant& grant, Instant now) {
+void Uplink::on_reply(std::uint8_t from, SessionNumber session, const HeartbeatReply& reply,
+                      Instant now) {
+  if (from >= heard_.size()) return;
+  heard_[from] = {reply.sent_at, now};
+  if (!reply.stamping) return;
   if (!is_current(from, session)) {
-    const bool present_one_works =
-        session_ && now - session_->granted_at < settings_.frontend_timeout();
-    if (present_one_works && session <= session_->number) return;
-    for (const Sent& sent : sent_) mark_lost(sent);
-    sent_.clear();
-    control_ = {};
-    session_began_at_ = now;
+    if (session_ && session <= session_->number && !timed_out(session_heard_at_, now)) return;
+    on_finished({last_forward_, last_forward_});
     steady_loss_at_ = Instant::min();
   }
-  if (grant.echo && *grant.echo <= now) control_.on_heartbeat(now - *grant.echo);
-  session_ = {from, session, now, grant.rate, std::min(grant.linger, settings_.heartbeat_interval)};
-}
-
-void Uplink::mark_lost(const Sent& sent) {
-  if (sent.current()) lost_.push_back(sent);
+  session_ = {from, session, std::min(reply.linger, settings_.heartbeat_interval),
+              reply.hears_majority};
+  session_heard_at_ = now;
 }
 
 void Uplink::on_missing(const Missing& missing) {
-  for (auto sent = std::ranges::lower_bound(sent_, missing.first, {}, &Sent::forward);
-       sent != sent_.end() && sent->forward <= missing.last; ++sent) {
-    mark_lost(*sent);
+  for (const Priority priority : kUrgentFirst) {
+    const std::deque<Sent>& all = sent_[priority];
+    for (auto sent = std::ranges::lower_bound(all, missing.first, {}, &Sent::forward);
+         sent != all.end() && sent->forward <= missing.last; ++sent) {
+      if (sent->current()) lost_.push_back(*sent);
+    }
   }
 }
 
-void Uplink::on_finished(ForwardNumber finished) {
-  if (finished > last_forward_) return;  // It was meant for an earlier incarnation.
-  for (; !sent_.empty() && sent_.front().forward <= finished; sent_.pop_front()) {
-    mark_lost(sent_.front());
+void Uplink::on_finished(const ByPriority<ForwardNumber>& finished) {
+  for (const Priority priority : kUrgentFirst) {
+    if (finished[priority] > last_forward_) continue;  // It was meant for an earlier incarnation.
+    std::deque<Sent>& sent = sent_[priority];
+    for (; !sent.empty() && sent.front().forward <= finished[priority]; sent.pop_front()) {
+      if (sent.front().current()) lost_.push_back(sent.front());
+    }
   }
 }
 
-void Uplink::on_answered(const Call& call, Pressure pressure, Instant now) {
-  if (call.resends == 0) control_.on_answer(now - call.forwarded_at, pressure);
-}
-
-Window Uplink::window() const {
-  if (!session_) return {};
-  return control_.window(session_->rate);
-}
-
-Duration Uplink::delay(Instant now) const {
-  if (!session_) return Duration::max();
-  const auto oldest = std::ranges::find_if(waiting_, &Waiting::current);
-  const Duration ungranted = now - session_->granted_at - 2 * settings_.heartbeat_interval;
-  return std::max({oldest == waiting_.end() ? 0ns : now - oldest->since, ungranted, 0ns});
-}
-
-// The timeout is long enough for a failover. But a sequencer that keeps reporting the same call
-// lost is not being replaced, and may not be until frontends complain. So half of it is enough.
-bool Uplink::stalled(Instant now) const {
-  return delay(now) > settings_.frontend_timeout() ||
-         steady_loss_at_ > now - settings_.failure_timeout;
-}
-
-// A slow group stalls a frontend too, but it goes on granting, and loses no calls.
+// A slow group goes on replying to heartbeats, and loses no call again and again.
 bool Uplink::cut_off(Instant now) const {
-  const auto recent = [&](Instant time) { return time > now - settings_.failure_timeout; };
-  return stalled(now) && (!session_ || !recent(session_->granted_at) || recent(resent_at_));
+  return timed_out(session_heard_at_, now) || !timed_out(steady_loss_at_, now);
 }
 
-void Uplink::advance(Backlog& backlog, CallTable& calls, Agenda& agenda) {
+// However slowly the answers come, another frontend would get them no sooner. But a sequencer that
+// has lost the replicas may have been replaced, by a sequencer that this frontend cannot hear.
+bool Uplink::in_service(Instant now) const {
+  if (!session_ || cut_off(now)) return false;
+  const auto is_silent = [&](const Heard& heard) { return timed_out(heard.at, now); };
+  return session_->hears_majority ||
+         std::none_of(heard_.begin(), heard_.begin() + settings_.sequencers, is_silent);
+}
+
+bool Uplink::urgent_late(Instant now) const {
+  const std::deque<Sent>& sent = sent_.urgent;
+  return !in_service(now) || timed_out(urgent_drained_at_, now) ||
+         (!sent.empty() && timed_out(sent.front().call->forwarded_at, now));
+}
+
+std::optional<Instant> Uplink::echo(std::uint8_t sequencer, Instant now) const {
+  const Heard& heard = heard_[sequencer];
+  if (timed_out(heard.at, now)) return std::nullopt;
+  const Duration held = now - heard.at;
+  return std::min(heard.sent_at, kNever - held) + held;
+}
+
+void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency, Agenda& agenda) {
   const Instant now = agenda.now();
-  while (!waiting_.empty() && !waiting_.front().current()) waiting_.pop_front();
-  while (!sent_.empty() && !sent_.front().current()) sent_.pop_front();
+  session_heard_at_ = std::min(session_heard_at_, now);
   if (!session_) return;
 
-  control_.advance(now);
-  backlog.set_window(window());
   const ForwardNumber before = last_forward_;
-  const bool has_work = !lost_.empty() || backlog.queued() > 0;
-  if (has_work && (!lost_.empty() || agenda.reached(forwarded_at_ + session_->linger))) {
+  if (!lost_.empty() ||
+      (backlog.queued() > 0 && agenda.reached(forwarded_at_ + session_->linger))) {
     resend_lost(backlog, calls, now);
     while (Call* call = backlog.pop(now)) {
-      call->stage = Call::Stage::kForwarded;
       call->forwarded_at = now;
-      waiting_.push_back({call, now});
       pack(*call);
     }
-    if (!requests_.empty()) send_forward();
-    if (backlog.queued() > 0 && agenda.reached(backlog.next_refill())) agenda.continue_at_once();
+    if (!requests_.urgent.empty() || !requests_.ordinary.empty()) send_forward();
+    if (backlog.queued() > 0) agenda.continue_by(backlog.next_refill());
   }
+  for (const Priority priority : kUrgentFirst) {
+    std::deque<Sent>& sent = sent_[priority];
+    while (!sent.empty() && !sent.front().current()) sent.pop_front();
+  }
+  waiting_since_ = backlog.in_flight() == 0 ? kNever : std::min(waiting_since_, now);
+  if (!backlog.has_ready(Priority::kUrgent)) urgent_drained_at_ = now;
 
   // With no later Forward, only a probe shows that the last Forward or its answers were lost.
   if (last_forward_ != before) {
     forwarded_at_ = now;
-    probe_interval_ = std::max(control_.usual_round_trip() * 3 / 2, settings_.min_retry);
+    probe_interval_ =
+        std::max(std::min(usual_latency, settings_.heartbeat_interval), settings_.min_retry);
     probe_at_ = now + probe_interval_;
   }
-  if (!waiting_.empty() && agenda.every(probe_interval_, probe_at_)) {
+  if (backlog.in_flight() > 0 && agenda.every(probe_interval_, probe_at_)) {
     send_forward();
     probe_interval_ = std::min(2 * probe_interval_, settings_.heartbeat_interval);
   }
 }
 
+// A request that can never reach the replicas would otherwise be stamped for ever.
 void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
   for (const Sent& lost : lost_) {
     if (!lost.current()) continue;
     Call& call = *lost.call;
-    if (now - std::max(call.latest.at, call.forwarded_at) >
-        settings_.frontend_timeout() + kAbandonAfter) {
+    if (now - call.latest.at > settings_.flow.abandon_after) {
       backlog.finish(call);
       calls.forget(call);
       continue;
     }
-    if (call.resends < UINT8_MAX) ++call.resends;
-    const Duration lost_for = now - std::max(call.forwarded_at, session_began_at_);
-    if (call.resends >= kSteadyLoss && lost_for > settings_.frontend_timeout() / 2) {
+    if (++call.losses == settings_.flow.steady_loss) {
+      call.losses = 0;
       steady_loss_at_ = now;
     }
     ++resent_;
-    resent_at_ = now;
     pack(call);
   }
   lost_.clear();
 }
 
 void Uplink::pack(Call& call) {
-  if (requests_.size() + call.encoded.size() > kMaxPackedRequests) send_forward();
-  requests_ += call.encoded;
+  const std::size_t packed = requests_.urgent.size() + requests_.ordinary.size();
+  if (packed + call.encoded.size() > kMaxPackedRequests) send_forward();
+  requests_[call.priority] += call.encoded;
   call.forward = last_forward_.next();
-  sent_.push_back({&call, call.forward});
+  sent_[call.priority].push_back({&call, call.forward});
 }
 
 void Uplink::send_forward() {
-  outlet_.to_sequencer(session_->sequencer,
-                       {self_.thread(), Forward{incarnation_, ++last_forward_, requests_}});
-  requests_.clear();
+  const Forward forward{incarnation_, ++last_forward_, {requests_.ordinary, requests_.urgent}};
+  outlet_.to_sequencer(session_->sequencer, {self_.thread(), forward});
+  for (const Priority priority : kUrgentFirst) requests_[priority].clear();
 }
 
 }  // namespace tidelock::frontend

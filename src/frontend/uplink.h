@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -13,29 +14,34 @@ namespace tidelock::frontend {
 
 // A frontend's link to the sequencer that stamps. It packs calls into Forwards, and forwards a call
 // again when the sequencer reports it lost or the session changes. No timeout ever resends a call,
-// so a slow group is sent no more than the window.
+// so a slow group is sent no more than the windows.
 class Uplink {
  public:
   Uplink(const nopaxos::Settings& settings, nopaxos::FrontendId self,
-         nopaxos::Incarnation incarnation, Outlet& outlet);
+         nopaxos::Incarnation incarnation, Outlet& outlet)
+      : settings_(settings), self_(self), incarnation_(incarnation), outlet_(outlet) {}
 
-  void on_grant(std::uint8_t from, nopaxos::SessionNumber session, const nopaxos::Grant& grant,
-                Instant now);
+  void on_reply(std::uint8_t from, nopaxos::SessionNumber session,
+                const nopaxos::HeartbeatReply& reply, Instant now);
   // Whether a message belongs to the session that the calls are being forwarded to.
   [[nodiscard]] bool is_current(std::uint8_t from, nopaxos::SessionNumber session) const;
   void on_missing(const nopaxos::Missing& missing);
-  void on_finished(nopaxos::ForwardNumber finished);
-  void on_answered(const Call& call, Pressure pressure, Instant now);
+  void on_finished(const ByPriority<nopaxos::ForwardNumber>& finished);
+  void on_answered(Instant now) { waiting_since_ = now; }
 
-  // Forwards the lost calls, and as much of the backlog as the window allows.
-  void advance(Backlog& backlog, CallTable& calls, nopaxos::Agenda& agenda);
+  // Forwards the lost calls, and as much of the backlog as the windows allow.
+  void advance(Backlog& backlog, CallTable& calls, Duration usual_latency, nopaxos::Agenda& agenda);
 
-  [[nodiscard]] Window window() const;
-  // How long the oldest call in flight has waited, or how long no sequencer has granted anything.
-  [[nodiscard]] Duration delay(Instant now) const;
-  [[nodiscard]] bool stalled(Instant now) const;
-  // Whether it is stalled because messages to or from the sequencer keep being lost.
+  // For how long calls have been in flight with no answer to any of them.
+  [[nodiscard]] Duration unanswered_for(Instant now) const {
+    return now - std::min(waiting_since_, now);
+  }
+  // The next four are the fields of nopaxos::FrontendHeartbeat.
   [[nodiscard]] bool cut_off(Instant now) const;
+  [[nodiscard]] bool in_service(Instant now) const;
+  [[nodiscard]] bool urgent_late(Instant now) const;
+  [[nodiscard]] std::optional<Instant> echo(std::uint8_t sequencer, Instant now) const;
+
   [[nodiscard]] bool is_local() const {  // The sequencer is in this process.
     return session_ && nopaxos::sequencer_node(session_->sequencer) == self_.node();
   }
@@ -45,11 +51,14 @@ class Uplink {
   struct Session {
     std::uint8_t sequencer = 0;
     nopaxos::SessionNumber number;
-    Instant granted_at;
-    std::uint32_t rate = 0;
     Duration linger{};
+    bool hears_majority = false;
   };
-  // These records outlast their calls. `current()` says whether one still means its call.
+  struct Heard {
+    Instant sent_at;  // By the sequencer's clock.
+    Instant at = Instant::min();
+  };
+  // This record outlasts its call. `current()` says whether it still means that call.
   struct Sent {
     Call* call;
     nopaxos::ForwardNumber forward;
@@ -58,16 +67,10 @@ class Uplink {
       return call->stage == Call::Stage::kForwarded && call->forward == forward;
     }
   };
-  struct Waiting {
-    Call* call;
-    Instant since;
 
-    [[nodiscard]] bool current() const {
-      return call->stage == Call::Stage::kForwarded && call->forwarded_at == since;
-    }
-  };
-
-  void mark_lost(const Sent& sent);
+  [[nodiscard]] bool timed_out(Instant since, Instant now) const {
+    return since < now - settings_.frontend_timeout();
+  }
   void resend_lost(Backlog& backlog, CallTable& calls, Instant now);
   void pack(Call& call);
   void send_forward();
@@ -77,22 +80,21 @@ class Uplink {
   nopaxos::Incarnation incarnation_;
   Outlet& outlet_;
   std::optional<Session> session_;
+  std::array<Heard, nopaxos::kMaxSequencers> heard_;
 
-  Bytes requests_;  // For the next Forward.
+  ByPriority<Bytes> requests_;  // For the next Forward.
   nopaxos::ForwardNumber last_forward_;
   Instant forwarded_at_ = Instant::min();
   Instant probe_at_;
   Duration probe_interval_{};
-
-  std::deque<Sent> sent_;        // In the order of their Forwards.
-  std::vector<Sent> lost_;       // To be forwarded again.
-  std::deque<Waiting> waiting_;  // In the order in which they were first forwarded.
+  ByPriority<std::deque<Sent>> sent_;  // In the order of their Forwards.
+  std::vector<Sent> lost_;             // To be forwarded again.
   std::uint64_t resent_ = 0;
-  Instant resent_at_ = Instant::min();
-  Instant session_began_at_;
-  Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
 
-  WindowControl control_;
+  Instant session_heard_at_ = kNever;        // Or when this frontend started.
+  Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
+  Instant waiting_since_ = kNever;           // See unanswered_for().
+  Instant urgent_drained_at_ = kNever;       // When no urgent call last waited for the window.
 };
 
 }  // namespace tidelock::frontend

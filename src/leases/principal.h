@@ -56,7 +56,7 @@ struct Quota {
   std::uint32_t clients = kUnlimited;
   std::uint32_t leases = kUnlimited;  // Waiters and tickets count too.
   std::uint32_t waiters = kUnlimited;
-  // In units of a renewal's cost a second; see classify(). These are enforced in front of the
+  // In units of a renewal's cost a second; see cost_of(). These are enforced in front of the
   // sequencer, so that the excess never reaches the log.
   std::uint32_t rate = kUnlimited;
   std::uint32_t connection_rate = kUnlimited;  // So that one runaway cannot use up `rate`.

@@ -10,6 +10,7 @@
 
 #include "nopaxos/batch.h"
 #include "nopaxos/entry.h"
+#include "nopaxos/priority.h"
 #include "nopaxos/view.h"
 
 namespace tidelock::nopaxos {
@@ -47,21 +48,24 @@ using Micros = std::chrono::microseconds;
 
 // Frontends drop a datagram with a later timestamp, so that sums of timestamps cannot overflow.
 inline constexpr Micros kMaxTimestamp{std::int64_t{1} << 52};
-// A frontend never advises a longer wait, and never defers a renewal for longer. So a holder with a
+// A frontend never advises a longer wait, and never defers a call for longer. So a holder with a
 // TTL of 3 s has at least five tries at each renewal.
-inline constexpr Micros kMaxWait = 250ms;
-inline constexpr Micros kMaxDeferral = 2s;  // Of a call that is not urgent.
+inline constexpr Micros kMaxWait = 100ms;
+inline constexpr Micros kMaxDeferral = 200ms;
+// Frontends drop a datagram with more, so that one datagram can cause only so much work.
+inline constexpr std::size_t kMaxCallsPerDatagram = 64;
 
 // Begins each datagram from a client.
 struct Preamble {
   Micros timestamp{};  // On the client's clock, from any origin.
-  Micros wait{};       // The frontend must answer or defer the calls within this time.
+  Micros wait{};       // The frontend defers at once any call that will take much longer.
   RouteDigest route;   // Of the last Route that the client followed.
 };
 
 struct Call {
   CallId id;
   ByteView body;
+  Priority priority = Priority::kOrdinary;
 };
 
 // Begins each datagram from a frontend, unless the datagram holds only notices.

@@ -21,7 +21,7 @@ using ForwardNumber = Ordinal<struct ForwardNumberTag>;
 struct Forward {
   Incarnation incarnation;  // The frontend's. Each incarnation counts its Forwards from 1.
   ForwardNumber number;
-  ByteView requests;  // Any number of Request.
+  ByPriority<ByteView> requests;  // Any number of Request.
 };
 
 // How much one principal asks of one frontend. Rates are in units of cost a second.
@@ -35,12 +35,15 @@ inline constexpr std::size_t kMaxDemands = 64;
 // To every sequencer, so that a standby knows the frontends when it takes over.
 struct FrontendHeartbeat {
   Endpoint endpoint;
-  bool in_service = false;      // It is getting answers, and is not about to stop.
-  std::uint64_t in_flight = 0;  // The cost of its calls that are forwarded and not answered.
-  RouteDigest route;            // Of the last InService that it received.
+  bool in_service = false;   // No other frontend would do better, and it is not stopping.
+  bool cut_off = false;      // Its messages to or from the sequencer that stamps keep being lost.
+  bool urgent_late = false;  // Urgent calls are waiting for longer than the frontend_timeout.
+  std::uint32_t connections = 0;  // That have called within the last second or two.
+  RouteDigest route;              // Of the last InService that it received.
   std::vector<Demand> demands;
-  bool cut_off = false;  // Its messages to or from the sequencer that stamps keep being lost.
-  Instant sent_at;
+  // The `sent_at` of the recipient's last HeartbeatReply, plus the time since the frontend read it.
+  // Nothing if no reply has come lately.
+  std::optional<Instant> echo;
 };
 
 struct Upstream {
@@ -48,7 +51,7 @@ struct Upstream {
   std::variant<Forward, FrontendHeartbeat> body;
 };
 
-// ---- To a frontend, from the sequencer that stamps
+// ---- To a frontend. A standby sends only a HeartbeatReply.
 
 // The most that one frontend may forward for a principal that is over its rate.
 struct Allowance {
@@ -56,12 +59,13 @@ struct Allowance {
   std::uint32_t rate = 0;
 };
 
-// The reply to a heartbeat, and the news of a new session.
-struct Grant {
-  std::uint32_t rate = 0;  // The frontend's share of the group's capacity. It sets the window.
-  Duration linger{};       // The least time between two rounds of Forwards.
+// A sequencer also sends this unasked when it begins to stamp.
+struct HeartbeatReply {
+  bool stamping = false;
+  bool hears_majority = false;  // Of the replicas, within the frontend_timeout.
+  Duration linger{};            // The least time between two rounds of Forwards.
   std::vector<Allowance> allowances;
-  std::optional<Instant> echo;  // The heartbeat's `sent_at`.
+  Instant sent_at;
 };
 
 // The frontends that clients should use. It is sent to a frontend that has another digest.
@@ -78,7 +82,7 @@ struct SlotOutput {
 struct Answers {
   // All answers to the Forwards up to this one have been sent. So a call of theirs that the
   // frontend still waits for was lost, in one direction or the other, or became a no-op.
-  ForwardNumber finished;
+  ByPriority<ForwardNumber> finished;
   Certificate certificate;  // Its votes cover every slot in `outputs`.
   ByteView outputs;         // Any number of SlotOutput.
 };
@@ -92,7 +96,7 @@ struct Missing {
 struct Downstream {
   std::uint8_t thread = 0;
   SessionNumber session;
-  std::variant<Answers, Missing, Grant, InService> body;
+  std::variant<Answers, Missing, HeartbeatReply, InService> body;
 };
 
 }  // namespace tidelock::nopaxos

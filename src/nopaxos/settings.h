@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "nopaxos/flow_settings.h"
 #include "nopaxos/group.h"
 #include "nopaxos/timing.h"
 
@@ -25,14 +26,12 @@ struct Settings {
   Duration linger = 120us;        // Between rounds of stamps, at least; it grows with distance.
   // The sequencer stops stamping when a stamp waits this long.
   Duration max_stamp_wait = 500ms;
-  std::size_t max_unanswered_slots = 1024;
+  // An urgent request cannot overtake what is stamped, so it waits for at most this many slots.
+  std::size_t max_unanswered_slots = 128;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
-  // What the group is assumed to carry, in renewals a second. The frontends' windows are sized for
-  // it: too low a figure limits throughput, and too high a figure lengthens the sequencer's queue.
-  std::uint32_t capacity = 1'000'000;
-  std::uint32_t max_backlog = 1 << 18;  // At one frontend, in renewals.
-  unsigned frontend_timeouts = 6;       // See frontend_timeout().
+  FlowSettings flow;
+  unsigned frontend_timeouts = 6;  // See frontend_timeout().
 
   std::size_t fetch_window = 1024;               // Slots or chunks asked for at once.
   std::size_t max_buffered_bytes = 160 << 20;    // Stamps that wait behind a gap or a catch-up.
@@ -50,8 +49,8 @@ struct Settings {
     return varied_timing.value_or(Timing{heartbeat_interval, failure_timeout});
   }
 
-  // A frontend whose calls wait this long for an answer lets its clients try other frontends. It is
-  // long enough for a failover. A sequencer forgets a frontend that is silent for as long.
+  // A frontend that hears no sequencer for this long lets its clients try other frontends. It is
+  // long enough for a failover. A sequencer stops listing a frontend that is silent for as long.
   [[nodiscard]] Duration frontend_timeout() const { return frontend_timeouts * failure_timeout; }
 };
 

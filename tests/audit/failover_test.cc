@@ -28,7 +28,7 @@ class Failover : public Running {
     config.protocol.max_stamp_wait = 60s;
     config.protocol.max_unanswered_slots = 1 << 16;
     // Its frontends go on forwarding, and their clients go on sending.
-    config.protocol.capacity = 100'000'000;
+    config.protocol.flow.window = {1 << 20, 1 << 20};
     config.protocol.frontend_timeouts = 10'000;
   }
   ~Failover() override { clients.clear(); }

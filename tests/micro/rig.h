@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "leases/cost.h"
 #include "leases/machine/lease_machine.h"
-#include "leases/urgency.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -21,7 +21,7 @@ class Stopwatch {
   struct Case {
     std::vector<double> micros;
     std::size_t next = 0;
-    std::uint32_t cost = 0;  // What classify() charges. Zero for a tick.
+    std::uint32_t cost = 0;  // What cost_of() charges. Zero for a tick.
   };
 
   void note(const std::string& what, double micros, std::uint32_t cost) {
@@ -60,7 +60,7 @@ class Rig : nopaxos::OutputSink {
   Result send(const Request& request, const std::string& what = {}) {
     const Bytes body = wire::encode(request);
     const nopaxos::Request call{{.credential = kOperator}, {1}, body};
-    execute({&call, 1}, what, what.empty() ? 0 : classify(body)->cost);
+    execute({&call, 1}, what, what.empty() ? 0 : cost_of(body));
     return wire::decode<Result>(reply_).value();
   }
   Result write(std::size_t client, Operation operation, const std::string& what = {}) {

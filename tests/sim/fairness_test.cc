@@ -17,7 +17,7 @@ struct Flooded : testing::Test {
     return cluster.world().now() - began;
   }
 
-  Cluster cluster{{.settings = {.capacity = 2000, .max_backlog = kMaxBacklog}}};
+  Cluster cluster{{.settings = {.flow = {.window = {8, 16}, .max_backlog = kMaxBacklog}}}};
   SequencerHost& frontend = cluster.sequencer();
   Flooder flooder{cluster, {.targets = {frontend.address()}}};
 };

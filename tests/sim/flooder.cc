@@ -4,7 +4,7 @@ namespace tidelock::sim {
 namespace {
 
 constexpr int kCallsPerDatagram = 20;
-constexpr int kCopiesPerDatagram = 300;
+constexpr int kCopiesPerDatagram = nopaxos::kMaxCallsPerDatagram - 1;
 
 }  // namespace
 

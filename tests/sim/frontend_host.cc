@@ -56,7 +56,7 @@ void FrontendHost::read_client_socket(Instant now) {
     read(from_clients_.front(), now);
     from_clients_.pop_front();
   }
-  // The socket is empty here, and only here: the place of the real server's Intake::caught_up().
+  frontend_->caught_up(now);
 }
 
 void FrontendHost::spend(Duration work) {

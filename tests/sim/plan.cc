@@ -19,6 +19,26 @@ nopaxos::Timing draw_timing(Random& random, Duration heartbeat, Duration timeout
 }
 
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
+nopaxos::FlowSettings draw_flow(Random& random) {
+  return {.window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
+          .max_backlog = random.one_of({256U, 1U << 18}),
+          .backlog_shares = random.one_of({1U, 8U}),
+          .urgent_shares = random.one_of({2U, 16U}),
+          .ordinary_shares = random.one_of({2U, 64U}),
+          .turn = random.one_of({1U, 8U, 64U}),
+          .advice_samples = random.one_of({8U, 128U}),
+          .deferral_factor = random.one_of({1U, 4U, 16U}),
+          .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
+          .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
+          .steady_loss = random.one_of<std::uint8_t>({12, 16}),
+          .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),
+          .list_interval = random.one_of<Duration>({100ms, 250ms, 1s}),
+          .demand_period = random.one_of<Duration>({20ms, 100ms}),
+          .rate_burst = random.one_of<Duration>({100ms, 1s}),
+          .ordinary_first_every = random.one_of({2U, 8U}),
+          .lease_time_slowdown = random.one_of({16U, 32U, 1000U})};
+}
+
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
   const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
   const Duration timeout = heartbeat * random.one_of({5, 6, 8});
@@ -35,8 +55,7 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .max_stamp_wait = random.one_of<Duration>({100ms, 250ms, 500ms}),
       .max_unanswered_slots = unanswered,
       .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
-      .capacity = random.one_of({2'000U, 1'000'000U}),
-      .max_backlog = random.one_of({32U, 1U << 18}),
+      .flow = draw_flow(random),
       .fetch_window = random.one_of<std::size_t>({2, 8, 256}),
       .max_buffered_bytes = random.one_of<std::size_t>({8 << 10, 64 << 10, 160 << 20}),
       .snapshot_after_bytes = random.one_of<std::size_t>({1 << 10, 4 << 10, 16 << 10, 256 << 20}),

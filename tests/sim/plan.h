@@ -89,7 +89,7 @@ struct Plan {
   [[nodiscard]] static Plan draw(std::uint64_t seed);
 
   [[nodiscard]] bool has_small_backlog() const {
-    return settings.max_backlog < nopaxos::Settings().max_backlog;
+    return settings.flow.max_backlog < nopaxos::FlowSettings().max_backlog;
   }
 };
 

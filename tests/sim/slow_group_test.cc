@@ -7,8 +7,7 @@ namespace {
 
 constexpr Duration kWriteTime = 600ms;
 
-// The capacity makes a window of 8.
-Plan small_windows() { return {.settings = {.capacity = 2000}}; }
+Plan small_windows() { return {.settings = {.flow = {.window = {8, 16}}}}; }
 
 void slow_all_disks(Cluster& cluster) {
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(kWriteTime);

@@ -148,7 +148,9 @@ TEST(ViewChange, ALeaderThatSleptForThreeTtlsExpiresNothingAndAnswersNobody) {
 TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
   constexpr std::size_t kClients = 200;
   constexpr std::size_t kInFlight = kClients * leases::kMaxInFlight / 2;
-  Cluster cluster({.settings = {.capacity = 100'000'000}});  // So that the window takes them all.
+  Cluster cluster(
+      {.settings = {
+           .flow = {.window = {1 << 20, 1 << 20}}}});  // So that the window takes them all.
   for (std::size_t i = 0; i < kClients; ++i) cluster.add_client().write(leases::Revoke{"warm-up"});
   cluster.run_for(20ms);
 

@@ -4,15 +4,20 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMaxAllowances = 128;  // So that a Grant fits a datagram.
+constexpr std::size_t kMaxAllowances = 128;  // So that a HeartbeatReply fits a datagram.
+constexpr int kRoundTripSamples = 16;
+// The clients of a proxy that has been silent for this long are taken to have left.
+constexpr Duration kForgetSilentProxy = 30s;
 
-// Four bytes on the wire, and never zero.
+// Four bytes on the wire, and never zero. A list that returns after an outage has a new digest, so
+// the clients that strayed meanwhile are sent their routes again.
 RouteDigest digest_of(const std::vector<Endpoint>& frontends, Instant since) {
   const Bytes encoded = wire::encode(frontends);
   const std::uint64_t hash =
@@ -36,39 +41,72 @@ std::optional<std::uint32_t> fair_share(std::uint32_t limit, std::vector<std::ui
 
 void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& heartbeat,
                                Instant now) {
-  entries_[frontend] = {heartbeat, now};
+  Entry& entry = entries_[frontend];
+  entry = {heartbeat, now, entry.round_trip};
+  if (!heartbeat.echo) return;
+  const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
+  entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
 }
 
-void FrontendDirectory::update(Instant now, bool stalled) {
+void FrontendDirectory::update(Instant now) {
   if (now < update_at_) return;
   update_at_ = now + settings_.heartbeat_interval;
+  for (auto& [frontend, entry] : entries_) {
+    entry.silent = now - entry.heard_at > settings_.frontend_timeout();
+  }
+  renewals_unserved_ = most_clients_unserved();
   absl::erase_if(entries_, [&](const auto& each) {
-    return now - each.second.heard_at > settings_.frontend_timeout();
+    const Entry& entry = each.second;
+    return entry.silent && (!renewals_unserved_ || now - entry.heard_at > kForgetSilentProxy);
   });
-  busy_ = count_busy();
   allowances_ = share_rates();
 
-  // After a stall the frontends return one by one. The first must not be sent all the clients.
-  std::vector<Endpoint> chosen = choose_frontends();
-  if (stalled || chosen != candidates_) {
-    candidates_ = std::move(chosen);
-    candidates_since_ = now;
+  // After an outage the frontends return one by one. The first must not be sent all the clients.
+  if (std::vector<Endpoint> chosen = choose_frontends(); chosen != chosen_) {
+    chosen_ = std::move(chosen);
+    chosen_at_ = now;
+    in_service_ = {};
+  } else if (now - chosen_at_ >= settings_.failure_timeout) {
+    in_service_ = {digest_of(chosen_, chosen_at_), chosen_};
   }
-  const bool settled = now - candidates_since_ >= 2 * settings_.failure_timeout;
-  // Even the same list then gets a new digest, so that the clients that have strayed return to it.
-  if (settled && !candidates_.empty()) {
-    in_service_ = {digest_of(candidates_, candidates_since_), candidates_};
-  }
-  publishable_ = hears_all_in_service(now);
 }
 
-bool FrontendDirectory::hears_all_in_service(Instant now) const {
-  return std::ranges::all_of(in_service_.frontends, [&](const Endpoint& endpoint) {
-    return std::ranges::any_of(entries_, [&](const auto& each) {
-      return each.second.heartbeat.endpoint == endpoint &&
-             now - each.second.heard_at < settings_.failure_timeout;
-    });
-  });
+// A client that has moved counts at both frontends, so the condition ends once half of the clients
+// have found a frontend that works. A silent sequencer's frontends do not count: every client that
+// knows one sequencer knows the others.
+bool FrontendDirectory::most_clients_unserved() const {
+  std::uint64_t served = 0;
+  std::uint64_t unserved = 0;
+  for (const auto& [frontend, entry] : entries_) {
+    if (entry.silent && frontend.node().role != Role::kProxy) continue;
+    (entry.silent || entry.heartbeat.urgent_late ? unserved : served) +=
+        entry.heartbeat.connections;
+  }
+  return unserved > 2 * served;
+}
+
+// One process's complaint may be its own fault, and so may a minority's.
+bool FrontendDirectory::frontends_cut_off() const {
+  std::set<Node> linked;
+  std::set<Node> cut_off;
+  for (const auto& [frontend, entry] : entries_) {
+    if (entry.linked()) linked.insert(frontend.node());
+    if (entry.linked() && entry.heartbeat.cut_off) cut_off.insert(frontend.node());
+  }
+  return cut_off.size() >= 2 && 2 * cut_off.size() >= linked.size();
+}
+
+// A proxy that is much further away than the median would set the whole fleet's p99.
+Duration FrontendDirectory::longest_tolerable_round_trip() const {
+  std::vector<Duration> round_trips;
+  for (const auto& [frontend, entry] : entries_) {
+    if (entry.linked() && frontend.node().role == Role::kProxy) {
+      round_trips.push_back(entry.round_trip);
+    }
+  }
+  if (round_trips.empty()) return {};
+  std::ranges::sort(round_trips);
+  return 2 * round_trips[(round_trips.size() - 1) / 2] + settings_.failure_timeout / 2;
 }
 
 // Proxies spare the sequencers' machines the clients' datagrams. Without proxies, the sequencers
@@ -77,7 +115,8 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
   const auto those = [&](auto&& wanted) {
     std::vector<Endpoint> endpoints;
     for (const auto& [frontend, entry] : entries_) {
-      if (!entry.heartbeat.in_service || !wanted(frontend.node())) continue;
+      if (!entry.linked() || !entry.heartbeat.in_service) continue;
+      if (!wanted(frontend.node(), entry.round_trip)) continue;
       // The threads of one sequencer have one endpoint.
       if (endpoints.empty() || endpoints.back() != entry.heartbeat.endpoint) {
         endpoints.push_back(entry.heartbeat.endpoint);
@@ -85,22 +124,14 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
     }
     return endpoints;
   };
-  std::vector<Endpoint> chosen = those([](Node node) { return node.role == Role::kProxy; });
-  if (chosen.empty() && settings_.sequencer_hosts == 1) {
-    chosen = those([&](Node node) { return node == self_; });
-  }
-  return chosen.empty() ? those([](Node) { return true; }) : chosen;
-}
-
-// The capacity is shared among the frontends that carry the load. One with a few stray clients
-// takes nothing from the others.
-std::uint32_t FrontendDirectory::count_busy() const {
-  constexpr std::uint64_t kBusyWithin = 8;  // Times less than the busiest.
-  std::uint64_t most = 0;
-  for (const auto& [frontend, entry] : entries_) most = std::max(most, entry.heartbeat.in_flight);
-  return std::ranges::count_if(entries_, [&](const auto& each) {
-    return each.second.heartbeat.in_flight > most / kBusyWithin;
+  const Duration tolerable = longest_tolerable_round_trip();
+  std::vector<Endpoint> chosen = those([&](Node node, Duration round_trip) {
+    return node.role == Role::kProxy && round_trip <= tolerable;
   });
+  if (chosen.empty() && settings_.sequencer_hosts == 1) {
+    chosen = those([&](Node node, Duration) { return node == self_; });
+  }
+  return chosen.empty() ? those([](Node, Duration) { return true; }) : chosen;
 }
 
 std::vector<Allowance> FrontendDirectory::share_rates() const {
@@ -110,6 +141,7 @@ std::vector<Allowance> FrontendDirectory::share_rates() const {
   };
   absl::btree_map<std::uint16_t, Demands> by_principal;
   for (const auto& [frontend, entry] : entries_) {
+    if (entry.silent) continue;
     for (const Demand& demand : entry.heartbeat.demands) {
       by_principal[demand.principal].limit = demand.limit;
       by_principal[demand.principal].rates.push_back(demand.rate);
@@ -125,15 +157,10 @@ std::vector<Allowance> FrontendDirectory::share_rates() const {
 
 std::vector<FrontendId> FrontendDirectory::frontends() const {
   std::vector<FrontendId> all;
-  for (const auto& [frontend, entry] : entries_) all.push_back(frontend);
+  for (const auto& [frontend, entry] : entries_) {
+    if (entry.linked()) all.push_back(frontend);
+  }
   return all;
-}
-
-// A frontend inside this process costs no datagrams, so it need not linger.
-Grant FrontendDirectory::grant(FrontendId frontend, Duration linger) const {
-  return {.rate = settings_.capacity / std::max(busy_, 1U),
-          .linger = frontend.node() == self_ ? 0ns : linger,
-          .allowances = allowances_};
 }
 
 }  // namespace tidelock::nopaxos

@@ -9,33 +9,40 @@
 
 namespace tidelock::nopaxos {
 
-// What a sequencer knows of the frontends from their heartbeats, and what follows from it: which
-// frontends clients should use, and how the capacity and the principals' rates are shared out.
-// A standby keeps a directory too, so that it can serve all frontends as soon as it takes over.
+// What a sequencer knows of the frontends from their heartbeats, and all that it concludes from
+// that. A standby keeps a directory too, so that it can serve the frontends as soon as it takes
+// over. docs/frontends.md has the rules.
 class FrontendDirectory {
  public:
   FrontendDirectory(const Settings& settings, Node self) : settings_(settings), self_(self) {}
 
   void record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Instant now);
-  // While the group is `stalled`, no frontend gets answers, so none is taken out of service.
-  void update(Instant now, bool stalled);
+  void update(Instant now);
 
+  // The frontends that this sequencer hears, and that hear it.
   [[nodiscard]] std::vector<FrontendId> frontends() const;
+  // The frontends that clients should use. The list is empty while it is changing.
   [[nodiscard]] const InService& in_service() const { return in_service_; }
-  // False while a frontend of that list has fallen silent. The list is then not published, since a
-  // new digest would send the clients that have just left that frontend back to it.
-  [[nodiscard]] bool is_publishable() const { return publishable_; }
-  [[nodiscard]] Grant grant(FrontendId frontend, Duration linger) const;
+  [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
+  // Whether most clients depend on frontends that are silent, or are late with urgent calls.
+  [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
+  // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.
+  // Their calls never reach a slot, so no replica can notice that fault.
+  [[nodiscard]] bool frontends_cut_off() const;
 
  private:
   struct Entry {
     FrontendHeartbeat heartbeat;
     Instant heard_at;
+    Duration round_trip{};  // Of heartbeats, smoothed.
+    bool silent = false;
+
+    [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
   };
 
+  [[nodiscard]] bool most_clients_unserved() const;
+  [[nodiscard]] Duration longest_tolerable_round_trip() const;
   [[nodiscard]] std::vector<Endpoint> choose_frontends() const;
-  [[nodiscard]] bool hears_all_in_service(Instant now) const;
-  [[nodiscard]] std::uint32_t count_busy() const;
   [[nodiscard]] std::vector<Allowance> share_rates() const;
 
   const Settings& settings_;
@@ -44,11 +51,10 @@ class FrontendDirectory {
   Instant update_at_ = Instant::min();
 
   InService in_service_;
-  bool publishable_ = true;
-  std::vector<Endpoint> candidates_;  // They become `in_service_` once they stop changing.
-  Instant candidates_since_;
-  std::uint32_t busy_ = 0;
+  std::vector<Endpoint> chosen_;  // They become `in_service_` once they stop changing.
+  Instant chosen_at_;
   std::vector<Allowance> allowances_;
+  bool renewals_unserved_ = false;
 };
 
 }  // namespace tidelock::nopaxos

@@ -28,18 +28,23 @@ bool FrontendLinks::is_new(FrontendId from, const Forward& forward) const {
   return forward.incarnation != link.incarnation || forward.number > link.received;
 }
 
-void FrontendLinks::received(FrontendId from, const Forward& forward, Slot last) {
+void FrontendLinks::received(FrontendId from, const Forward& forward, const RequestCounts& queued) {
   add_frontend(from);
   Link& link = links_[from.value];
   if (std::exchange(link.incarnation, forward.incarnation) != forward.incarnation) {
-    link.received = link.finished = {};
+    link.received = {};
+    link.finished = {};
   }
   if (forward.number > link.received.next()) {
     send(from, Missing{link.received.next(), forward.number.previous()});
   }
   link.received = forward.number;
-  if (receipts_.size() < kMaxReceipts) {
-    receipts_.push_back({last, from, forward.incarnation, forward.number});
+  const bool is_probe = forward.requests.urgent.empty() && forward.requests.ordinary.empty();
+  for (const Priority priority : kUrgentFirst) {
+    if (receipts_[priority].size() == kMaxReceipts) continue;
+    const bool awaited = is_probe || !forward.requests[priority].empty();
+    receipts_[priority].push_back(
+        {queued[priority], from, forward.incarnation, forward.number, awaited});
   }
 }
 
@@ -68,13 +73,17 @@ void FrontendLinks::note_news(FrontendId frontend) {
   if (!std::exchange(links_[frontend.value].has_news, true)) with_news_.push_back(frontend);
 }
 
-void FrontendLinks::flush(Slot answered) {
-  for (; !receipts_.empty() && receipts_.front().last <= answered; receipts_.pop_front()) {
-    const Receipt& receipt = receipts_.front();
-    Link& link = links_[receipt.frontend.value];
-    if (link.incarnation != receipt.incarnation) continue;
-    link.finished = receipt.number;
-    note_news(receipt.frontend);
+void FrontendLinks::flush(const RequestCounts& answered) {
+  for (const Priority priority : kUrgentFirst) {
+    std::deque<Receipt>& receipts = receipts_[priority];
+    for (; !receipts.empty() && receipts.front().queued <= answered[priority];
+         receipts.pop_front()) {
+      const Receipt& receipt = receipts.front();
+      Link& link = links_[receipt.frontend.value];
+      if (link.incarnation != receipt.incarnation) continue;
+      link.finished[priority] = receipt.number;
+      if (receipt.awaited) note_news(receipt.frontend);
+    }
   }
   for (const FrontendId frontend : with_news_) {
     send_answers(frontend);

@@ -7,6 +7,7 @@
 #include "nopaxos/frontend_messages.h"
 #include "nopaxos/network.h"
 #include "nopaxos/sequencer/courier.h"
+#include "nopaxos/sequencer/request_queue.h"
 
 namespace tidelock::nopaxos {
 
@@ -19,11 +20,11 @@ class FrontendLinks final : public Courier {
 
   // False for a copy, and for a Forward that has already been reported as missing.
   [[nodiscard]] bool is_new(FrontendId from, const Forward& forward) const;
-  // The new Forward's requests have been queued, and will all be stamped by slot `last`.
-  void received(FrontendId from, const Forward& forward, Slot last);
+  // The new Forward's requests are the last of the `queued` requests of this session.
+  void received(FrontendId from, const Forward& forward, const RequestCounts& queued);
   void deliver(const Certificate& certificate, ByteView outputs) override;
-  // Sends what has been delivered. Every slot up to `answered` has been delivered in full.
-  void flush(Slot answered);
+  // Sends what has been delivered. That includes all outputs of the first `answered` requests.
+  void flush(const RequestCounts& answered);
 
   void send(FrontendId to, decltype(Downstream::body) body);
   // Notices go to all frontends that might know the connection, which needs no table of clients.
@@ -35,14 +36,15 @@ class FrontendLinks final : public Courier {
     bool has_news = false;
     Incarnation incarnation;
     ForwardNumber received;
-    ForwardNumber finished;
+    ByPriority<ForwardNumber> finished;
     Bytes outputs;  // SlotOutputs that wait for flush().
   };
   struct Receipt {
-    Slot last;
+    std::uint64_t queued = 0;
     FrontendId frontend;
     Incarnation incarnation;
     ForwardNumber number;
+    bool awaited = false;  // Otherwise its end is not worth a datagram of its own.
   };
 
   void add_output(FrontendId to, ByteView encoded);
@@ -54,8 +56,8 @@ class FrontendLinks final : public Courier {
   std::array<Link, kMaxFrontends> links_;
   std::vector<FrontendId> known_;
   std::vector<FrontendId> with_news_;
-  std::deque<Receipt> receipts_;  // Of the Forwards that are not finished, by slot.
-  Certificate certificate_;       // Covers every output that waits.
+  ByPriority<std::deque<Receipt>> receipts_;  // Of the Forwards that are not finished.
+  Certificate certificate_;                   // Covers every output that waits.
   Bytes encoded_;
 };
 

@@ -22,10 +22,7 @@ Relay::Relay(const Settings& settings, const Session& session, Courier& courier)
       longest_turn_(2 * settings.min_retry),
       asks_(settings) {}
 
-void Relay::open(std::size_t requests, Instant now) {
-  slots_.push_back({now, requests});
-  open_requests_ += requests;
-}
+void Relay::open(RequestCounts requests, Instant now) { slots_.push_back({now, requests}); }
 
 void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   if (votes.session != session_ || votes.first > stamped() || !enter(votes.view)) return;
@@ -121,13 +118,15 @@ void Relay::deliver(Slot slot) {
   certificate_.slot = slot;
   for (const Bytes& outputs : open.undelivered) courier_.deliver(certificate_, outputs);
   open.undelivered.clear();
-  if (!open.has_results()) return;
-  open.answered = true;
-  open_requests_ -= std::exchange(open.requests, 0);
+  open.answered = open.has_results();
 }
 
 void Relay::close_answered() {
-  for (; answered_ < saved_ && slots_.front().answered; ++answered_) slots_.pop_front();
+  for (; answered_ < saved_ && slots_.front().answered; ++answered_) {
+    for (const Priority each : kUrgentFirst)
+      answered_requests_[each] += slots_.front().requests[each];
+    slots_.pop_front();
+  }
 }
 
 }  // namespace tidelock::nopaxos

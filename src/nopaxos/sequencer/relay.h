@@ -9,6 +9,7 @@
 #include "nopaxos/events.h"
 #include "nopaxos/network.h"
 #include "nopaxos/sequencer/courier.h"
+#include "nopaxos/sequencer/request_queue.h"
 
 namespace tidelock::nopaxos {
 
@@ -18,7 +19,7 @@ class Relay {
  public:
   Relay(const Settings& settings, const Session& session, Courier& courier);
 
-  void open(std::size_t requests, Instant now);  // The next slot has been stamped.
+  void open(RequestCounts requests, Instant now);  // The next slot has been stamped.
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
   bool receive(const Results& results, Instant now);  // False if they are stale or known.
   // Asks for results that are overdue.
@@ -27,8 +28,9 @@ class Relay {
   [[nodiscard]] Slot stamped() const { return answered_ + slots_.size(); }
   [[nodiscard]] Slot saved() const { return saved_; }  // In the latest view.
   [[nodiscard]] Slot answered() const { return answered_; }
+  // The requests in all the slots up to answered().
+  [[nodiscard]] const RequestCounts& answered_requests() const { return answered_requests_; }
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
-  [[nodiscard]] std::size_t open_requests() const { return open_requests_; }
   [[nodiscard]] Instant oldest_stamped_at() const { return slots_.front().stamped_at; }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
   // What distance and the disks take, without the losses and the queues.
@@ -37,7 +39,7 @@ class Relay {
  private:
   struct Open {
     Instant stamped_at;
-    std::size_t requests = 0;
+    RequestCounts requests;
     bool answered = false;
     std::array<std::optional<Digest>, kMaxReplicas> votes{};
     std::vector<bool> has_part;  // Empty until the first part says how many there are.
@@ -57,7 +59,7 @@ class Relay {
   Courier& courier_;
   Slot answered_;  // With every slot before it.
   std::deque<Open> slots_;
-  std::size_t open_requests_ = 0;
+  RequestCounts answered_requests_;
 
   Certificate certificate_;  // The latest view, and its votes for `saved_`.
   Slot saved_;

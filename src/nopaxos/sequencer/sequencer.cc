@@ -19,7 +19,8 @@ Sequencer::Sequencer(const Settings& settings, std::uint8_t index, Network& netw
       entropy_(std::move(entropy)),
       clock_(std::move(clock)),
       id_{entropy_()},
-      directory_(settings_, sequencer_node(index)) {}
+      self_(sequencer_node(index)),
+      directory_(settings_, self_) {}
 
 void Sequencer::receive(Node from, const Message& message, Instant now) {
   if (const auto* upstream = std::get_if<Upstream>(&message)) {
@@ -56,28 +57,26 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
       [&](const FrontendHeartbeat& heartbeat) {
         if (!is_valid(heartbeat)) return events_.count(Event::kMessageDropped);
         directory_.record(*frontend, heartbeat, now);
-        if (heartbeat.cut_off) complaints_.record(from, now);
-        if (!stamper_) return;
-        grant(*frontend, heartbeat.sent_at);
+        reply_to_heartbeat(*frontend, now);
         const InService& in_service = directory_.in_service();
-        if (heartbeat.route != in_service.digest && directory_.is_publishable()) {
-          links_->send(*frontend, in_service);
-        }
+        if (links_ && heartbeat.route != in_service.digest) links_->send(*frontend, in_service);
       },
   };
   std::visit(handlers, message.body);
 }
 
-void Sequencer::grant(FrontendId to, std::optional<Instant> echo) {
-  links_->add_frontend(to);
-  Grant grant = directory_.grant(to, stamper_->linger());
-  grant.echo = echo;
-  links_->send(to, std::move(grant));
-}
-
-bool Sequencer::stalled(Instant now) const {
-  return stamper_ && stamper_->relay().open_slots() > 0 &&
-         now - stamper_->relay().oldest_stamped_at() > settings_.failure_timeout;
+void Sequencer::reply_to_heartbeat(FrontendId to, Instant now) {
+  HeartbeatReply reply{
+      .stamping = stamper_.has_value(),
+      .hears_majority = settings_.group.is_majority(pinged_within(settings_.frontend_timeout())),
+      .sent_at = now};
+  if (stamper_) {
+    links_->add_frontend(to);
+    // A frontend inside this process costs no datagrams, so it need not linger.
+    if (to.node() != self_) reply.linger = stamper_->linger();
+    reply.allowances = directory_.allowances();
+  }
+  network_.send(to.node(), Downstream{to.thread(), latest_.number, std::move(reply)});
 }
 
 Instant Sequencer::advance() {
@@ -87,9 +86,11 @@ Instant Sequencer::advance() {
   if (urgently_replacing_ > latest_.number && agenda_.reached(urged_at_ + timing_.calm)) {
     urgently_replacing_.reset();
   }
-  directory_.update(now, stalled(now));
+  directory_.update(now);
   if (stamper_) {
-    links_->flush(stamper_->relay().answered());
+    links_->flush(stamper_->relay().answered_requests());
+    stamper_->set_clock_slowdown(
+        directory_.renewals_unserved() ? settings_.flow.lease_time_slowdown : 1, now);
     stamper_->advance(agenda_, events_, pinged_within(timing_.fresh_for));
   }
   if (stamper_ && retiring_) ask_to_be_replaced();
@@ -116,7 +117,7 @@ SequencerStatus Sequencer::status() const {
     status.saved = stamper_->relay().saved();
     status.answered = stamper_->answered();
     status.stalled = stamper_->has_outage(timing_.outage, agenda_.now());
-    status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
+    status.requests_in_flight = stamper_->requests_in_flight();
   }
   return status;
 }
@@ -124,7 +125,7 @@ SequencerStatus Sequencer::status() const {
 void Sequencer::learn(const Session& session, Instant now) {
   if (session.number <= latest_.number) return;
   latest_ = session;
-  complaints_.begin_session(now);
+  learnt_at_ = now;
   apply_at_ = {};
   if (stamper_) {
     events_.count(Event::kSequencerSuperseded);
@@ -135,7 +136,7 @@ void Sequencer::learn(const Session& session, Instant now) {
     // The clock starts only now, after every stamp that the last session got into the log.
     links_.emplace(session.number, network_);
     stamper_.emplace(settings_, session, network_, *links_, now);
-    for (const FrontendId frontend : directory_.frontends()) grant(frontend, std::nullopt);
+    for (const FrontendId frontend : directory_.frontends()) reply_to_heartbeat(frontend, now);
   }
 }
 
@@ -152,9 +153,12 @@ void Sequencer::apply_for_session() {
   const bool urgent = urgently_replacing_ == latest_.number;
   const Duration interval = urgent ? timing_.resend_interval : timing_.offer_interval;
   if (!agenda_.every(interval, apply_at_)) return;
-  network_.multicast(
-      SessionRequest{latest_.number, id_, urgent ? std::optional(urged_because_) : std::nullopt,
-                     pinged_within(timing_.fresh_for), complaints_.blame_sequencer(agenda_.now())});
+  // For a moment after a new session, frontends still report the last sequencer's fault.
+  const bool frontends_cut_off =
+      agenda_.now() - learnt_at_ > settings_.frontend_timeout() && directory_.frontends_cut_off();
+  network_.multicast(SessionRequest{latest_.number, id_,
+                                    urgent ? std::optional(urged_because_) : std::nullopt,
+                                    pinged_within(timing_.fresh_for), frontends_cut_off});
 }
 
 void Sequencer::ask_to_be_replaced() {

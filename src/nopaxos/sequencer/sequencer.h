@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/entropy.h"
-#include "nopaxos/sequencer/frontend_complaints.h"
 #include "nopaxos/sequencer/frontend_directory.h"
 #include "nopaxos/sequencer/frontend_links.h"
 #include "nopaxos/sequencer/stamper.h"
@@ -40,8 +39,7 @@ class Sequencer {
 
  private:
   void receive_from_frontend(Node from, const Upstream& message, Instant now);
-  void grant(FrontendId to, std::optional<Instant> echo);
-  [[nodiscard]] bool stalled(Instant now) const;
+  void reply_to_heartbeat(FrontendId to, Instant now);
   void learn(const Session& session, Instant now);
   [[nodiscard]] ReplicaSet pinged_within(Duration time) const;
   void apply_for_session();
@@ -56,11 +54,12 @@ class Sequencer {
   Events events_;
 
   SequencerId id_;
-  Session latest_;  // The latest session known to be saved.
+  Node self_;
+  Session latest_;     // The latest session known to be saved.
+  Instant learnt_at_;  // Of `latest_`.
   std::optional<SessionNumber> urgently_replacing_;
   Reason urged_because_ = Reason::kFailover;
   Instant urged_at_;
-  FrontendComplaints complaints_{settings_};
   std::array<std::optional<Instant>, kMaxReplicas> pinged_at_{};
   Instant apply_at_;
   bool retiring_ = false;

@@ -28,9 +28,16 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
-Slot Stamper::submit(ByteView requests, Events& events) {
-  if (!queue_.push(requests)) events.count(Event::kMessageDropped);
-  return relay_.stamped() + queue_.packs();
+const RequestCounts& Stamper::submit(const ByPriority<ByteView>& requests, Events& events) {
+  for (const Priority priority : kUrgentFirst) {
+    if (!queue_.push(priority, requests[priority])) events.count(Event::kMessageDropped);
+  }
+  return queue_.pushed();
+}
+
+std::size_t Stamper::requests_in_flight() const {
+  const RequestCounts& answered = relay_.answered_requests();
+  return queue_.pushed().urgent - answered.urgent + queue_.pushed().ordinary - answered.ordinary;
 }
 
 void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
@@ -84,13 +91,14 @@ void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches)
   const Instant now = agenda.now();
   if (lost_.first() && !queue_.empty()) {
     const std::size_t header = wire::encode(BatchHeader{clock_.read(now)}).size();
-    lost_.note_pending(relay_.stamped().next(), header + queue_.next().requests.size());
+    lost_.note_pending(relay_.stamped().next(),
+                       header + std::min(queue_.bytes(), kMaxPackedRequests));
   }
   lost_.forget_if_none_since(now - loss_interval_, relay_.answered());
   note_answers(now);
   const auto next_round_at = [&] {
     if (queue_.empty()) return stamped_at_ + settings_.tick_interval;
-    const Duration rest = queue_.packs() >= kStampsPerRound ? 0ns : linger();
+    const Duration rest = queue_.bytes() >= kStampsPerRound * kMaxPackedRequests ? 0ns : linger();
     return std::max(stamped_at_ + rest, backpressure_.next_stamp_at());
   };
   if (may_stamp(now) && agenda.reached(next_round_at())) {
@@ -135,11 +143,10 @@ Duration Stamper::heartbeat_interval() const {
 }
 
 void Stamper::stamp(Instant now, Events& events, const ReplicaSet& reaches) {
-  const RequestQueue::Pack pack = queue_.pop();
-  events.count(Event::kRequestStamped, pack.count);
-  const Bytes& batch =
-      recent_.emplace_back(wire::encode(BatchHeader{clock_.read(now)}) + pack.requests);
-  relay_.open(pack.count, now);
+  Bytes& batch = recent_.emplace_back(wire::encode(BatchHeader{clock_.read(now)}));
+  const RequestCounts requests = queue_.pop(batch);
+  events.count(Event::kRequestStamped, requests.urgent + requests.ordinary);
+  relay_.open(requests, now);
   lost_.note_pending(relay_.stamped(), batch.size());
   if (backpressure_.charge(batch.size(), now)) events.count(Event::kStampSlowed);
   network_.multicast(Stamp{session_, relay_.stamped(), relay_.saved(), batch, answered(), reaches,

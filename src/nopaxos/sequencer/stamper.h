@@ -16,12 +16,14 @@ class Stamper {
   Stamper(const Settings& settings, const Session& session, Network& network, Courier& courier,
           Instant now);
 
-  // Queues a concatenation of Requests. Returns a slot by which all will have been stamped.
-  Slot submit(ByteView requests, Events& events);
+  // Queues concatenations of Requests. Returns how many requests have been queued in this session.
+  const RequestCounts& submit(const ByPriority<ByteView>& requests, Events& events);
   void receive(ReplicaIndex from, const Votes& votes, Instant now);
   void receive(const Results& results, Instant now);
   void answer(Node to, const GapRequest& request);
   void advance(Agenda& agenda, Events& events, const ReplicaSet& reaches);
+
+  void set_clock_slowdown(std::uint32_t factor, Instant now) { clock_.set_slowdown(factor, now); }
 
   [[nodiscard]] const Relay& relay() const { return relay_; }
   // The end-to-end signal for the failure detector. It stands still while batches keep being lost.
@@ -29,7 +31,7 @@ class Stamper {
   // For operators: whether nothing has been answered yet, or nothing for `outage`.
   [[nodiscard]] bool has_outage(Duration outage, Instant now) const;
   [[nodiscard]] Duration linger() const;
-  [[nodiscard]] std::size_t queued() const { return queue_.count(); }
+  [[nodiscard]] std::size_t requests_in_flight() const;  // Queued, or stamped and not answered.
 
  private:
   [[nodiscard]] bool may_stamp(Instant now) const;
@@ -45,7 +47,7 @@ class Stamper {
   Network& network_;
   Instant began_at_;
   ServiceClock clock_;
-  RequestQueue queue_;
+  RequestQueue queue_{settings_.flow.ordinary_first_every};
   Relay relay_;
   Backpressure backpressure_{settings_};
   std::deque<Bytes> recent_;  // The batches up to the last one stamped.

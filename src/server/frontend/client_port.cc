@@ -40,6 +40,7 @@ ClientPort::ClientPort(const Setup& setup, std::uint8_t thread, net::UdpSocket s
 void ClientPort::drain() {
   intake_.drain(socket_, kMaxDrained,
                 [&](const net::Datagram& datagram, Instant now) { on_datagram(datagram, now); });
+  if (intake_.caught_up()) frontend_.caught_up(net::now());
 }
 
 void ClientPort::on_datagram(const net::Datagram& datagram, Instant now) {

@@ -40,8 +40,9 @@ void scale_to_the_fleet(Plan& plan) {
   shrink(settings.repair_window_slots, slot_rate);
   shrink(settings.fetch_window, slot_rate);
   shrink(settings.catch_up_bytes_per_second, scale);
-  shrink(settings.capacity, scale);
-  shrink(settings.max_backlog, scale);
+  shrink(settings.flow.window.ordinary,
+         scale);  // The keepers do not shrink, so nor does the other.
+  shrink(settings.flow.max_backlog, scale);
 }
 
 Plan completed(Plan plan) {

@@ -1,9 +1,10 @@
-#include "leases/urgency.h"
+#include "leases/cost.h"
 
 #include <algorithm>
 #include <cstddef>
 
 #include "base/overloaded.h"
+#include "leases/operations.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -43,24 +44,10 @@ std::size_t work_of(const Request& request) {
 
 }  // namespace
 
-bool is_urgent(const Request& request) {
-  const auto* write = std::get_if<Write>(&request);
-  if (write == nullptr) return false;
-  const Operation& operation = write->operation;
-  return std::holds_alternative<Renew>(operation) || std::holds_alternative<Confirm>(operation) ||
-         std::holds_alternative<Release>(operation);
-}
-
-bool is_urgent_encoded(ByteView request) {
-  const std::optional decoded = wire::decode<Request>(request);
-  return decoded && is_urgent(*decoded);
-}
-
-std::optional<RequestClass> classify(ByteView request) {
+std::uint32_t cost_of(ByteView request) {
   Request decoded;
-  if (!wire::decode_into(request, decoded)) return std::nullopt;
-  const std::size_t cost = work_of(decoded) + request.size() / kBytesPerUnit;
-  return RequestClass{.urgent = is_urgent(decoded), .cost = static_cast<std::uint32_t>(cost)};
+  if (!wire::decode_into(request, decoded)) return kMaxRequestCost;
+  return static_cast<std::uint32_t>(work_of(decoded) + request.size() / kBytesPerUnit);
 }
 
 }  // namespace tidelock::leases

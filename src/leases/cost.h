@@ -1,0 +1,18 @@
+// What a queue in front of the lease machine needs to know about a request, without any state.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace tidelock::leases {
+
+// No request that fits a datagram costs more, so a token bucket must hold at least this much.
+inline constexpr std::uint32_t kMaxRequestCost = 64;
+
+// The most that an encoded Request can cost a replica, in bytes logged and in work. A renewal costs
+// 1, and a malformed request the maximum. Rates and queues charge this, so that a costly request
+// buys its sender no advantage.
+[[nodiscard]] std::uint32_t cost_of(ByteView request);
+
+}  // namespace tidelock::leases

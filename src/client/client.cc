@@ -140,7 +140,9 @@ void Client::start_queued(Instant now) {
   }
   if (queued_.ordinary.empty()) return;
   const auto batch = std::ranges::find(in_flight_, Priority::kOrdinary, &Task::priority);
-  if (batch != in_flight_.end() && connection_.may_have_sent(batch->call)) return;
+  const bool batch_is_out = batch != in_flight_.end() && (batch->stage != Stage::kRetrying ||
+                                                          connection_.may_have_sent(batch->call));
+  if (batch_is_out) return;
   while (start_first(Priority::kOrdinary, now)) continue;
 }
 

@@ -31,6 +31,7 @@ class Connection::Packer {
  public:
   Packer(Connection& connection, Instant now) : connection_(connection), now_(now) {}
 
+  [[nodiscard]] bool empty() const { return calls_ == 0; }
   [[nodiscard]] bool fits(const Call& call) const {
     return calls_ < nopaxos::kMaxCallsPerDatagram &&
            datagram_.size() + call.message.size() <= wire::kMaxMessage;
@@ -111,7 +112,7 @@ void Connection::set_known_frontends(KnownFrontends known) {
 
 // ---- Receiving
 
-void Connection::receive(ByteView datagram, Instant now) {
+void Connection::receive(ByteView datagram, Instant now, const nopaxos::Endpoint& from) {
   std::optional<nopaxos::Certificate> proof;
   std::optional<Instant> echo;
   bool newest = false;
@@ -120,7 +121,7 @@ void Connection::receive(ByteView datagram, Instant now) {
         // An echo may be a little ahead of our clock, if the frontend's clock runs fast.
         if (!origin_ || advice.echo > std::chrono::floor<Micros>(now - *origin_ + 1s)) return;
         echo = std::min(*origin_ + advice.echo, now);
-        newest = on_advice(advice, now);
+        newest = on_advice(advice, from, now);
       },
       [&](nopaxos::Route& route) {
         if (newest) frontends_.follow(std::move(route));  // Rule 7.
@@ -140,13 +141,16 @@ void Connection::receive(ByteView datagram, Instant now) {
 }
 
 // Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.
-bool Connection::on_advice(const nopaxos::Advice& advice, Instant now) {
+bool Connection::on_advice(const nopaxos::Advice& advice, const nopaxos::Endpoint& from,
+                           Instant now) {
   const Instant echo = *origin_ + advice.echo;
   if (echo <= latest_echo_) return false;
   latest_echo_ = std::min(echo, now);
   round_trips_ = {std::min(now - latest_echo_, kLongestRoundTrip), round_trips_[0]};
   wait_ = std::min(advice.wait, nopaxos::kMaxWait);
   if (searching_since_) {
+    // A slow frontend's reply may come after the search has moved on, perhaps to a dead frontend.
+    frontends_.stay_with(from);
     searching_since_.reset();
     due_at_ = Instant::min();
   }
@@ -216,6 +220,11 @@ void Connection::send_due(Instant now) {
       call.due_at = now + std::max(timeout(), kLeastWaits[call.unacknowledged++]);
     }
     due_at_ = std::min(due_at_, call.due_at);
+  }
+  // The deferred calls fill the datagram, so in an outage they all wait on one timer.
+  for (const auto& [id, call] : calls_) {
+    if (packer.empty() || !packer.fits(call)) break;
+    if (call.unacknowledged == 0) packer.add(id, call);
   }
   packer.flush();
 }

@@ -56,8 +56,9 @@ class Connection {
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
-  // For the host. `datagram` is plaintext: a concatenation of nopaxos::ToClient.
-  void receive(ByteView datagram, Instant now);
+  // For the host. `datagram` is plaintext: a concatenation of nopaxos::ToClient. Its source
+  // address, `from`, is only a hint.
+  void receive(ByteView datagram, Instant now, const nopaxos::Endpoint& from = {});
   // Runs timers, and sends all that is due in as few datagrams as it can.
   Instant advance(Instant now);
   // Sends every call afresh. For the end of a handshake, until which no frontend could read them.
@@ -91,7 +92,8 @@ class Connection {
   };
   class Packer;
 
-  [[nodiscard]] bool on_advice(const nopaxos::Advice& advice, Instant now);
+  [[nodiscard]] bool on_advice(const nopaxos::Advice& advice, const nopaxos::Endpoint& from,
+                               Instant now);
   void on_deferral(const nopaxos::Deferral& deferral, Instant echo, Instant now);
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
   void on_notice(ByteView body, Instant now);

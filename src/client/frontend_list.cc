@@ -30,6 +30,11 @@ void FrontendList::move_on(Instant now) {
   use(position_ + 1);
 }
 
+void FrontendList::stay_with(const nopaxos::Endpoint& frontend) {
+  const auto found = std::ranges::find(order_, frontend);
+  if (found != order_.end()) use(found - order_.begin());
+}
+
 // Any frontend that works knows which others do. So the sequencers come early, or else a client
 // would try every proxy in vain when all have died.
 void FrontendList::put_in_order() {

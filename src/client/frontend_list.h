@@ -31,6 +31,7 @@ class FrontendList {
   void set_known(KnownFrontends known);
   void follow(nopaxos::Route route);
   void move_on(Instant now);
+  void stay_with(const nopaxos::Endpoint& frontend);  // If it is on the list.
 
   [[nodiscard]] bool empty() const { return order_.empty(); }
   [[nodiscard]] const nopaxos::Endpoint& current() const { return current_; }

@@ -15,7 +15,7 @@ void SealedConnection::receive(const nopaxos::Endpoint& from, ByteView datagram,
   if (Bytes hello; channel_.answer_challenge(datagram, hello)) return link_.send(from, hello);
   const bool wanted_hello = channel_.wants_hello();
   if (const std::optional messages = channel_.open(datagram, plain)) {
-    connection_.receive(*messages, now);
+    connection_.receive(*messages, now, from);
   } else if (wanted_hello && !channel_.wants_hello()) {
     connection_.start_over();
   }

@@ -166,7 +166,7 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto
 void ClientHost::receive(const Packet& packet, Instant now) {
   ++traffic_->received;
   if (packet.connection != running_->id) return;
-  running_->connection.receive(*packet.bytes, now);
+  running_->connection.receive(*packet.bytes, now, packet.from.endpoint());
 }
 
 Instant ClientHost::advance(Instant now) { return running_->connection.advance(now); }

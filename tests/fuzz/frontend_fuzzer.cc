@@ -1,6 +1,7 @@
 // What clients that have a key can put inside their datagrams, among whatever a sequencer may say.
 #include "frontend/frontend.h"
 #include "fuzz/input.h"
+#include "leases/cost.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -9,21 +10,31 @@ namespace {
 
 using namespace nopaxos;
 
-constexpr std::uint32_t kMaxBacklog = 64;
+// Small, so that a short input reaches each limit.
+constexpr FlowSettings kSmallFlow{.window = {16, 16},
+                                  .max_backlog = 64,
+                                  .backlog_shares = 1,
+                                  .urgent_shares = 2,
+                                  .turn = 2,
+                                  .remembered_answers = 4,
+                                  .steady_loss = 3};
 
 Caller caller(std::uint8_t number) { return {{1, number}, {number}}; }
 
 class Harness final : frontend::Outlet {
  public:
-  explicit Harness(Input& input) : input_(input) { deliver({0, {1}, Grant{.rate = 10'000}}); }
+  explicit Harness(Input& input) : input_(input) { deliver({0, {1}, HeartbeatReply{.stamping = true}}); }
 
   void step() {
     now_ += 1ms * input_.PickValueInArray({0, 0, 1, 30, 400});
     input_.ConsumeBool() ? from_client() : from_sequencer();
     if (input_.ConsumeBool()) check(frontend_.advance(now_) >= now_, "no turn is in the past");
-    // Each of the operator's queues may be as long as the rest together.
-    check_le(frontend_.stats(now_).backlog, 6 * (kMaxBacklog + leases::kMaxRequestCost),
+    if (input_.ConsumeBool()) frontend_.caught_up(now_);
+    // Each priority may exceed a limit by one call, and the frontend has one call of its own.
+    const frontend::Stats stats = frontend_.stats(now_);
+    check_le(stats.backlog, 2 * kSmallFlow.max_backlog + 3 * leases::kMaxRequestCost,
              "the backlog is bounded");
+    check_le(stats.in_flight, stats.window + 2 * leases::kMaxRequestCost, "the windows hold");
   }
 
  private:
@@ -31,17 +42,19 @@ class Harness final : frontend::Outlet {
     const auto number = input_.ConsumeIntegralInRange<std::uint8_t>(0, 2);
     const Bytes body = damaged(wire::encode<leases::Request>(leases::Write{}), input_);
     Bytes datagram = wire::encode<ToFrontend>(Preamble{.wait = 1ms});
-    wire::put(datagram, ToFrontend(Call{{input_.ConsumeIntegral<std::uint8_t>()}, body}));
+    const CallId id{input_.ConsumeIntegral<std::uint8_t>()};
+    wire::put(datagram, ToFrontend(Call{id, body, kUrgentFirst[input_.ConsumeBool() ? 1 : 0]}));
+    const frontend::Host host{input_.ConsumeIntegralInRange<std::uint8_t>(0, 2)};
     if (input_.ConsumeBool()) datagram = damaged(datagram, input_);
-    std::ignore = frontend_.from_client({caller(number), {1}, bucket_},
+    std::ignore = frontend_.from_client({caller(number), host, bucket_},
                                         ByteView(datagram).substr(0, wire::kMaxMessage), now_);
   }
 
   void from_sequencer() {
     const Bytes outputs = std::exchange(outputs_, {});
     const std::array<decltype(Downstream::body), 5> samples{
-        Answers{last_forward_, {}, outputs}, Answers{last_forward_, {}, {}},
-        Missing{{1}, last_forward_}, Grant{10'000, 1ms, {{1, 5}}},
+        Answers{{last_forward_, last_forward_}, {}, outputs}, Answers{{last_forward_, {}}, {}, {}},
+        Missing{{1}, last_forward_}, HeartbeatReply{true, input_.ConsumeBool(), 1ms, {{1, 5}}, now_},
         InService{{1}, {{Bytes(16, 'a'), 1}, {Bytes(4, 'b'), 2}}}};
     const std::size_t kind = input_.ConsumeIntegralInRange<std::size_t>(0, samples.size() - 1);
     const SessionNumber session{input_.ConsumeIntegralInRange(1U, 2U)};
@@ -71,7 +84,9 @@ class Harness final : frontend::Outlet {
                                 : request.body.substr(0, kMaxOutputBody);
       wire::put(outputs_, SlotOutput{{1}, {connection, request.call, body}});
     };
-    check(wire::decode_each<Request>(forward->requests, answer), "a Forward is well formed");
+    for (const Priority priority : kUrgentFirst) {
+      check(wire::decode_each<Request>(forward->requests[priority], answer), "a Forward is well formed");
+    }
   }
 
   void to_client(ConnectionId /*connection*/, ByteView messages) override {
@@ -80,7 +95,7 @@ class Harness final : frontend::Outlet {
   }
 
   Input& input_;
-  frontend::Frontend frontend_{{.max_backlog = kMaxBacklog},
+  frontend::Frontend frontend_{{.flow = kSmallFlow},
                                FrontendId{},
                                {Bytes(16, '\1'), 1},
                                *this,

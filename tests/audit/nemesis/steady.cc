@@ -18,9 +18,9 @@ namespace {
 namespace fs = std::filesystem;
 using server::Member;
 
-// The cluster has a twentieth of the usual capacity, and the round trip of separate machines, so
+// The cluster has a twentieth of the usual window, and the round trip of separate machines, so
 // that a small machine can overload it.
-constexpr std::uint32_t kCapacity = 50'000;
+constexpr std::uint32_t kWindow = 200;
 constexpr Duration kSyncTime = 4ms;
 constexpr bench::FloodPlan kFlood{
     .datagrams_per_second = 5'000, .calls_per_datagram = 20, .connections = 20};
@@ -70,7 +70,7 @@ class Steady {
  private:
   config::Config scaled_config() const {
     config::Config config = config_for(ordeal_);
-    config.protocol.capacity = kCapacity;
+    config.protocol.flow.window.ordinary = kWindow;
     return config;
   }
 

@@ -10,7 +10,6 @@
 #include <random>
 
 #include "client/acquirer.h"
-#include "leases/urgency.h"
 #include "unit/client/service.h"
 
 namespace tidelock::client {
@@ -156,7 +155,7 @@ class World {
   // The first copy that arrives after the wait is executed.
   bool holds(nopaxos::ConnectionId from, const nopaxos::Call& call) {
     const std::pair key(from, call.id);
-    if (ordinary_calls_wait > 0ns && !leases::is_urgent_encoded(call.body)) {
+    if (ordinary_calls_wait > 0ns && call.priority == nopaxos::Priority::kOrdinary) {
       held_until_.try_emplace(key, now + ordinary_calls_wait);
     }
     return held_until_.contains(key) && now < held_until_[key];

@@ -8,15 +8,17 @@ using testing::AllOf;
 using testing::Ge;
 using testing::Le;
 
-constexpr std::uint32_t kMaxBacklog = 6000;
+constexpr std::uint32_t kMaxBacklog = 60'000;
+// With room for one call, only the order of the queues decides who is next.
+constexpr nopaxos::FlowSettings kFlow{
+    .window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
 
 class Queueing : public Rig {
  protected:
-  // With room for one call, only the order of the queues decides who is next.
-  Queueing() : Rig({.max_backlog = kMaxBacklog}) { set_window(1); }
+  Queueing() : Rig(kFlow) {}
 
   static auto about(std::size_t count) { return AllOf(Ge(count * 9 / 10), Le(count * 11 / 10)); }
-  [[nodiscard]] std::uint64_t refused() const { return frontend.stats(now).refused_overloaded; }
+  [[nodiscard]] std::uint64_t refused() const { return frontend->stats(now).refused_overloaded; }
 };
 
 TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
@@ -31,7 +33,7 @@ TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
 
 TEST_F(Queueing, AHostsConnectionsTakeTurnsByCost) {
   const Bytes list = wire::encode<leases::Request>(leases::List{});
-  const std::size_t cost = leases::classify(list)->cost;
+  const std::size_t cost = leases::cost_of(list);
   bob.host = ada.host;
   call(ada, 80, list);
   call(bob, 1000);
@@ -69,9 +71,9 @@ TEST_F(Queueing, AHostWithManyConnectionsGetsAtMostHalfOfTheBacklog) {
   for (std::uint8_t i = 10; i < 210; ++i) {
     Client sibling{i};
     sibling.host = ada.host;
-    call(sibling, 50);
+    call(sibling, 500);
   }
-  EXPECT_LE(frontend.stats(now).backlog, kMaxBacklog / 2);
+  EXPECT_LE(frontend->stats(now).backlog, kMaxBacklog / 2);
 }
 
 TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
@@ -86,35 +88,42 @@ TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
 
 TEST_F(Queueing, TurnsAreChargedByCost) {
   const Bytes list = wire::encode<leases::Request>(leases::List{});
-  const std::size_t cost = leases::classify(list)->cost;
+  const std::size_t cost = leases::cost_of(list);
   call(ada, 100, list);
   call(bob, 1500);
   EXPECT_THAT(count(serve(50 + 50 * cost), ada), about(50));
 }
 
-TEST_F(Queueing, RenewalsGetHalfAndSevenEighthsOnceTheyAreLate) {
-  call(ada, 1000);
-  call(bob, 1000, kRenewal);
-  EXPECT_THAT(count(serve(400), bob), about(200));
-  run_for(160ms);
-  EXPECT_THAT(count(serve(400), bob), about(350));
-}
-
-TEST_F(Queueing, AHostWhoseCallsAreASecondLateGetsLongerTurns) {
-  call(ada, 1000);
-  for (int i = 0; i < 11; ++i, run_for(100ms)) serve(1);
-  call(bob, 1000);
-  EXPECT_THAT(count(serve(900), ada), about(800));
-}
-
-TEST_F(Queueing, AHostsRenewalOvertakesItsOwnFullQueueOfReads) {
+TEST_F(Queueing, AHostsUrgentCallOvertakesItsOwnFullQueueAndWindow) {
   call(ada, kMaxBacklog);
+  ASSERT_GT(refused(), 0);
+  forwarded();
+  urge(ada);
+  EXPECT_THAT(forwarded(), ElementsAre(testing::Field(&Forwarded::priority, Priority::kUrgent)));
+}
+
+TEST_F(Queueing, ARenewalThatIsNotDueWaitsLikeAnyCall) {
+  call(ada, 2);
   call(ada, 1, kRenewal);
-  EXPECT_EQ(std::ranges::count(serve(10), kRenewal, &Forwarded::body), 1);
+  EXPECT_THAT(forwarded_ids(), ElementsAre(1));
+}
+
+TEST_F(Queueing, UrgentCallsDoNotHoldBackOrdinaryOnes) {
+  urge(ada, kMaxBacklog);
+  forwarded();
+  call(ada);
+  EXPECT_EQ(forwarded().size(), 1);
+}
+
+TEST_F(Queueing, BatchesThatFitATurnAreServedFirstComeFirstServed) {
+  restart({.window = {1, 1}});
+  call(ada, 20);
+  call(bob, 20);
+  EXPECT_EQ(count(serve(20), ada), 20);
 }
 
 TEST_F(Queueing, AFloodLeavesRoomInTheWindowForOtherHosts) {
-  set_window(100);
+  restart({.window = {100, 100}});
   call(bob);
   call(ada, 1000, kRenewal);
   forwarded();
@@ -122,45 +131,44 @@ TEST_F(Queueing, AFloodLeavesRoomInTheWindowForOtherHosts) {
   EXPECT_EQ(count(forwarded(), bob), 10);
 }
 
-TEST_F(Queueing, AHostBeyondItsShareGetsOnlyWhatMakesNoQueueAtTheSequencer) {
-  grant->rate = 100'000;
-  for (std::uint8_t i = 10; i < 110; ++i) {
+TEST_F(Queueing, AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered) {
+  restart({.window = {100, 100}});
+  call(bob);
+  serve();
+  call(ada, 1000, kRenewal);
+  EXPECT_EQ(forwarded().size(), 100);
+}
+
+TEST_F(Queueing, AHostsShareHoldsAUsualBatchHoweverManyHostsCall) {
+  restart({});
+  for (std::uint8_t i = 10; i < 210; ++i) {
     Client runner{i};
     call(runner);
   }
-  run_for(2ms);
-  serve();
-  call(ada, 2000);
-  // The window covers the round trip and 4 ms more.
-  EXPECT_LT(forwarded().size(), frontend.stats(now).window - 200);
+  call(ada, 1000, kRenewal);
+  EXPECT_EQ(count(forwarded(), ada), 64);
+}
+
+TEST_F(Queueing, AHostThatIsAloneStillLeavesMostOfTheUrgentWindow) {
+  restart({.window = {160, 160}});
+  urge(ada, 1000);
+  EXPECT_EQ(forwarded().size(), 10);
+  urge(bob, 10);
+  EXPECT_EQ(forwarded().size(), 10);
 }
 
 TEST_F(Queueing, FloodsAreRefusedAndLeaveRoomInTheBacklogForOtherHosts) {
   for (std::uint8_t i = 10; i < 14; ++i) {
     Client flooder{i};
-    call(flooder, kMaxBacklog, kRenewal);
+    urge(flooder, kMaxBacklog);
     call(flooder, kMaxBacklog);
-    EXPECT_THAT(heard(flooder).back(), testing::EndsWith("overloaded 12000"));
+    EXPECT_THAT(heard(flooder).back(), testing::EndsWith("overloaded 120000"));
   }
-  EXPECT_LE(frontend.stats(now).backlog, kMaxBacklog);
+  EXPECT_LE(frontend->stats(now).backlog, kMaxBacklog);
 
-  call(bob, 1, kRenewal);
+  urge(bob);
   call(bob);
   EXPECT_EQ(count(serve(100), bob), 2);
-}
-
-TEST_F(Queueing, AHostWithNoCallHereMayAddOneToAFullBacklog) {
-  // Each of these is admitted while some space is left, and the last takes all of it.
-  const Bytes list = wire::encode<leases::Request>(leases::List{});
-  for (std::uint8_t i = 10; i < 30; ++i) {
-    Client flooder{i};
-    call(flooder, kMaxBacklog, list);
-  }
-  ASSERT_GE(frontend.stats(now).backlog, kMaxBacklog);
-
-  const std::uint64_t before = refused();
-  call(bob, 3);
-  EXPECT_EQ(refused(), before + 2);
 }
 
 TEST_F(Queueing, ARefusedCallMayComeAgainAtOnce) {
@@ -177,31 +185,13 @@ TEST_F(Queueing, NoCopyJoinsACallThatStillWaits) {
   EXPECT_EQ(serve().size(), 2000);
 }
 
-TEST_F(Queueing, ALongQueueThatIsSecondsOldTakesNoMoreButAShortOneDoes) {
-  call(ada, 1000);
-  call(bob, 50);
-  for (int i = 0; i < 21; ++i, run_for(100ms)) serve(1);
-  call(bob);
-  EXPECT_EQ(refused(), 0);
-  call(ada);
-  EXPECT_EQ(refused(), 1);
-}
-
-TEST_F(Queueing, TheOperatorIsForwardedThoughTheWindowIsFullAndTheFrontendStalled) {
+TEST_F(Queueing, TheOperatorWaitsOneTurnThoughItsHostFloods) {
   call(ada, kMaxBacklog, kRenewal);
-  run_for(1s);
-  forwarded();
+  serve(1);
   Client admin{3, leases::kOperator};
+  admin.host = ada.host;
   call(admin);
-  EXPECT_EQ(count(forwarded(), admin), 1);
-}
-
-TEST_F(Queueing, TheOperatorsCallInFlightTakesNoRoomFromOthers) {
-  Client admin{3, leases::kOperator};
-  call(admin, 1, wire::encode<leases::Request>(leases::List{}));
-  ASSERT_EQ(count(forwarded(), admin), 1);
-  call(ada, 5);
-  EXPECT_EQ(count(forwarded(), ada), 1);
+  EXPECT_EQ(count(serve(kFlow.turn + 1), admin), 1);
 }
 
 TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
@@ -209,7 +199,7 @@ TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
   call(ada, 2 * kMaxBacklog);
   serve();
   run_for(1100ms);
-  const std::vector<Usage> busiest = frontend.stats(now).busiest_hosts;
+  const std::vector<Usage> busiest = frontend->stats(now).busiest_hosts;
   ASSERT_EQ(busiest.size(), 2);
   EXPECT_EQ(busiest[0].host, ada.host);
   EXPECT_EQ(busiest[0].rate, 2 * kMaxBacklog);

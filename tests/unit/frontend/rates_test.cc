@@ -43,16 +43,16 @@ TEST_F(Rates, ARunawayGetsItsOwnShareAndThePrincipalNoMoreThanItsRate) {
   EXPECT_EQ(serve().size(), 10);
 }
 
-TEST_F(Rates, RenewalsKeepTheirThreePartsOfARateThatIsUsedUp) {
+TEST_F(Rates, UrgentCallsHaveTheFirstClaimOnARateThatIsUsedUp) {
   principals[1].policy.quota = {.rate = 1000};
   learn_principals();
   served(kRunners);
   Client holder{3, kRunners};
-  call(holder, 1000, kRenewal);
+  urge(holder, 1000);
 
   std::size_t renewals = 0;
   for (int i = 0; i < 400; ++i, renewals += count(serve(), holder)) run_for(1ms);
-  EXPECT_NEAR(renewals, 300, 15);
+  EXPECT_NEAR(renewals, 400, 15);
 }
 
 TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
@@ -71,16 +71,16 @@ TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
 
 TEST_F(Rates, CallsThatOnlyWaitForTheRateAreCountedToo) {
   for (int i = 0; i < 3; ++i) served(kRunners, 40);
-  EXPECT_EQ(frontend.stats(now).delayed_over_rate, 0);
+  EXPECT_EQ(frontend->stats(now).delayed_over_rate, 0);
   served(kRunners, 7);
-  EXPECT_EQ(frontend.stats(now).delayed_over_rate, 7);
-  EXPECT_EQ(frontend.stats(now).refused_over_rate, 0);
+  EXPECT_EQ(frontend->stats(now).delayed_over_rate, 7);
+  EXPECT_EQ(frontend->stats(now).refused_over_rate, 0);
 }
 
 TEST_F(Rates, APrincipalIsAsBusyAsAllThatItAskedInASecondRefusedOrNot) {
   served(kRunners, 5000);
   run_for(1s);
-  const Usage busiest = frontend.stats(now).busiest_principals.at(0);
+  const Usage busiest = frontend->stats(now).busiest_principals.at(0);
   EXPECT_EQ(busiest.principal, leases::principal_of(kRunners));
   EXPECT_NEAR(busiest.rate, 5000, 100);
 }
@@ -92,9 +92,9 @@ TEST_F(Rates, KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing) {
   EXPECT_EQ(served(leases::kOperator), 5000);
 
   int hellos = 0;
-  while (frontend.admit_hello(kOldRunners, now)) ++hellos;
+  while (frontend->admit_hello(kOldRunners, now)) ++hellos;
   EXPECT_EQ(hellos, 20);
-  EXPECT_TRUE(frontend.admit_hello(kRunners, now));
+  EXPECT_TRUE(frontend->admit_hello(kRunners, now));
 }
 
 TEST_F(Rates, TheKeyBeforeARotationCountsDuringItsGrace) {
@@ -132,7 +132,7 @@ TEST_F(Rates, OfManyPrincipalsThoseNearestTheirRatesAreReported) {
 
 TEST_F(Rates, WhatIsQueuedIsReportedAsDemandAndTheAllowanceReplacesTheRate) {
   for (int i = 0; i < 5; ++i) served(kRunners);
-  grant->allowances = {{leases::principal_of(kRunners), 20}};
+  reply->allowances = {{leases::principal_of(kRunners), 20}};
   run_for(250ms);
   ASSERT_EQ(heartbeat.demands.size(), 1);
   EXPECT_EQ(heartbeat.demands[0].rate, 100);

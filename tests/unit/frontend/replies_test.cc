@@ -83,14 +83,15 @@ TEST_F(Replying, ADatagramWithOneBadPartIsDroppedWhole) {
   EXPECT_THAT(heard(ada), IsEmpty());
 }
 
-TEST_F(Replying, ACallIsDeferredJustBeforeTheClientsWaitEndsAndAgainBeforeThatDeferralDoes) {
+TEST_F(Replying, ACallThatWillBeLateIsDeferredAtOnceAndNeverUnasked) {
   call(ada);
-  run_for(8ms);
+  run_for(30ms);
+  call(bob);
+  EXPECT_THAT(heard(bob), ElementsAre("wait 1"));
+  EXPECT_GE(deferred_for[bob.caller.connection], 30ms);
+  run_for(1s);
   EXPECT_THAT(heard(ada), IsEmpty());
-  run_for(1ms);
-  EXPECT_THAT(heard(ada), ElementsAre("wait 1"));
-  run_for(Advisor::kLongestDeferral);
-  EXPECT_THAT(heard(ada), testing::Contains("wait 1"));
+  EXPECT_THAT(heard(bob), IsEmpty());
 }
 
 TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
@@ -101,34 +102,9 @@ TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
   EXPECT_THAT(forwarded(), IsEmpty());
 }
 
-TEST_F(Replying, TheRepeatedDeferralsOfOneConnectionShareADatagram) {
-  set_window(1);
-  call(bob, 50, kRenewal);
-  for (int i = 0; i < 20; ++i, run_for(7ms)) call(ada, 1, kRenewal);
-  const auto serve_slowly = [&] {
-    for (int i = 0; i < 8; ++i, run_for(50ms)) serve(1);
-  };
-  serve_slowly();
-  heard(ada);
-  serve_slowly();
-  const auto is_deferral = [](const std::string& line) { return line.starts_with("wait"); };
-  EXPECT_EQ(std::ranges::count_if(heard(ada), is_deferral), 2);
-}
-
-TEST_F(Replying, ACallThatIsNotUrgentIsDeferredLessOftenTheLongerItWaits) {
-  set_window(1);
-  call(bob, 50);
-  call(ada, 50);
-  for (int i = 0; i < 8; ++i, run_for(50ms)) serve(1);
-  heard(ada);
-  for (int i = 0; i < 12; ++i, run_for(50ms)) serve(1);
-  const auto is_deferral = [](const std::string& line) { return line.starts_with("wait"); };
-  EXPECT_LE(std::ranges::count_if(heard(ada), is_deferral), 1);
-}
-
 // Otherwise each datagram of a flood would be answered by five.
 TEST_F(Replying, ACallBehindALongQueueIsDeferredOnlyOnce) {
-  set_window(1);
+  restart({.window = {1, 1}});
   call(ada, 1000);
   const auto serve_slowly = [&] {
     for (int i = 0; i < 30; ++i, run_for(10ms)) serve(1);
@@ -141,7 +117,7 @@ TEST_F(Replying, ACallBehindALongQueueIsDeferredOnlyOnce) {
 }
 
 TEST_F(Replying, OneConnectionsBacklogLengthensNoAdviceOrDeferralOfAnotherOnItsHost) {
-  set_window(1);
+  restart({.window = {1, 1}});
   bob.host = ada.host;
   call(ada, 1000);
   for (int i = 0; i < 30; ++i, run_for(10ms)) serve(1);
@@ -175,7 +151,7 @@ TEST_F(Replying, TheAdviceFollowsTheUsualLatencyBothWays) {
 }
 
 TEST_F(Replying, OneHostsBacklogLengthensOnlyItsOwnAdvice) {
-  set_window(20);
+  restart({.window = {20, 20}});
   call(ada, 10'000);
   for (int i = 0; i < 200; ++i, run_for(1ms)) serve(10);
   call(bob);

@@ -9,6 +9,7 @@
 
 #include "base/overloaded.h"
 #include "frontend/frontend.h"
+#include "leases/cost.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -39,21 +40,30 @@ class Rig : public testing::Test, private Outlet {
     nopaxos::ConnectionId connection;
     CallId call;
     Bytes body;
+    Priority priority = Priority::kOrdinary;
   };
 
-  explicit Rig(const nopaxos::Settings& settings = {})
-      : frontend(settings, kSelf, {"self", 1}, *this, std::identity{},
-                 [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; }) {
+  explicit Rig(const nopaxos::FlowSettings& flow = {}) { restart(flow); }
+
+  // A new frontend, with these settings.
+  void restart(const nopaxos::FlowSettings& flow) {
+    frontend.emplace(nopaxos::Settings{.flow = flow}, kSelf, nopaxos::Endpoint{"self", 1},
+                     static_cast<Outlet&>(*this), std::identity{},
+                     [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; });
+    forwarded_.clear();
+    heard_.clear();
     run_for(0s);
   }
 
   // ---- The clients
 
-  static Bytes encoded(std::uint64_t id, const Bytes& body = kRead) {
-    return wire::encode(nopaxos::ToFrontend(nopaxos::Call{CallId{id}, body}));
+  static Bytes encoded(std::uint64_t id, const Bytes& body = kRead,
+                       Priority priority = Priority::kOrdinary) {
+    return wire::encode(nopaxos::ToFrontend(nopaxos::Call{CallId{id}, body, priority}));
   }
   bool send_raw(Client& client, const Bytes& datagram) {
-    return frontend.from_client({client.caller, client.host, client.bucket}, datagram, now);
+    if (!behind) frontend->caught_up(now);
+    return frontend->from_client({client.caller, client.host, client.bucket}, datagram, now);
   }
   bool send(Client& client, const Bytes& calls) {
     return send_raw(client, wire::encode(nopaxos::ToFrontend(client.preamble)) + calls);
@@ -62,22 +72,23 @@ class Rig : public testing::Test, private Outlet {
   void call(Client& client, int count = 1, const Bytes& body = kRead) {
     while (count-- > 0) send(client, encoded((++client.last_call).value, body));
   }
+  void urge(Client& client, int count = 1) {
+    while (count-- > 0) send(client, encoded((++client.last_call).value, kRenewal, Priority::kUrgent));
+  }
   void retry(Client& client, std::uint64_t id) { send(client, encoded(id)); }
   // What the client has been sent since the last time: a line for each datagram.
   std::vector<std::string> heard(const Client& client) {
-    frontend.advance(now);
+    frontend->advance(now);
     return std::exchange(heard_[client.caller.connection], {});
   }
 
   // ---- The sequencer
 
   void from_sequencer(const auto& body) {
-    frontend.from_sequencer(sequencer, {0, session, body}, now);
+    frontend->from_sequencer(sequencer, {0, session, body}, now);
   }
-  void set_window(std::uint32_t cost) {
-    grant->rate = cost * 250;  // A window covers 4 ms, if the round trip takes no time.
-    run_for(0s);
-  }
+  // Says that every call forwarded so far has been answered, which shows any others to be lost.
+  void finish_all() { from_sequencer(nopaxos::Answers{.finished = {last_forward, last_forward}}); }
   // The clients' calls that have been forwarded since the last time.
   std::vector<Forwarded> forwarded() {
     take_turn();
@@ -113,10 +124,13 @@ class Rig : public testing::Test, private Outlet {
     return std::ranges::count(calls, client.caller.connection, &Forwarded::connection);
   }
 
-  // The sequencer goes on sending `grant`.
+  // The sequencer goes on replying to heartbeats, and so does the standby.
   void run_for(Duration duration) {
     for (const Instant end = now + duration;; now = std::min(now + 1ms, end)) {
-      if (grant) from_sequencer(*grant);
+      if (reply) from_sequencer(*reply);
+      if (standby_replies) {
+        frontend->from_sequencer(1 - sequencer, {0, session, nopaxos::HeartbeatReply{}}, now);
+      }
       take_turn();
       if (now == end) return;
     }
@@ -126,13 +140,16 @@ class Rig : public testing::Test, private Outlet {
   Instant now{1h};
   std::uint8_t sequencer = 0;
   nopaxos::SessionNumber session{5};
-  std::optional<nopaxos::Grant> grant{{.rate = 1'000'000}};
+  std::optional<nopaxos::HeartbeatReply> reply{{.stamping = true, .hears_majority = true}};
+  bool standby_replies = true;
+  bool behind = false;  // The frontend never finds its socket empty.
   std::vector<leases::Principal> principals{{.credential = {1}}, {.credential = {2}}};
+  int lists = 0;  // How often the frontend has asked for `principals`.
 
   // The latest of each that the frontend has sent.
   nopaxos::ForwardNumber last_forward;
   std::uint8_t forwarded_to = 0;
-  nopaxos::FrontendHeartbeat heartbeat;
+  nopaxos::FrontendHeartbeat heartbeat;  // To sequencer 0.
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
   std::map<nopaxos::ConnectionId, Duration> deferred_for;
   std::optional<nopaxos::Route> route;
@@ -140,7 +157,7 @@ class Rig : public testing::Test, private Outlet {
  private:
   // The frontend's own requests for the principals are answered at once, in pages.
   void take_turn() {
-    for (frontend.advance(now); listing_; frontend.advance(now)) {
+    for (frontend->advance(now); listing_; frontend->advance(now)) {
       const Forwarded asked = *std::exchange(listing_, std::nullopt);
       const Bytes after =
           std::get<leases::ListPrincipals>(*wire::decode<leases::Request>(asked.body)).after;
@@ -150,6 +167,7 @@ class Rig : public testing::Test, private Outlet {
         page.principals.emplace_back(principals[next]).name = std::to_string(next);
       }
       page.more = next < principals.size();
+      if (after.empty()) ++lists;
       answer(asked, 1, wire::encode<leases::Result>(page));
     }
   }
@@ -177,13 +195,17 @@ class Rig : public testing::Test, private Outlet {
     EXPECT_LE(wire::encode(message).size(), wire::kMaxMessage);
     const auto* forward = std::get_if<nopaxos::Forward>(&message.body);
     if (forward == nullptr) {
-      heartbeat = std::get<nopaxos::FrontendHeartbeat>(message.body);
+      if (to == 0) heartbeat = std::get<nopaxos::FrontendHeartbeat>(message.body);
       return;
     }
     last_forward = forward->number;
     forwarded_to = to;
-    wire::decode_each<nopaxos::Request>(forward->requests, [&](const nopaxos::Request& request) {
-      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body)};
+    for (const Priority priority : kUrgentFirst) note_forwarded(forward->requests[priority], priority);
+  }
+
+  void note_forwarded(ByteView requests, Priority priority) {
+    wire::decode_each<nopaxos::Request>(requests, [&](const nopaxos::Request& request) {
+      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body), priority};
       if (call.connection == nopaxos::kFrontendsConnection) {
         listing_ = call;
       } else {
@@ -199,7 +221,7 @@ class Rig : public testing::Test, private Outlet {
  protected:
   Client ada{1};
   Client bob{2};
-  Frontend frontend;
+  std::optional<Frontend> frontend;
 };
 
 }  // namespace tidelock::frontend

@@ -3,11 +3,13 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 namespace tidelock::nopaxos {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 // It is the directory of sequencer 0. A frontend's port tells which process it is in.
 class Directory : public testing::Test {
@@ -29,10 +31,13 @@ class Directory : public testing::Test {
   void add(FrontendId frontend, std::uint16_t port) {
     alive[frontend] = {.endpoint = {"host", port}, .in_service = true};
   }
-  void run_for(Duration duration, bool stalled = false) {
+  void run_for(Duration duration) {
     for (const Instant end = now + duration; now < end; now += settings.heartbeat_interval) {
-      for (const auto& [frontend, heartbeat] : alive) directory.record(frontend, heartbeat, now);
-      directory.update(now, stalled);
+      for (auto [frontend, heartbeat] : alive) {
+        if (!deaf.contains(frontend)) heartbeat.echo = now - round_trips[frontend];
+        directory.record(frontend, heartbeat, now);
+      }
+      directory.update(now);
     }
   }
   [[nodiscard]] std::vector<int> ports() const {
@@ -42,9 +47,11 @@ class Directory : public testing::Test {
   }
 
   static constexpr Duration kSettled = 1s;
-  Settings settings{.sequencer_hosts = 2, .capacity = 6000};
+  Settings settings{.sequencer_hosts = 2};
   FrontendDirectory directory{settings, sequencer_node(0)};
   std::map<FrontendId, FrontendHeartbeat> alive;
+  std::map<FrontendId, Duration> round_trips;
+  std::set<FrontendId> deaf;  // To this sequencer's replies.
   Instant now{1h};
 };
 
@@ -69,44 +76,28 @@ TEST_F(Directory, OnOneMachineOnlyTheStampingSequencerServesWhileItCan) {
   EXPECT_THAT(ports(), ElementsAre(101));
 }
 
-TEST_F(Directory, TheFirstFrontendToRecoverFromAStallIsNotSentAllTheClients) {
-  for (auto& [frontend, heartbeat] : alive) heartbeat.in_service = frontend == sequencer(1);
-  run_for(kSettled, /*stalled=*/true);
-  EXPECT_THAT(ports(), ElementsAre(0, 1));
-  for (auto& [frontend, heartbeat] : alive) {
-    heartbeat.in_service = true;
+TEST_F(Directory, TheFirstFrontendToRecoverFromAnOutageIsNotSentAllTheClients) {
+  for (auto& [frontend, heartbeat] : alive) heartbeat.in_service = false;
+  run_for(kSettled);
+  for (const FrontendId frontend : {sequencer(1), sequencer(0), proxy(1), proxy(0)}) {
+    alive[frontend].in_service = true;
     run_for(settings.failure_timeout);
-    EXPECT_THAT(ports(), ElementsAre(0, 1));
+    EXPECT_THAT(ports(), IsEmpty());
   }
+  run_for(settings.heartbeat_interval);
+  EXPECT_THAT(ports(), ElementsAre(0, 1));
 }
 
-TEST_F(Directory, TheDigestChangesAfterAStallAndNotBefore) {
+TEST_F(Directory, TheDigestChangesAfterAnOutageAndNotBefore) {
   const RouteDigest before = directory.in_service().digest;
   run_for(kSettled);
-  run_for(kSettled, /*stalled=*/true);
   EXPECT_EQ(directory.in_service().digest, before);
-  run_for(kSettled);
-  EXPECT_NE(directory.in_service().digest, before);
-}
-
-// As when a site is lost, and a standby takes over with a digest of its own.
-TEST_F(Directory, AListIsNotPublishedWhileOneOfItsFrontendsIsSilent) {
-  EXPECT_TRUE(directory.is_publishable());
-  alive.erase(proxy(0));
-  run_for(settings.failure_timeout);
-  while (ports().size() == 2) {
-    EXPECT_FALSE(directory.is_publishable());
-    run_for(settings.heartbeat_interval);
+  for (const bool in_service : {false, true}) {
+    for (auto& [frontend, heartbeat] : alive) heartbeat.in_service = in_service;
+    run_for(kSettled);
   }
-  EXPECT_TRUE(directory.is_publishable());
-}
-
-TEST_F(Directory, TheCapacityIsSharedAmongTheBusyFrontends) {
-  alive[proxy(0)].in_flight = 1000;
-  alive[proxy(1)].in_flight = 700;
-  alive[sequencer(1)].in_flight = 3;
-  run_for(kSettled);
-  EXPECT_EQ(directory.grant(proxy(0), 0s).rate, 3000);
+  EXPECT_THAT(ports(), ElementsAre(0, 1));
+  EXPECT_NE(directory.in_service().digest, before);
 }
 
 TEST_F(Directory, APrincipalOverItsRateIsSharedOutMaxMinFairly) {
@@ -114,7 +105,7 @@ TEST_F(Directory, APrincipalOverItsRateIsSharedOutMaxMinFairly) {
   alive[proxy(1)].demands = {{7, 100, 10}, {8, 100, 40}};
   alive[sequencer(1)].demands = {{7, 100, 80}};
   run_for(kSettled);
-  const std::vector<Allowance> allowances = directory.grant(proxy(0), 0s).allowances;
+  const std::vector<Allowance> allowances = directory.allowances();
   ASSERT_EQ(allowances.size(), 1);
   EXPECT_EQ(allowances[0].principal, 7);
   EXPECT_EQ(allowances[0].rate, 45);

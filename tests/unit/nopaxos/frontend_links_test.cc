@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "nopaxos/sequencer/request_queue.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -15,9 +14,9 @@ using testing::IsEmpty;
 
 class Links : public testing::Test, private Network {
  protected:
-  // A Forward from proxy 0, whose requests will have been stamped by slot `last`.
+  // A Forward from proxy 0, whose ordinary requests are the session's `last` so far.
   bool receive(std::uint64_t number, std::uint64_t last, std::uint64_t incarnation = 1) {
-    const Forward forward{{incarnation}, {number}, {}};
+    const Forward forward{{incarnation}, {number}, {"requests"}};
     if (!links.is_new({0}, forward)) return false;
     links.received({0}, forward, {last});
     return true;
@@ -48,7 +47,7 @@ class Links : public testing::Test, private Network {
     wire::decode_each<SlotOutput>(answers.outputs, [&](const SlotOutput& each) {
       line += fmt::format(" call {}", as_sent(each.output.call).value);
     });
-    line += fmt::format(" finished {}", answers.finished.value);
+    line += fmt::format(" finished {}", answers.finished.ordinary.value);
   }
   void multicast(const Message& /*message*/) override { FAIL(); }
 
@@ -64,7 +63,7 @@ TEST_F(Links, AGapIsReportedOnceAndItsLateForwardsAreRefused) {
   EXPECT_THAT(flush(9), ElementsAre("p0: missing 2-3"));
 }
 
-TEST_F(Links, AForwardIsFinishedOnlyWithItsLastSlotAndAfterItsAnswers) {
+TEST_F(Links, AForwardIsFinishedOnlyWithItsLastRequestAndAfterItsAnswers) {
   receive(1, 11);
   deliver(10, through({0}, {1}));
   EXPECT_THAT(flush(10), ElementsAre("p0: call 1 finished 0"));
@@ -96,34 +95,6 @@ TEST_F(Links, AnswersOfTwoViewsDoNotShareACertificate) {
   deliver(10, through({0}, {1}));
   deliver(11, through({0}, {2}), "ok", View{.number = {1}});
   EXPECT_THAT(flush(11), ElementsAre("p0: call 1 finished 0", "p0: call 2 finished 0"));
-}
-
-Bytes request(std::size_t body_size, char filler = 'x') {
-  return wire::encode(Request{{}, {1}, Bytes(body_size, filler)});
-}
-
-TEST(RequestQueue, PacksRequestsInOrderIntoStampsThatFit) {
-  RequestQueue queue;
-  ASSERT_TRUE(queue.push(request(500, 'a')));
-  ASSERT_TRUE(queue.push(request(500, 'b') + request(500, 'c')));
-  EXPECT_EQ(queue.count(), 3);
-  EXPECT_EQ(queue.pop().requests, request(500, 'a') + request(500, 'b'));
-  EXPECT_EQ(queue.pop().count, 1);
-  EXPECT_TRUE(queue.empty());
-  EXPECT_EQ(queue.pop().count, 0);
-}
-
-TEST(RequestQueue, NeverPacksAMalformedRequest) {
-  RequestQueue queue;
-  EXPECT_FALSE(queue.push(request(100).substr(0, 50)));
-  EXPECT_FALSE(queue.push(request(kMaxRequestBody + 1)));
-  EXPECT_TRUE(queue.empty());
-}
-
-TEST(RequestQueue, IsBounded) {
-  RequestQueue queue;
-  const Bytes longest = request(kMaxRequestBody);
-  while (queue.push(longest)) ASSERT_LT(queue.packs() * kMaxBatch, 64U << 20);
 }
 
 }  // namespace

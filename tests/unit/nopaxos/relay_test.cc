@@ -15,7 +15,7 @@ using testing::IsEmpty;
 class SavedSlots : public testing::Test, Network, Courier {
  protected:
   SavedSlots() {
-    for (int i = 0; i < 4; ++i) relay_.open(1, now_);
+    for (int i = 0; i < 4; ++i) relay_.open({1}, now_);
     for (const ReplicaIndex replica : {0, 1, 2}) {
       relay_.receive(replica, Votes{kView, {}, Slot{1}, std::vector<Digest>(4)}, now_);
     }
@@ -79,7 +79,7 @@ TEST(Relay, OneViewsVotesDoNotCertifyAnothersResults) {
   const Settings settings;
   Delivered delivered;
   Relay relay(settings, Session{}, delivered);
-  relay.open(1, {});
+  relay.open({1}, {});
   relay.receive(Results{kOld, {}, Slot{1}, 0, 1, "speculated"}, {});
   for (const ReplicaIndex replica : {1, 2, 3}) {
     relay.receive(replica, Votes{kNew, {}, Slot{1}, std::vector<Digest>(1)}, {});

@@ -32,7 +32,7 @@ TEST(Sequencer, AStampsTimeIsReadAfterItsRequestsWereTaken) {
 
   clock += 50ms;
   const Bytes request = wire::encode(Request{{}, {1}, "acquire"});
-  sequencer.receive(proxy_node(0), Upstream{0, Forward{{1}, {1}, request}}, began);
+  sequencer.receive(proxy_node(0), Upstream{0, Forward{{1}, {1}, {request}}}, began);
   sequencer.advance();
 
   EXPECT_EQ(sequencer.status().requests_in_flight, 1);

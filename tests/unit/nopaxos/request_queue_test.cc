@@ -1,0 +1,68 @@
+#include "nopaxos/sequencer/request_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/codec.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+using enum Priority;
+
+Bytes request(std::size_t body_size, char filler = 'x') {
+  return wire::encode(Request{{}, {1}, Bytes(body_size, filler)});
+}
+
+struct Requests : testing::Test {
+  Bytes pop() {
+    Bytes batch;
+    popped = queue.pop(batch);
+    return batch;
+  }
+
+  RequestQueue queue{8};
+  RequestCounts popped;
+};
+
+TEST_F(Requests, ArePackedInOrderIntoStampsThatFit) {
+  ASSERT_TRUE(queue.push(kOrdinary, request(500, 'a')));
+  ASSERT_TRUE(queue.push(kOrdinary, request(500, 'b') + request(500, 'c')));
+  EXPECT_EQ(queue.count(), 3);
+  EXPECT_EQ(pop(), request(500, 'a') + request(500, 'b'));
+  EXPECT_EQ(pop(), request(500, 'c'));
+  EXPECT_EQ(popped.ordinary, 1);
+  EXPECT_TRUE(queue.empty());
+  EXPECT_EQ(pop(), "");
+}
+
+TEST_F(Requests, UrgentOnesOvertakeAndOrdinaryOnesFillTheRestOfTheStamp) {
+  ASSERT_TRUE(queue.push(kOrdinary, request(500, 'a') + request(500, 'b')));
+  ASSERT_TRUE(queue.push(kUrgent, request(500, 'u')));
+  EXPECT_EQ(pop(), request(500, 'u') + request(500, 'a'));
+  EXPECT_EQ(popped.urgent, 1);
+  EXPECT_EQ(popped.ordinary, 1);
+}
+
+TEST_F(Requests, AFloodOfUrgentOnesLeavesOneStampInEightToTheOthers) {
+  for (const Priority priority : kUrgentFirst) {
+    for (int i = 0; i < 100; ++i) ASSERT_TRUE(queue.push(priority, request(kMaxRequestBody)));
+  }
+  std::uint64_t ordinary = 0;
+  for (int i = 0; i < 80; ++i, ordinary += popped.ordinary) pop();
+  EXPECT_EQ(ordinary, 10);
+}
+
+TEST_F(Requests, AMalformedOneIsNeverPacked) {
+  EXPECT_FALSE(queue.push(kOrdinary, request(100).substr(0, 50)));
+  EXPECT_FALSE(queue.push(kUrgent, request(kMaxRequestBody + 1)));
+  EXPECT_TRUE(queue.empty());
+}
+
+TEST_F(Requests, TheQueueIsBoundedAndOrdinaryOnesLeaveRoomForUrgentOnes) {
+  const Bytes longest = request(kMaxRequestBody);
+  while (queue.push(kOrdinary, longest)) ASSERT_LT(queue.bytes(), 64U << 20);
+  EXPECT_TRUE(queue.push(kUrgent, longest));
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

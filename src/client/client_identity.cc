@@ -70,7 +70,8 @@ bool Client::may_be_evicted(Instant now) const {
   return now >= keepalive_time() && acknowledged() == last_number_;
 }
 
-// Resolving a number that no write has used changes nothing, but counts as a write.
+// Resolving a number that no write has used changes nothing, but counts as a write. Renewals wait
+// for the answer, so the call is urgent.
 void Client::send_keepalive(Instant now) {
   if (registering_ != nopaxos::CallId{}) return;
   const leases::RequestNumber finished = last_number_;
@@ -83,7 +84,8 @@ void Client::send_keepalive(Instant now) {
         registering_ = {};
         note_seen(at, result, at);
         start_queued(at);
-      });
+      },
+      Priority::kUrgent);
 }
 
 // The identity must last as long as its leases: a new one could take a second place in a semaphore,

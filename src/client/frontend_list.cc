@@ -35,22 +35,29 @@ void FrontendList::stay_with(const nopaxos::Endpoint& frontend) {
   if (found != order_.end()) use(found - order_.begin());
 }
 
-// Any frontend that works knows which others do. So the sequencers come early, or else a client
-// would try every proxy in vain when all have died.
+// Any frontend that works knows which others do. So after the first few proxies, every second try
+// is at a sequencer. Otherwise a client would try every proxy in vain when all have died.
 void FrontendList::put_in_order() {
-  order_.clear();
-  const auto add = [&](const std::vector<nopaxos::Endpoint>& group, std::uint64_t first) {
-    for (std::size_t i = 0; i < group.size(); ++i) {
-      const nopaxos::Endpoint& endpoint = group[(first % group.size() + i) % group.size()];
-      if (std::ranges::count(order_, endpoint) == 0) order_.push_back(endpoint);
-    }
+  const auto from_random_start = [&](const std::vector<nopaxos::Endpoint>& group, std::size_t i) {
+    return group[(random_ % group.size() + i) % group.size()];
   };
-  add(route_.frontends, 0);
-  add(known_.proxies, random_);
-  const std::size_t proxies = order_.size();
-  add(known_.sequencers, random_);
-  const auto at = [&](std::size_t position) { return order_.begin() + std::ptrdiff_t(position); };
-  std::rotate(at(std::min(proxies, kTriedBeforeSequencers)), at(proxies), order_.end());
+  const auto add_if_new = [&](const nopaxos::Endpoint& endpoint) {
+    if (std::ranges::count(order_, endpoint) == 0) order_.push_back(endpoint);
+  };
+  order_.clear();
+  std::ranges::for_each(route_.frontends, add_if_new);
+  std::size_t sequencers = 0;
+  for (std::size_t i = 0; i < known_.proxies.size(); ++i) {
+    const nopaxos::Endpoint proxy = from_random_start(known_.proxies, i);
+    if (std::ranges::count(order_, proxy) > 0) continue;
+    if (order_.size() >= kTriedBeforeSequencers && !known_.sequencers.empty()) {
+      order_.push_back(from_random_start(known_.sequencers, sequencers++));
+    }
+    order_.push_back(proxy);
+  }
+  for (std::size_t i = 0; i < known_.sequencers.size(); ++i) {
+    add_if_new(from_random_start(known_.sequencers, i));
+  }
 }
 
 void FrontendList::use(std::size_t position) {

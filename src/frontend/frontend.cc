@@ -127,7 +127,7 @@ Duration Frontend::expected_latency(Instant now) const {
 
 // A frontend that is out of service defers and refuses in silence, so that its clients move on.
 void Frontend::defer(Call& call, Instant now) {
-  if (!uplink_.in_service(now)) return;
+  if (!uplink_.in_service(now) || uplink_.keeps_being_lost(call)) return;
   ++counts_.deferrals;
   call.replied_at = now;
   const bool over_rate = call.stage == Call::Stage::kQueued && call.flow->account->over_rate;
@@ -203,7 +203,7 @@ void Frontend::on_output(const nopaxos::Output& output, Instant now) {
   Call* call = calls_.find({output.connection, nopaxos::as_sent(output.call)});
   if (call == nullptr || call->stage != Call::Stage::kForwarded) return;
 
-  uplink_.on_answered(now);
+  uplink_.on_answered(*call, now);
   backlog_.finish(*call);
   if (output.connection == nopaxos::kFrontendsConnection) {
     accounts_.on_listed(output.body, now);

@@ -119,10 +119,9 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
       calls.forget(call);
       continue;
     }
-    if (++call.losses == settings_.flow.steady_loss) {
-      call.losses = 0;
-      steady_loss_at_ = now;
-    }
+    if (call.losses < settings_.flow.steady_loss) ++call.losses;
+    // A queue that overflows loses a call again and again too, but it lets other resent calls pass.
+    if (keeps_being_lost(call) && repaired_at_ < call.forwarded_at) steady_loss_at_ = now;
     ++resent_;
     pack(call);
   }

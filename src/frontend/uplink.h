@@ -27,7 +27,13 @@ class Uplink {
   [[nodiscard]] bool is_current(std::uint8_t from, nopaxos::SessionNumber session) const;
   void on_missing(const nopaxos::Missing& missing);
   void on_finished(const ByPriority<nopaxos::ForwardNumber>& finished);
-  void on_answered(Instant now) { waiting_since_ = now; }
+  void on_answered(const Call& call, Instant now) {
+    waiting_since_ = now;
+    if (call.losses > 0) repaired_at_ = now;
+  }
+  [[nodiscard]] bool keeps_being_lost(const Call& call) const {
+    return call.losses >= settings_.flow.steady_loss;
+  }
 
   // Forwards the lost calls, and as much of the backlog as the windows allow.
   void advance(Backlog& backlog, CallTable& calls, Duration usual_latency, nopaxos::Agenda& agenda);
@@ -93,6 +99,7 @@ class Uplink {
 
   Instant session_heard_at_ = kNever;        // Or when this frontend started.
   Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
+  Instant repaired_at_ = Instant::min();     // When a resent call was last answered.
   Instant waiting_since_ = kNever;           // See unanswered_for().
   Instant urgent_drained_at_ = kNever;       // When no urgent call last waited for the window.
 };

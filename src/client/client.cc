@@ -123,6 +123,11 @@ void Client::make_urgent(Tasks::iterator task, Instant now) {
   }
 }
 
+// The writes that are out hold the numbers, or the room for results, that an urgent write needs.
+void Client::inherit_priority(Instant now) {
+  for (auto task = in_flight_.begin(); task != in_flight_.end(); ++task) make_urgent(task, now);
+}
+
 // A task that is resolved, sent under a new call or reported can no longer be shared.
 void Client::stop_sharing(const Task& task) {
   const leases::Renew* renewal = renewal_in(task.request);
@@ -133,11 +138,7 @@ void Client::stop_sharing(const Task& task) {
 
 void Client::start_queued(Instant now) {
   while (start_first(Priority::kUrgent, now)) continue;
-  if (!queued_.urgent.empty()) {
-    // Priority inheritance: the writes that are out hold the numbers that an urgent write needs.
-    for (auto task = in_flight_.begin(); task != in_flight_.end(); ++task) make_urgent(task, now);
-    return;
-  }
+  if (!queued_.urgent.empty()) return inherit_priority(now);
   if (queued_.ordinary.empty()) return;
   const auto batch = std::ranges::find(in_flight_, Priority::kOrdinary, &Task::priority);
   const bool batch_is_out = batch != in_flight_.end() && (batch->stage != Stage::kRetrying ||
@@ -247,7 +248,10 @@ void Client::on_result(Tasks::iterator task, leases::Result&& result, Instant no
   stop_sharing(*task);
   if (const auto* write = std::get_if<Write>(&task->request)) {
     if (failed_as(result, Failed::Reason::kUnknownClient)) return on_evicted(result, now);
-    if (failed_as(result, Failed::Reason::kTooManyInFlight)) return resume_oldest_write(now);
+    if (failed_as(result, Failed::Reason::kTooManyInFlight)) {
+      if (task->priority == Priority::kUrgent) inherit_priority(now);
+      return resume_oldest_write(now);
+    }
     note_seen(task->first_sent, result, now);
     if (task->stage == Stage::kOrphaned) give_back(write->operation, result, now);
   }

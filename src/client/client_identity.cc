@@ -25,10 +25,12 @@ Duration ttl_in(const leases::Result& result) {
 
 void Client::enrol(Instant now) {
   if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
-  registering_ = connection_.call(leases::Register{{connection_.random()}}, now,
-                                  [this, now](leases::Result&& result, Instant at) {
-                                    on_registered(std::move(result), now, at);
-                                  });
+  registering_ = connection_.call(
+      leases::Register{{connection_.random()}}, now,
+      [this, now](leases::Result&& result, Instant at) {
+        on_registered(std::move(result), now, at);
+      },
+      queued_.urgent.empty() ? Priority::kOrdinary : Priority::kUrgent);
 }
 
 void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {

@@ -81,9 +81,26 @@ TEST(Fairness, APrincipalsRateHoldsAcrossAllFrontends) {
 
   const std::uint64_t before = cluster.count(Event::kRequestStamped);
   cluster.run_for(3s);
-  // Six renewals pass for each Get, which costs 2.
-  const double cost = 8.0 / 7 * (cluster.count(Event::kRequestStamped) - before);
+  // Half of the calls are renewals, and half are Gets, which cost 2.
+  const double cost = 1.5 * (cluster.count(Event::kRequestStamped) - before);
   EXPECT_NEAR(cost / 3, kRate, kRate / 10);
+}
+
+TEST(Fairness, AClientWhoseReadsAreBeyondItsRateKeepsItsLease) {
+  for (const leases::Quota quota : {leases::Quota{.rate = 50}, {.connection_rate = 50}}) {
+    Cluster cluster;
+    ClientHost& admin = cluster.add_client();
+    admin.use_key(leases::kOperator);
+    const leases::Policy policy{.permits = {{leases::Right::kHold}}, .quota = quota};
+    const CallPtr added =
+        cluster.await(admin.write(leases::Administer{"runners", leases::Administer::Add{policy}}));
+    ClientHost& ada = cluster.add_client();
+    ada.use_key(added->as<leases::Principal>()->credential);
+    const CallPtr held = cluster.await(ada.acquire("job", {.ttl = 3s, .auto_renew = true}));
+    for (int i = 0; i < 2000; ++i, cluster.run_for(10ms)) ada.read(leases::Get{"job"});
+
+    EXPECT_EQ(held->worst_standing, client::Standing::kHeld) << quota.rate;
+  }
 }
 
 }  // namespace

@@ -124,16 +124,19 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
   }
 }
 
-TEST(Frontends, ClientsSendNothingExtraDuringAFailover) {
+TEST(Frontends, ClientsStayAndSendFewCopiesDuringAFailover) {
   for (const bool of_the_leader : {false, true}) {
     Cluster cluster({.proxies = 2});
     const Holders holders(cluster, 200, 1s);
     const std::uint64_t before = holders.extra_datagrams();
+    const std::vector<Address> frontends = holders.frontends();
     of_the_leader ? cluster.leader().pause() : cluster.sequencer().pause();
     cluster.run_for(2s);
 
     EXPECT_GT(cluster.proxies()[0].stats().deferrals, 0);
-    EXPECT_EQ(holders.extra_datagrams(), before);
+    // About 40 renewals meet the failover. Only those that come before it is plain are sent again.
+    EXPECT_LE(holders.extra_datagrams(), before + 15);
+    EXPECT_EQ(holders.frontends(), frontends);
     EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
   }
 }
@@ -191,17 +194,38 @@ TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
   EXPECT_EQ(holders.extra_datagrams(), before);
 }
 
-// In an outage clients try every frontend, and stay with the first that answers.
+// While no frontend hears a sequencer, clients try every frontend, and stay with the first that answers.
 TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
   Cluster cluster({.proxies = 2});
   const Holders holders(cluster, 100);
   const std::vector<Address> before = holders.frontends();
-  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.trap(carrying<Downstream>());
   cluster.run_for(2s);
   ASSERT_GT(holders.at(cluster.sequencer()), 0);
   cluster.calm();
   cluster.run_for(2s);
   EXPECT_EQ(holders.frontends(), before);
+}
+
+TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 100);
+  const std::vector<Address> before = holders.frontends();
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.frontends(), before);
+}
+
+// The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
+TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers()) cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(9s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
 }
 
 // An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.

@@ -11,9 +11,12 @@ std::uint64_t slots_for_a_stream(Duration delay) {
   Plan plan;
   plan.weather.delay = delay;
   Cluster cluster(plan);
-  ClientHost& client = cluster.add_client();
+  // So many that none has a call out when its next one is due.
+  for (int i = 0; i < 500; ++i) cluster.add_client();
   const auto stream = [&](int calls) {
-    for (int i = 0; i < calls; ++i, cluster.run_for(50us)) client.read(leases::Get{"printer"});
+    for (int i = 0; i < calls; ++i, cluster.run_for(50us)) {
+      cluster.clients()[i % 500].read(leases::Get{"printer"});
+    }
   };
   stream(20'000);
   const Slot before = cluster.sequencer().status().stamped;

@@ -142,7 +142,7 @@ TEST(OneLog, AStampOfAnEndedSessionFillsNoSlotOfTheNext) {
   cluster.trap(from(ada) && !to(old_sequencer));
   Trap& late = cluster.trap(from(old_sequencer));
   for (int i = 0; i < 20; ++i) {
-    ada.read(leases::Get{"printer"});
+    ada.write(leases::Confirm{});  // An ordinary call would wait for the answer to the last.
     cluster.run_for(500us);
   }
   const Slot last_stamped = old_sequencer.status().stamped;

@@ -1,4 +1,4 @@
-// A group whose disks are so slow that every frontend is stalled, though answers keep coming.
+// A group whose disks are so slow that answers take longer than any timeout.
 #include "sim/flooder.h"
 #include "sim/story.h"
 
@@ -20,9 +20,10 @@ TEST(SlowGroup, ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull) {
                         {.datagrams_per_second = 100,
                          .targets = {cluster.sequencer().address(), cluster.standby().address()}});
   cluster.run_for(2 * kWriteTime);
-  cluster.run_until("every frontend is stalled", [&] {
-    return !cluster.sequencer().stats().in_service && !cluster.standby().stats().in_service;
-  });
+  for (const SequencerHost& frontend : cluster.sequencers()) {
+    ASSERT_GT(frontend.stats().backlog, 0);
+    EXPECT_TRUE(frontend.stats().in_service);
+  }
 
   // It has one attempt, since a retry might be lucky and come just after an answer.
   ClientHost& newcomer = cluster.add_client({.retry_for = 1h});

@@ -69,8 +69,8 @@ TEST(Connection, EveryCallFollowsWhenOneDatagramFindsALiveFrontend) {
     std::vector<Later<Reply>> calls;
     for (int i = 0; i < 100; ++i) calls.push_back(ada.get(Bytes(200, 'x')));
 
-    // The timeout, the shortest backoff with its quarter, and two round trips with their spacing.
-    for (const auto& call : calls) EXPECT_LE(latency(world.await(call)), 6ms + 25ms + 4ms);
+    // The waits after three copies, and two round trips with their spacing.
+    for (const auto& call : calls) EXPECT_LE(latency(world.await(call)), 6ms + 8ms + 32ms + 4ms);
     EXPECT_EQ(latency(world.await(ada.get("x"))), 1ms);
   }
 }
@@ -89,6 +89,55 @@ TEST(Connection, AnOutageCostsTheSameHoweverManyCallsPileUp) {
   world.sequencers = {Mode::kActive, Mode::kStandby};
   world.run_for(250ms + 10ms);
   EXPECT_TRUE(std::ranges::all_of(calls, [](const auto& call) { return call->has_value(); }));
+}
+
+TEST(Connection, ItStaysWithAFrontendThatPausesBrieflyOrDefersForLong) {
+  World world;
+  auto& ada = world.user();
+  const nopaxos::Endpoint first = ada.connection.frontends().current();
+  const auto has_moved = [&] { return ada.connection.frontends().current() != first; };
+  world.ordinary_calls_wait = 3s;
+  ada.mute = true;
+  const auto reply = ada.get("x");
+  world.run_until(has_moved, world.now + 10ms);
+  ada.mute = false;
+  world.run_until([&] { return has_moved() || reply->has_value(); });
+  EXPECT_FALSE(has_moved());
+}
+
+TEST(Connection, ItLeavesAFrontendThatAnswersOtherCallsButIgnoresOne) {
+  World world;
+  auto& ada = world.user();
+  const nopaxos::Endpoint first = ada.connection.frontends().current();
+  const auto has_moved = [&] { return ada.connection.frontends().current() != first; };
+  world.ignored = "unlucky";
+  ada.get("unlucky");
+  for (int i = 0; i < 20 && !has_moved(); ++i) {
+    ada.write(leases::Renew{});
+    world.run_until(has_moved, world.now + 3ms);
+  }
+  EXPECT_TRUE(has_moved());
+}
+
+TEST(Connection, CallsThatWereDeferredAtDifferentTimesComeToShareADatagram) {
+  World world;
+  auto& ada = world.user();
+  world.sequencers = {Mode::kOverloaded, Mode::kOverloaded};
+  for (int i = 0; i < 10; ++i, world.run_for(7ms)) ada.write(leases::Confirm{});
+  ada.datagrams = 0;
+  world.run_for(1s);
+  EXPECT_LE(ada.datagrams, 1s / 50ms);
+}
+
+TEST(Connection, ASearchEndsAtTheFrontendThatRepliedHoweverLate) {
+  World world;
+  auto& ada = world.user();
+  const nopaxos::Endpoint slow = ada.connection.frontends().current();
+  ada.mute = true;
+  ada.get("x");
+  world.run_until([&] { return ada.connection.frontends().current() != slow; });
+  ada.connection.receive(wire::encode<nopaxos::ToClient>(nopaxos::Advice{1ms}), world.now, slow);
+  EXPECT_EQ(ada.connection.frontends().current(), slow);
 }
 
 TEST(Connection, AShortLeaseSurvivesLossAfterAnOutage) {
@@ -134,6 +183,15 @@ TEST(FrontendList, NewAddressesDoNotMoveAConnectionWhoseFrontendIsStillListed) {
   EXPECT_EQ(list.current(), at(2));
   list.set_known({.sequencers = {at(3), at(1)}});
   EXPECT_EQ(list.current(), at(3));
+}
+
+TEST(FrontendList, TheSequencersAreTriedEarlyAndOftenHoweverManyProxiesThereAre) {
+  KnownFrontends known{.sequencers = {{"self", 1}, {"self", 2}}};
+  for (std::uint16_t port = 100; port < 132; ++port) known.proxies.push_back({"host", port});
+  FrontendList list(known, 0);
+  std::string tried;
+  for (int i = 0; i < 10; ++i, list.move_on({})) tried += list.current().port < 100 ? 's' : 'p';
+  EXPECT_EQ(tried, "pppspspsps");
 }
 
 // In simulated time, so this is about the policy and not about the machine.

@@ -68,6 +68,40 @@ TEST_F(Waiting, AWaitOutlastsAnOutageThatMakesItsGrantLate) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
 }
 
+TEST_F(Waiting, AWaitThatBeginsInAnOutageOutlastsIt) {
+  World::User& newcomer = world.newcomer();
+  world.sequencers[0] = Mode::kDead;
+  const auto never_sent = newcomer.acquire("scanner", 1min, 1min);
+  const auto unknown = ada.acquire("plotter", 1min, 1min);
+  world.run_for(30s);
+  world.sequencers[1] = Mode::kActive;
+  EXPECT_EQ(world.await(never_sent).ending, Ending::kGranted);
+  EXPECT_EQ(world.await(unknown).ending, Ending::kGranted);
+}
+
+TEST_F(Waiting, AWaitOutlastsTheLeaseThatItsUnknownRequestWon) {
+  World::User& cyd = world.user({.retry_for = 100ms, .resolve_for = 100ms});
+  cyd.deaf = true;
+  const auto cyds = cyd.acquire("scanner", 1min, 1min);
+  world.run_for(250ms);
+  cyd.deaf = false;
+  EXPECT_EQ(world.await(cyds).ending, Ending::kGranted);
+}
+
+TEST_F(Waiting, AWaitEndsWhenItsClientAbandonsIt) {
+  const auto adas_next = ada.acquire("scanner", 1min, 1min);
+  ada.client.abandon(world.now);
+  EXPECT_TRUE(*adas_next);
+}
+
+TEST(Wait, EndsAtOnceIfTheServiceHasNoRoomForTheClient) {
+  World world({.max_clients = 1});
+  world.user();
+  const auto acquired = world.newcomer().acquire("printer", 1s, 1min);
+  world.run_for(10ms);
+  EXPECT_TRUE(*acquired);
+}
+
 TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
   World::User& cyd = world.user({.retry_for = 10ms, .resolve_for = 10ms});
   const auto held = ada.hold("scanner", 1min);

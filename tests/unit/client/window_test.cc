@@ -44,23 +44,171 @@ TEST(Window, ALostRenewalIsSentAgainWhileAnOlderReadWaitsAtTheFrontend) {
   EXPECT_NE(world.await(renewal).as<leases::Renewed>(), nullptr);
 }
 
-TEST(Window, UnderOverloadALeaseHasOneRenewalInFlight) {
+TEST(Window, LaterCallsWaitUntilTheWholeBatchIsAnsweredAndThenLeaveTogether) {
   World world;
   auto& ada = world.user();
-  world.service.advised_wait = 200ms;
-  const auto lease = ada.hold("printer", 1min);
-  ada.mute = true;
-  const auto first = ada.write(leases::Renew{lease->handle()});
+  world.ordinary_calls_wait = 1s;
+  const auto first = ada.get("x");
+  ada.get("x");
+  for (int i = 0; i < 50; ++i) {
+    world.run_for(10ms);
+    ada.get("x");
+  }
+  EXPECT_EQ(ada.calls.ordinary.size(), 2);
+  world.await(first);
   world.run_for(10ms);
-  const auto second = ada.write(leases::Renew{lease->handle()});
-  world.run_for(10ms);
-  const auto third = ada.write(leases::Renew{lease->handle()});
-  const auto longer = ada.write(leases::Renew{lease->handle(), 2min});
-  ada.mute = false;
+  EXPECT_EQ(ada.calls.ordinary.size(), 52);
+}
 
-  EXPECT_NE(world.await(second).number, world.await(first).number);
-  EXPECT_EQ(world.await(second).number, world.await(third).number);
+TEST(Window, ABatchThatIsBeingResolvedIsStillOut) {
+  World world;
+  auto& ada = world.user();
+  ada.mute = true;
+  ada.write(take("printer"));
+  world.run_for(4s);
+  const auto later = ada.write(take("scanner"));
+  EXPECT_EQ(world.await(later).outcome, Outcome::kNotExecuted);
+}
+
+TEST(Window, ConfirmationsDoNotWaitForTheBatchButReleasesDo) {
+  World world;
+  auto& ada = world.user();
+  world.ordinary_calls_wait = 1s;
+  ada.get("x");
+  world.run_for(10ms);
+  const auto release = ada.write(leases::Release{});
+  const auto confirm = ada.write(leases::Confirm{});
+  world.run_for(10ms);
+  EXPECT_TRUE(*confirm);
+  EXPECT_FALSE(*release);
+}
+
+TEST(Window, TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent) {
+  World world({.client_idle = 1s});
+  const leases::Handle lease = world.user().hold("printer", 1min)->handle();
+  auto& bob = world.user();
+  world.run_for(2s);
+  world.ordinary_calls_wait = 1h;
+  EXPECT_NE(world.await(bob.write(leases::Renew{lease})).as<leases::Renewed>(), nullptr);
+}
+
+TEST(Window, ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor) {
+  World world({.max_results = 1, .result_reserve_bytes = 0});
+  auto& ada = world.user();
+  const auto lease = ada.hold("printer", 1min);
+  world.user().write(take("fills the table"));
+  world.run_for(10ms);
+  world.ordinary_calls_wait = 4s;
+  ada.write(take("scanner"));
+  world.run_for(10ms);
+  const auto renewal = ada.write(leases::Renew{lease->handle()});
+  world.run_for(100ms);
+  EXPECT_TRUE(*renewal);
+}
+
+// Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.
+struct SlowService : ::testing::Test {
+  SlowService() {
+    ada.calls = {};
+    world.ordinary_calls_wait = 4s;
+  }
+
+  Later<Reply> renew(leases::Millis ttl = {}) {
+    auto later = std::make_shared<std::optional<Reply>>();
+    lease->renew(world.now, [later](const Reply& got) { *later = got; }, ttl);
+    return later;
+  }
+  void send_a_batch() {
+    ada.get("x");
+    world.run_for(10ms);
+  }
+
+  World world;
+  World::User& ada = world.user();
+  std::shared_ptr<Holding> lease = ada.hold("printer", 6s);
+};
+
+TEST_F(SlowService, ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue) {
+  send_a_batch();
+  const auto renewal = renew();
+  world.run_for(900ms);
+  EXPECT_FALSE(*renewal);
+  world.run_for(100ms);
+  EXPECT_TRUE(*renewal);
+}
+
+TEST_F(SlowService, ARenewalThatWaitsAtTheFrontendBecomesUrgentWhenItIsDue) {
+  for (int round = 0; round < 2; ++round) {
+    const Instant sent = world.now;
+    const Reply reply = world.await(renew());
+    EXPECT_LE(reply.ended, sent + 1s);
+    EXPECT_EQ(lease->belief().until, believe_until(sent, 6s));
+    EXPECT_TRUE(ada.client.idle());
+  }
+  world.run_for(5s);
+  EXPECT_EQ(ada.calls.urgent.size(), 2);
+}
+
+TEST_F(SlowService, ARenewalThatIsDueAlreadyLeavesAsUrgent) {
+  world.run_for(1s);
+  world.await(renew());
+  EXPECT_EQ(ada.calls.ordinary.size(), 0);
+}
+
+TEST_F(SlowService, RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer) {
+  send_a_batch();
+  const auto first = renew();
+  world.run_for(10ms);
+  const auto second = renew();
+  const auto longer = renew(2min);
+
+  EXPECT_EQ(world.await(first).number, world.await(second).number);
   EXPECT_EQ(world.await(longer).as<leases::Renewed>()->ttl, 2min);
+}
+
+TEST_F(SlowService, ARenewalThatIsDueTakesOneThatWaitsAlong) {
+  send_a_batch();
+  const auto waiting = renew();
+  const auto due = ada.write(leases::Renew{lease->handle()});
+  world.run_for(10ms);
+  EXPECT_TRUE(*waiting && *due);
+}
+
+TEST_F(SlowService, ARenewalDoesNotShareARequestThatHasBeenSent) {
+  ada.get("x");
+  const auto sent = renew();
+  world.run_for(10ms);
+  const auto next = renew();
+  world.ordinary_calls_wait = 0s;
+  EXPECT_NE(world.await(sent).number, world.await(next).number);
+}
+
+TEST_F(SlowService, ARenewalDoesNotShareARequestThatHasBeenSentAndIsPromoted) {
+  ada.get("x");
+  const auto sent = renew();
+  world.run_for(10ms);
+  // More than the write numbers allow, so that the batch is promoted at once.
+  for (std::size_t i = 0; i < leases::kMaxInFlight; ++i) ada.write(leases::Confirm{});
+  const auto next = renew();
+  world.ordinary_calls_wait = 0s;
+  EXPECT_NE(world.await(sent).number, world.await(next).number);
+}
+
+TEST_F(SlowService, AskingOftenMakesNoMoreUrgentCalls) {
+  world.run_for(1s);
+  for (int i = 0; i < 100; ++i) renew(6s + i * 1ms);
+  world.run_for(500ms);
+  EXPECT_EQ(ada.calls.urgent.size(), 1);
+}
+
+// A write's number must be near that of the oldest write that is unanswered.
+TEST_F(SlowService, UrgentWritesThatRunOutOfNumbersPromoteTheWriteThatHoldsThemBack) {
+  ada.write(take("scanner"));
+  const Instant began = world.now;
+  for (std::size_t i = 0; i < 2 * leases::kMaxInFlight; ++i) {
+    world.await(ada.write(leases::Renew{lease->handle()}));
+  }
+  EXPECT_LT(world.now - began, 2s);
 }
 
 // One client, whose window is full of unanswered calls.
@@ -91,15 +239,15 @@ TEST_F(FullWindow, ARenewalOvertakesTheBacklog) {
 TEST_F(FullWindow, RenewalsThatAreAlikeShareARequestButOnlyUntilItIsSent) {
   const auto first = renew();
   world.run_for(10ms);
-  const Instant second_asked = world.now;
   const auto second = renew();
   const auto longer = renew(2min);
   ada.mute = false;
 
   EXPECT_EQ(world.await(second).number, world.await(first).number);
-  EXPECT_GE((*second)->first_sent, second_asked);
   EXPECT_EQ(world.await(longer).as<leases::Renewed>()->ttl, 2min);
+  world.run_for(1s);
   const auto sent = renew();
+  world.run_for(0s);
   const auto next = renew();
   EXPECT_NE(world.await(sent).number, world.await(next).number);
 }

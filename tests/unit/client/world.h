@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <random>
+#include <set>
 
 #include "client/acquirer.h"
 #include "unit/client/service.h"
@@ -33,6 +34,9 @@ class World {
 
     void send(const nopaxos::Endpoint& to, ByteView datagram) override {
       ++datagrams;
+      for (const nopaxos::Call& call : testing::Calls(datagram).calls) {
+        calls[call.priority].insert(call.id);
+      }
       if (mute) return;
       world.carry([this, at = to.port, copy = Bytes(datagram)] { world.arrive(id, at, copy); });
     }
@@ -71,6 +75,7 @@ class World {
     bool deaf = false;  // What is sent to it is lost.
     bool auto_renew = false;
     std::size_t datagrams = 0;
+    nopaxos::ByPriority<std::set<nopaxos::CallId>> calls;  // That it has sent.
     std::vector<Standing> changes;
   };
 
@@ -85,6 +90,7 @@ class World {
     user.client.enrol(now);
     run_until([&] { return user.client.identity() != leases::ClientId{}; });
     user.datagrams = 0;
+    user.calls = {};
     return user;
   }
   User& newcomer(const Settings& settings = {}) { return users_.emplace_back(*this, settings); }
@@ -117,6 +123,7 @@ class World {
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
   Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
+  std::optional<Bytes> ignored;  // Frontends say nothing of a call that has this in it.
   Observer* observer = nullptr;    // Of the users that come from now on.
 
  private:
@@ -142,6 +149,7 @@ class World {
     Bytes to_execute = wire::encode<nopaxos::ToFrontend>(arrived.preamble);
     Bytes deferrals;
     for (const nopaxos::Call& call : arrived.calls) {
+      if (ignored && call.body.find(*ignored) != ByteView::npos) continue;
       if (mode == Mode::kOverloaded || !serving() || holds(from, call)) {
         const auto reason = mode == Mode::kOverloaded ? kOverloaded : kInProgress;
         wire::put<nopaxos::ToClient>(deferrals, nopaxos::Deferral{call.id, reason, 50ms});

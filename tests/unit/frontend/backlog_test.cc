@@ -10,12 +10,13 @@ using testing::Le;
 
 constexpr std::uint32_t kMaxBacklog = 60'000;
 // With room for one call, only the order of the queues decides who is next.
-constexpr nopaxos::FlowSettings kFlow{
-    .window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
+constexpr nopaxos::FlowSettings kOneAtATime{.window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
+// As with more hosts than shares, the window fills before any host has used up its share.
+constexpr nopaxos::FlowSettings kNoShares{.window = {256, 256}, .ordinary_shares = 1};
 
 class Queueing : public Rig {
  protected:
-  Queueing() : Rig(kFlow) {}
+  Queueing() : Rig(kOneAtATime) {}
 
   static auto about(std::size_t count) { return AllOf(Ge(count * 9 / 10), Le(count * 11 / 10)); }
   [[nodiscard]] std::uint64_t refused() const { return frontend->stats(now).refused_overloaded; }
@@ -32,6 +33,7 @@ TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
 }
 
 TEST_F(Queueing, AHostsConnectionsTakeTurnsByCost) {
+  restart({.window = {1, 1}});
   const Bytes list = wire::encode<leases::Request>(leases::List{});
   const std::size_t cost = leases::cost_of(list);
   bob.host = ada.host;
@@ -54,17 +56,13 @@ TEST_F(Queueing, NewConnectionsOfAHostDoNotStarveItsOldOnes) {
 
 TEST_F(Queueing, AQuietConnectionIsServedThoughAnotherOnItsHostIsRefused) {
   bob.host = ada.host;
-  for (const Duration flood_lasts : {0ms, 2100ms}) {
-    call(ada, kMaxBacklog, kRenewal);
-    for (const Instant end = now + flood_lasts; now < end; run_for(100ms)) serve(1);
-    const std::uint64_t before = refused();
-    call(ada, 1, kRenewal);
-    ASSERT_EQ(refused(), before + 1);
+  call(ada, kMaxBacklog, kRenewal);
+  const std::uint64_t before = refused();
+  ASSERT_GT(before, 0);
 
-    call(bob, 100, kRenewal);
-    EXPECT_EQ(refused(), before + 1);
-    EXPECT_EQ(count(serve(220), bob), 100);
-  }
+  call(bob, 100, kRenewal);
+  EXPECT_EQ(refused(), before);
+  EXPECT_EQ(count(serve(220), bob), 100);
 }
 
 TEST_F(Queueing, AHostWithManyConnectionsGetsAtMostHalfOfTheBacklog) {
@@ -77,21 +75,25 @@ TEST_F(Queueing, AHostWithManyConnectionsGetsAtMostHalfOfTheBacklog) {
 }
 
 TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
+  restart(kNoShares);
   for (std::uint8_t i = 10; i < 20; ++i) {
     Client runner{i};
-    call(runner, 200);
+    call(runner, 2000);
   }
   Client scheduler{3, {2}};
-  call(scheduler, 500);
-  EXPECT_THAT(count(serve(400), scheduler), about(200));
+  call(scheduler, 5000);
+  EXPECT_THAT(count(serve(4000), scheduler), about(2000));
 }
 
-TEST_F(Queueing, TurnsAreChargedByCost) {
+TEST_F(Queueing, TurnsAndSharesAreChargedByCost) {
   const Bytes list = wire::encode<leases::Request>(leases::List{});
   const std::size_t cost = leases::cost_of(list);
-  call(ada, 100, list);
-  call(bob, 1500);
-  EXPECT_THAT(count(serve(50 + 50 * cost), ada), about(50));
+  for (const nopaxos::FlowSettings& flow : {kNoShares, {.window = {128, 128}}}) {
+    restart(flow);
+    call(ada, 400, list);
+    call(bob, 6000);
+    EXPECT_THAT(count(serve(200 + 200 * cost), ada), about(200));
+  }
 }
 
 TEST_F(Queueing, AHostsUrgentCallOvertakesItsOwnFullQueueAndWindow) {
@@ -116,10 +118,19 @@ TEST_F(Queueing, UrgentCallsDoNotHoldBackOrdinaryOnes) {
 }
 
 TEST_F(Queueing, BatchesThatFitATurnAreServedFirstComeFirstServed) {
-  restart({.window = {1, 1}});
+  restart({});
   call(ada, 20);
   call(bob, 20);
   EXPECT_EQ(count(serve(20), ada), 20);
+}
+
+TEST_F(Queueing, TheUrgentWindowHoldsHoweverManyHostsCall) {
+  restart({.window = {160, 160}});
+  for (std::uint8_t i = 10; i < 60; ++i) {
+    Client runner{i};
+    urge(runner, 10);
+  }
+  EXPECT_EQ(forwarded().size(), 160);
 }
 
 TEST_F(Queueing, AFloodLeavesRoomInTheWindowForOtherHosts) {
@@ -191,7 +202,7 @@ TEST_F(Queueing, TheOperatorWaitsOneTurnThoughItsHostFloods) {
   Client admin{3, leases::kOperator};
   admin.host = ada.host;
   call(admin);
-  EXPECT_EQ(count(serve(kFlow.turn + 1), admin), 1);
+  EXPECT_EQ(count(serve(kOneAtATime.turn + 1), admin), 1);
 }
 
 TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
@@ -203,6 +214,20 @@ TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
   ASSERT_EQ(busiest.size(), 2);
   EXPECT_EQ(busiest[0].host, ada.host);
   EXPECT_EQ(busiest[0].rate, 2 * kMaxBacklog);
+}
+
+TEST_F(Queueing, TheHeartbeatCountsTheConnectionsThatHaveCallsOrHadLately) {
+  bob.host = ada.host;
+  call(ada);
+  serve();
+  call(bob);
+  run_for(500ms);
+  EXPECT_EQ(heartbeat.connections, 2);
+  run_for(3s);
+  EXPECT_EQ(heartbeat.connections, 1);
+  serve();
+  run_for(3s);
+  EXPECT_EQ(heartbeat.connections, 0);
 }
 
 }  // namespace

@@ -69,6 +69,42 @@ TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
   EXPECT_THAT(heard(late), ElementsAre("over rate 1"));
 }
 
+TEST_F(Rates, TheFrontendWakesWhenARateAllowsTheNextCall) {
+  principals[1].policy.quota = {.rate = 1000};
+  learn_principals();
+  served(kRunners);
+  EXPECT_LE(frontend->advance(now), now + 1ms);
+}
+
+TEST_F(Rates, ABusyFrontendListsThePrincipalsFourTimesASecondAndAnIdleOneNever) {
+  lists = 0;
+  for (int i = 0; i < 1000; ++i, run_for(1ms), serve()) call(ada);
+  EXPECT_EQ(lists, 4);
+  run_for(1s);
+  lists = 0;
+  run_for(10s);
+  EXPECT_EQ(lists, 0);
+}
+
+TEST_F(Rates, DemandIsAveragedOverSeveralHeartbeats) {
+  principals[1].policy.quota = {.rate = 10'000};
+  learn_principals();
+  Client runner{3, kRunners};
+  for (int i = 0; i < 20; ++i, run_for(50ms)) {
+    call(runner, 50);
+    serve();
+    if (i < 5) continue;
+    ASSERT_EQ(heartbeat.demands.size(), 1);
+    EXPECT_NEAR(heartbeat.demands[0].rate, 1000, 100);
+  }
+}
+
+TEST_F(Rates, AStandbysReplyDoesNotCancelAnAllowance) {
+  reply->allowances = {{leases::principal_of(kRunners), 20}};
+  run_for(0s);
+  EXPECT_EQ(served(kRunners), 21);
+}
+
 TEST_F(Rates, CallsThatOnlyWaitForTheRateAreCountedToo) {
   for (int i = 0; i < 3; ++i) served(kRunners, 40);
   EXPECT_EQ(frontend->stats(now).delayed_over_rate, 0);

@@ -4,7 +4,13 @@
 namespace tidelock::frontend {
 namespace {
 
-using Replying = Rig;
+struct Replying : Rig {
+  static Bytes first_calls(std::size_t count) {
+    Bytes calls;
+    for (std::size_t id = 1; id <= count; ++id) calls += encoded(id);
+    return calls;
+  }
+};
 
 TEST_F(Replying, AnswersShareADatagramAndEachFollowsItsOwnCertificate) {
   call(ada, 3);
@@ -43,6 +49,51 @@ TEST_F(Replying, ALostAnswerIsRepeatedFromMemoryWithItsOwnCertificate) {
   EXPECT_THAT(forwarded(), IsEmpty());
 }
 
+// A client would accept the answer under the wrong certificate, since the votes are valid.
+TEST_F(Replying, AnAnswerAfterARepeatedOneHasItsOwnCertificateAgain) {
+  call(ada, 3);
+  forwarded();
+  answer(ada, 1, 10);
+  answer(ada, 2, 11);
+  heard(ada);
+  for (const std::uint64_t id : {2, 1, 2}) retry(ada, id);
+  EXPECT_THAT(heard(ada), ElementsAre("slot 11, answer 2, slot 10, answer 1, slot 11, answer 2"));
+}
+
+TEST_F(Replying, ADatagramOfCopiesDrawsAboutOneDatagramOfAnswers) {
+  const Bytes calls = first_calls(nopaxos::kMaxCallsPerDatagram);
+  send(ada, calls);
+  for (const Forwarded& each : forwarded()) answer(each, 1, Bytes(nopaxos::kMaxOutputBody, 'x'));
+  heard(ada);
+
+  for (int round = 0; round < 2; ++round) {
+    send(ada, calls);
+    const std::vector<std::string> datagrams = heard(ada);
+    ASSERT_THAT(datagrams.size(), testing::AnyOf(1, 2));
+    EXPECT_THAT(datagrams.front(), testing::StartsWith("slot 1, answer 1, wait 2"));
+    EXPECT_EQ(deferred_for[ada.caller.connection], 0ms);
+  }
+}
+
+TEST_F(Replying, AFrontendThatIsBehindIgnoresACopyThatMayHaveCrossedItsReply) {
+  call(ada, 2);
+  forwarded();
+  behind = true;
+  run_for(1ms);
+  answer(ada, 1);
+  retry(ada, 2);
+  ASSERT_THAT(heard(ada), ElementsAre("slot 1, answer 1, wait 2"));
+
+  // The frontend may stay behind for good, and the reply may have been lost.
+  for (int round = 0; round < 2; ++round) {
+    send(ada, first_calls(2));
+    EXPECT_THAT(heard(ada), IsEmpty());
+    run_for(nopaxos::FlowSettings().longest_crossing);
+    send(ada, first_calls(2));
+    EXPECT_THAT(heard(ada), ElementsAre("slot 1, answer 1, wait 2"));
+  }
+}
+
 TEST_F(Replying, NobodyGetsAnAnswerThatIsMeantForAnother) {
   Client twin = ada;  // It has her place in each table.
   twin.caller.connection.low ^= 1;
@@ -56,16 +107,36 @@ TEST_F(Replying, NobodyGetsAnAnswerThatIsMeantForAnother) {
 }
 
 TEST_F(Replying, OnlyTheLatestAnswersAreRemembered) {
-  call(ada, 20'000);
+  call(ada, 10'000);
   serve();
   retry(ada, 1);
-  retry(ada, 20'000);
+  retry(ada, 10'000);
   EXPECT_THAT(forwarded_ids(), ElementsAre(1));
 }
 
 TEST_F(Replying, ANoticeNeedsNoCall) {
   answer(ada, 0, 7);
   EXPECT_THAT(heard(ada), ElementsAre("slot 7, answer 0"));
+}
+
+TEST_F(Replying, AnAnswerCountsOnceAndOnlyForACallThatWasForwarded) {
+  restart({.window = {1, 1}});
+  call(ada, 2);
+  forwarded();
+  heard(ada);
+  for (const std::uint64_t id : {1, 1, 2, 3}) answer(ada, id);
+  EXPECT_THAT(heard(ada), ElementsAre("slot 1, answer 1"));
+}
+
+TEST_F(Replying, AnswersThatWouldNotFitADatagramAreDropped) {
+  call(ada);
+  forwarded();
+  answer(ada, 1, 1, Bytes(nopaxos::kMaxOutputBody + 1, 'x'));
+  const Bytes output = wire::encode(nopaxos::SlotOutput{{1}, {ada.caller.connection, {}, "ok"}});
+  nopaxos::Answers answers{.outputs = output};
+  answers.certificate.votes.resize(nopaxos::Group().majority() + 1);
+  from_sequencer(answers);
+  EXPECT_THAT(heard(ada), IsEmpty());
 }
 
 TEST_F(Replying, ADatagramWithOneBadPartIsDroppedWhole) {
@@ -75,6 +146,7 @@ TEST_F(Replying, ADatagramWithOneBadPartIsDroppedWhole) {
   EXPECT_FALSE(send(ada, encoded(1) + encoded(nopaxos::kMaxCallId.value + 1)));
   EXPECT_FALSE(send(ada, encoded(1) + encoded(2, Bytes(nopaxos::kMaxRequestBody + 1, 'x'))));
   EXPECT_FALSE(send(ada, encoded(1) + preamble));
+  EXPECT_FALSE(send(ada, first_calls(nopaxos::kMaxCallsPerDatagram + 1)));
   EXPECT_FALSE(send_raw(ada, encoded(1) + preamble));
   ada.preamble.timestamp = nopaxos::kMaxTimestamp + 1us;
   EXPECT_FALSE(send(ada, encoded(1)));
@@ -102,6 +174,49 @@ TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
   EXPECT_THAT(forwarded(), IsEmpty());
 }
 
+TEST_F(Replying, ACallThatMustWaitForItsShareOrTheWindowIsDeferredAtOnce) {
+  restart({.window = {16, 16}, .urgent_shares = 2});
+  urge(ada, 9);
+  EXPECT_THAT(heard(ada), ElementsAre("wait 9"));
+  urge(bob, 8);
+  EXPECT_THAT(heard(bob), IsEmpty());
+
+  // The first to find the window full is the next to be forwarded.
+  Client cyd{3};
+  urge(cyd, 2);
+  EXPECT_THAT(heard(cyd), ElementsAre("wait 2"));
+}
+
+TEST_F(Replying, DeferralsGrowWithTheWaitUpToALimit) {
+  call(ada);
+  forwarded();
+  int copies = 0;
+  for (const Instant end = now + 1s; now < end; run_for(deferred_for[ada.caller.connection])) {
+    retry(ada, 1);
+    heard(ada);
+    ASSERT_LE(deferred_for[ada.caller.connection], nopaxos::kMaxDeferral);
+    ++copies;
+  }
+  EXPECT_LE(copies, 8);
+}
+
+TEST_F(Replying, ACallThatHasWaitedLongIsDeferredLongThoughOthersAreAnsweredQuickly) {
+  call(ada);
+  forwarded();
+  for (int i = 0; i < 100; ++i, run_for(1ms), serve()) call(bob);
+  retry(ada, 1);
+  heard(ada);
+  EXPECT_GE(deferred_for[ada.caller.connection], 100ms);
+}
+
+TEST_F(Replying, NoPreambleMakesTheFrontendWaitLongerThanItWouldAdvise) {
+  call(ada);
+  run_for(3 * nopaxos::kMaxWait);
+  bob.preamble.wait = 1h;
+  call(bob);
+  EXPECT_THAT(heard(bob), ElementsAre("wait 1"));
+}
+
 // Otherwise each datagram of a flood would be answered by five.
 TEST_F(Replying, ACallBehindALongQueueIsDeferredOnlyOnce) {
   restart({.window = {1, 1}});
@@ -122,10 +237,9 @@ TEST_F(Replying, OneConnectionsBacklogLengthensNoAdviceOrDeferralOfAnotherOnItsH
   call(ada, 1000);
   for (int i = 0; i < 30; ++i, run_for(10ms)) serve(1);
   call(bob);
-  retry(bob, 1);
   EXPECT_THAT(heard(bob), ElementsAre("wait 1"));
   EXPECT_LT(deferred_for[bob.caller.connection], 50ms);
-  serve(10);
+  serve(100);
   EXPECT_THAT(heard(bob), ElementsAre("slot 1, answer 1"));
   EXPECT_LT(advice[bob.caller.connection].wait, 50ms);
 }
@@ -150,14 +264,38 @@ TEST_F(Replying, TheAdviceFollowsTheUsualLatencyBothWays) {
   }
 }
 
-TEST_F(Replying, OneHostsBacklogLengthensOnlyItsOwnAdvice) {
+TEST_F(Replying, TheAdviceCoversNearlyAllOfLatenciesThatVary) {
+  for (int i = 0; i < 1000; ++i, serve()) {
+    call(ada);
+    run_for(i % 2 == 0 ? 1ms : 5ms);
+  }
+  EXPECT_GE(advice[ada.caller.connection].wait, 5ms);
+}
+
+TEST_F(Replying, OneStalledCallHardlyMovesTheAdvice) {
+  call(ada);
+  run_for(500ms);
+  serve();
+  EXPECT_LT(advice[ada.caller.connection].wait, 3ms);
+}
+
+TEST_F(Replying, TheAdviceHasBounds) {
+  for (const Duration latency : {0ms, 300ms}) {
+    for (int i = 0; i < 10; ++i, serve()) {
+      call(ada, 500);
+      run_for(latency);
+    }
+    EXPECT_EQ(advice[ada.caller.connection].wait, latency == 0ms ? 200us : nopaxos::kMaxWait);
+  }
+}
+
+TEST_F(Replying, OneHostsBacklogDoesNotLengthenTheAdvice) {
   restart({.window = {20, 20}});
   call(ada, 10'000);
   for (int i = 0; i < 200; ++i, run_for(1ms)) serve(10);
   call(bob);
   ASSERT_EQ(count(serve(100), bob), 1);
 
-  EXPECT_GT(advice[ada.caller.connection].wait, 100ms);
   EXPECT_LT(advice[bob.caller.connection].wait, 10ms);
 }
 
@@ -167,7 +305,6 @@ TEST_F(Replying, AStallLengthensTheAdviceOnlyALittle) {
   run_for(290ms);
   retry(ada, 1);
   heard(ada);
-  EXPECT_GT(advice[ada.caller.connection].wait, 20ms);
   EXPECT_LE(advice[ada.caller.connection].wait, 50ms);
 }
 
@@ -183,6 +320,14 @@ TEST_F(Replying, OnlyAClientWithAnotherDigestIsSentARoute) {
   ASSERT_TRUE(route);
   EXPECT_EQ(route->digest.value, 7);
   EXPECT_EQ(route->frontends.size(), 3);
+}
+
+TEST_F(Replying, AListFromAnotherSessionOrWithABadAddressMakesNoRoute) {
+  from_sequencer(nopaxos::InService{{7}, {{"aaaa", 1}, {"bad", 1}}});
+  frontend->from_sequencer(0, {0, session.previous(), nopaxos::InService{{8}, {{"aaaa", 1}}}}, now);
+  call(ada);
+  serve();
+  EXPECT_FALSE(route);
 }
 
 }  // namespace

@@ -111,5 +111,94 @@ TEST_F(Directory, APrincipalOverItsRateIsSharedOutMaxMinFairly) {
   EXPECT_EQ(allowances[0].rate, 45);
 }
 
+TEST_F(Directory, AProxyThatDoesNotHearTheSequencerIsNotListed) {
+  deaf.insert(proxy(0));
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(1));
+  EXPECT_THAT(directory.frontends(), testing::Not(testing::Contains(proxy(0))));
+}
+
+TEST_F(Directory, OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed) {
+  add(proxy(2), 2);
+  round_trips = {{proxy(0), 100us}, {proxy(1), 100us}, {proxy(2), 10ms}};
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
+
+  round_trips[proxy(2)] = 1h;
+  run_for(settings.heartbeat_interval);
+  EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
+  round_trips[proxy(2)] = 100ms;
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(0, 1));
+
+  round_trips[proxy(1)] = 60ms;
+  run_for(kSettled);
+  EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Directory, RenewalsAreUnservedOnlyWhileMostClientsAreAtFrontendsThatAreLate) {
+  EXPECT_FALSE(directory.renewals_unserved());
+  alive[proxy(0)].connections = alive[proxy(1)].connections = 100;
+  alive[proxy(0)].urgent_late = true;
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved());
+
+  alive[proxy(1)].urgent_late = true;
+  alive[sequencer(0)].connections = 90;
+  run_for(kSettled);
+  EXPECT_TRUE(directory.renewals_unserved());
+  alive[sequencer(0)].connections = 100;
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {
+  alive[proxy(0)].connections = alive[proxy(1)].connections = 100;
+  alive[proxy(0)].demands = alive[proxy(1)].demands = {{7, 100, 100}};
+  run_for(kSettled);
+  alive.erase(proxy(0));
+  alive.erase(proxy(1));
+  run_for(29s);
+  EXPECT_TRUE(directory.renewals_unserved());
+  EXPECT_THAT(ports(), ElementsAre(100, 101));
+  EXPECT_THAT(directory.allowances(), IsEmpty());
+  run_for(2s);
+  EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, ASilentProxyIsForgottenOnceItsClientsHaveMoved) {
+  alive[proxy(0)].connections = 100;
+  run_for(kSettled);
+  alive.erase(proxy(0));
+  for (const std::uint32_t connections : {100, 0}) {
+    alive[proxy(1)].connections = connections;
+    run_for(kSettled);
+    EXPECT_FALSE(directory.renewals_unserved());
+  }
+}
+
+TEST_F(Directory, ASilentSequencersClientsDoNotCountAsUnserved) {
+  alive[sequencer(1)].connections = 100;
+  run_for(kSettled);
+  alive.erase(sequencer(1));
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo) {
+  const auto cut_off = [&] {
+    run_for(kSettled);
+    return directory.frontends_cut_off();
+  };
+  deaf = {proxy(0), proxy(1)};
+  alive[sequencer(0)].cut_off = alive[sequencer(0, 1)].cut_off = alive[proxy(0)].cut_off = true;
+  EXPECT_FALSE(cut_off()) << "one process, and one that would do no better here";
+  add(proxy(2), 2);
+  deaf = {proxy(2)};
+  EXPECT_TRUE(cut_off()) << "two of four";
+  deaf = {};
+  EXPECT_FALSE(cut_off()) << "two of five";
+}
+
 }  // namespace
 }  // namespace tidelock::nopaxos

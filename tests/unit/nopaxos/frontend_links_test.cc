@@ -27,12 +27,13 @@ class Links : public testing::Test, private Network {
     links.deliver(certificate, wire::encode(Output{{~0ULL, ~0ULL}, call, body}));
   }
   // A line for each datagram since the last time.
-  std::vector<std::string> flush(std::uint64_t answered) {
-    links.flush({answered});
+  std::vector<std::string> flush(std::uint64_t ordinary, std::uint64_t urgent = 0) {
+    links.flush({ordinary, urgent});
     return std::exchange(sent_, {});
   }
 
   FrontendLinks links{{1}, *this};
+  ForwardNumber urgent_finished;
 
  private:
   void send(Node to, const Message& message) override {
@@ -48,6 +49,7 @@ class Links : public testing::Test, private Network {
       line += fmt::format(" call {}", as_sent(each.output.call).value);
     });
     line += fmt::format(" finished {}", answers.finished.ordinary.value);
+    urgent_finished = answers.finished.urgent;
   }
   void multicast(const Message& /*message*/) override { FAIL(); }
 
@@ -81,6 +83,20 @@ TEST_F(Links, ARestartedFrontendCountsFromOneAndInheritsNoReceipt) {
   EXPECT_TRUE(receive(1, 11, /*incarnation=*/2));
   EXPECT_THAT(flush(10), IsEmpty());
   EXPECT_THAT(flush(11), ElementsAre("p0: finished 1"));
+}
+
+TEST_F(Links, AForwardsUrgentRequestsAreFinishedWithoutItsOrdinaryOnes) {
+  links.received({0}, {{1}, {1}, {"ordinary", "urgent"}}, {100, 5});
+  EXPECT_THAT(flush(10, 4), IsEmpty());
+  EXPECT_THAT(flush(10, 5), ElementsAre("p0: finished 0"));
+  EXPECT_EQ(urgent_finished.value, 1);
+}
+
+TEST_F(Links, AnEmptyForwardIsAnsweredOnceAllBeforeItAreFinished) {
+  receive(1, 10);
+  flush(10);
+  links.received({0}, {{1}, {2}, {}}, {10, 0});
+  EXPECT_THAT(flush(10), ElementsAre("p0: finished 2"));
 }
 
 TEST_F(Links, AnAnswerGoesToItsFrontendAndANoticeToAll) {

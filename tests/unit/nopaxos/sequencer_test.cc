@@ -2,21 +2,30 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 namespace {
 
 struct Recorder final : Network {
-  void send(Node /*to*/, const Message& /*message*/) override {}
+  void send(Node to, const Message& message) override {
+    const auto* downstream = std::get_if<Downstream>(&message);
+    if (downstream == nullptr) return;
+    if (const auto* reply = std::get_if<HeartbeatReply>(&downstream->body)) replies[to] = *reply;
+  }
   void multicast(const Message& message) override {
     const auto* stamp = std::get_if<Stamp>(&message);
     if (stamp == nullptr) return;
     wire::Cursor in(stamp->batch);
     wire::get(in, last_header);
+    requests += in.rest();
   }
 
   BatchHeader last_header;
+  Bytes requests;  // All that have been stamped.
+  std::map<Node, HeartbeatReply> replies;
 };
 
 // A host reads its clock, stops for a while, and then takes a request that was sent meanwhile. If
@@ -37,6 +46,69 @@ TEST(Sequencer, AStampsTimeIsReadAfterItsRequestsWereTaken) {
 
   EXPECT_EQ(sequencer.status().requests_in_flight, 1);
   EXPECT_EQ(network.last_header.clock, 50ms);
+}
+
+struct WithFrontends : testing::Test {
+  void take_over() {
+    sequencer.receive(replica_node(0), SessionSaved{{.number = {1}, .sequencer = {7}}}, now);
+  }
+  void beat(Node from = proxy_node(0)) {
+    heartbeat.echo = now;
+    sequencer.receive(from, Upstream{0, heartbeat}, now);
+    sequencer.advance();
+  }
+
+  Instant now{1h};
+  Recorder network;
+  Sequencer sequencer{{}, 0, network, [] { return 7; }, [&] { return now; }};
+  FrontendHeartbeat heartbeat{.endpoint = {"host", 1}, .in_service = true, .connections = 100};
+};
+
+TEST_F(WithFrontends, AnUrgentRequestIsStampedBeforeOrdinaryOnesThatCameEarlier) {
+  take_over();
+  const Bytes ordinary = wire::encode(Request{{}, {1}, Bytes(1000, 'o')});
+  const Bytes urgent = wire::encode(Request{{}, {2}, Bytes(1000, 'u')});
+  sequencer.receive(proxy_node(0), Upstream{0, Forward{{1}, {1}, {.ordinary = ordinary}}}, now);
+  sequencer.receive(proxy_node(1), Upstream{0, Forward{{1}, {1}, {.urgent = urgent}}}, now);
+  sequencer.advance();
+  EXPECT_EQ(network.requests, urgent + ordinary);
+}
+
+TEST_F(WithFrontends, LeaseTimeIsSlowWhileTheyAreLateWithUrgentCalls) {
+  take_over();
+  for (const bool late : {true, false}) {
+    heartbeat.urgent_late = late;
+    beat();
+    now += 32ms;
+  }
+  beat();
+  EXPECT_EQ(network.last_header.clock, 1ms + 32ms);
+}
+
+TEST_F(WithFrontends, TheyAreToldAtOnceWhenAStandbyBeginsToStamp) {
+  for (const Node frontend : {proxy_node(0), sequencer_node(0)}) beat(frontend);
+  EXPECT_FALSE(network.replies.at(proxy_node(0)).stamping);
+  take_over();
+  EXPECT_TRUE(network.replies.at(proxy_node(0)).stamping);
+  EXPECT_GT(network.replies.at(proxy_node(0)).linger, 0us);
+  EXPECT_EQ(network.replies.at(sequencer_node(0)).linger, 0us);
+}
+
+TEST_F(WithFrontends, TheyAreToldWhetherAMajorityOfTheReplicasIsHeard) {
+  take_over();
+  for (const ReplicaIndex replica : {0, 1, 2}) {
+    sequencer.receive(replica_node(replica), Ping{}, now);
+    beat();
+    EXPECT_EQ(network.replies.at(proxy_node(0)).hears_majority, replica == 2);
+  }
+}
+
+TEST_F(WithFrontends, AHeartbeatThatCouldNotBeRepeatedIsDropped) {
+  heartbeat.demands.resize(kMaxDemands + 1);
+  beat();
+  heartbeat = {.endpoint = {"not an address", 1}};
+  beat();
+  EXPECT_TRUE(network.replies.empty());
 }
 
 }  // namespace

@@ -1,0 +1,50 @@
+#include "nopaxos/sequencer/service_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace tidelock::nopaxos {
+namespace {
+
+struct LeaseTime : testing::Test {
+  // How far the clock moves while a slot is saved every 20 ms.
+  Duration serve_for(Duration duration) {
+    const Duration before = clock.read(now);
+    for (const Instant end = now + duration; now < end;) clock.note_save(now += 20ms);
+    return clock.read(now) - before;
+  }
+
+  Instant now{1h};
+  ServiceClock clock{now};
+};
+
+TEST_F(LeaseTime, StandsStillWhileNothingIsSavedAndNeverMakesUpForIt) {
+  EXPECT_EQ(serve_for(1s), 1s);
+  clock.note_save(now += 1min);
+  EXPECT_EQ(clock.read(now), 1s + ServiceClock::kRunsAfterSave);
+  EXPECT_EQ(serve_for(1s), 1s);
+}
+
+TEST_F(LeaseTime, ASlowdownAppliesOnlyFromItsStartToItsEnd) {
+  clock.set_slowdown(32, now += 40ms);
+  EXPECT_EQ(clock.read(now), 40ms);
+  EXPECT_EQ(serve_for(32s), 1s);
+  clock.set_slowdown(1, now += 32ms);
+  EXPECT_EQ(clock.read(now), 40ms + 1s + 1ms);
+  EXPECT_EQ(serve_for(1s), 1s);
+}
+
+TEST_F(LeaseTime, AChangeOfSpeedDoesNotStartAClockThatStandsStill) {
+  clock.set_slowdown(32, now += 1s);
+  clock.set_slowdown(1, now += 1s);
+  EXPECT_EQ(clock.read(now + 1s), ServiceClock::kRunsAfterSave);
+}
+
+// A host may read its clock for a message before the sequencer last read it for a stamp.
+TEST_F(LeaseTime, ASaveWithAnEarlierTimeCountsNoTimeTwice) {
+  clock.set_slowdown(2, now + 40ms);
+  clock.note_save(now + 20ms);
+  EXPECT_EQ(clock.read(now + 40ms), 40ms);
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

@@ -31,7 +31,6 @@ class Connection::Packer {
  public:
   Packer(Connection& connection, Instant now) : connection_(connection), now_(now) {}
 
-  [[nodiscard]] bool empty() const { return calls_ == 0; }
   [[nodiscard]] bool fits(const Call& call) const {
     return calls_ < nopaxos::kMaxCallsPerDatagram &&
            datagram_.size() + call.message.size() <= wire::kMaxMessage;
@@ -213,17 +212,19 @@ void Connection::send_due(Instant now) {
   if (std::ranges::any_of(calls_, is_ignored)) return try_next_frontend(now);
 
   Packer packer(*this, now);
+  bool deferral_ended = false;
   due_at_ = kNever;
   for (auto& [id, call] : calls_) {
     if (call.due_at <= now) {
+      deferral_ended |= call.unacknowledged == 0 && may_have_sent(id);
       packer.add(id, call);
       call.due_at = now + std::max(timeout(), kLeastWaits[call.unacknowledged++]);
     }
     due_at_ = std::min(due_at_, call.due_at);
   }
-  // The deferred calls fill the datagram, so in an outage they all wait on one timer.
+  // The other deferred calls fill the datagram, so in an outage they all wait on one timer.
   for (const auto& [id, call] : calls_) {
-    if (packer.empty() || !packer.fits(call)) break;
+    if (!deferral_ended || !packer.fits(call)) break;
     if (call.unacknowledged == 0) packer.add(id, call);
   }
   packer.flush();

@@ -15,7 +15,6 @@ Call& CallTable::add(const CallKey& key) {
   free_.pop_back();
   call.key = key;
   call.encoded.clear();
-  call.losses = 0;
   call.replied_at = Instant::min();
   check(index_.emplace(key, &call).second, "a call is added once");
   return call;

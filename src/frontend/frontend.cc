@@ -127,7 +127,7 @@ Duration Frontend::expected_latency(Instant now) const {
 
 // A frontend that is out of service defers and refuses in silence, so that its clients move on.
 void Frontend::defer(Call& call, Instant now) {
-  if (!uplink_.in_service(now) || uplink_.keeps_being_lost(call)) return;
+  if (!uplink_.in_service(now)) return;
   ++counts_.deferrals;
   call.replied_at = now;
   const bool over_rate = call.stage == Call::Stage::kQueued && call.flow->account->over_rate;
@@ -203,7 +203,7 @@ void Frontend::on_output(const nopaxos::Output& output, Instant now) {
   Call* call = calls_.find({output.connection, nopaxos::as_sent(output.call)});
   if (call == nullptr || call->stage != Call::Stage::kForwarded) return;
 
-  uplink_.on_answered(*call, now);
+  uplink_.on_answered(now);
   backlog_.finish(*call);
   if (output.connection == nopaxos::kFrontendsConnection) {
     accounts_.on_listed(output.body, now);
@@ -253,7 +253,7 @@ void Frontend::send_heartbeat(Instant now) {
                                        .demands = accounts_.demands()};
   for (std::uint8_t sequencer = 0; sequencer < settings_.sequencers; ++sequencer) {
     heartbeat.echo = uplink_.echo(sequencer, now);
-    outlet_.to_sequencer(sequencer, {self_.thread(), heartbeat});
+    outlet_.to_sequencer(sequencer, {self_.thread(), nopaxos::padded(heartbeat)});
   }
 }
 

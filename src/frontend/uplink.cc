@@ -19,7 +19,6 @@ void Uplink::on_reply(std::uint8_t from, SessionNumber session, const HeartbeatR
   if (!is_current(from, session)) {
     if (session_ && session <= session_->number && !timed_out(session_heard_at_, now)) return;
     on_finished({last_forward_, last_forward_});
-    steady_loss_at_ = Instant::min();
   }
   session_ = {from, session, std::min(reply.linger, settings_.heartbeat_interval),
               reply.hears_majority};
@@ -44,11 +43,6 @@ void Uplink::on_finished(const ByPriority<ForwardNumber>& finished) {
       if (sent.front().current()) lost_.push_back(sent.front());
     }
   }
-}
-
-// A slow group goes on replying to heartbeats, and loses no call again and again.
-bool Uplink::cut_off(Instant now) const {
-  return timed_out(session_heard_at_, now) || !timed_out(steady_loss_at_, now);
 }
 
 // However slowly the answers come, another frontend would get them no sooner. But a sequencer that
@@ -119,9 +113,6 @@ void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
       calls.forget(call);
       continue;
     }
-    if (call.losses < settings_.flow.steady_loss) ++call.losses;
-    // A queue that overflows loses a call again and again too, but it lets other resent calls pass.
-    if (keeps_being_lost(call) && repaired_at_ < call.forwarded_at) steady_loss_at_ = now;
     ++resent_;
     pack(call);
   }

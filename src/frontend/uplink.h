@@ -27,13 +27,7 @@ class Uplink {
   [[nodiscard]] bool is_current(std::uint8_t from, nopaxos::SessionNumber session) const;
   void on_missing(const nopaxos::Missing& missing);
   void on_finished(const ByPriority<nopaxos::ForwardNumber>& finished);
-  void on_answered(const Call& call, Instant now) {
-    waiting_since_ = now;
-    if (call.losses > 0) repaired_at_ = now;
-  }
-  [[nodiscard]] bool keeps_being_lost(const Call& call) const {
-    return call.losses >= settings_.flow.steady_loss;
-  }
+  void on_answered(Instant now) { waiting_since_ = now; }
 
   // Forwards the lost calls, and as much of the backlog as the windows allow.
   void advance(Backlog& backlog, CallTable& calls, Duration usual_latency, nopaxos::Agenda& agenda);
@@ -43,7 +37,7 @@ class Uplink {
     return now - std::min(waiting_since_, now);
   }
   // The next four are the fields of nopaxos::FrontendHeartbeat.
-  [[nodiscard]] bool cut_off(Instant now) const;
+  [[nodiscard]] bool cut_off(Instant now) const { return timed_out(session_heard_at_, now); }
   [[nodiscard]] bool in_service(Instant now) const;
   [[nodiscard]] bool urgent_late(Instant now) const;
   [[nodiscard]] std::optional<Instant> echo(std::uint8_t sequencer, Instant now) const;
@@ -97,11 +91,9 @@ class Uplink {
   std::vector<Sent> lost_;             // To be forwarded again.
   std::uint64_t resent_ = 0;
 
-  Instant session_heard_at_ = kNever;        // Or when this frontend started.
-  Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
-  Instant repaired_at_ = Instant::min();     // When a resent call was last answered.
-  Instant waiting_since_ = kNever;           // See unanswered_for().
-  Instant urgent_drained_at_ = kNever;       // When no urgent call last waited for the window.
+  Instant session_heard_at_ = kNever;   // Or when this frontend started.
+  Instant waiting_since_ = kNever;      // See unanswered_for().
+  Instant urgent_drained_at_ = kNever;  // When no urgent call last waited for the window.
 };
 
 }  // namespace tidelock::frontend

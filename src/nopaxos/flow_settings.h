@@ -33,8 +33,6 @@ struct FlowSettings {
 
   // ---- The link to the sequencer
 
-  // A call that is lost this many times shows a broken link, and not bad luck or a full queue.
-  std::uint8_t steady_loss = 12;
   // A frontend stops resending a lost call when its client has sent no copy for this long.
   Duration abandon_after = 800ms;
 

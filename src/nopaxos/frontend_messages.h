@@ -2,6 +2,7 @@
 // frontend is a part of the network, which may lose, repeat and delay. See docs/frontends.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -9,6 +10,8 @@
 
 #include "nopaxos/client_messages.h"
 #include "nopaxos/frontend_id.h"
+#include "wire/codec.h"
+#include "wire/limits.h"
 
 namespace tidelock::nopaxos {
 
@@ -36,7 +39,7 @@ inline constexpr std::size_t kMaxDemands = 64;
 struct FrontendHeartbeat {
   Endpoint endpoint;
   bool in_service = false;   // No other frontend would do better, and it is not stopping.
-  bool cut_off = false;      // Its messages to or from the sequencer that stamps keep being lost.
+  bool cut_off = false;      // The sequencer that stamps has not replied for the frontend_timeout.
   bool urgent_late = false;  // Urgent calls are waiting for longer than the frontend_timeout.
   std::uint32_t connections = 0;  // That have called within the last second or two.
   RouteDigest route;              // Of the last InService that it received.
@@ -44,6 +47,7 @@ struct FrontendHeartbeat {
   // The `sent_at` of the recipient's last HeartbeatReply, plus the time since the frontend read it.
   // Nothing if no reply has come lately.
   std::optional<Instant> echo;
+  Bytes padding;
 };
 
 struct Upstream {
@@ -66,7 +70,17 @@ struct HeartbeatReply {
   Duration linger{};            // The least time between two rounds of Forwards.
   std::vector<Allowance> allowances;
   Instant sent_at;
+  Bytes padding;
 };
+
+// Heartbeats and their replies fill a datagram, as Forwards and Answers do. So a link that drops
+// only large datagrams looks like a dead link, and needs no detection of its own.
+template <class Message>
+Message padded(Message message) {
+  constexpr std::size_t kPaddedSize = wire::kMaxMessage - 16;  // The rest is for the envelope.
+  message.padding.resize(kPaddedSize - std::min(wire::encode(message).size(), kPaddedSize));
+  return message;
+}
 
 // The frontends that clients should use. It is sent to a frontend that has another digest.
 struct InService {

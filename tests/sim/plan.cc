@@ -30,7 +30,6 @@ nopaxos::FlowSettings draw_flow(Random& random) {
           .deferral_factor = random.one_of({1U, 4U, 16U}),
           .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
           .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
-          .steady_loss = random.one_of<std::uint8_t>({12, 16}),
           .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),
           .list_interval = random.one_of<Duration>({100ms, 250ms, 1s}),
           .demand_period = random.one_of<Duration>({20ms, 100ms}),

@@ -76,7 +76,7 @@ void Sequencer::reply_to_heartbeat(FrontendId to, Instant now) {
     if (to.node() != self_) reply.linger = stamper_->linger();
     reply.allowances = directory_.allowances();
   }
-  network_.send(to.node(), Downstream{to.thread(), latest_.number, std::move(reply)});
+  network_.send(to.node(), Downstream{to.thread(), latest_.number, padded(std::move(reply))});
 }
 
 Instant Sequencer::advance() {

@@ -11,9 +11,10 @@
 namespace tidelock::sim {
 namespace {
 
-int replay(std::uint64_t seed, bool trace) {
+int replay(std::uint64_t seed, bool trace, const std::string& trial) {
   Plan plan = Plan::draw(seed);
   plan.trace = trace;
+  plan.trial = trial;
   const Outcome result = run(plan);
   if (result.violation) {
     fmt::print("seed {}: {}\n", seed, *result.violation);
@@ -25,10 +26,10 @@ int replay(std::uint64_t seed, bool trace) {
 }
 
 int run_many(std::uint64_t first, std::uint64_t count, unsigned threads, bool only_fleets,
-             bool show_probes) {
+             bool show_probes, const std::string& trial) {
   using Seconds = std::chrono::duration<double>;
   const auto began = std::chrono::steady_clock::now();
-  const Sweep result = sweep(first, count, threads, only_fleets ? Plan::kFleetSeeds : 1);
+  const Sweep result = sweep(first, count, threads, only_fleets ? Plan::kFleetSeeds : 1, trial);
   const Seconds took = std::chrono::steady_clock::now() - began;
 
   if (show_probes) {
@@ -55,6 +56,7 @@ int main(int argc, char** argv) {
   unsigned threads = std::max(std::thread::hardware_concurrency(), 1U);
   bool probes = false;
   bool fleets = false;
+  std::string trial;
 
   CLI::App app("Runs Tidelock in a simulated world. A seed and a commit replay a run exactly.");
   auto* one = app.add_option("--seed", seed, "Replay this seed");
@@ -64,10 +66,11 @@ int main(int argc, char** argv) {
   app.add_option("--count", count, "Run this many fresh seeds")->excludes(one, many);
   app.add_option("--threads", threads, "By default, one for each core")->check(CLI::Range(1, 1024));
   app.add_flag("--fleets", fleets, "Take only seeds that draw a fleet")->excludes(one, many);
+  app.add_option("--trial", trial, "Force one trial, such as 'partial partition'");
   app.add_flag("--probes", probes, "Print how often each rare path was reached")->excludes(one);
   CLI11_PARSE(app, argc, argv);
 
-  if (*one) return tidelock::sim::replay(seed, trace);
+  if (*one) return tidelock::sim::replay(seed, trace, trial);
   std::uint64_t first = std::uint64_t{std::random_device()()} << 24;
   if (*many) {
     std::uint64_t last = 0;
@@ -77,5 +80,5 @@ int main(int argc, char** argv) {
     }
     count = last - first + 1;
   }
-  return tidelock::sim::run_many(first, count, threads, fleets, probes);
+  return tidelock::sim::run_many(first, count, threads, fleets, probes, trial);
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "leases/limits.h"
 #include "nopaxos/settings.h"
@@ -42,6 +43,7 @@ struct Plan {
 
   std::uint64_t seed = 0;
   bool trace = false;
+  std::string trial;  // If it is set, the seed runs this trial in place of the one that it draws.
 
   nopaxos::Settings settings;
   storage::Layout layout{.segment_bytes = 64 << 10,

@@ -21,9 +21,14 @@ void report_crash(int signal) {
   std::raise(signal);
 }
 
-const Trial& draw_trial(Random& random) {
+const Trial& draw_trial(Random& random, const std::string& forced) {
   std::vector<const Trial*> lots;
-  for (const Trial& trial : trials()) lots.insert(lots.end(), trial.weight, &trial);
+  for (const Trial& trial : trials()) {
+    if (forced.empty() || trial.name == "trial: " + forced) {
+      lots.insert(lots.end(), trial.weight, &trial);
+    }
+  }
+  require(!lots.empty(), "--trial names a trial that --probes lists");
   return *random.pick(lots);
 }
 
@@ -42,7 +47,7 @@ void live_through(Cluster& cluster) {
 
   // The storm's last replays are still on their way, and must not count as the trial's trouble.
   world.network.drop_stragglers();
-  const Trial& trial = draw_trial(world.random);
+  const Trial& trial = draw_trial(world.random, world.plan.trial);
   const bool loaded = trial.load == Trial::Load::kSometimes ? world.random.chance(0.3)
                                                             : trial.load == Trial::Load::kAlways;
   if (!loaded) workload.stop();
@@ -75,7 +80,8 @@ Outcome run(const Plan& plan) {
   }
 }
 
-Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std::uint64_t step) {
+Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std::uint64_t step,
+            const std::string& trial) {
   for (const int signal : {SIGABRT, SIGFPE, SIGSEGV}) std::signal(signal, report_crash);
   Sweep result;
   std::mutex mutex;
@@ -83,7 +89,10 @@ Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < count; index = taken++) {
       const std::uint64_t seed = first_seed + index * step;
-      const Outcome one = run(Plan::draw(seed));
+      Plan plan = Plan::draw(seed);
+      if (plan.fleet && !trial.empty()) continue;
+      plan.trial = trial;
+      const Outcome one = run(plan);
       const std::scoped_lock lock(mutex);
       ++result.seeds;
       result.simulated += one.simulated;

@@ -33,7 +33,8 @@ struct Sweep {
   [[nodiscard]] std::vector<std::string_view> silent_probes() const;
 };
 
+// With a `trial`, every seed runs that one, and the seeds that draw a fleet are skipped.
 [[nodiscard]] Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads,
-                          std::uint64_t step = 1);
+                          std::uint64_t step = 1, const std::string& trial = {});
 
 }  // namespace tidelock::sim

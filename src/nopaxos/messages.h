@@ -110,6 +110,8 @@ struct Health {
   Duration write_time{};           // Of its recent writes to disk, a pending one included.
   bool reaches_sequencer = false;  // It is in a majority that has two-way links with a sequencer.
   bool doubts_sequencer_clock = false;
+  std::uint8_t starved_percent = 0;  // Of recent time, in which it had work and could not run.
+  Slot executed;
 };
 
 struct SyncReply {

@@ -73,7 +73,8 @@ struct ReplicaHost::Running {
         journal(storage, world, host.index()),
         machine(world, host.cpu(), host.executor_blocked_),
         replica(host.index(), world.plan.settings,
-                {host, journal, storage.snapshots(), machine, world.random.entropy()},
+                {host, journal, storage.snapshots(), machine, world.random.entropy(),
+                 [] { return 0ns; }},  // A simulated turn takes no time.
                 recover(host, world), host.now()) {}
 
   Recovered recover(const ReplicaHost& host, World& world) {

@@ -34,6 +34,24 @@ struct SingleAttempt {
   Trap& retries;
 };
 
+// Fails the test if a view or a session begins while it exists. Each session needs a view.
+class NoFailover {
+ public:
+  explicit NoFailover(Cluster& cluster)
+      : cluster_(cluster), view_(cluster.world().invariants.newest_view()) {}
+  NoFailover(const NoFailover&) = delete;
+  ~NoFailover() {
+    if (cluster_.world().invariants.newest_view() == view_) return;
+    const auto reason =
+        cluster_.leader().up() ? cluster_.leader().status().view_changes.last : std::nullopt;
+    ADD_FAILURE() << "an unplanned view began: " << (reason ? name(*reason) : "its leader is down");
+  }
+
+ private:
+  Cluster& cluster_;
+  nopaxos::View view_;
+};
+
 inline void run_until_counted(Cluster& cluster, Event event) {
   const std::uint64_t before = cluster.count(event);
   cluster.run_until(nopaxos::kEventNames[static_cast<std::size_t>(event)],

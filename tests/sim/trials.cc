@@ -135,16 +135,56 @@ void troubled_leader(Cluster& cluster) {
   expect_steady_service(cluster, "a replica with a slow disk");
 }
 
+// Lets `replicas` run for a fifth of the time, until `done`. Reads keep stamps coming meanwhile,
+// since a replica that has no work cannot be short of CPU.
+void starve_until(Cluster& cluster, const std::vector<ReplicaHost*>& replicas,
+                  std::string_view what, const Cluster::Condition& done) {
+  World& world = cluster.world();
+  ClientHost& reader = cluster.add_client(kPatient);
+  const auto read_for = [&](int milliseconds) {
+    for (int i = 0; i < milliseconds; ++i) {
+      if (reader.open_calls() < 8) reader.read(leases::Get{"printer"});
+      cluster.run_for(1ms);
+    }
+  };
+  for (const TrueTime deadline = world.now() + kProgressBound; !done();) {
+    require(world.now() < deadline, what);
+    for (ReplicaHost* replica : replicas) replica->pause();
+    read_for(6 + static_cast<int>(world.random.below(13)));
+    for (ReplicaHost* replica : replicas) replica->resume();
+    read_for(1 + static_cast<int>(world.random.below(5)));
+  }
+}
+
+void starved_leader(Cluster& cluster) {
+  ReplicaHost& leader = cluster.leader();
+  const Plan& plan = cluster.world().plan;
+  // A tiny window, or back-pressure from a tiny journal, leaves the leader idle most of the time.
+  const bool may_idle = plan.settings.max_unanswered_slots <= 2 ||
+                        plan.layout.max_segments < Plan().layout.max_segments;
+  const TrueTime enough = cluster.world().now() + 20 * plan.settings.failure_timeout;
+  starve_until(cluster, {&leader}, "a starved leader is replaced", [&] {
+    return &cluster.leader() != &leader || (may_idle && cluster.world().now() >= enough);
+  });
+  expect_steady_service(cluster, "a starved leader");
+}
+
+void starved_replicas(Cluster& cluster) {
+  World& world = cluster.world();
+  const nopaxos::View view = world.invariants.newest_view();
+  const TrueTime end = world.now() + 20 * world.plan.settings.failure_timeout;
+  starve_until(cluster, shuffled_replicas(cluster), "time passes",
+               [&] { return world.now() >= end; });
+  expect_service(cluster, "starved replicas");
+  require(world.invariants.newest_view() == view, "equally starved replicas cause no failover");
+}
+
 void troubled_sequencer(Cluster& cluster) {
   trouble(cluster, cluster.sequencer());
   expect_steady_service(cluster, "a troubled sequencer");
 }
 
 void lasting_fault(Cluster& cluster) {
-  // The promise is for one fault in a healthy cluster, and the storm may have ended in a stall.
-  cluster.eventually(
-      "the last stall is forgotten", [&] { return !cluster.leader().status().stalled_lately; },
-      2 * cluster.world().plan.settings.timing().probation);
   Random& random = cluster.world().random;
   ReplicaHost& replica = random.chance(0.7) ? cluster.leader() : random.pick(cluster.replicas());
   const Server& server = random.one_of<std::reference_wrapper<Server>>(
@@ -323,6 +363,8 @@ std::span<const Trial> trials() {
   static constexpr auto kTrials = std::to_array<Trial>({
       {"trial: troubled follower", troubled_follower, 8},
       {"trial: troubled leader", troubled_leader, 6},
+      {"trial: starved leader", starved_leader, 1},
+      {"trial: starved replicas", starved_replicas, 1},
       {"trial: troubled sequencer", troubled_sequencer, 3},
       {"trial: partial partition", partial_partition, 8},
       {"trial: lasting fault", lasting_fault, 12},

@@ -6,8 +6,6 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr int kMaxBackoffs = 4;  // The longest backoff, in units of Timing::backoff.
-
 // The other reasons rest on evidence, and cannot be a false alarm.
 bool is_timeout(Reason reason) {
   using enum Reason;
@@ -39,13 +37,11 @@ void FailureDetector::heard_sequencer(std::uint8_t index, const Heartbeat& heart
   seen_.links[index] = {now(), heartbeat.reaches};
   Observations::Sequencer& sequencer = seen_.sequencer;
   if (heartbeat.session != sequencer.session.number) return;
-  if (heartbeat.answered > sequencer.answered || heartbeat.answered == heartbeat.stamped) {
-    seen_.answered_at = now();
-  }
+  seen_.answers.observe(heartbeat.stamped, heartbeat.answered, now());
+  starvation_.note_message(heartbeat.clock, real_time);
   clock_.sample(heartbeat.clock, real_time, settings_);
   sequencer.heard_at = now();
   sequencer.saved = heartbeat.saved;
-  sequencer.answered = std::max(sequencer.answered, heartbeat.answered);
   sequencer.port_closed = false;
   sequencer.clock_disagrees = clock_.disagrees();
 }
@@ -72,30 +68,38 @@ void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced) {
   seen_.write_time = disk_.recent(now());
 }
 
+void FailureDetector::observe_cpu(Instant real_time, const CpuClock& cpu_time) {
+  starvation_.advance(real_time, settings_.failure_timeout, cpu_time);
+  seen_.starved_percent = starvation_.percent();
+}
+
 void FailureDetector::observe_session(const Session& session, bool may_speak) {
   if (session != seen_.sequencer.session) {
-    seen_.sequencer = {.session = session, .heard_at = now(), .answered = session.opened_at};
+    seen_.sequencer = {.session = session, .heard_at = now()};
+    seen_.answers = {session.opened_at, now()};
     clock_ = {};
+    starvation_.begin_session();
   }
   if (!may_speak) seen_.sequencer.heard_at = now();
+}
+
+void FailureDetector::executor_worked(Slot executed) {
+  if (executed < seen_.answers.answered()) seen_.replayed_at = now();
 }
 
 void FailureDetector::promised(const View& view) {
   seen_.own = {.leader = view.leader};
   seen_.leader = {.heard_at = now()};
-  if (view.leader != seen_.self) seen_.replaced_sequencer_at.reset();
 }
 
-// The backoff doubles with each failure. It is random, so that two replicas that have failed
-// equally often do not keep standing together.
+// The backoff is random, so that replicas which keep failing do not always stand in one order.
 void FailureDetector::resigned(Reason reason) {
   seen_.own.office = Office::kFollower;
   seen_.leader.resigned = reason;
   seen_.replaced_sequencer_at.reset();
   if (reason == Reason::kHandover || reason == Reason::kReplicaRejoined) return;
-  const bool again = seen_.failed_at && now() - *seen_.failed_at < timing().probation;
   const Duration least =
-      again ? std::min(2 * seen_.backoff, (kMaxBackoffs - 1) * timing().backoff) : timing().backoff;
+      reason == Reason::kElectionFailed ? timing().backoff : timing().leader_backoff;
   seen_.backoff = least + Duration(entropy_() % timing().backoff.count());
   seen_.failed_at = now();
 }
@@ -103,19 +107,21 @@ void FailureDetector::resigned(Reason reason) {
 void FailureDetector::installed(const ViewReasons& reasons) {
   if (reasons.view == Reason::kNoAnswers) seen_.stall_failover_at = now();
   if (reasons.session) seen_.stall_session_at.reset();
-  if (reasons.session == Reason::kNoAnswers) seen_.stall_session_at = now();
+  if (reasons.session == Reason::kNoAnswers || reasons.session == Reason::kSequencerUnreachable) {
+    seen_.stall_session_at = now();
+  }
 }
 
 // A view that only admits a replica is no remedy for a stall, so it must not hide one.
 void FailureDetector::began_to_lead(Reason reason) {
-  if (reason != Reason::kReplicaRejoined) seen_.answered_at = now();
+  if (reason != Reason::kReplicaRejoined) seen_.answers.restart(now());
 }
 
 Verdict FailureDetector::decide(const OwnState& own) {
   seen_.own = own;
   timeouts_.advance(now());
   if (own.office == Office::kLeader && !any_replica_reaches_sequencer(seen_, timing(), now())) {
-    seen_.answered_at = now();
+    seen_.answers.restart(now());
   }
   const Verdict verdict = judge(seen_, timing(), now());
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/entropy.h"
@@ -8,8 +9,12 @@
 #include "nopaxos/health/clock_check.h"
 #include "nopaxos/health/disk_timer.h"
 #include "nopaxos/health/rules.h"
+#include "nopaxos/health/starvation_meter.h"
 
 namespace tidelock::nopaxos {
+
+// How long the replica's thread has run in all.
+using CpuClock = std::function<Duration()>;
 
 // Keeps one replica's Observations, and applies the rules to them. It sends nothing and changes no
 // protocol state: the replica acts on its verdicts. It reads the time from `agenda`.
@@ -32,8 +37,11 @@ class FailureDetector {
   // ---- What the replica does
 
   void observe_disk(WriteNumber needed, WriteNumber synced);
+  void observe_cpu(Instant real_time, const CpuClock& cpu_time);
   // `session` is the last in the log. Its sequencer `may_speak` once that entry is saved.
   void observe_session(const Session& session, bool may_speak);
+  // It restores a piece of a snapshot, or executes the slot after `executed`.
+  void executor_worked(Slot executed);
   void promised(const View& view);
   void resigned(Reason reason);
   void installed(const ViewReasons& reasons);
@@ -62,6 +70,7 @@ class FailureDetector {
   AdaptiveTimeout timeouts_;
   DiskTimer disk_;
   ClockCheck clock_;
+  StarvationMeter starvation_;
   bool timed_out_ = false;  // The last verdict came from a timeout.
 };
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "nopaxos/answer_timer.h"
 #include "nopaxos/messages.h"
 #include "nopaxos/reason.h"
 
@@ -43,7 +44,6 @@ struct Observations {
     Session session;
     Instant heard_at;
     Slot saved;
-    Slot answered;
     bool port_closed = false;
     bool clock_disagrees = false;
     std::optional<Reason> must_go;  // It is to be replaced, whatever it does from now on.
@@ -66,20 +66,23 @@ struct Observations {
   OwnState own;
   Duration pending_write{};  // How long the write in progress has taken so far.
   Duration write_time{};     // How long recent writes have taken, that one included.
+  std::uint8_t starved_percent = 0;
 
   Leader leader;
   Sequencer sequencer;
   std::array<Link, kMaxSequencers> links{};
   std::array<Peer, kMaxReplicas> peers{};
 
-  // The end-to-end signal: when requests were last answered, or nothing waited for an answer.
-  Instant answered_at;
+  AnswerTimer answers;
+  // When this replica last made progress in executing slots that clients have had answers for.
+  // After a restart, a leader must replay those before it can answer anything.
+  Instant replayed_at;
   // When the group last failed over because requests were not answered.
   std::optional<Instant> stall_failover_at;
-  // When the present session was opened, if that was for the same reason.
+  // When the present session was opened, if that was for `no_answers` or `sequencer_unreachable`.
   std::optional<Instant> stall_session_at;
 
-  // When this replica, in its present spell as leader, last replaced a sequencer on a timeout.
+  // When this replica, as the leader, last replaced a sequencer on a timeout.
   std::optional<Instant> replaced_sequencer_at;
   // When this replica last failed as a leader or candidate, and the backoff that it drew then.
   std::optional<Instant> failed_at;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace tidelock::nopaxos {
@@ -10,8 +11,10 @@ namespace {
 
 // A view change and the first request after it take four writes in a row. The rest is slack.
 constexpr int kWritesPerViewChange = 6;
-// Disks that are equally slow still differ from one write to the next.
+// Disks or CPUs that are equally slow still differ from one moment to the next.
 constexpr int kSlowerThanMajority = 3;
+// A replica that is kept from running for this much of the time makes a poor leader.
+constexpr int kStarvedPercent = 33;
 // A leader that is this many slots behind must execute them all before it can answer a request.
 constexpr std::uint64_t kFarBehind = 1024;
 
@@ -48,21 +51,29 @@ class Evaluation {
     if (seen_.own.followers_ahead && reached(now_ - seen_.pending_write + allowed)) {
       return verdict(Action::kResign, Reason::kSlowDisk);
     }
+    if (is_starved_unlike_followers()) return verdict(Action::kResign, Reason::kSlowLeader);
+
+    const Duration patience = timing_.stall_timeout + kWritesPerViewChange * write_time;
+    const Instant waiting_since = seen_.answers.waiting_since();
+    if (follower_is_far_ahead() && reached(waiting_since + patience)) {
+      return verdict(Action::kResign, Reason::kSlowLeader);
+    }
 
     const std::optional<std::uint8_t> standby = seen_.own.may_renew ? best_standby() : std::nullopt;
     const bool usable_standby = standby && is_usable(standby.value_or(0));
-    if (const auto failure = sequencer_failure(seen_.group.majority()); failure && standby) {
-      const bool timed_out = failure == Reason::kSequencerSilent && !seen_.sequencer.must_go;
+    if (const auto failure = sequencer_failure(); failure && standby) {
+      const bool timed_out = failure == Reason::kSequencerSilent;
       const bool own_fault = timed_out && replaced_sequencer_just_before(seen_.sequencer.heard_at);
       return verdict(own_fault ? Action::kResign : Action::kRenewView, *failure);
     }
-    if (reached(seen_.answered_at + timing_.stall_timeout + kWritesPerViewChange * write_time)) {
-      const bool own_fault = !usable_standby || replaced_sequencer_just_before(seen_.answered_at);
+    const Instant stalled_since = std::max(waiting_since, seen_.replayed_at);
+    if (reached(stalled_since + patience)) {
+      const bool own_fault = !usable_standby || replaced_sequencer_just_before(stalled_since);
       return verdict(own_fault ? Action::kResign : Action::kRenewView, Reason::kNoAnswers);
     }
     // If frontends complain of every sequencer, the fault is in their own links.
     if (usable_standby && frontends_complain() && !session_followed_stall_lately()) {
-      return verdict(Action::kRenewView, Reason::kNoAnswers);
+      return verdict(Action::kRenewView, Reason::kSequencerUnreachable);
     }
     if (seen_.own.replica_waits && seen_.own.may_renew) {
       return verdict(Action::kRenewView, Reason::kReplicaRejoined);
@@ -71,8 +82,8 @@ class Evaluation {
     return verdict(overdue ? Action::kProbe : Action::kNone, Reason::kSequencerSilent);
   }
 
-  // Why the sequencer should be replaced, if it should. `doubters` replicas must fault its clock.
-  std::optional<Reason> sequencer_failure(std::size_t doubters) {
+  // Why the sequencer should be replaced, if it should.
+  std::optional<Reason> sequencer_failure() {
     const Observations::Sequencer& sequencer = seen_.sequencer;
     if (sequencer.session.number == SessionNumber{}) return Reason::kStartup;
     if (sequencer.must_go) return sequencer.must_go;
@@ -86,7 +97,9 @@ class Evaluation {
       return Reason::kSequencerExited;
     }
     if (reached(sequencer.heard_at + timing_.timeout)) return Reason::kSequencerSilent;
-    if (count_replicas(&Health::doubts_sequencer_clock) >= doubters) return Reason::kSequencerClock;
+    if (count_replicas(&Health::doubts_sequencer_clock) >= seen_.group.majority()) {
+      return Reason::kSequencerClock;
+    }
     return std::nullopt;
   }
 
@@ -109,18 +122,39 @@ class Evaluation {
     for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
       reaches_sequencer = reaches_sequencer || is_usable(index);
     }
-    return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees};
+    return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees,
+            seen_.starved_percent, seen_.own.executed};
   }
 
   // Counts this replica and the peers that it hears.
   [[nodiscard]] std::size_t count_replicas(bool Health::*condition) const {
-    return (own_health().*condition ? 1 : 0) +
-           std::ranges::count_if(seen_.peers, [&](const Observations::Peer& peer) {
-             return is_recent(peer.heard_at) && peer.health.*condition;
-           });
+    return (own_health().*condition ? 1 : 0) + count_peers(condition);
   }
 
  private:
+  // Counts the peers that it hears, and whose Health meets the condition.
+  [[nodiscard]] std::size_t count_peers(auto condition) const {
+    return std::ranges::count_if(seen_.peers, [&](const Observations::Peer& peer) {
+      return is_recent(peer.heard_at) && std::invoke(condition, peer.health);
+    });
+  }
+
+  [[nodiscard]] bool is_starved_unlike_followers() const {
+    const auto runs_freely = [&](const Health& peer) {
+      return kSlowerThanMajority * peer.starved_percent < seen_.starved_percent;
+    };
+    return seen_.starved_percent >= kStarvedPercent &&
+           count_peers(runs_freely) >= seen_.group.majority();
+  }
+
+  // Whether a follower could answer at once, while this replica still replays its log.
+  [[nodiscard]] bool follower_is_far_ahead() const {
+    return 0 < count_peers([&](const Health& peer) {
+             return lead(seen_.answers.answered(), peer.executed) <= kFarBehind &&
+                    lead(peer.executed, seen_.own.executed) > kFarBehind;
+           });
+  }
+
   // How long a write takes on the fastest `replicas` disks, and at least on a majority.
   [[nodiscard]] Duration write_time_of(std::size_t replicas) const {
     absl::InlinedVector<Duration, kMaxReplicas + 1> times{seen_.write_time};
@@ -190,9 +224,7 @@ Verdict judge(const Observations& seen, const Timing& timing, Instant now) {
 std::optional<Replacement> choose_replacement(const Observations& seen, const Timing& timing,
                                               Instant now) {
   Evaluation evaluation(seen, timing, now);
-  // A session costs nothing while a view starts anyway, so the candidate's own doubt is enough.
-  const std::size_t doubters = seen.sequencer.clock_disagrees ? 1 : seen.group.majority();
-  const std::optional<Reason> failure = evaluation.sequencer_failure(doubters);
+  const std::optional<Reason> failure = evaluation.sequencer_failure();
   const std::optional<std::uint8_t> standby = evaluation.best_standby();
   if (!failure || !standby) return std::nullopt;
   return Replacement{*standby, *failure};
@@ -203,15 +235,10 @@ Duration election_delay(const Observations& seen, const Timing& timing, Instant 
   const int place_after_leader = (seen.self + size - seen.own.leader - 1) % size;
   const bool poor_leader = !own_health(seen, timing, now).reaches_sequencer ||
                            seen.write_time > timing.disk_timeout ||
-                           lead(seen.sequencer.answered, seen.own.executed) > kFarBehind;
+                           seen.starved_percent >= kStarvedPercent ||
+                           lead(seen.answers.answered(), seen.own.executed) > kFarBehind;
   const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
   const Duration turn = place_after_leader * timing.stagger;
-  // A leader that has just found itself unfit waits at least one backoff, and has the last turn.
-  // Every other replica must stand before it, however often that replica has failed in the past.
-  const bool succeeds_unfit_leader =
-      seen.own.leader != seen.self &&
-      (seen.leader.resigned == Reason::kNoAnswers || seen.leader.resigned == Reason::kSlowDisk);
-  if (succeeds_unfit_leader) return turn + (poor_leader || failed_recently ? timing.backoff : 0s);
   return turn + (poor_leader ? timing.backoff : 0s) + (failed_recently ? seen.backoff : 0s);
 }
 

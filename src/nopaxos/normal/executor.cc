@@ -35,14 +35,19 @@ void Executor::advance(bool leading) {
     start_over();
   }
   in_step_at_ = context_.now();
-  if (restoring_) return restore_some();
+  if (restoring_) {
+    context_.detector.executor_worked(executed());
+    return restore_some();
+  }
   if (!machine_.ready()) return;
 
   const Slot target = leading ? log.end() : ledger_.sync_point();
   // Clients wait for a follower's votes, and not for what it executes.
   const bool haste = leading || lead(target, executed_.slot) > kFarBehind;
   const int slots = haste ? kSlotsInHaste : kSlotsAtLeisure;
-  for (int i = 0; i < slots && executed_.slot < target; ++i) execute_next(leading);
+  for (int i = 0; i < slots && executed_.slot < target && machine_.ready(); ++i) {
+    execute_next(leading);
+  }
   if (executed_.slot < target) context_.agenda.continue_at_once();
 }
 
@@ -76,6 +81,7 @@ void Executor::restore_some() {
 
 void Executor::execute_next(bool leading) {
   const Log& log = ledger_.log();
+  context_.detector.executor_worked(executed());
   const LoggedEntry& next = *log.find(executed_.slot.next());
   executed_ = next.prefix.mark;
   const bool awaited = leading && executed_.slot > log.session().opened_at &&

@@ -23,6 +23,7 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
                .entropy = surroundings.entropy,
                .real_time = now},
       snapshots_(surroundings.snapshots),
+      cpu_time_(std::move(surroundings.cpu_time)),
       ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
       gaps_(context_, ledger_.log()),
       voter_(context_, ledger_),
@@ -52,6 +53,7 @@ Instant Replica::advance(Instant now) {
   set_time(now);
   ledger_.note_syncs();
   context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced());
+  context_.detector.observe_cpu(now, cpu_time_);
   observe_session();
 
   if (follower_) advance_as_follower();

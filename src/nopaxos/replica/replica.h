@@ -22,6 +22,7 @@ struct Surroundings {
   SnapshotStore& snapshots;
   StateMachine& machine;
   Entropy entropy;
+  CpuClock cpu_time;
   std::span<const SkippedRequest> skipped_requests;
 };
 
@@ -105,6 +106,7 @@ class Replica {
 
   Context context_;
   SnapshotStore& snapshots_;
+  CpuClock cpu_time_;
   Ledger ledger_;
   GapRepair gaps_;
   Voter voter_;

@@ -76,8 +76,7 @@ void Sequencer::grant(FrontendId to, std::optional<Instant> echo) {
 }
 
 bool Sequencer::stalled(Instant now) const {
-  return stamper_ && stamper_->relay().open_slots() > 0 &&
-         now - stamper_->relay().oldest_stamped_at() > settings_.failure_timeout;
+  return stamper_ && stamper_->unanswered_for(now) > settings_.failure_timeout;
 }
 
 Instant Sequencer::advance() {
@@ -115,7 +114,8 @@ SequencerStatus Sequencer::status() const {
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
     status.answered = stamper_->answered();
-    status.stalled = stamper_->has_outage(timing_.outage, agenda_.now());
+    status.stalled = status.answered == latest_.opened_at ||
+                     stamper_->unanswered_for(agenda_.now()) > timing_.outage;
     status.requests_in_flight = stamper_->queued() + stamper_->relay().open_requests();
   }
   return status;

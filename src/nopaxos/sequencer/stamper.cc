@@ -17,14 +17,12 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
                  Courier& courier, Instant now)
     : settings_(settings),
       session_(session.number),
-      opened_at_(session.opened_at),
       loss_interval_(settings.timing().loss_interval),
       network_(network),
       began_at_(now),
       clock_(now),
       relay_(settings, session, courier),
-      answered_(session.opened_at),
-      answered_at_(now),
+      answers_(session.opened_at, now),
       stamped_at_(now - settings.tick_interval),
       spoke_at_(now) {}
 
@@ -41,7 +39,6 @@ void Stamper::receive(ReplicaIndex from, const Votes& votes, Instant now) {
 
 void Stamper::receive(const Results& results, Instant now) {
   if (!relay_.receive(results, now)) return;
-  if (results.parts > 0) executed_at_ = now;
   if (const Bytes* batch = find_recent(results.slot)) {
     results.parts == 0 ? lost_.note_lost(results.slot, batch->size(), now)
                        : lost_.note_executed(batch->size());
@@ -53,16 +50,9 @@ Slot Stamper::answered() const {
   return lost_.first() ? std::min(relay_.answered(), lost_.first()->previous()) : relay_.answered();
 }
 
-bool Stamper::has_outage(Duration outage, Instant now) const {
-  return answered() == opened_at_ || !executed_at_ ||
-         now - std::min(answered_at_, *executed_at_) > outage + settings_.tick_interval;
-}
-
 void Stamper::note_answers(Instant now) {
-  if (answered() <= answered_) return;
-  answered_ = answered();
-  answered_at_ = now;
-  clock_.note_save(now);
+  if (answered() > answers_.answered()) clock_.note_save(now);
+  answers_.observe(relay_.stamped(), answered(), now);
 }
 
 const Bytes* Stamper::find_recent(Slot slot) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "nopaxos/answer_timer.h"
 #include "nopaxos/sequencer/backpressure.h"
 #include "nopaxos/sequencer/lost_batches.h"
 #include "nopaxos/sequencer/relay.h"
@@ -26,8 +27,9 @@ class Stamper {
   [[nodiscard]] const Relay& relay() const { return relay_; }
   // The end-to-end signal for the failure detector. It stands still while batches keep being lost.
   [[nodiscard]] Slot answered() const;
-  // For operators: whether nothing has been answered yet, or nothing for `outage`.
-  [[nodiscard]] bool has_outage(Duration outage, Instant now) const;
+  [[nodiscard]] Duration unanswered_for(Instant now) const {
+    return now - answers_.waiting_since();
+  }
   [[nodiscard]] Duration linger() const;
   [[nodiscard]] std::size_t queued() const { return queue_.count(); }
 
@@ -40,7 +42,6 @@ class Stamper {
 
   const Settings& settings_;
   SessionNumber session_;
-  Slot opened_at_;
   Duration loss_interval_;
   Network& network_;
   Instant began_at_;
@@ -50,9 +51,7 @@ class Stamper {
   Backpressure backpressure_{settings_};
   std::deque<Bytes> recent_;  // The batches up to the last one stamped.
   LostBatches lost_;
-  Slot answered_;
-  Instant answered_at_;
-  std::optional<Instant> executed_at_;  // When a slot that was no no-op last had results.
+  AnswerTimer answers_;
   Instant stamped_at_;
   Instant spoke_at_;
   unsigned heartbeats_since_stamp_ = 0;

@@ -47,7 +47,7 @@ class ReplicaServer final : PeerPort::Listener {
         replica_(
             owner_.replica, setup.config.protocol,
             {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
-             net::system_entropy,
+             net::system_entropy, [] { return net::read_clock(CLOCK_THREAD_CPUTIME_ID); },
              accept_skipped_requests(setup.config.skipped_requests, disk_, storage_.snapshots())},
             storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);

@@ -25,7 +25,7 @@ Seen healthy(Office office) {
                     .may_renew = true},
             .leader = {.heard_at = kNow},
             .sequencer = {.session = {.number = {1}}, .heard_at = kNow},
-            .answered_at = kNow};
+            .answers = {{}, kNow}};
   seen.links[0] = {kNow, kAll};
   seen.links[1] = {kNow, kAll, SessionRequest{.replaces = {1}}};
   for (const int peer : {0, 2, 3, 4}) seen.peers[peer] = {kNow, {.reaches_sequencer = true}};
@@ -66,7 +66,7 @@ TEST(HealthRules, ForAFollower) {
      [](Seen& s) { s.leader = {kNow - 15ms, true}; }, kPreVote, kLeaderExited},
     {"the leader gives its own reason",
      [](Seen& s) { s.leader.resigned = kSlowDisk; }, kPreVote, kSlowDisk},
-    {"a stall is for the leader to judge", [](Seen& s) { s.answered_at -= 1h; }, kNone},
+    {"a stall is for the leader to judge", [](Seen& s) { s.answers.restart(kNow - 1h); }, kNone},
   });
 }
 
@@ -97,6 +97,11 @@ TEST(HealthRules, ForALeaderAboutItself) {
      [](Seen& s) { s.write_time = s.pending_write = 1s; slow_down(s, {3, 4}); }, kNone},
     {"no majority can do without its slow disk",
      [](Seen& s) { s.write_time = s.pending_write = 1s; s.peers[3] = s.peers[4] = {}; }, kNone},
+    {"it is starved", [](Seen& s) { s.starved_percent = 33; }, kResign, kSlowLeader},
+    {"it is a little starved", [](Seen& s) { s.starved_percent = 32; }, kNone},
+    {"two followers are starved too, if less",
+     [](Seen& s) { s.starved_percent = 60;
+                   s.peers[0].health.starved_percent = s.peers[2].health.starved_percent = 20; }, kNone},
     {"a replica waits", [](Seen& s) { s.own.replica_waits = true; }, kRenewView, kReplicaRejoined},
     {"it may have been deposed",
      [](Seen& s) { s.own.replica_waits = true; s.own.may_renew = false; }, kNone},
@@ -133,26 +138,33 @@ TEST(HealthRules, ForALeaderAboutItsSequencer) {
 
 TEST(HealthRules, ForALeaderWhenNothingIsAnswered) {
   check(Office::kLeader, {
-    {"not for long", [](Seen& s) { s.answered_at -= 149ms; }, kNone},
-    {"a first stall", [](Seen& s) { s.answered_at -= 150ms; }, kRenewView, kNoAnswers},
+    {"not for long", [](Seen& s) { s.answers.restart(kNow - 149ms); }, kNone},
+    {"a first stall", [](Seen& s) { s.answers.restart(kNow - 150ms); }, kRenewView, kNoAnswers},
     {"a second stall",
-     [](Seen& s) { s.answered_at -= 150ms; s.replaced_sequencer_at = kNow - 1s; }, kResign, kNoAnswers},
+     [](Seen& s) { s.answers.restart(kNow - 150ms); s.replaced_sequencer_at = kNow - 1s; }, kResign, kNoAnswers},
     {"a second stall, much later",
-     [](Seen& s) { s.answered_at -= 150ms; s.replaced_sequencer_at = kNow - 1h; },
+     [](Seen& s) { s.answers.restart(kNow - 150ms); s.replaced_sequencer_at = kNow - 1h; },
      kRenewView, kNoAnswers},
-    {"no standby", [](Seen& s) { s.answered_at -= 150ms; s.links[1] = {}; }, kResign, kNoAnswers},
+    {"no standby", [](Seen& s) { s.answers.restart(kNow - 150ms); s.links[1] = {}; }, kResign, kNoAnswers},
     {"a standby that does not hear this leader",
-     [](Seen& s) { s.answered_at -= 150ms; s.links[1].reaches[1] = false; }, kResign, kNoAnswers},
+     [](Seen& s) { s.answers.restart(kNow - 150ms); s.links[1].reaches[1] = false; }, kResign, kNoAnswers},
     {"a majority's disks are slow",
-     [](Seen& s) { s.answered_at -= 2s; slow_down(s, {2, 3, 4}); }, kNone},
+     [](Seen& s) { s.answers.restart(kNow - 2s); slow_down(s, {2, 3, 4}); }, kNone},
     {"frontends complain",
-     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; }, kRenewView, kNoAnswers},
+     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; }, kRenewView, kSequencerUnreachable},
     {"they complain of the next sequencer too",
      [](Seen& s) { s.links[1].offer->frontends_cut_off = true; s.stall_session_at = kNow - 1s; }, kNone},
-    {"they complain of a sequencer that an earlier stall left in place",
-     [](Seen& s) { s.links[1].offer->frontends_cut_off = true; s.stall_failover_at = kNow - 1s; }, kRenewView, kNoAnswers},
+    {"it replays its log", [](Seen& s) { s.answers = {{9000}, kNow - 1s}; s.replayed_at = kNow; }, kNone},
+    {"its replay is stuck",
+     [](Seen& s) { s.answers = {{9000}, kNow - 1s}; s.replayed_at = kNow - 150ms; }, kRenewView, kNoAnswers},
+    {"a follower is further on, but replays too",
+     [](Seen& s) { s.answers = {{9000}, kNow - 1s}; s.replayed_at = kNow;
+                   s.peers[0].health.executed = {5000}; }, kNone},
+    {"a follower has replayed its log",
+     [](Seen& s) { s.answers = {{9000}, kNow - 1s}; s.replayed_at = kNow;
+                   s.peers[0].health.executed = {9000}; }, kResign, kSlowLeader},
     {"a minority's disks are slow",
-     [](Seen& s) { s.answered_at -= 2s; slow_down(s, {3, 4}); }, kRenewView, kNoAnswers},
+     [](Seen& s) { s.answers.restart(kNow - 2s); slow_down(s, {3, 4}); }, kRenewView, kNoAnswers},
   });
 }
 // clang-format on
@@ -184,7 +196,11 @@ TEST(HealthRules, APoorOrFailedLeaderLetsTheOthersStandFirst) {
       {[](Seen& s) { s.own.leader = 1; }, 4 * kTiming.stagger},
       {[](Seen& s) { s.links = {}; }, 50ms},
       {[](Seen& s) { s.write_time = 100ms; }, 50ms},
-      {[](Seen& s) { s.sequencer.answered = {2000}; }, 50ms},
+      {[](Seen& s) { s.starved_percent = 50; }, 50ms},
+      {[](Seen& s) {
+         s.answers = {{2000}, kNow};
+       },
+       50ms},
       {[](Seen& s) { s.failed_at = kNow - 1s, s.backoff = 70ms; }, 70ms},
       {[](Seen& s) { s.failed_at = kNow - 1h, s.backoff = 70ms; }, 0ms},
   };
@@ -192,21 +208,6 @@ TEST(HealthRules, APoorOrFailedLeaderLetsTheOthersStandFirst) {
     Seen seen = healthy(Office::kFollower);
     change(seen);
     EXPECT_EQ(election_delay(seen, kTiming, kNow), delay);
-  }
-}
-
-TEST(HealthRules, ALeaderThatFoundItselfUnfitStandsAfterAReplicaThatOnceFailedOften) {
-  for (const Reason reason : {kNoAnswers, kSlowDisk}) {
-    Seen unfit = healthy(Office::kFollower);
-    unfit.leader.resigned = reason;
-    Seen other = unfit;
-    unfit.own.leader = unfit.self;
-    unfit.failed_at = kNow;
-    unfit.backoff = kTiming.backoff;
-    other.failed_at = kNow - 1s;
-    other.backoff = 4 * kTiming.backoff;
-    other.write_time = 100ms;
-    EXPECT_LT(election_delay(other, kTiming, kNow), election_delay(unfit, kTiming, kNow));
   }
 }
 

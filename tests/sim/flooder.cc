@@ -19,8 +19,11 @@ Flooder::Flooder(Cluster& cluster, Flood flood)
 void Flooder::put_new_calls(Bytes& datagram) {
   const Bytes read = wire::encode<leases::Request>(leases::Get{"flood"});
   const Bytes renewal = wire::encode<leases::Request>(leases::Write{{}, {1}, {}, leases::Renew{}});
+  const auto priority = flood_.kind == Flood::Kind::kFalselyUrgent ? nopaxos::Priority::kUrgent
+                                                                   : nopaxos::Priority::kOrdinary;
   for (int i = 0; i < kCallsPerDatagram; ++i) {
-    wire::put(datagram, nopaxos::ToFrontend(nopaxos::Call{++last_call_, i % 2 ? renewal : read}));
+    wire::put(datagram,
+              nopaxos::ToFrontend(nopaxos::Call{++last_call_, i % 2 ? renewal : read, priority}));
   }
 }
 

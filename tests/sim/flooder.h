@@ -6,8 +6,9 @@ namespace tidelock::sim {
 
 struct Flood {
   enum class Kind : std::uint8_t {
-    kNewCalls,  // Reads, and renewals of leases that do not exist.
-    kCopies,    // Hundreds in each datagram, of a call whose answer is large.
+    kNewCalls,       // Reads, and renewals of leases that do not exist.
+    kFalselyUrgent,  // The same, but each claims to be urgent.
+    kCopies,         // As many as a datagram may hold, of a call whose answer is large.
   };
 
   double datagrams_per_second = 1000;

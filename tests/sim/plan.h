@@ -34,10 +34,12 @@ struct Scenario;
 
 struct FleetPlan {
   static constexpr std::size_t kRealRunners = 28'000;
+  static constexpr std::size_t kRealLeasesPerKeeper = 1000;
 
   const Scenario* scenario = nullptr;
   std::size_t runners = 200;
   double calls_per_runner = 7;  // A second, besides the automatic renewal.
+  std::size_t leases_per_keeper = kRealLeasesPerKeeper;
   leases::Millis retry_for = 5s;
   // Of the machines' budgets of datagrams, once one frontend is lost.
   double frontend_utilization = 0.3;
@@ -46,10 +48,6 @@ struct FleetPlan {
   [[nodiscard]] double scale() const { return static_cast<double>(runners) / kRealRunners; }
   [[nodiscard]] std::size_t scaled(std::size_t real) const {
     return std::max<std::size_t>(real * runners / kRealRunners, 1);
-  }
-  // Fewer in a tiny fleet, whose load would otherwise be mostly one keeper's.
-  [[nodiscard]] std::size_t leases_per_keeper() const {
-    return std::min<std::size_t>(runners, 1000);
   }
 };
 

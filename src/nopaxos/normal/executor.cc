@@ -42,7 +42,9 @@ void Executor::advance(bool leading) {
   // Clients wait for a follower's votes, and not for what it executes.
   const bool haste = leading || lead(target, executed_.slot) > kFarBehind;
   const int slots = haste ? kSlotsInHaste : kSlotsAtLeisure;
-  for (int i = 0; i < slots && executed_.slot < target; ++i) execute_next(leading);
+  for (int i = 0; i < slots && executed_.slot < target && machine_.ready(); ++i) {
+    execute_next(leading);
+  }
   if (executed_.slot < target) context_.agenda.continue_at_once();
 }
 

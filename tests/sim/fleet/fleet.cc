@@ -26,7 +26,7 @@ Fleet::Fleet(Cluster& cluster, const FleetPlan& plan)
       runners_{&Fleet::act_as_runner, plan.calls_per_runner, 1},
       schedulers_{&Fleet::act_as_scheduler, 40},
       jobs_{&Fleet::act_as_job, 0.25},
-      keepers_{&Fleet::act_as_scheduler, 40, plan.leases_per_keeper()} {
+      keepers_{&Fleet::act_as_scheduler, 40, plan.leases_per_keeper} {
   populate(cluster, runners_, plan.runners);
   populate(cluster, schedulers_, plan.scaled(400));
   populate(cluster, jobs_, plan.scaled(2000));

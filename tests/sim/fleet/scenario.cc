@@ -40,13 +40,22 @@ void scale_to_the_fleet(Plan& plan) {
   shrink(settings.repair_window_slots, slot_rate);
   shrink(settings.fetch_window, slot_rate);
   shrink(settings.catch_up_bytes_per_second, scale);
-  shrink(settings.flow.window.ordinary,
-         scale);  // The keepers do not shrink, so nor does the other.
-  shrink(settings.flow.max_backlog, scale);
+
+  nopaxos::FlowSettings& flow = settings.flow;
+  shrink(flow.max_backlog, scale * threads);
+  shrink(flow.window.ordinary, scale * threads);
+  // A host's share of the urgent window shrinks only as much as a keeper does.
+  std::uint32_t share = flow.window.urgent / flow.urgent_shares;
+  shrink(share, 1.0 * plan.fleet->leases_per_keeper / FleetPlan::kRealLeasesPerKeeper);
+  shrink(flow.window.urgent, scale * threads);
+  flow.urgent_shares = std::max(flow.window.urgent / share, 2U);
+  flow.window.urgent = share * flow.urgent_shares;
 }
 
 Plan completed(Plan plan) {
   plan.settings.sequencer_hosts = plan.sequencers;
+  // Or else a tiny fleet's load would be mostly its keeper's.
+  plan.fleet->leases_per_keeper = std::min(plan.fleet->leases_per_keeper, plan.fleet->runners);
   plan.fleet->scenario->prepare(plan);
   scale_to_the_fleet(plan);
   return plan;

@@ -194,7 +194,8 @@ TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
   EXPECT_EQ(holders.extra_datagrams(), before);
 }
 
-// While no frontend hears a sequencer, clients try every frontend, and stay with the first that answers.
+// While no frontend hears a sequencer, clients try every frontend, and stay with the first that
+// answers.
 TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
   Cluster cluster({.proxies = 2});
   const Holders holders(cluster, 100);
@@ -219,7 +220,8 @@ TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
 // The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});
-  for (const SequencerHost& each : cluster.sequencers()) cluster.trap(touching(each) && kWithClients);
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
   const Holders holders(cluster, 20);
   for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
   cluster.run_for(9s);

@@ -115,7 +115,8 @@ struct SlowService : ::testing::Test {
 
   Later<Reply> renew(leases::Millis ttl = {}) {
     auto later = std::make_shared<std::optional<Reply>>();
-    lease->renew(world.now, [later](const Reply& got) { *later = got; }, ttl);
+    lease->renew(
+        world.now, [later](const Reply& got) { *later = got; }, ttl);
     return later;
   }
   void send_a_batch() {

@@ -123,7 +123,7 @@ class World {
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
   Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
-  std::optional<Bytes> ignored;  // Frontends say nothing of a call that has this in it.
+  std::optional<Bytes> ignored;    // Frontends say nothing of a call that has this in it.
   Observer* observer = nullptr;    // Of the users that come from now on.
 
  private:

@@ -10,7 +10,8 @@ using testing::Le;
 
 constexpr std::uint32_t kMaxBacklog = 60'000;
 // With room for one call, only the order of the queues decides who is next.
-constexpr nopaxos::FlowSettings kOneAtATime{.window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
+constexpr nopaxos::FlowSettings kOneAtATime{
+    .window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
 // As with more hosts than shares, the window fills before any host has used up its share.
 constexpr nopaxos::FlowSettings kNoShares{.window = {256, 256}, .ordinary_shares = 1};
 

@@ -40,6 +40,7 @@ struct FleetPlan {
   std::size_t runners = 200;
   double calls_per_runner = 7;  // A second, besides the automatic renewal.
   std::size_t leases_per_keeper = kRealLeasesPerKeeper;
+  bool hosts_to_scale = false;  // A host's shares of the windows shrink too, and so do keepers.
   leases::Millis retry_for = 5s;
   // Of the machines' budgets of datagrams, once one frontend is lost.
   double frontend_utilization = 0.3;

@@ -73,6 +73,7 @@ void pause_the_proxies(FleetRun& run) {
 template <std::uint8_t Proxies>
 void many_idle_proxies(Plan& plan) {
   plan.proxies = Proxies;
+  plan.fleet->runners = std::max<std::size_t>(plan.fleet->runners, 1000);  // Some for each proxy.
   plan.fleet->calls_per_runner = 1;
   plan.fleet->frontend_utilization = plan.fleet->server_utilization = 0.1;
 }

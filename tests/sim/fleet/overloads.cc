@@ -67,11 +67,8 @@ void hold_snapshots_up(FleetRun& run) {
   run.expect_normal_within(5s);
 }
 
-// A host's share of the urgent window is sized for a keeper. At its real size, one flooder's share
-// would be more than a small group can execute.
-void hosts_to_scale(Plan& plan) {
-  plan.fleet->leases_per_keeper = plan.fleet->scaled(FleetPlan::kRealLeasesPerKeeper);
-}
+// With a real host's share of each window, a flooder would get more than a small group can execute.
+void hosts_to_scale(Plan& plan) { plan.fleet->hosts_to_scale = true; }
 
 // Nothing can help a machine whose own network queue is flooded. So the flood, with a large reply
 // to each of its datagrams, takes just what the fleet leaves of one machine's budget.
@@ -104,7 +101,7 @@ std::span<const Scenario> overloads() {
       {"starved-replicas", starve_the_replicas},
       {"back-pressure", hold_snapshots_up, small_journals},
       {"cold-start", cold_start},
-      {"flood-of-calls", flood<Flood::Kind::kNewCalls>},
+      {"flood-of-calls", flood<Flood::Kind::kNewCalls>, hosts_to_scale},
       {"flood-of-urgent-calls", flood<Flood::Kind::kFalselyUrgent>, hosts_to_scale},
       {"flood-of-copies", flood<Flood::Kind::kCopies>},
   });

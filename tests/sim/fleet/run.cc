@@ -14,7 +14,7 @@ constexpr Duration kNormalLatency = 50ms;
 // and it sends at most this many datagrams for each call.
 constexpr double kNormalDatagramsPerCall = 1.15;
 
-constexpr int kCalmP99InP50s = 3;
+constexpr int kCalmP99InP50s = 4;  // At 1% loss, p99 is a call that was sent twice: 2.2 to 3.4.
 constexpr double kMostDatagramsPerCall = 1.5;  // Each way, in any second.
 // A runner sends about this many in a second while it searches for a working frontend, however
 // seldom it calls.

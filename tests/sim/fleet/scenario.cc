@@ -44,6 +44,9 @@ void scale_to_the_fleet(Plan& plan) {
   nopaxos::FlowSettings& flow = settings.flow;
   shrink(flow.max_backlog, scale * threads);
   shrink(flow.window.ordinary, scale * threads);
+  // There are fewer hosts, and each is as busy as a real one.
+  if (!plan.fleet->hosts_to_scale) shrink(flow.ordinary_shares, scale * threads);
+  flow.ordinary_shares = std::max(flow.ordinary_shares, 2U);
   // A host's share of the urgent window shrinks only as much as a keeper does.
   std::uint32_t share = flow.window.urgent / flow.urgent_shares;
   shrink(share, 1.0 * plan.fleet->leases_per_keeper / FleetPlan::kRealLeasesPerKeeper);
@@ -54,9 +57,11 @@ void scale_to_the_fleet(Plan& plan) {
 
 Plan completed(Plan plan) {
   plan.settings.sequencer_hosts = plan.sequencers;
-  // Or else a tiny fleet's load would be mostly its keeper's.
-  plan.fleet->leases_per_keeper = std::min(plan.fleet->leases_per_keeper, plan.fleet->runners);
-  plan.fleet->scenario->prepare(plan);
+  // A keeper renews hundreds of leases at once. A tiny group would need 30 ms or more for those.
+  FleetPlan& fleet = *plan.fleet;
+  if (fleet.runners < fleet.leases_per_keeper) fleet.leases_per_keeper = fleet.runners / 4;
+  fleet.scenario->prepare(plan);
+  if (fleet.hosts_to_scale) fleet.leases_per_keeper = fleet.scaled(FleetPlan::kRealLeasesPerKeeper);
   scale_to_the_fleet(plan);
   return plan;
 }

@@ -116,7 +116,8 @@ SequencerStatus Sequencer::status() const {
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
     status.answered = stamper_->answered();
-    status.stalled = stamper_->has_outage(timing_.outage, agenda_.now());
+    status.stalled = status.answered == latest_.opened_at ||
+                     stamper_->unanswered_for(agenda_.now()) > timing_.outage;
     status.requests_in_flight = stamper_->requests_in_flight();
   }
   return status;

@@ -160,7 +160,10 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, bool auto
     }
     ends(call)(acquired.reply);
   };
-  return {.upkeep = {auto_renew, on_change, on_renewal}, .on_end = on_end};
+  const auto on_queued = [call](const client::Reply&) {
+    if (call->on_queued) call->on_queued();
+  };
+  return {.upkeep = {auto_renew, on_change, on_renewal}, .on_end = on_end, .on_queued = on_queued};
 }
 
 void ClientHost::receive(const Packet& packet, Instant now) {

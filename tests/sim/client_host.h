@@ -15,7 +15,9 @@ struct Call {
   std::vector<std::weak_ptr<client::Holding>> holdings;       // What it won.
   client::Standing worst_standing = client::Standing::kHeld;  // Of those, at any time.
   Duration least_margin = Duration::max();  // Left of a belief, when an automatic renewal ended.
-  mutable std::function<void(const Call&)> on_end;  // The caller may set this.
+  // The caller may set these.
+  mutable std::function<void()> on_queued;
+  mutable std::function<void(const Call&)> on_end;
 
   [[nodiscard]] bool ended() const { return reply.has_value(); }
   [[nodiscard]] bool granted() const { return !holdings.empty(); }

@@ -27,12 +27,16 @@ void DeadHolders::take_next() {
   };
 }
 
+// In an overload the waiter may get into the line only after the deadline.
 void DeadHolders::await(const Bytes& name) {
-  awaited_[name] = world_.now() + kTtl;
   const CallPtr wait = world_.random.pick(waiters_)->acquire(name, {.ttl = 1h, .wait = 1h});
+  wait->on_queued = [this, name, deadline = world_.now() + kTtl] {
+    awaited_[name] = std::max(deadline, world_.now());
+  };
   wait->on_end = [this, name](const Call& call) {
     require(call.granted(), "a dead holder's lease reaches its waiter", name);
-    longest_delay_ = std::max(longest_delay_, world_.now() - awaited_.extract(name).mapped());
+    const auto due = awaited_.extract(name);
+    if (due) longest_delay_ = std::max(longest_delay_, world_.now() - due.mapped());
   };
 }
 

@@ -27,7 +27,7 @@ class DeadHolders {
   World& world_;
   ClientHost& holder_;
   std::vector<ClientHost*> waiters_;
-  std::map<Bytes, TrueTime> awaited_;  // The deadlines, at the latest.
+  std::map<Bytes, TrueTime> awaited_;  // The deadlines of those whose waiter is in line.
   Duration longest_delay_{};
   std::uint64_t names_ = 0;
   bool stopped_ = false;

@@ -21,21 +21,22 @@ void burst(FleetRun& run) {
 }
 
 // Calls may time out, and then as many have piled up as the timeout allows.
-void allow_a_lasting_backlog(FleetRun& run) { run.allow().timeouts = true; }
+void drain_a_lasting_backlog(FleetRun& run) {
+  run.allow().timeouts = true;
+  run.expect_normal_within(5s);
+}
 
 void overload_for_long(FleetRun& run) {
-  allow_a_lasting_backlog(run);
   raise_load(run, 6, 12s);
-  run.expect_normal_within(5s);
+  drain_a_lasting_backlog(run);
 }
 
 // The group then executes two thirds of the peak, which is far more than the renewals that are due.
 void starve_the_replicas(FleetRun& run) {
-  allow_a_lasting_backlog(run);
   for (ReplicaHost& replica : run.cluster().replicas()) replica.starve(0.2);
   run.cluster().run_for(8s);
   run.cluster().calm();
-  run.expect_normal_within(kAfterOverload);
+  drain_a_lasting_backlog(run);
 }
 
 void cold_start(FleetRun& run) {
@@ -56,7 +57,6 @@ void small_journals(Plan& plan) {
 
 void hold_snapshots_up(FleetRun& run) {
   Cluster& cluster = run.cluster();
-  allow_a_lasting_backlog(run);
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_snapshots(1h);
   run.fleet().set_load(2);
   cluster.eventually(
@@ -64,7 +64,7 @@ void hold_snapshots_up(FleetRun& run) {
       30s);
   raise_load(run, 2, 5s);
   cluster.calm();
-  run.expect_normal_within(5s);
+  drain_a_lasting_backlog(run);
 }
 
 // With a real host's share of each window, a flooder would get more than a small group can execute.
@@ -83,8 +83,12 @@ void flood(FleetRun& run) {
     for (const Server* frontend : run.frontends()) flood.targets.push_back(frontend->address());
   }
   const Flooder flooder(run.cluster(), flood);
+  const TrueTime began = run.now();
   run.expect_normal_within(kAfterAFault, 4s);
-  run.expect(flooder.datagrams_received() <= 1.5 * flooder.datagrams_sent(),
+  // Each frontend also answers the flooder's share once a round trip. Only a small flood feels
+  // that.
+  const std::uint64_t shares = flood.targets.size() * ((run.now() - began) / run.calm_p50());
+  run.expect(flooder.datagrams_received() <= 1.5 * flooder.datagrams_sent() + 2 * shares,
              "a flooder's datagram draws about one in reply", flooder.datagrams_received(),
              flooder.datagrams_sent());
 }

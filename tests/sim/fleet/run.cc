@@ -15,7 +15,9 @@ constexpr Duration kNormalLatency = 50ms;
 constexpr double kNormalDatagramsPerCall = 1.15;
 
 constexpr int kCalmP99InP50s = 4;  // At 1% loss, p99 is a call that was sent twice: 2.2 to 3.4.
-constexpr double kMostDatagramsPerCall = 1.5;  // Each way, in any second.
+// In any second. While calls wait, each datagram may draw a deferral, and each call has an answer.
+constexpr double kMostSentPerCall = 1.5;
+constexpr double kMostReceivedPerCall = kMostSentPerCall + 1;
 // A runner sends about this many in a second while it searches for a working frontend, however
 // seldom it calls.
 constexpr std::uint64_t kDatagramsOfASearch = 11;
@@ -85,8 +87,9 @@ void FleetRun::measure_calm() {
   calm_p99_ = fleet_.tally().latency(0.99, from, from + 1s);
   expect(calm_p99_ <= kCalmP99InP50s * calm_p50_, "a calm fleet's p99 is close to its p50",
          calm_p99_, calm_p50_);
-  const double sent = fleet_.tally().datagrams_per_call(from, from + 1s).sent;
-  expect(sent <= kNormalDatagramsPerCall, "a calm fleet sends about one datagram for each call");
+  const auto [sent, received] = fleet_.tally().datagrams_per_call(from, from + 1s);
+  expect(std::max(sent, received) <= kNormalDatagramsPerCall,
+         "a calm call takes about one datagram each way");
 }
 
 bool FleetRun::is_normal(TrueTime from) const {
@@ -118,11 +121,11 @@ Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
   for (TrueTime from = began_at_; from + 1s <= end; from += Tally::kInterval) {
     const Tally::Ratios ratios = fleet_.tally().datagrams_per_call(from, from + 1s);
     worst = {std::max(worst.sent, ratios.sent), std::max(worst.received, ratios.received)};
-    sent_too_much |= ratios.sent > kMostDatagramsPerCall &&
-                     fleet_.tally().traffic(from, from + 1s).sent > searching;
+    sent_too_much |=
+        ratios.sent > kMostSentPerCall && fleet_.tally().traffic(from, from + 1s).sent > searching;
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
-  expect(worst.received <= kMostDatagramsPerCall, "the fleet is sent little more than it offers");
+  expect(worst.received <= kMostReceivedPerCall, "the fleet is sent little more than it offers");
   return worst;
 }
 

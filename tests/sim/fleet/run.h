@@ -42,6 +42,7 @@ class FleetRun {
   [[nodiscard]] std::vector<FrontendHost*> frontends();
   // The part of each frontend machine's budget that the fleet does not need, in datagrams a second.
   [[nodiscard]] double spare_datagrams() const { return spare_datagrams_; }
+  [[nodiscard]] Duration calm_p50() const { return calm_p50_; }
   [[nodiscard]] Duration calm_p99() const { return calm_p99_; }
 
   // Runs on until latency and load are normal. That must be so from `bound` on, for `watched`.

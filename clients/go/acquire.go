@@ -39,8 +39,9 @@ func (o Options) terms() terms {
 	return terms{o.TTL, o.Limit, o.Value}
 }
 
-// Acquire waits in line, first come first served, until the name is granted or ctx ends. After that
-// ctx has no bearing on the lease. A name is 1 to 255 bytes of printable ASCII without spaces.
+// Acquire waits in line, first come first served, until the name is granted or ctx ends, through
+// outages too. After that ctx has no bearing on the lease.
+// A name is 1 to 255 bytes of printable ASCII without spaces.
 //
 // A Client has one lease or one place in line for a name, whichever goroutine asks. A second call
 // stays out of the line until the first has let go. Use two Clients to count as two.
@@ -59,11 +60,14 @@ func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Le
 			return leases[0], nil
 		}
 		// It is in its own way, or missed its turn, or heard of its grant too late.
-		if errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate) {
-			if nap(pause, nil, ctx.Done()) && c.open.Err() == nil {
-				continue
-			}
+		missed := errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate)
+		if (missed || isSilence(err)) && nap(pause, nil, ctx.Done()) && c.open.Err() == nil {
+			continue
+		}
+		if missed {
 			err = waitIsOver(ctx)
+		} else if isSilence(err) {
+			err.(*Error).cause = ctx.Err()
 		}
 		if w.lostTurn != nil {
 			w.lostTurn.cause, err = ctx.Err(), w.lostTurn
@@ -125,13 +129,15 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle})
 		if stillQueued != nil {
 			place.ahead = stillQueued.ahead
-		} else if !errors.Is(err, ErrNotExecuted) && !errors.Is(err, ErrUnknown) {
+		} else if !isSilence(err) {
 			return leases, err
 		}
 	}
 	session.giveBack(place.Handle)
 	return nil, waitIsOver(ctx)
 }
+
+func isSilence(err error) bool { return errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown) }
 
 func waitIsOver(ctx context.Context) error {
 	return &Error{Code: ErrBusy, Message: "the wait was over before the name could be had", cause: ctx.Err()}
@@ -142,7 +148,8 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 	if !hasSafeClock {
 		return nil, nil, errNoSafeClock()
 	}
-	r, firstSent, err := c.session.timedWrite(ctx, op)
+	_, urgent := op.(confirm)
+	r, firstSent, err := c.session.timedWrite(ctx, op, newTask(urgent))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -160,6 +167,9 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 	}
 
 	until := believeUntil(firstSent, ttl)
+	if !options.ManualRenewal && until.Sub(Now()) < ttl*2/3 {
+		until = most(until, c.renewAll(ctx, won)) // A late grant leaves too little time for its first renewal.
+	}
 	if until <= Now() {
 		c.session.giveBack(won...)
 		return nil, nil, &Error{Code: ErrTooLate, Message: "the grant took longer than its TTL to arrive; try a longer TTL"}
@@ -169,6 +179,21 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 		leases[i] = c.newLease(handle, ttl, until, !options.ManualRenewal)
 	}
 	return leases, nil, nil
+}
+
+// renewAll says until when all the leases are safe, or gives zero if a renewal failed.
+func (c *Client) renewAll(ctx context.Context, leases []Handle) Instant {
+	earliest, untils := never, make(chan Instant)
+	for _, lease := range leases {
+		go func(lease Handle) {
+			until, _ := c.Renew(ctx, lease, 0)
+			untils <- until
+		}(lease)
+	}
+	for range leases {
+		earliest = least(earliest, <-untils)
+	}
+	return earliest
 }
 
 func only(leases []*Lease, err error) (*Lease, error) {

@@ -22,8 +22,9 @@ func (m micros) capped(longest time.Duration) time.Duration {
 // To a frontend.
 type (
 	call struct {
-		ID   uint64
-		Body string
+		ID     uint64
+		Body   string
+		Urgent bool
 	}
 	preamble struct {
 		Timestamp, Wait micros

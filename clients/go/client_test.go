@@ -208,7 +208,7 @@ func TestWhatAnUnknownWriteWonIsGivenBack(t *testing.T) {
 func TestAnEvictedClientDoesNotRepeatItsWrite(t *testing.T) {
 	c := connect(t, patient(t))
 	failsAs(t, c.Release(ctx, Handle{}), ErrGone)
-	c.session.call(ctx, goodbye{c.session.identity.Client})
+	c.session.call(ctx, goodbye{c.session.identity.Client}, nil)
 	failsAs(t, errOf(c.TryAcquire(ctx, t.Name(), long)), ErrUnknown)
 	must(c.TryAcquire(ctx, t.Name(), long))
 }

@@ -32,7 +32,7 @@ func least[T ~int64](a, b T) T {
 	return b
 }
 
-func most[T ~int64](a, b T) T {
+func most[T ~int64 | ~uint64](a, b T) T {
 	if a > b {
 		return a
 	}

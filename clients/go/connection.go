@@ -55,7 +55,7 @@ func dial(config Config) (*connection, error) {
 		channel: seal.NewChannel(key, randomBytes(), uint64(randomOpaque()/2)),
 		waiters: map[Token]chan struct{}{},
 	}
-	c.dispatcher = newDispatcher(config.Replicas, knownFrontends{}, func() uint64 { return uint64(randomOpaque()) },
+	c.dispatcher = newDispatcher(config.Replicas, newFrontendList(knownFrontends{}, uint64(randomOpaque())),
 		c.send, func(place Token) { nudge(c.waiters[place]) })
 	go c.followKey()
 	c.resolver.start(c.closed, c.setKnown)
@@ -76,30 +76,40 @@ func (c *connection) close() {
 	c.socket.Close()
 }
 
-// call returns the result, or nil if it gave up. Then a copy may still arrive.
-func (c *connection) call(ctx context.Context, r request) result {
+// call returns the result, or nil if it gave up. Then a copy may still arrive. The call is
+// urgent from the moment that urgent is closed.
+func (c *connection) call(ctx context.Context, r request, urgent <-chan struct{}) result {
 	body := encode(r)
 	if len(body) > maxRequest {
 		return failed{failedInvalid, fmt.Sprintf("the request is %d bytes long; a name may have 255, "+
 			"a value 256, and names taken together 700", len(body))}
 	}
-	answered := make(chan result, 1)
+	answered, isUrgent := make(chan result, 1), isClosed(urgent)
+	if isUrgent {
+		urgent = nil
+	}
 	c.mu.Lock()
-	id := c.dispatcher.call(body, func(r result) { answered <- r })
+	id := c.dispatcher.call(body, isUrgent, func(r result) { answered <- r })
 	c.mu.Unlock()
 	nudge(c.wake)
+	promoted := false
 	select {
 	case r := <-answered:
 		return r
+	case <-urgent:
+		promoted = true
 	case <-ctx.Done():
 	case <-c.closed:
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.dispatcher.remove(id) == nil {
+	removed := c.dispatcher.remove(id)
+	c.mu.Unlock()
+	switch {
+	case removed == nil:
 		return <-answered // It came at the last moment.
+	case promoted:
+		return c.call(ctx, r, urgent) // A new call overtakes the old one.
 	}
-	nudge(c.wake)
 	return nil
 }
 

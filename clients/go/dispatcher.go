@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// The most calls that are out at once. The rest wait here, where waiting costs nothing.
-const maxCallsOut = 1024
+const (
+	// Rule 2. A pause of this process makes round trips look long, and must not delay retries for long.
+	longestRoundTrip = 100 * time.Millisecond
+	maxWait          = 100 * time.Millisecond
+	maxDeferral      = 200 * time.Millisecond // Rules 5 and 6.
+)
 
 // A dispatcher sends each call to one frontend until the call has an answer that is proven saved.
 // The frontend deals with failovers and with losses behind it, so the dispatcher sends a call again
@@ -18,31 +22,29 @@ const maxCallsOut = 1024
 // again at the time which advance returns.
 type dispatcher struct {
 	replicas int
-	random   func() uint64
 	send     func(to netip.AddrPort, messages []byte)
 	onTurn   func(place Token)
 
-	pacing    pacing
-	frontends frontendList
-	calls     []*pendingCall // In the order of their ids.
-	out       int            // The first so many have been sent since the last startOver.
-	lastCall  uint64
+	frontends          frontendList
+	calls              []*pendingCall // In the order of their ids.
+	lastCall, lastSent uint64
+	dueAt, sentAt      Instant // No call is due before dueAt.
+	searchingSince     Instant // We have moved, and have heard no frontend since. Otherwise never.
 
 	origin      Instant // Of our timestamps; never until the first datagram.
-	sentAt      Instant
 	latestEcho  Instant
-	moveAt      Instant // Set by a retry, and cleared when a frontend is heard.
-	probing     bool    // We have moved, and have heard nothing since.
+	wait        time.Duration
+	roundTrips  [2]time.Duration // The last two.
 	lastRefusal *refusal
 }
 
 type pendingCall struct {
-	id        uint64
-	message   []byte
-	onAnswer  func(result)
-	firstSent Instant
-	dueAt     Instant // Of the next copy.
-	early     bool    // The next copy comes before any backoff, so it needs budget.
+	id             uint64
+	message        []byte
+	onAnswer       func(result)
+	firstSent      Instant
+	dueAt          Instant // Of the next copy.
+	unacknowledged int     // Copies since the frontend last deferred it.
 }
 
 // A refusal is a frontend's reason for not taking a call, or for holding it back.
@@ -51,45 +53,49 @@ type refusal struct {
 	at     Instant
 }
 
-func newDispatcher(replicas int, known knownFrontends, random func() uint64,
-	send func(netip.AddrPort, []byte), onTurn func(Token)) *dispatcher {
-	return &dispatcher{replicas: replicas, random: random, send: send, onTurn: onTurn,
-		pacing: newPacing(), frontends: newFrontendList(known, random()), origin: never, moveAt: never}
+func newDispatcher(replicas int, frontends frontendList, send func(netip.AddrPort, []byte), onTurn func(Token)) *dispatcher {
+	return &dispatcher{replicas: replicas, send: send, onTurn: onTurn, frontends: frontends, origin: never,
+		wait: 10 * time.Millisecond, roundTrips: [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}}
 }
 
 // call returns the new call's id. onAnswer runs inside receive, at most once.
-func (d *dispatcher) call(body []byte, onAnswer func(result)) uint64 {
+func (d *dispatcher) call(body []byte, urgent bool, onAnswer func(result)) uint64 {
+	if len(d.calls) == 0 {
+		d.startOver()
+	} else if d.searchingSince == never {
+		d.dueAt = 0
+	}
 	d.lastCall++
-	message := encode[toFrontend](call{d.lastCall, string(body)})
-	d.calls = append(d.calls, &pendingCall{id: d.lastCall, message: message, onAnswer: onAnswer})
+	message := encode[toFrontend](call{d.lastCall, string(body), urgent})
+	d.calls = append(d.calls, &pendingCall{id: d.lastCall, message: message, onAnswer: onAnswer, firstSent: never})
 	return d.lastCall
 }
 
 // remove returns nil if the call has ended. Otherwise a copy of the call may still arrive.
 func (d *dispatcher) remove(id uint64) *pendingCall {
-	i := d.find(id)
-	if i == len(d.calls) {
-		return nil
-	}
-	removed := d.calls[i]
-	if d.calls = append(d.calls[:i], d.calls[i+1:]...); i < d.out {
-		d.out--
+	i, removed := d.find(id)
+	if removed != nil {
+		d.calls = append(d.calls[:i], d.calls[i+1:]...)
 	}
 	return removed
 }
 
-// find returns len(d.calls) if there is no such call.
-func (d *dispatcher) find(id uint64) int {
+func (d *dispatcher) find(id uint64) (int, *pendingCall) {
 	i := sort.Search(len(d.calls), func(i int) bool { return d.calls[i].id >= id })
 	if i < len(d.calls) && d.calls[i].id == id {
-		return i
+		return i, d.calls[i]
 	}
-	return len(d.calls)
+	return i, nil
 }
 
 // startOver sends every call afresh. It is for the end of a handshake, until which no frontend
 // could read the calls.
-func (d *dispatcher) startOver() { d.out, d.moveAt, d.probing = 0, never, false }
+func (d *dispatcher) startOver() {
+	for _, c := range d.calls {
+		c.dueAt, c.unacknowledged = 0, 0
+	}
+	d.dueAt, d.sentAt, d.searchingSince = 0, 0, never
+}
 
 // setKnown takes the present addresses of the configuration's frontends. Calls that had nowhere to
 // go are sent at once.
@@ -100,8 +106,8 @@ func (d *dispatcher) setKnown(known knownFrontends) {
 	d.frontends.setKnown(known)
 }
 
-// receive takes the plaintext of a datagram.
-func (d *dispatcher) receive(messages []byte, now Instant) {
+// receive takes the plaintext of a datagram. Its source address is only a hint.
+func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) {
 	echo, newest, proven := never, false, false
 	for _, message := range decodeEach[toClient](messages) {
 		switch message := message.(type) {
@@ -109,11 +115,11 @@ func (d *dispatcher) receive(messages []byte, now Instant) {
 			// An echo may be a little ahead of our clock, if the frontend's clock runs fast.
 			if d.origin != never && message.Echo <= microsIn(now.Sub(d.origin)+time.Second) {
 				at := d.origin.Add(time.Duration(message.Echo) * time.Microsecond)
-				echo, newest = least(at, now), d.onAdvice(at, message.Wait.capped(maxAdvice), now)
+				echo, newest = least(at, now), d.onAdvice(at, message.Wait.capped(maxWait), from, now)
 			}
 		case route:
 			if newest {
-				d.frontends.follow(message) // Rule 8.
+				d.frontends.follow(message) // Rule 7.
 			}
 		case deferral:
 			if echo != never {
@@ -130,24 +136,31 @@ func (d *dispatcher) receive(messages []byte, now Instant) {
 }
 
 // Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.
-func (d *dispatcher) onAdvice(echo Instant, wait time.Duration, now Instant) (counts bool) {
+func (d *dispatcher) onAdvice(echo Instant, wait time.Duration, from netip.AddrPort, now Instant) (counts bool) {
 	if echo <= d.latestEcho {
 		return false
 	}
-	d.latestEcho, d.moveAt, d.probing = least(echo, now), never, false
-	d.pacing.onAdvice(now.Sub(d.latestEcho), wait)
+	d.latestEcho, d.wait = least(echo, now), wait
+	d.roundTrips = [2]time.Duration{least(now.Sub(d.latestEcho), longestRoundTrip), d.roundTrips[0]}
+	if d.searchingSince != never {
+		// A slow frontend's reply may come after the search has moved on, perhaps to a dead frontend.
+		d.frontends.stayWith(from)
+		d.searchingSince, d.dueAt = never, 0
+	}
 	return true
 }
 
-// Rule 6.
+func (d *dispatcher) margin() time.Duration  { return 2 * least(d.roundTrips[0], d.roundTrips[1]) }
+func (d *dispatcher) timeout() time.Duration { return d.wait + d.margin() }
+
+// Rule 5. A replayed deferral has run out, so it cannot keep us at a dead frontend either.
 func (d *dispatcher) onDeferral(message deferral, echo, now Instant) {
-	i := d.find(message.Call)
-	if i >= d.out {
+	_, deferred := d.find(message.Call)
+	until := echo.Add(message.Delay.capped(maxDeferral) + d.margin())
+	if deferred == nil || message.Call > d.lastSent || until < now {
 		return
 	}
-	deferred := d.calls[i]
-	deferred.dueAt = most(deferred.dueAt, echo.Add(message.Delay.capped(maxDeferral)+d.pacing.margin()))
-	deferred.early = false
+	deferred.dueAt, deferred.unacknowledged, d.dueAt = until, 0, least(d.dueAt, until)
 	if message.Reason != deferredInProgress {
 		d.lastRefusal = &refusal{message.Reason, now}
 	}

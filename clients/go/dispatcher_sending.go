@@ -6,113 +6,108 @@ import (
 	"tidelock/internal/seal"
 )
 
+const (
+	maxCallsPerDatagram = 64                    // Rule 1.
+	longestSpacing      = 10 * time.Millisecond // Rule 3.
+)
+
+// Rule 4: the least time to wait after each of a call's copies. Their sum is about the servers' own
+// failure timeout, so a frontend that only pauses keeps its clients.
+var leastWaits = [...]time.Duration{0, 8 * time.Millisecond, 32 * time.Millisecond}
+
 // advance sends all that is due, in as few datagrams as it can, and says when more will be.
 func (d *dispatcher) advance(now Instant) Instant {
-	if len(d.calls) == 0 {
-		d.startOver()
-		return never
+	if now >= d.nextSend() {
+		datagrams := packer{dispatcher: d, now: now}
+		if d.searchingSince != never || d.isIgnored(now) {
+			d.tryNextFrontend(&datagrams, now)
+		} else {
+			d.sendDue(&datagrams, now)
+		}
+		datagrams.flush()
 	}
-	datagrams := packer{dispatcher: d, now: now}
-	if now >= d.moveAt {
-		d.probeNextFrontend(&datagrams, now)
-	} else if now >= d.nextSend() {
-		d.sendDue(&datagrams, now)
-		d.sendNew(&datagrams, now)
-	}
-	datagrams.flush()
-	return least(d.nextSend(), d.moveAt)
+	return d.nextSend()
 }
-
-func (d *dispatcher) hasUnsent() bool { return d.out < len(d.calls) && d.out < maxCallsOut }
 
 // Rule 3.
 func (d *dispatcher) nextSend() Instant {
-	spaced := d.sentAt.Add(d.pacing.spacing())
-	switch {
-	case d.probing:
+	if len(d.calls) == 0 {
 		return never
-	case d.out == 0:
-		return 0
-	case d.hasUnsent():
-		return spaced
 	}
-	dueAt := never
-	for _, c := range d.calls[:d.out] {
-		dueAt = least(dueAt, c.dueAt)
-	}
-	return most(spaced, dueAt)
+	return most(d.dueAt, d.sentAt.Add(least(d.timeout()/3, longestSpacing)))
 }
 
 // Rule 4.
-func (d *dispatcher) sendNew(datagrams *packer, now Instant) {
-	for ; d.hasUnsent(); d.out++ {
-		c := d.calls[d.out]
-		datagrams.add(c.message)
-		d.pacing.earn()
-		c.firstSent, c.early, c.dueAt = now, true, now.Add(d.pacing.timeout())
+func (d *dispatcher) isIgnored(now Instant) bool {
+	for _, c := range d.calls {
+		if c.dueAt <= now && c.unacknowledged == len(leastWaits) {
+			return true
+		}
 	}
+	return false
 }
 
-// Rule 5. A live frontend replies to a retry within the timeout, so the retry starts rule 7's clock.
 func (d *dispatcher) sendDue(datagrams *packer, now Instant) {
-	random := d.random() // One for all, so that a burst's retries stay together.
-	for _, c := range d.calls[:d.out] {
-		if c.dueAt > now {
-			continue
+	d.dueAt = never
+	for _, c := range d.calls {
+		if c.dueAt <= now {
+			datagrams.add(c)
+			c.dueAt, c.unacknowledged = now.Add(most(d.timeout(), leastWaits[c.unacknowledged])), c.unacknowledged+1
 		}
-		c.dueAt = now.Add(d.pacing.backoff(now.Sub(c.firstSent), random))
-		if !c.early || d.pacing.trySpend() {
-			datagrams.add(c.message)
-			d.moveAt = least(d.moveAt, most(c.dueAt, now.Add(shortestSilence)))
+		d.dueAt = least(d.dueAt, c.dueAt)
+	}
+	// The deferred calls fill the datagram, so in an outage they all wait on one timer.
+	for i := 0; i < len(d.calls) && datagrams.count > 0 && datagrams.fits(d.calls[i]); i++ {
+		if d.calls[i].unacknowledged == 0 {
+			datagrams.add(d.calls[i])
 		}
-		c.early = false
 	}
 }
 
-// Rule 7. An outage costs one datagram for each backoff, however many calls pile up.
-func (d *dispatcher) probeNextFrontend(datagram *packer, now Instant) {
-	var waited time.Duration
-	if d.out > 0 {
-		waited = now.Sub(d.calls[0].firstSent)
-	}
+// Rule 6. An outage costs one datagram for each backoff, however many calls pile up.
+func (d *dispatcher) tryNextFrontend(datagram *packer, now Instant) {
+	since := least(d.searchingSince, now)
+	d.startOver()
 	d.frontends.moveOn(now)
-	d.probing, d.moveAt = true, now.Add(most(d.pacing.backoff(waited, d.random()), shortestSilence))
-	for i, c := range d.calls {
-		if !datagram.fits(c.message) {
-			break
-		}
-		datagram.add(c.message)
-		if i == d.out {
-			d.out, c.firstSent = i+1, now
-		}
-		c.early, c.dueAt = false, d.moveAt
+	backoff := least(most(now.Sub(since), leastWaits[len(leastWaits)-1]), maxDeferral)
+	d.searchingSince, d.dueAt = since, now.Add(most(d.timeout(), backoff))
+	for i := 0; i < len(d.calls) && datagram.fits(d.calls[i]); i++ {
+		datagram.add(d.calls[i])
+		d.calls[i].dueAt, d.calls[i].unacknowledged = d.dueAt, 1
 	}
 }
 
 // A packer joins calls into datagrams for the present frontend, each with a preamble (rule 1).
 type packer struct {
-	dispatcher *dispatcher
-	now        Instant
-	messages   []byte
+	*dispatcher
+	now      Instant
+	count    int
+	messages []byte
 }
 
-func (p *packer) fits(message []byte) bool { return len(p.messages)+len(message) <= seal.MaxMessages }
+func (p *packer) fits(c *pendingCall) bool {
+	return p.count < maxCallsPerDatagram && len(p.messages)+len(c.message) <= seal.MaxMessages
+}
 
-func (p *packer) add(message []byte) {
-	if !p.fits(message) {
+func (p *packer) add(c *pendingCall) {
+	if !p.fits(c) {
 		p.flush()
 	}
-	if d := p.dispatcher; p.messages == nil {
-		d.origin = least(d.origin, p.now)
-		p.messages = encode[toFrontend](preamble{
-			microsIn(p.now.Sub(d.origin)), microsIn(d.pacing.wait), d.frontends.routeDigest(p.now)})
+	if p.count++; p.count == 1 {
+		p.origin = least(p.origin, p.now)
+		head := preamble{microsIn(p.now.Sub(p.origin)), microsIn(p.wait), p.frontends.routeDigest(p.now)}
+		if p.searchingSince != never {
+			head.Wait = 0 // This makes a frontend that works reply at once.
+		}
+		p.messages = encode[toFrontend](head)
 	}
-	p.messages = append(p.messages, message...)
+	p.messages, p.lastSent = append(p.messages, c.message...), most(p.lastSent, c.id)
+	c.firstSent = least(c.firstSent, p.now)
 }
 
 func (p *packer) flush() {
-	if d := p.dispatcher; p.messages != nil {
-		d.send(d.frontends.current(), p.messages)
-		d.sentAt, p.messages = p.now, nil
+	if p.count > 0 {
+		p.send(p.frontends.current(), p.messages)
+		p.sentAt, p.count, p.messages = p.now, 0, nil
 	}
 }

@@ -5,13 +5,16 @@ import (
 	"time"
 )
 
-// A connection that has left its best frontend asks for its route again after this long.
-const returnAfter = 5 * time.Second
+const (
+	// A connection that has left its best frontend asks for its route again after this long.
+	returnAfter           = 5 * time.Second
+	triedBeforeSequencers = 3
+)
 
 // knownFrontends are the frontends that a client's configuration names.
 type knownFrontends struct {
 	proxies    []netip.AddrPort
-	sequencers []netip.AddrPort // A last resort, if there are proxies.
+	sequencers []netip.AddrPort // A fallback, if there are proxies.
 }
 
 // A frontendList has the frontends in the order in which a connection tries them: those of its
@@ -45,8 +48,13 @@ func (l *frontendList) setKnown(known knownFrontends) {
 	current := l.current()
 	l.known = known
 	l.putInOrder()
-	for i, frontend := range l.order {
-		if frontend == current {
+	l.stayWith(current)
+}
+
+// stayWith does nothing unless the frontend is on the list.
+func (l *frontendList) stayWith(frontend netip.AddrPort) {
+	for i, listed := range l.order {
+		if listed == frontend {
 			l.position = i
 		}
 	}
@@ -82,6 +90,8 @@ func (l *frontendList) moveOn(now Instant) {
 	}
 }
 
+// Any frontend that works knows which others do. So the sequencers come early, or else a client
+// would try every proxy in vain when all have died.
 func (l *frontendList) putInOrder() {
 	l.order, l.position = nil, 0
 	add := func(group []netip.AddrPort, first uint64) {
@@ -93,5 +103,9 @@ func (l *frontendList) putInOrder() {
 	}
 	add(l.route, 0)
 	add(l.known.proxies, l.random)
+	proxies := len(l.order)
 	add(l.known.sequencers, l.random)
+	if all, early := l.order, triedBeforeSequencers; proxies > early {
+		l.order = append(append(all[:early:early], all[proxies:]...), all[early:proxies]...)
+	}
 }

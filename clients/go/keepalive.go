@@ -32,7 +32,8 @@ func (s *session) keepIdentity(who *identity, interval time.Duration) {
 
 // checkIdentity sends a keepalive if the identity may have been evicted, and is false if that got no
 // answer. The caller holds numbering. Resolving an unused number changes nothing, but counts as a
-// write. Until it is answered, each keepalive takes the same number.
+// write. Until it is answered, each keepalive takes the same number. Renewals wait for it, so it
+// is urgent.
 func (s *session) checkIdentity(ctx context.Context) bool {
 	s.identityMu.Lock()
 	who := s.identity
@@ -40,7 +41,7 @@ func (s *session) checkIdentity(ctx context.Context) bool {
 		s.identityMu.Unlock()
 		return true
 	}
-	w := &numbered{who, who.last + 1, Now()}
+	w := &numbered{who, newTask(true), who.last + 1, Now()}
 	s.identityMu.Unlock()
 	if s.send(ctx, w, resolve{}) == nil {
 		return false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,8 @@ type Lease struct {
 	ttl    time.Duration
 	over   context.Context // Ends with the lease, or the client.
 	stop   func(cause error)
+
+	renewing atomic.Bool // A call of Renew is under way, and will fall due.
 
 	mu      sync.Mutex
 	until   Instant
@@ -102,7 +105,16 @@ func (l *Lease) Standing() Standing {
 // Renew makes the lease last at least ttl from now (if zero, the TTL that it was granted). It never
 // shortens a lease, nor revives one that has expired.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) error {
-	until, err := l.client.Renew(ctx, l.handle, ttl)
+	// One due renewal keeps the lease, so however often the holder asks, only one at a time falls due.
+	if l.renewing.Swap(true) {
+		return l.renew(ctx, ttl, never)
+	}
+	defer l.renewing.Store(false)
+	return l.renew(ctx, ttl, l.SafeUntil().Add(-l.ttl*5/6))
+}
+
+func (l *Lease) renew(ctx context.Context, ttl time.Duration, dueAt Instant) error {
+	until, err := l.client.renew(ctx, l.handle, ttl, dueAt)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.review()
@@ -183,7 +195,7 @@ func (l *Lease) keepRenewing() {
 	grid := l.client.grids.join()
 	defer l.client.grids.leave(grid)
 	for sleepUntil(l.over, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
-		err := l.Renew(l.over, 0)
+		err := l.renew(l.over, 0, 0)
 		if errors.Is(err, ErrRevoked) {
 			return
 		}

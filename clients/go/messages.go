@@ -156,16 +156,6 @@ func failedAs(r result, reason uint8) bool {
 	return ok && f.Reason == reason
 }
 
-// isUrgent is true of the requests that go first under overload.
-func isUrgent(r request) bool {
-	w, _ := r.(write)
-	switch w.Operation.(type) {
-	case renew, confirm, release:
-		return true
-	}
-	return false
-}
-
 // handlesWon joins the secrets of op to the tokens of its result: the leases, place or ticket.
 func handlesWon(op operation, r result) (won []Handle) {
 	var secret opaque

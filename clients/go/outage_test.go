@@ -29,10 +29,21 @@ func TestAReleaseThatMeetsAnOutageLandsWhenServiceIsBack(t *testing.T) {
 	eventually(t, func() bool { return must(other.Get(ctx, t.Name())).HolderCount == 0 })
 }
 
+func TestAWaitThatBeginsInAnOutageOutlastsIt(t *testing.T) {
+	other := connect(t, patient(t))
+	c, network, handle := hastyBehindRelay(t, other)
+	network.loseRequests.Store(true)
+	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), forAnHour) })
+	failsAs(t, other.Release(ctx, handle), nil)
+	time.Sleep(time.Second) // One Acquire ends as unknown, and those behind it as not executed.
+	network.loseRequests.Store(false)
+	equal(t, must(acquired()).Safe(), true)
+}
+
 func TestAReleaseOutlivesItsIdentity(t *testing.T) {
 	c := connect(t, patient(t))
 	lease := must(c.TryAcquire(ctx, t.Name(), forAnHour))
-	c.session.call(ctx, goodbye{locked(&c.session.identityMu, &c.session.identity).Client})
+	c.session.call(ctx, goodbye{locked(&c.session.identityMu, &c.session.identity).Client}, nil)
 	failsAs(t, lease.Release(ctx), ErrUnknown)
 	eventually(t, func() bool { return must(c.Get(ctx, t.Name())).HolderCount == 0 })
 }

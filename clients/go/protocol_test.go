@@ -112,7 +112,7 @@ func TestResultVectors(t *testing.T) {
 
 func TestDatagramVectors(t *testing.T) {
 	expectEncodings(t, "to_frontend", map[string]toFrontend{
-		"call":     call{9, "\x03\x01a"},
+		"call":     call{9, "\x03\x01a", true},
 		"preamble": preamble{Timestamp: 1_000_000, Wait: 10_000, Route: 300},
 	})
 	at := func(ip string) endpoint { return endpoint{string(netip.MustParseAddr(ip).AsSlice()), 7405} }

@@ -26,7 +26,7 @@ func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 	now := Now()
 	wantedHello := c.channel.WantsHello()
 	if messages := c.channel.Open(datagram); messages != nil {
-		c.dispatcher.receive(messages, now)
+		c.dispatcher.receive(messages, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), now)
 		nudge(c.wake)
 	} else if wantedHello && !c.channel.WantsHello() {
 		c.dispatcher.startOver()

@@ -58,13 +58,12 @@ func (s *session) release(handle Handle) <-chan error {
 }
 
 func (s *session) tryRelease(handle Handle) (again bool, err error) {
-	ctx := context.Background()
-	leave := s.window.enter(ctx, true)
-	if leave == nil {
+	ctx, t := context.Background(), newTask(false)
+	if !s.window.enter(ctx, t) {
 		return false, s.silence(ctx, ErrNotExecuted)
 	}
-	defer leave()
-	w, err := s.number(ctx)
+	defer s.window.leave(t)
+	w, err := s.number(ctx, t)
 	if err != nil { // The service has no room for our identity.
 		return true, &Error{Code: ErrUnknown, Message: err.(*Error).Message}
 	}

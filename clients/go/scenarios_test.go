@@ -19,7 +19,7 @@ func TestScenarios(t *testing.T) {
 	for _, scenario := range scenarios {
 		lines := strings.Split(strings.TrimSpace(scenario), "\n")
 		t.Run(lines[0], func(t *testing.T) {
-			p := player{random: 512, next: never}
+			p := player{next: never}
 			var want []string
 			for _, line := range lines[1:] {
 				words := strings.Fields(line)
@@ -37,13 +37,12 @@ const scenarioStart = Instant(1000 * time.Hour)
 // A player gives a dispatcher the inputs of one scenario, and writes down inputs and outputs.
 type player struct {
 	dispatcher *dispatcher
-	random     uint64
 	now, next  Instant
 	transcript []string
 }
 
 func (p *player) play(words []string) {
-	at, args := scenarioStart.Add(must(time.ParseDuration(words[0]+"ms"))), arguments{"count": "1", "size": "1"}
+	at, args := scenarioStart.Add(must(time.ParseDuration(words[0]+"ms"))), arguments{"count": "1", "size": "1", "random": "0", "from": "0"}
 	for p.next < at {
 		p.now = p.next
 		p.next = p.dispatcher.advance(p.now)
@@ -54,23 +53,21 @@ func (p *player) play(words []string) {
 		args[key] = value
 	}
 	switch words[1] {
-	case "random":
-		p.random = args.number("value")
 	case "open":
 		known := knownFrontends{args.frontends("proxies"), args.frontends("sequencers")}
-		p.dispatcher = newDispatcher(3, known, func() uint64 { return p.random }, p.send, nil)
+		p.dispatcher = newDispatcher(3, newFrontendList(known, args.number("random")), p.send, nil)
 	case "call":
 		for left := args.number("count"); left > 0; left-- {
 			var id uint64
 			body := encode[request](get{strings.Repeat("n", int(args.number("size"))), 0})
-			id = p.dispatcher.call(body, func(result) { p.output("answered call=%d", id) })
+			id = p.dispatcher.call(body, args["urgent"] != "", func(result) { p.output("answered call=%d", id) })
 		}
 	case "cancel":
 		p.dispatcher.remove(args.number("call"))
 	case "welcome":
 		p.dispatcher.startOver()
 	case "receive":
-		p.dispatcher.receive(args.datagram(), at)
+		p.dispatcher.receive(args.datagram(), args.frontends("from")[0], at)
 		if refused := p.dispatcher.lastRefusal; refused != nil && refused.at == at {
 			p.output("refused reason=%d", refused.reason)
 		}
@@ -86,7 +83,9 @@ func (p *player) send(to netip.AddrPort, datagram []byte) {
 	var first, last uint64
 	for _, message := range messages[1:] {
 		id := message.(call).ID
-		if runs != nil && id == last+1 {
+		if message.(call).Urgent {
+			runs, id = append(runs, fmt.Sprint(id, "!")), 0
+		} else if last != 0 && id == last+1 {
 			runs[len(runs)-1] = fmt.Sprintf("%d-%d", first, id)
 		} else {
 			first, runs = id, append(runs, fmt.Sprint(id))

@@ -41,7 +41,7 @@ func (c *connection) advance() Instant {
 
 // Each call has its own chance of a welcome, in case the key file has been put right.
 func (c *connection) giveUp(now Instant) {
-	for d := c.dispatcher; d.out > 0 && now.Sub(d.calls[0].firstSent) > benefitOfTheDoubt; {
+	for d := c.dispatcher; len(d.calls) > 0 && d.calls[0].firstSent < now.Add(-benefitOfTheDoubt); {
 		d.remove(d.calls[0].id).onAnswer(nil)
 	}
 }

@@ -35,6 +35,7 @@ type identity struct {
 // A numbered write belongs to its identity for good: under another it could be executed twice.
 type numbered struct {
 	*identity
+	task      *task
 	number    uint64
 	firstSent Instant // No copy left before this.
 }
@@ -43,22 +44,23 @@ func newSession(c *connection) *session {
 	return &session{connection: c, numbering: make(chan struct{}, 1)}
 }
 
-// takeTurn waits for a place in the window; leave is nil if it got none. Then r is to be retried
-// until the deadline: for the rest of RetryFor, but at least half of it.
-func (s *session) takeTurn(ctx context.Context, r request) (leave func(), deadline time.Time) {
+// takeTurn waits for a place in the window. Then the request is to be retried until the deadline: for
+// the rest of RetryFor, but at least half of it.
+func (s *session) takeTurn(ctx context.Context, t *task) (deadline time.Time, out bool) {
 	began := time.Now()
 	waiting, cancel := context.WithTimeout(ctx, s.config.RetryFor)
 	defer cancel()
-	leave = s.window.enter(waiting, isUrgent(r))
-	return leave, time.Now().Add(most(s.config.RetryFor-time.Since(began), s.config.RetryFor/2))
+	out = s.window.enter(waiting, t)
+	return time.Now().Add(most(s.config.RetryFor-time.Since(began), s.config.RetryFor/2)), out
 }
 
 func (s *session) read(ctx context.Context, r request) (result, error) {
-	if leave, deadline := s.takeTurn(ctx, r); leave != nil {
-		defer leave()
+	t := newTask(false)
+	if deadline, out := s.takeTurn(ctx, t); out {
+		defer s.window.leave(t)
 		retrying, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		if answer := s.call(retrying, r); answer != nil {
+		if answer := s.call(retrying, r, t.urgent); answer != nil {
 			return answer, nil
 		}
 	}
@@ -66,12 +68,12 @@ func (s *session) read(ctx context.Context, r request) (result, error) {
 }
 
 func (s *session) write(ctx context.Context, op operation) (result, error) {
-	r, _, err := s.timedWrite(ctx, op)
+	r, _, err := s.timedWrite(ctx, op, newTask(false))
 	return r, err
 }
 
 // timedWrite also says when op was first sent, which is what belief counts from.
-func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant, error) {
+func (s *session) timedWrite(ctx context.Context, op operation, t *task) (result, Instant, error) {
 	s.unfinished.Add(1)
 	defer s.unfinished.Add(-1)
 	resolved := func() {}
@@ -79,18 +81,18 @@ func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant
 		resolved = s.givingUp.add(op.Lease.Token)
 	}
 	defer func() { resolved() }()
-	leave, deadline := s.takeTurn(ctx, write{Operation: op})
+	deadline, out := s.takeTurn(ctx, t)
 	if op, ok := op.(renew); ok {
 		s.renewals.Delete(op) // One that is asked for from now on needs a request of its own.
 	}
-	if leave == nil {
+	if !out {
 		return nil, 0, s.silence(ctx, ErrNotExecuted)
 	}
 	retrying, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	w, err := s.number(retrying)
+	w, err := s.number(retrying, t)
 	if w == nil {
-		leave()
+		s.window.leave(t)
 		if err == nil {
 			err = s.silence(ctx, ErrNotExecuted)
 		}
@@ -106,10 +108,10 @@ func (s *session) timedWrite(ctx context.Context, op operation) (result, Instant
 	if r == nil {
 		settled := resolved
 		resolved = func() {}
-		s.inBackground(func() { s.settle(w, op); settled(); leave() })
+		s.inBackground(func() { s.settle(w, op); settled(); s.window.leave(t) })
 		return nil, 0, s.silence(ctx, ErrUnknown)
 	}
-	leave()
+	s.window.leave(t)
 	if _, barred := r.(notExecuted); barred {
 		return nil, 0, s.silence(ctx, ErrNotExecuted)
 	}
@@ -137,16 +139,16 @@ func (s *session) inBackground(work func()) {
 }
 
 // number returns nil if time ran out, or with an error if the service would not register us.
-func (s *session) number(ctx context.Context) (*numbered, error) {
+func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
 	if !enter(ctx, s.numbering) {
 		return nil, nil
 	}
 	defer func() { <-s.numbering }()
 	for ctx.Err() == nil && !isClosed(s.closed) && s.checkIdentity(ctx) {
-		if w := s.nextNumber(); w != nil {
+		if w := s.nextNumber(t); w != nil {
 			return w, nil
 		}
-		r := s.call(ctx, register{randomOpaque()})
+		r := s.call(ctx, register{randomOpaque()}, t.urgent)
 		if r == nil {
 			break
 		}
@@ -164,7 +166,7 @@ func (s *session) number(ctx context.Context) (*numbered, error) {
 }
 
 // nextNumber returns nil if there is no identity.
-func (s *session) nextNumber() *numbered {
+func (s *session) nextNumber(t *task) *numbered {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	who, now := s.identity, Now()
@@ -172,7 +174,7 @@ func (s *session) nextNumber() *numbered {
 		return nil
 	}
 	who.last++
-	return &numbered{who, who.last, now}
+	return &numbered{who, t, who.last, now}
 }
 
 // send sends op under w's number until it has a result, which finishes w. It is nil if it gave up.
@@ -181,7 +183,7 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 		s.identityMu.Lock()
 		request := write{w.Client, w.number, w.acknowledged, op}
 		s.identityMu.Unlock()
-		r := s.call(ctx, request)
+		r := s.call(ctx, request, w.task.urgent)
 		if r == nil {
 			return nil
 		}
@@ -189,11 +191,7 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 			s.finish(w, r)
 			return r
 		}
-		select {
-		case <-s.whenOldest(w):
-		case <-ctx.Done():
-			return nil
-		case <-s.closed:
+		if !s.becomeOldest(ctx, w) {
 			return nil
 		}
 	}
@@ -201,14 +199,25 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 
 // A write that found no room is sure of room once it is the oldest. Sending it sooner would only add
 // to the load that filled the service's table.
-func (s *session) whenOldest(w *numbered) <-chan struct{} {
+func (s *session) becomeOldest(ctx context.Context, w *numbered) bool {
+	oldest := make(chan struct{}, 1)
 	s.identityMu.Lock()
-	defer s.identityMu.Unlock()
-	w.awaitingRoom[w.number] = make(chan struct{}, 1)
-	if w.number == w.acknowledged+1 {
-		nudge(w.awaitingRoom[w.number])
+	if w.awaitingRoom[w.number] = oldest; w.number == w.acknowledged+1 {
+		nudge(oldest)
 	}
-	return w.awaitingRoom[w.number]
+	s.identityMu.Unlock()
+	for urgent := w.task.urgent; ; urgent = nil {
+		select {
+		case <-urgent:
+			s.window.change(s.window.promoteBatch)
+		case <-oldest:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-s.closed:
+			return false
+		}
+	}
 }
 
 func (s *session) finish(w *numbered, r result) {
@@ -238,7 +247,7 @@ func (s *session) leave() {
 	who := s.identity
 	s.identityMu.Unlock()
 	if who != nil && ctx.Err() == nil {
-		s.call(ctx, goodbye{who.Client})
+		s.call(ctx, goodbye{who.Client}, nil)
 	}
 	s.close()
 }

@@ -8,61 +8,117 @@ import (
 
 const (
 	maxInFlight = 256
-	// Other requests wait longest at a frontend, so they may not keep urgent ones from being sent.
-	maxOrdinaryInFlight = maxInFlight / 2
-	maxQueued           = 16_384 // Of each kind, urgent or not.
+	maxBatch    = maxInFlight / 2 // The other write numbers are kept for urgent requests.
+	maxQueued   = 16_384          // Of each priority.
 )
 
-// A window keeps the requests that an identity may not send yet here, where waiting costs nothing,
-// and lets the urgent ones out first.
+// A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
+// is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/protocol.md.
 type window struct {
 	mu               sync.Mutex
-	urgent, ordinary linked.List // Of channels, each closed when its turn comes.
+	urgent, ordinary linked.List // The tasks that wait.
+	batch            linked.List // The ordinary tasks that are out.
 	taken            int         // Places.
 }
 
-// enter waits for a place, and gives the function that frees it. The function is nil if ctx ends
-// first, or if maxQueued requests are waiting already.
-func (w *window) enter(ctx context.Context, urgent bool) (leave func()) {
-	queue, turn := &w.ordinary, make(chan struct{})
+// A task is one request on its way through a window.
+type task struct {
+	out, urgent chan struct{} // Each is closed when the task becomes so.
+	list        *linked.List  // The one that it is in, if any.
+	element     *linked.Element
+}
+
+func newTask(urgent bool) *task {
+	t := &task{out: make(chan struct{}), urgent: make(chan struct{})}
 	if urgent {
-		queue = &w.urgent
+		close(t.urgent)
 	}
-	var place *linked.Element
+	return t
+}
+
+func (t *task) moveTo(list *linked.List) {
+	if t.list != nil {
+		t.list.Remove(t.element)
+	}
+	if t.list = list; list != nil {
+		t.element = list.PushBack(t)
+	}
+}
+
+// enter waits for a place. It is false if ctx ends first, or if maxQueued tasks are waiting already.
+func (w *window) enter(ctx context.Context, t *task) bool {
+	hasRoom := false
 	w.change(func() {
-		if queue.Len() < maxQueued {
-			place = queue.PushBack(turn)
+		queue := &w.ordinary
+		if isClosed(t.urgent) {
+			queue = &w.urgent
+		}
+		if hasRoom = queue.Len() < maxQueued; hasRoom {
+			t.moveTo(queue)
 		}
 	})
-	if place == nil {
-		return nil
+	if hasRoom {
+		select {
+		case <-t.out:
+			return true
+		case <-ctx.Done():
+			w.leave(t)
+		}
 	}
-	select {
-	case <-turn:
-	case <-ctx.Done():
-		w.change(func() { queue.Remove(place) })
-	}
-	if !isClosed(turn) {
-		return nil
-	}
-	return func() { w.hold(-1) }
+	return false
+}
+
+func (w *window) leave(t *task) {
+	w.change(func() {
+		if t.moveTo(nil); isClosed(t.out) {
+			w.taken--
+		}
+	})
 }
 
 // hold takes places at once, or frees them if the count is negative. A finished write holds a place
 // until it is acknowledged, which keeps every write's number within maxInFlight of the oldest.
 func (w *window) hold(places int) { w.change(func() { w.taken += places }) }
 
-// change makes a change, and then lets out all for whom there is room.
+// promote makes a task urgent, wherever it is.
+func (w *window) promote(t *task) {
+	w.change(func() {
+		if isClosed(t.urgent) {
+			return
+		}
+		if close(t.urgent); t.list == &w.ordinary {
+			t.moveTo(&w.urgent)
+		} else {
+			t.moveTo(nil)
+		}
+	})
+}
+
+// promoteBatch is priority inheritance, for an urgent write that has to wait for older writes.
+func (w *window) promoteBatch() {
+	for w.batch.Len() > 0 {
+		t := w.batch.Front().Value.(*task)
+		t.moveTo(nil)
+		close(t.urgent)
+	}
+}
+
+// change makes a change under the lock, and then lets out every task that may leave.
 func (w *window) change(apply func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	apply()
-	w.letOut(&w.urgent, maxInFlight)
-	w.letOut(&w.ordinary, maxOrdinaryInFlight)
+	if w.letOut(&w.urgent, nil, maxInFlight); w.urgent.Len() > 0 {
+		w.promoteBatch()
+	} else if w.batch.Len() == 0 {
+		w.letOut(&w.ordinary, &w.batch, maxBatch)
+	}
 }
 
-func (w *window) letOut(queue *linked.List, limit int) {
-	for ; queue.Len() > 0 && w.taken < limit; w.taken++ {
-		close(queue.Remove(queue.Front()).(chan struct{}))
+func (w *window) letOut(from, to *linked.List, limit int) {
+	for ; from.Len() > 0 && w.taken < limit; w.taken++ {
+		t := from.Front().Value.(*task)
+		t.moveTo(to)
+		close(t.out)
 	}
 }

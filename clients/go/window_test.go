@@ -9,175 +9,214 @@ import (
 	"time"
 )
 
-// arrive sends a request to the window, and returns when it is out or waiting.
-func arrive(t *testing.T, ctx context.Context, w *window, urgent bool) func() (leave func(), _ error) {
-	total := func() int { n := census(w); return n[0] + n[1] + n[2] }
-	before := total()
-	entered := later(func() (func(), error) { return w.enter(ctx, urgent), nil })
-	eventually(t, func() bool { return total() > before })
-	return entered
+// A byHand is a client that has registered, and whose calls get only the answers that a test gives.
+type byHand struct {
+	*Client
+	t      *testing.T
+	newest uint64 // The last call that the test has seen.
 }
 
-// census counts the places that are taken, and the urgent and the ordinary requests that wait.
-func census(w *window) [3]int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return [3]int{w.taken, w.urgent.Len(), w.ordinary.Len()}
+type sentWrite struct {
+	write
+	id     uint64
+	urgent bool
 }
 
-func TestHalfOfTheWindowIsKeptForUrgentRequestsWhichGoFirst(t *testing.T) {
-	w := &window{}
-	var leave func()
-	for i := 0; i < 128; i++ {
-		leave = w.enter(ctx, false)
-	}
-	impatient, cancel := context.WithCancel(ctx)
-	ordinary := arrive(t, impatient, w, false)
-	for i := 0; i < 128; i++ {
-		w.enter(ctx, true)
-	}
-	urgent := arrive(t, ctx, w, true)
-	equal(t, census(w), [3]int{256, 1, 1})
-
-	leave()
-	must(urgent())
-	cancel()
-	equal(t, must(ordinary()) == nil, true)
-	equal(t, census(w), [3]int{256, 0, 0})
+func answeringByHand(t *testing.T) *byHand {
+	c := &byHand{Client: connect(t, patient(t)), t: t}
+	must(c.Revoke(ctx, "nothing", 0))
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	c.session.dispatcher.send, c.newest = func(netip.AddrPort, []byte) {}, c.session.dispatcher.lastCall
+	return c
 }
 
-func TestAFullBacklogRefusesAtOnceButOnlyItsOwnKind(t *testing.T) {
-	w := &window{}
-	w.hold(maxOrdinaryInFlight)
-	for i := 0; i < maxQueued-1; i++ { // The race detector allows too few goroutines.
-		w.ordinary.PushBack(make(chan struct{}))
-	}
-	arrive(t, ctx, w, false)
-	equal(t, w.enter(ctx, false) == nil, true)
-	equal(t, w.enter(ctx, true) == nil, false)
+// next waits for a call that the test has not seen.
+func (c *byHand) next() (sent sentWrite) {
+	c.t.Helper()
+	c.newest++
+	eventually(c.t, func() bool {
+		c.session.mu.Lock()
+		defer c.session.mu.Unlock()
+		_, pending := c.session.dispatcher.find(c.newest)
+		if pending != nil {
+			message := decodeEach[toFrontend](pending.message)[0].(call)
+			sent = sentWrite{decodeEach[request]([]byte(message.Body))[0].(write), message.ID, message.Urgent}
+		}
+		return pending != nil
+	})
+	return sent
 }
 
-func TestWaitingRenewalsShareARequestThatOvertakesTheBacklog(t *testing.T) {
-	c := connect(t, patient(t))
-	lease := must(c.Acquire(ctx, t.Name(), long))
+func (c *byHand) answer(to sentWrite, r result) {
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
+	c.session.dispatcher.remove(to.id).onAnswer(r)
+}
+
+// awaitQueues waits until so many urgent and ordinary requests wait, and checks that none has left.
+func (c *byHand) awaitQueues(urgent, ordinary int) {
+	c.t.Helper()
 	w := &c.session.window
-	var leave func()
-	for i := 0; i < maxInFlight; i++ {
-		leave = w.enter(ctx, true)
+	eventually(c.t, func() bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.urgent.Len() == urgent && w.ordinary.Len() == ordinary
+	})
+	equal(c.t, locked(&c.session.mu, &c.session.dispatcher.lastCall), c.newest)
+}
+
+func (c *byHand) revoke() { later(func() (Revocation, error) { return c.Revoke(ctx, "a", 0) }) }
+
+func (c *byHand) renewDetached(token Token) {
+	later(func() (Instant, error) { return c.Renew(ctx, Handle{Token: token}, 0) })
+}
+
+// leaseDueIn gives a lease whose renewal is manual.
+func (c *byHand) leaseDueIn(d time.Duration) *Lease {
+	return c.newLease(Handle{}, time.Hour, Now().Add(50*time.Minute+d), false)
+}
+
+func renewLater(lease *Lease, ttl time.Duration) func() (Instant, error) {
+	return later(func() (Instant, error) { err := lease.Renew(ctx, ttl); return lease.SafeUntil(), err })
+}
+
+func TestOrdinaryRequestsWaitForTheBatchThatIsOutAndThenLeaveTogether(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	first := c.next()
+	for i := 0; i < 129; i++ {
+		c.session.release(Handle{})
 	}
-	arrive(t, ctx, w, false)
+	c.awaitQueues(0, 129)
+	c.answer(first, Revocation{})
+	for i := 0; i < 128; i++ {
+		equal(t, c.next().urgent, false)
+	}
+	c.awaitQueues(0, 1)
+}
+
+func TestAConfirmAndADueRenewalOvertakeTheBatch(t *testing.T) {
+	c := answeringByHand(t)
+	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
+	c.answer(c.next(), queued{Place: 5})
+	equal(t, c.next().urgent, true)
+	c.revoke()
+	equal(t, c.next().urgent, false)
+	renewLater(c.leaseDueIn(0), 0)
+	equal(t, c.next().urgent, true)
+	c.newLease(Handle{Token: 1}, time.Hour, Now().Add(30*time.Minute), true)
+	equal(t, c.next().urgent, true)
+}
+
+func TestWaitingRenewalsShareARequestThatIsSentAfterAllWereAskedFor(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	batch, lease := c.next(), c.leaseDueIn(time.Minute)
 	impatient, cancel := context.WithCancel(ctx)
-	renew := func(ctx context.Context) func() (Instant, error) {
-		return later(func() (Instant, error) { return c.Renew(ctx, lease.handle, 0) })
-	}
-	abandoned := renew(impatient)
-	eventually(t, func() bool { return census(w)[1] == 1 })
-	first, second := renew(ctx), renew(ctx)
+	abandoned := later(func() (Instant, error) { return 0, lease.Renew(impatient, 0) })
+	c.awaitQueues(0, 1)
+	first, second := renewLater(lease, 0), renewLater(lease, 0)
 	time.Sleep(time.Second)
 	cancel()
 	failsAs(t, errOf(abandoned()), ErrNotExecuted)
 	time.Sleep(time.Second)
+	c.awaitQueues(0, 1)
 
 	asked := Now()
-	leave()
-	until := must(first())
-	equal(t, must(second()), until)
-	equal(t, until >= believeUntil(asked, long.TTL), true)
+	c.answer(batch, Revocation{})
+	c.answer(c.next(), renewed{time.Hour})
+	equal(t, least(must(first()), must(second())) >= believeUntil(asked, time.Hour), true)
 }
 
-// A fakeFrontend takes the place of the network, and says only what a test tells it to.
-type fakeFrontend struct {
-	client *Client
-	calls  chan call // The first copy of each.
+func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	lease := c.leaseDueIn(100 * time.Millisecond)
+	renewLater(lease, 0)
+	equal(t, c.next().urgent, true)
+	renewLater(lease, time.Minute)
+	c.awaitQueues(0, 1)
 }
 
-func fakeFrontendFor(c *Client) *fakeFrontend {
-	f := &fakeFrontend{c, make(chan call, 1000)}
-	var newest uint64
-	c.session.mu.Lock()
-	defer c.session.mu.Unlock()
-	c.session.dispatcher.send = func(_ netip.AddrPort, messages []byte) {
-		for _, message := range decodeEach[toFrontend](messages)[1:] {
-			if sent := message.(call); sent.ID > newest {
-				newest = sent.ID
-				f.calls <- sent
-			}
-		}
+func TestTheBatchIsPromotedWhenAnUrgentWriteNeedsItsNumbers(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	stuck := c.next()
+	for token := Token(1); token < maxInFlight; token++ {
+		c.renewDetached(token)
+		c.answer(c.next(), renewed{})
 	}
-	return f
+	c.renewDetached(maxInFlight)
+	again := c.next()
+	equal(t, []any{again.write, again.urgent}, []any{stuck.write, true})
+	c.awaitQueues(1, 0)
+	c.answer(again, Revocation{})
+	equal(t, c.next().Number, stuck.Number+maxInFlight)
 }
 
-func (f *fakeFrontend) reply(messages ...toClient) {
-	c := f.client.session.connection
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	datagram := encode[toClient](advice{Echo: microsIn(Now().Sub(c.dispatcher.origin)), Wait: 10_000})
-	for _, message := range messages {
-		datagram = append(datagram, encode(message)...)
-	}
-	c.dispatcher.receive(datagram, Now())
-	nudge(c.wake)
-}
-
-func (f *fakeFrontend) answer(to call, r result) {
-	var proof certificate
-	for replica := 0; replica < f.client.session.config.Replicas; replica++ {
-		proof.Votes = append(proof.Votes, vote{Replica: uint8(replica)})
-	}
-	f.reply(proof, answer{to.ID, string(encode(r))})
-}
-
-func TestAWriteThatFoundNoRoomIsSentAgainOnlyAsTheOldest(t *testing.T) {
-	c := connect(t, patient(t))
-	frontend := fakeFrontendFor(c)
-	revokeIt := func() (Revocation, error) { return c.Revoke(ctx, "a", 0) }
-	first := later(revokeIt)
-	frontend.answer(<-frontend.calls, registered{7, time.Hour})
-	older := <-frontend.calls
-	second := later(revokeIt)
-	frontend.answer(<-frontend.calls, failed{Reason: failedTooManyInFlight})
+func TestAnUrgentWriteThatFoundNoRoomPromotesTheBatchAndIsSentAgainOnlyAsTheOldest(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	older := c.next()
+	c.renewDetached(1)
+	newer := c.next()
+	c.answer(newer, failed{Reason: failedTooManyInFlight})
+	again := c.next()
+	equal(t, []any{again.write, again.urgent}, []any{older.write, true})
 	time.Sleep(100 * time.Millisecond)
-	equal(t, len(frontend.calls), 0)
+	c.awaitQueues(0, 0)
 
-	frontend.answer(older, Revocation{})
-	again := <-frontend.calls
-	equal(t, decodeEach[request]([]byte(again.Body)), []request{write{7, 2, 1, revoke{Name: "a"}}})
-	frontend.answer(again, Revocation{})
-	must(first())
-	must(second())
+	c.answer(again, Revocation{})
+	newer.Acknowledged = older.Number
+	equal(t, c.next().write, newer.write)
 }
 
-func TestWritesThatOvertakeAStuckOneLeaveNumbersForARelease(t *testing.T) {
-	c := connect(t, patient(t))
-	frontend := fakeFrontendFor(c)
-	revokeIt := func() (Revocation, error) { return c.Revoke(ctx, "a", 0) }
-	later(revokeIt)
-	frontend.answer(<-frontend.calls, registered{7, time.Hour})
-	stuck := <-frontend.calls
-	for i := 1; i < maxOrdinaryInFlight; i++ {
-		done := later(revokeIt)
-		frontend.answer(<-frontend.calls, Revocation{})
-		must(done())
-	}
-	later(revokeIt)
-	eventually(t, func() bool { return census(&c.session.window)[2] == 1 })
-	c.session.release(Handle{})
-	urgent := <-frontend.calls
-	equal(t, decodeEach[request]([]byte(urgent.Body)), []request{write{7, 129, 0, release{}}})
+func TestAKeepaliveIsUrgent(t *testing.T) {
+	c := answeringByHand(t)
+	c.session.keyChangedAt.Store(int64(Now()))
+	c.revoke()
+	keepalive := c.next()
+	equal(t, []any{keepalive.Operation, keepalive.urgent}, []any{resolve{}, true})
+}
 
-	frontend.answer(urgent, released{})
-	frontend.answer(stuck, Revocation{})
-	frontend.answer(<-frontend.calls, Revocation{})
-	eventually(t, func() bool { return census(&c.session.window) == [3]int{} })
+func TestALateGrantIsRenewedBeforeItIsHandedOver(t *testing.T) {
+	c := answeringByHand(t)
+	acquired := later(func() ([]*Lease, error) { return c.TryAcquireAll(ctx, []string{"a", "b"}, Options{}) })
+	asked := c.next()
+	time.Sleep(100 * time.Millisecond)
+	c.answer(asked, grantedAll{[]Token{1, 2}, 100 * time.Millisecond})
+	for range "ab" {
+		renewal := c.next()
+		equal(t, renewal.urgent, true)
+		c.answer(renewal, renewed{time.Hour})
+	}
+	for _, lease := range must(acquired()) {
+		equal(t, lease.Standing(), Held)
+	}
+}
+
+func TestAFullBacklogRefusesAtOnceButOnlyItsOwnKind(t *testing.T) {
+	w := &window{}
+	w.enter(ctx, newTask(false))
+	for i := 0; i < maxQueued; i++ { // The race detector allows too few goroutines.
+		newTask(false).moveTo(&w.ordinary)
+	}
+	equal(t, w.enter(ctx, newTask(false)), false)
+	equal(t, w.enter(ctx, newTask(true)), true)
 }
 
 func TestATimeoutNamesTheReasonForWhichTheCallWasDeferred(t *testing.T) {
 	for reason, cause := range map[deferralReason]string{deferredInProgress: "no answer in time",
 		deferredOverloaded: "overloaded", deferredOverRate: "over its rate"} {
-		c := connect(t, patient(t))
-		frontend := fakeFrontendFor(c)
-		later(func() (NameInfo, error) { return c.Get(ctx, "a") })
-		frontend.reply(deferral{Call: (<-frontend.calls).ID, Reason: reason})
+		c := answeringByHand(t)
+		c.revoke()
+		id, now := c.next().id, Now()
+		c.session.mu.Lock()
+		c.session.dispatcher.advance(now)
+		c.session.dispatcher.onDeferral(deferral{Call: id, Reason: reason}, now, now)
+		c.session.mu.Unlock()
 		impatient, cancel := context.WithTimeout(ctx, time.Millisecond)
 		if err := errOf(c.Get(impatient, "a")); !strings.Contains(fmt.Sprint(err), cause) {
 			t.Errorf("got %v, want %q", err, cause)

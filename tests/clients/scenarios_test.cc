@@ -25,7 +25,7 @@ class Arguments {
  public:
   explicit Arguments(const Words& words) {
     for (const std::string& word : words) values_.insert(absl::StrSplit(word, '='));
-    values_.insert({{"count", "1"}, {"size", "1"}});
+    values_.insert({{"count", "1"}, {"size", "1"}, {"random", "0"}, {"from", "0"}, {"urgent", "0"}});
   }
 
   [[nodiscard]] std::uint64_t number(const std::string& key) const { return numbers(key).at(0); }
@@ -89,31 +89,30 @@ class Player : private Link {
 
  private:
   void apply(const std::string& verb, const Arguments& args) {
-    if (verb == "random") {
-      random_ = args.number("value");
-    } else if (verb == "open") {
+    if (verb == "open") {
       Topology topology{{.replicas = 3}, {args.frontends("proxies"), args.frontends("sequencers")}};
-      connection_.emplace(std::move(topology), static_cast<Link&>(*this), [&] { return random_; });
+      connection_.emplace(std::move(topology), static_cast<Link&>(*this), [random = args.number("random")] { return random; });
     } else if (verb == "call") {
-      for (std::uint64_t i = 0; i < args.number("count"); ++i) call(args.number("size"));
+      for (std::uint64_t i = 0; i < args.number("count"); ++i) call(args);
     } else if (verb == "cancel") {
       connection_.value().cancel({args.number("call")});
     } else if (verb == "welcome") {
       connection_.value().start_over();
     } else if (verb == "receive") {
-      receive(args.datagram());
+      receive(args);
     }
   }
 
-  void call(std::size_t size) {
+  void call(const Arguments& args) {
     const auto id = std::make_shared<CallId>();
-    *id = connection_.value().call(leases::Get{Bytes(size, 'n')}, now_, [this, id](auto&&, auto) {
-      output(fmt::format("answered call={}", id->value));
-    });
+    *id = connection_.value().call(
+        leases::Get{Bytes(args.number("size"), 'n')}, now_,
+        [this, id](auto&&, auto) { output(fmt::format("answered call={}", id->value)); },
+        static_cast<Priority>(args.number("urgent")));
   }
 
-  void receive(ByteView datagram) {
-    connection_.value().receive(datagram, now_);
+  void receive(const Arguments& args) {
+    connection_.value().receive(args.datagram(), now_, args.frontends("from").at(0));
     if (const auto refusal = connection_->last_refusal(); refusal && refusal->at == now_) {
       output(fmt::format("refused reason={}", fmt::underlying(refusal->reason)));
     }
@@ -126,8 +125,11 @@ class Player : private Link {
     std::uint64_t first = 0;
     std::uint64_t last = 0;
     for (std::size_t i = 1; i < messages.size(); ++i) {
-      const std::uint64_t id = std::get<Call>(messages[i]).id.value;
-      if (!runs.empty() && id == last + 1) {
+      const Call& call = std::get<Call>(messages[i]);
+      std::uint64_t id = call.id.value;
+      if (call.priority == Priority::kUrgent) {
+        runs.push_back(fmt::format("{}!", std::exchange(id, 0)));
+      } else if (last != 0 && id == last + 1) {
         runs.back() = fmt::format("{}-{}", first, id);
       } else {
         runs.push_back(std::to_string(first = id));
@@ -145,7 +147,6 @@ class Player : private Link {
   }
 
   std::optional<Connection> connection_;
-  std::uint64_t random_ = 512;
   Instant now_ = kStart;
   Instant next_ = kNever;
 };

@@ -33,6 +33,21 @@ class Holders(Running):
             self.addCleanup(os.kill, replica["pid"], signal.SIGCONT)
         self.assertEqual([holder.wait(60) for holder in holders], [1, 1])
 
+    def test_a_wait_that_begins_in_an_outage_outlasts_it(self):
+        replicas = [replica["pid"] for replica in self.status()["replicas"]]
+        for pid in replicas:
+            os.kill(pid, signal.SIGSTOP)
+            self.addCleanup(os.kill, pid, signal.SIGCONT)
+        waiters = [self.spawn(verb, verb, "--timeout", "1s", *rest, stdout=subprocess.PIPE)
+                   for verb, *rest in (["run", "--", "echo", "ran"], ["campaign"],
+                                       ["acquire", "--wait", "1h"])]
+        time.sleep(4)
+        self.assertEqual([waiter.poll() for waiter in waiters], [None] * 3)
+        for pid in replicas:
+            os.kill(pid, signal.SIGCONT)
+        for waiter, word in zip(waiters, [b"ran", b"token=", b"token="]):
+            self.assertIn(word, waiter.stdout.readline())
+
     def test_safe_for_ms_leaves_out_the_time_that_the_command_takes_to_close(self):
         ttl = 100
         longest_belief_ms = ttl * 990

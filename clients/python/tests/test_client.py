@@ -18,7 +18,7 @@ import tidelock
 from tidelock import AsyncClient, ChangeKind, Client, Standing, errors
 from tidelock._clock import believe_until
 from tidelock._messages import Goodbye
-from tidelock._window import MAX_IN_FLIGHT
+from tidelock._window import MAX_IN_FLIGHT, Job
 
 LONG = 600
 background = ThreadPoolExecutor(200).submit
@@ -210,7 +210,7 @@ def test_an_evicted_client_does_not_repeat_its_write(name: str) -> None:
             await client.revoke(name)
             identity = client._session._identity
             assert identity
-            await client._session.connection.call(Goodbye(identity.client))
+            await client._session.connection.call(Goodbye(identity.client), Job())
             with pytest.raises(errors.UnknownError):
                 await client.acquire(name, ttl=LONG)
             await client.acquire(name, ttl=LONG)

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import os
 import shutil
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,6 +15,7 @@ from support import Relay, eventually, patient
 
 from tidelock import AsyncClient, Client, Config, Standing, errors
 from tidelock._messages import Goodbye
+from tidelock._window import Job
 
 LONG = 600
 
@@ -45,10 +47,18 @@ def test_a_release_that_meets_an_outage_lands_when_service_is_back(
         eventually(lambda: client.get(name).holder_count == 0)
 
 
+def test_a_wait_that_begins_in_an_outage_outlasts_it(name: str) -> None:
+    with (network := Relay()).carrying(hasty()) as cut_off:
+        network.lose_requests = True
+        # By then one Acquire has ended as unknown, and those behind it as not executed.
+        threading.Timer(1, setattr, (network, "lose_requests", False)).start()
+        assert cut_off.acquire(name, ttl=LONG, wait=60).safe
+
+
 def test_a_release_outlives_its_identity(client: Client, name: str) -> None:
     lease, session = client.acquire(name, ttl=LONG), client._client._session
     assert session._identity
-    client._loop.run(session.connection.call(Goodbye(session._identity.client)))
+    client._loop.run(session.connection.call(Goodbye(session._identity.client), Job()))
     with pytest.raises(errors.UnknownError):
         lease.release()
     eventually(lambda: client.get(name).holder_count == 0)

@@ -11,7 +11,7 @@ from tidelock import _messages as m
 from tidelock._clock import believe_until
 from tidelock._codec import Opaque, decode, encode
 from tidelock._dispatcher import Dispatcher
-from tidelock._frontend_list import KnownFrontends
+from tidelock._frontend_list import FrontendList, KnownFrontends
 from tidelock._seal import Channel, Key
 
 S, T = Opaque(0x1122334455667788), Opaque(0x99AABBCCDDEEFF00)
@@ -84,7 +84,7 @@ def test_malformed_results_are_refused(text: str) -> None:
 
 
 def test_the_messages_in_a_datagram() -> None:
-    call, preamble = c.Call(9, b"\x03\x01a"), c.Preamble(1_000_000, 10_000, 300)
+    call, preamble = c.Call(9, b"\x03\x01a", urgent=True), c.Preamble(1_000_000, 10_000, 300)
     expect_encodings("to_frontend", c.ToFrontend, call=call, preamble=preamble)
     via = [c.Endpoint(ip_address(ip).packed, 7405) for ip in ("10.0.0.1", "::1")]
     expect_encodings(
@@ -99,10 +99,11 @@ def test_the_messages_in_a_datagram() -> None:
 
 def test_an_answer_counts_only_after_a_proof() -> None:
     def answered(before: str) -> bool:
-        results: list[m.Result] = []
-        dispatcher = Dispatcher(3, KnownFrontends([], [("127.0.0.1", 9)]), int, print, print)
-        id = dispatcher.call(encode(m.Get("a")), results.append)
-        dispatcher.receive(bytes.fromhex(before) + encode(c.Answer(id, encode(m.Released()))), 0)
+        results: list[m.Result | None] = []
+        dispatcher = Dispatcher(3, FrontendList(KnownFrontends([], []), 0), print, print)
+        id = dispatcher.call(encode(m.Get("a")), False, results.append)
+        answer = encode(c.Answer(id, encode(m.Released())))
+        dispatcher.receive(bytes.fromhex(before) + answer, ("127.0.0.1", 9), 0)
         return bool(results)
 
     assert not answered("")

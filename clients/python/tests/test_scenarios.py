@@ -9,11 +9,11 @@ import pytest
 from support import ROOT
 
 from tidelock import _calls as c
+from tidelock._clock import MICROSECOND, NEVER, SECOND
 from tidelock._codec import Opaque, decode_each, encode
 from tidelock._dispatcher import Dispatcher
-from tidelock._frontend_list import Address, KnownFrontends
+from tidelock._frontend_list import Address, FrontendList, KnownFrontends
 from tidelock._messages import Get, Released
-from tidelock._pacing import MICROSECOND, NEVER, SECOND
 
 TEXT = re.sub("#.*", "", (ROOT / "tests/clients/scenarios.txt").read_text())
 SCENARIOS = [scenario.strip().splitlines() for scenario in TEXT.split("\nscenario ")[1:]]
@@ -59,7 +59,7 @@ class Player:
     dispatcher: Dispatcher
 
     def __init__(self) -> None:
-        self.random, self.now, self.next = 512, START, NEVER
+        self.now, self.next = START, NEVER
         self.transcript: list[str] = []
 
     def play(self, time: str, verb: str, *words: str) -> None:
@@ -71,38 +71,38 @@ class Player:
         self.transcript.append(" ".join([time, verb, *words]))
         args = Arguments(word.split("=") for word in words)
         match verb:
-            case "random":
-                self.random = int(args["value"])
             case "open":
                 known = KnownFrontends(args.frontends("proxies"), args.frontends("sequencers"))
-                self.dispatcher = Dispatcher(3, known, lambda: self.random, self.send, print)
+                frontends = FrontendList(known, int(args.get("random", 0)))
+                self.dispatcher = Dispatcher(3, frontends, self.send, print)
             case "call":
                 for _ in range(int(args.get("count", 1))):
-                    self.call(Get("n" * int(args.get("size", 1))))
+                    self.call(Get("n" * int(args.get("size", 1))), "urgent" in args)
             case "cancel":
                 self.dispatcher.remove(int(args["call"]))
             case "welcome":
                 self.dispatcher.start_over()
             case "receive":
-                self.dispatcher.receive(b"".join(map(encode, args.messages())), at)
+                source = HOST, int(args.get("from", 0))
+                self.dispatcher.receive(b"".join(map(encode, args.messages())), source, at)
                 if (refusal := self.dispatcher.last_refusal) and refusal.at == at:
                     self.output(f"refused reason={refusal.reason}")
         if hasattr(self, "dispatcher"):
             self.next = self.dispatcher.advance(at)
 
-    def call(self, request: Get) -> None:
+    def call(self, request: Get, urgent: bool) -> None:
         def on_answer(_: object) -> None:
             self.output(f"answered call={id}")
 
-        id = self.dispatcher.call(encode(request), on_answer)
+        id = self.dispatcher.call(encode(request), urgent, on_answer)
 
     def send(self, to: Address | None, datagram: bytes) -> None:
         assert to
         head, *calls = decode_each(c.ToFrontend, datagram)
         runs = []
-        for _, run in groupby(enumerate(calls), lambda pair: pair[1].id - pair[0]):
-            first, *rest = (call.id for _, call in run)
-            runs.append(f"{first}-{rest[-1]}" if rest else f"{first}")
+        for _, run in groupby(enumerate(calls), lambda c: c[1] if c[1].urgent else c[1].id - c[0]):
+            first, *rest = (f"{call.id}{'!' * call.urgent}" for _, call in run)
+            runs.append(f"{first}-{rest[-1]}" if rest else first)
         self.output(
             f"send to={to[1]} timestamp={in_millis(head.timestamp)} wait={in_millis(head.wait)} "
             f"route={head.route} calls={','.join(runs)}"

@@ -1,27 +1,25 @@
-"""Which of an identity's requests are sent, and which wait."""
+"""Which of an identity's requests are sent, which are urgent, and which wait."""
 
 import asyncio
-import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NamedTuple
 
 import pytest
 from support import patient
 
-from tidelock import AsyncClient, errors
+from tidelock import AsyncClient, AsyncLease, Standing, errors
 from tidelock import _calls as c
 from tidelock import _messages as m
-from tidelock._clock import believe_until, now
-from tidelock._codec import decode_each, encode
-from tidelock._pacing import SECOND
-from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, Window
+from tidelock._clock import SECOND, believe_until, now
+from tidelock._codec import Opaque, decode
+from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, Job, Window
 
-LONG = 600
+HOUR, REVOKED = 3600, m.Revocation(0, 0)
 
 
-async def fill(window: Window, urgent: bool, count: int) -> list[Callable[[], None]]:
-    places = [await window.enter(urgent) for _ in range(count)]
-    return [leave for leave in places if leave]
+def handle(token: int) -> m.Handle:
+    return m.Handle(token, Opaque(0))
 
 
 async def settle() -> None:
@@ -30,145 +28,191 @@ async def settle() -> None:
         await asyncio.sleep(0)
 
 
-def test_half_of_the_window_is_kept_for_urgent_requests_which_go_first() -> None:
-    async def story() -> None:
-        window = Window()
-        leaves = await fill(window, urgent=False, count=128)
-        ordinary = asyncio.create_task(window.enter(urgent=False))
-        await settle()
-        await fill(window, urgent=True, count=128)
-        cancelled, urgent = (asyncio.create_task(window.enter(urgent=True)) for _ in range(2))
-        await settle()
-        assert not (ordinary.done() or cancelled.done() or urgent.done())
+class Sent(NamedTuple):
+    write: m.Write
+    urgent: bool
+    id: int
 
-        leaves.pop()()
-        cancelled.cancel()  # Just as its turn came, which it must pass on.
-        await urgent
-        window.hold(-128)
-        await settle()
-        assert not ordinary.done()
-        leaves.pop()()
-        await ordinary
 
-    asyncio.run(story())
+class ByHand(AsyncClient):
+    """A client that has registered, and whose calls get only the answers that a test gives."""
+
+    async def begin(self) -> None:
+        await self.revoke("nothing")
+        self.dispatcher, self.tasks = (
+            self._session.connection._dispatcher,
+            list[asyncio.Task[Any]](),
+        )
+        self.dispatcher._send, self.newest = lambda *_: None, self.dispatcher._last_call
+
+    def start(self, *work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        self.tasks += map(asyncio.create_task, work)
+        return self.tasks[-1]
+
+    async def sent(self) -> list[Sent]:
+        """The calls that the test has not seen."""
+        await settle()
+        calls = [decode(c.Call, call.message) for call in self.dispatcher._calls.values()]
+        seen, self.newest = self.newest, self.dispatcher._last_call
+        return [Sent(decode(m.Request, x.body), x.urgent, x.id) for x in calls if x.id > seen]
+
+    async def next(self) -> Sent:
+        while not (sent := await self.sent()):
+            await asyncio.sleep(0.005)
+        [only] = sent
+        return only
+
+    def answer(self, to: Sent, result: m.Result) -> None:
+        self.dispatcher._calls.pop(to.id).on_answer(result)
+
+    def lease_due_in(self, seconds: float) -> AsyncLease:
+        return AsyncLease(self._session, handle(0), HOUR, now() + 3000 + seconds, auto_renew=False)
+
+
+def by_hand(story: Callable[[ByHand], Awaitable[None]]) -> Callable[[], None]:
+    async def run() -> None:
+        async with ByHand(patient()) as client, asyncio.timeout(50):
+            await client.begin()
+            await story(client)
+            client._session.connection.close()
+            await asyncio.gather(*client.tasks, client.close(), return_exceptions=True)
+
+    return lambda: asyncio.run(run())
+
+
+@by_hand
+async def test_requests_made_together_share_a_batch_and_later_ones_wait(client: ByHand) -> None:
+    client.start(client.revoke("a"), client.revoke("b"))
+    first, second = await client.sent()
+    client.start(*(client.release(handle(token)) for token in range(129)))
+    client.answer(first, REVOKED)
+    assert not await client.sent()
+    client.answer(second, REVOKED)
+    assert [sent.urgent for sent in await client.sent()] == [False] * 128
+
+
+@by_hand
+async def test_a_confirm_and_a_due_renewal_overtake_the_batch(client: ByHand) -> None:
+    client.start(client.acquire("a", wait=HOUR))
+    client.answer(await client.next(), m.Queued(5, 0))
+    assert (await client.next()).urgent
+    client.start(client.revoke("a"))
+    assert not (await client.next()).urgent
+    client.start(client.lease_due_in(0).renew())
+    assert (await client.next()).urgent
+    lease = AsyncLease(client._session, handle(1), HOUR, now() + HOUR / 2, auto_renew=True)
+    assert (await client.next()).urgent
+    lease.detach()
+
+
+@by_hand
+async def test_waiting_renewals_share_a_request_sent_after_all_were_asked(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    batch, lease = await client.next(), client.lease_due_in(60)
+    abandoned, first, second = (client.start(lease.renew()) for _ in range(3))
+    await settle()
+    abandoned.cancel()
+    assert not await client.sent()
+
+    asked = now()
+    client.answer(batch, REVOKED)
+    client.answer(await client.next(), m.Renewed(HOUR))
+    await asyncio.gather(first, second)
+    assert lease.safe_until >= believe_until(asked, HOUR)
+
+
+@by_hand
+async def test_one_renewal_of_a_lease_is_promoted_when_it_falls_due(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    await client.next()
+    lease = client.lease_due_in(0.1)
+    client.start(lease.renew())
+    assert (await client.next()).urgent
+    client.start(lease.renew(60))
+    assert not await client.sent()
+
+
+@by_hand
+async def test_the_batch_is_promoted_when_an_urgent_write_needs_its_numbers(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    stuck = await client.next()
+    client.start(*(client.renew(handle(token)) for token in range(1, MAX_IN_FLIGHT)))
+    for renewal in await client.sent():
+        client.answer(renewal, m.Renewed(0))
+    assert not await client.sent()
+    client.start(client.renew(handle(MAX_IN_FLIGHT)))
+    again = await client.next()
+    assert (again.write, again.urgent) == (stuck.write, True)
+    client.answer(again, REVOKED)
+    assert (await client.next()).write.number == stuck.write.number + MAX_IN_FLIGHT
+
+
+@by_hand
+async def test_an_urgent_write_without_room_promotes_the_batch_and_waits(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    older = await client.next()
+    client.start(client.renew(handle(1)))
+    client.answer(newer := await client.next(), m.Failed(m.Reason.TOO_MANY_IN_FLIGHT, ""))
+    again = await client.next()
+    assert (again.write, again.urgent) == (older.write, True)
+    await asyncio.sleep(0.1)
+    assert not await client.sent()
+
+    client.answer(again, REVOKED)
+    as_oldest = dataclasses.replace(newer.write, acknowledged=older.write.number)
+    assert (await client.next()).write == as_oldest
+
+
+@by_hand
+async def test_a_keepalive_is_urgent(client: ByHand) -> None:
+    client._session.connection._key_file.changed_at = now()
+    client.start(client.revoke("a"))
+    keepalive = await client.next()
+    assert (keepalive.write.operation, keepalive.urgent) == (m.Resolve(), True)
+
+
+@by_hand
+async def test_a_late_grant_is_renewed_before_it_is_handed_over(client: ByHand) -> None:
+    acquired = client.start(client.acquire_all(["a", "b"]))
+    asked = await client.next()
+    await asyncio.sleep(0.1)
+    client.answer(asked, m.GrantedAll([1, 2], 0.1))
+    for renewal in await client.sent():
+        assert renewal.urgent
+        client.answer(renewal, m.Renewed(HOUR))
+    assert [lease.standing for lease in await acquired] == [Standing.HELD] * 2
+
+
+@by_hand
+async def test_a_late_grant_is_released_if_its_caller_is_cancelled(client: ByHand) -> None:
+    acquired = client.start(client.acquire("a"))
+    asked = await client.next()
+    await asyncio.sleep(0.1)
+    client.answer(asked, m.Granted(1, 0.1))
+    await client.next()
+    acquired.cancel()
+    assert m.Release in [type(sent.write.operation) for sent in await client.sent()]
+
+
+@by_hand
+async def test_a_timeout_names_the_reason_for_which_a_call_was_deferred(client: ByHand) -> None:
+    for reason, cause in enumerate(["no answer in time", "overloaded", "over its rate"]):
+        read, dispatcher = client.start(client.get("a")), client.dispatcher
+        id, at = (await client.next()).id, round(now() * SECOND)
+        dispatcher._on_deferral(c.Deferral(id, c.Deferred(reason), 0), at, at)
+        dispatcher.give_up()  # As when its time is up.
+        with pytest.raises(errors.NotExecutedError, match=cause):
+            await read
 
 
 def test_a_full_backlog_refuses_at_once_but_only_its_own_kind() -> None:
     async def story() -> None:
         window = Window()
-        tasks = [asyncio.create_task(window.enter(urgent=False)) for _ in range(128 + MAX_QUEUED)]
+        await window.enter(Job())
+        tasks = [asyncio.create_task(window.enter(Job())) for _ in range(MAX_QUEUED)]
         await settle()
-        assert sum(task.done() for task in tasks) == 128
-        assert not await window.enter(urgent=False)
-        assert await window.enter(urgent=True)
-
-    asyncio.run(story())
-
-
-def test_waiting_renewals_share_a_request_that_overtakes_the_backlog() -> None:
-    async def story() -> None:
-        async with AsyncClient(patient()) as client:
-            lease = (await client.acquire("python/shared-renewal", ttl=LONG)).detach()
-            window = client._session._window
-            leaves = await fill(window, urgent=True, count=MAX_IN_FLIGHT)
-            backlog = asyncio.create_task(window.enter(urgent=False))
-            abandoned, first, second = (asyncio.create_task(client.renew(lease)) for _ in range(3))
-            await asyncio.sleep(0.01)
-            abandoned.cancel()
-            await asyncio.sleep(0.01)
-
-            asked = now()
-            leaves.pop()()
-            assert await first == await second >= believe_until(asked, LONG)
-            assert not backlog.done()
-            window.hold(-len(leaves))
-            await backlog
-
-    asyncio.run(story())
-
-
-Sent = list[tuple[m.Write, Callable[[m.Result], None]]]
-
-
-@contextlib.asynccontextmanager
-async def answering_by_hand() -> AsyncIterator[tuple[AsyncClient, Sent]]:
-    """Gives a client that has registered, and each write that it sends with a way to answer it."""
-    sent: Sent = []
-
-    async def call(request: m.Write) -> m.Result:
-        answer: asyncio.Future[m.Result] = asyncio.Future()
-        sent.append((request, answer.set_result))
-        return await answer
-
-    async with AsyncClient(patient()) as client:
-        await client.revoke("nothing")
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(client._session.connection, "call", call)
-            yield client, sent
-
-
-def test_a_write_that_found_no_room_is_sent_again_only_as_the_oldest() -> None:
-    async def story() -> None:
-        async with answering_by_hand() as (client, sent):
-            writes = asyncio.gather(client.revoke("a"), client.revoke("b"))
-            await settle()
-            (older, answer_older), (newer, answer_newer) = sent
-            answer_newer(m.Failed(m.Reason.TOO_MANY_IN_FLIGHT, ""))
-            await asyncio.sleep(0.1)
-            assert len(sent) == 2
-
-            answer_older(m.Revocation(0, 0))
-            await settle()
-            assert sent[2][0] == dataclasses.replace(newer, acknowledged=older.number)
-            sent[2][1](m.Revocation(0, 0))
-            await writes
-
-    asyncio.run(story())
-
-
-def test_writes_that_overtake_a_stuck_one_leave_numbers_for_a_release() -> None:
-    async def story() -> None:
-        async with answering_by_hand() as (client, sent):
-            writes = asyncio.gather(*(client.revoke("a") for _ in range(129)))
-            await settle()
-            for _, answer in sent[1:]:
-                answer(m.Revocation(0, 0))
-            client._session.give_back(m.Handle(1, m.new_secret()))
-            await settle()
-            assert [type(write.operation) for write, _ in sent[127:]] == [m.Revoke, m.Release]
-
-            sent[128][1](m.Released())
-            sent[0][1](m.Revocation(0, 0))
-            await settle()
-            sent[129][1](m.Revocation(0, 0))
-            await writes
-
-    asyncio.run(story())
-
-
-@pytest.mark.parametrize(
-    ("reason", "cause"),
-    [
-        (c.Deferred.IN_PROGRESS, "no answer in time"),
-        (c.Deferred.OVERLOADED, "overloaded"),
-        (c.Deferred.OVER_RATE, "over its rate"),
-    ],
-)
-def test_a_timeout_names_the_reason_for_which_the_call_was_deferred(
-    reason: c.Deferred, cause: str
-) -> None:
-    async def story() -> None:
-        async with AsyncClient(patient()) as client:
-            connection = client._session.connection
-            sent: list[bytes] = []
-            connection._dispatcher._send = lambda _, messages: sent.append(messages)
-            read = asyncio.create_task(client.get("a"))
-            await settle()
-            preamble, call = decode_each(c.ToFrontend, sent[0])
-            reply = encode(c.Advice(preamble.timestamp, 0)) + encode(c.Deferral(call.id, reason, 0))
-            connection._dispatcher.receive(reply, round(now() * SECOND))
-            connection._give_up(call.id)  # As when its time is up.
-            with pytest.raises(errors.NotExecutedError, match=cause):
-                await read
+        assert not any(task.done() for task in tasks)
+        assert not await window.enter(Job())
+        assert await window.enter(Job(urgent=True))
 
     asyncio.run(story())

@@ -6,8 +6,9 @@ import contextlib
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
-from ._lease import AsyncLease
+from ._lease import AsyncLease, renew
 from ._session import Session, at_most, expect
+from ._window import Job
 
 # A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
 # that it has not heard from.
@@ -15,16 +16,24 @@ _POLL_INTERVAL = 0.2
 _TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
 _WAIT_IS_OVER = "the wait was over before the name could be had"
+_TOO_LATE = "the grant took longer than its TTL to arrive; try a longer TTL"
+_SILENCE = errors.NotExecutedError, errors.UnknownError
 
 
-def believe(
+async def believe(
     session: Session, operation: m.Operation, result: m.Result, first_sent: float, auto_renew: bool
 ) -> list[AsyncLease]:
     ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
     handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
-    if until <= now():
+    try:
+        if auto_renew and until - now() < ttl * 2 / 3:  # Too little time for its first renewal.
+            with contextlib.suppress(errors.Error):
+                until = min(await asyncio.gather(*(renew(session, each, 0) for each in handles)))
+        if until <= now():
+            raise errors.TooLateError(_TOO_LATE)
+    except BaseException:
         session.give_back(*handles)
-        raise errors.TooLateError("the grant took longer than its TTL to arrive; try a longer TTL")
+        raise
     return [AsyncLease(session, handle, ttl, until, auto_renew) for handle in handles]
 
 
@@ -44,8 +53,8 @@ class Waiter:
                 if isinstance(won, AsyncLease):
                     return won
                 return await self._stand_in_line(m.Handle(won.place, operation.secret), won)
-            # It is in its own way, or missed its turn, or heard of its grant too late.
-            except (errors.BusyError, errors.TooLateError) as error:
+            # It is in its own way, missed its turn, heard of its grant too late, or met an outage.
+            except (errors.BusyError, errors.TooLateError, *_SILENCE) as error:
                 failure: errors.Error = error
             except errors.GoneError:
                 failure = errors.BusyError(_WAIT_IS_OVER)
@@ -62,10 +71,12 @@ class Waiter:
 
     async def _ask(self, operation: m.Operation) -> AsyncLease | m.Queued:
         try:
-            result, first_sent = await self._session.timed_write(operation)
+            job = Job(urgent=isinstance(operation, m.Confirm))
+            result, first_sent = await self._session.timed_write(operation, job)
             if isinstance(result, m.Queued):
                 return result
-            return believe(self._session, operation, result, first_sent, self._auto_renew)[0]
+            [lease] = await believe(self._session, operation, result, first_sent, self._auto_renew)
+            return lease
         except (errors.UnknownError, errors.TooLateError) as error:
             if not isinstance(self._lost_turn, errors.UnknownError):
                 self._lost_turn = error
@@ -84,7 +95,7 @@ class Waiter:
                     turn.clear()
                     if not self._left or session.closing:
                         raise errors.BusyError(_WAIT_IS_OVER)
-                    with contextlib.suppress(errors.NotExecutedError, errors.UnknownError):
+                    with contextlib.suppress(*_SILENCE):
                         won = await self._ask(m.Confirm(place))
                 return won
         except BaseException:

@@ -13,6 +13,7 @@ from ._codec import Opaque, message
 class Call:
     id: int
     body: bytes
+    urgent: bool
 
 
 @message(1)

@@ -11,6 +11,7 @@ from ._clock import now
 from ._config import Config
 from ._lease import AsyncLease
 from ._session import Session
+from ._window import Job
 
 SHARED = 1000  # The limit of a lease that any number of others may share.
 
@@ -74,9 +75,10 @@ class AsyncClient:
     ) -> AsyncLease:
         """Takes a name of 1 to 255 printable ASCII characters, without spaces.
 
-        It waits in line, first come first served, for up to `wait`, which may be math.inf. `limit`
-        is the most holders, this one included, to share the name with: from 1 to SHARED. `value` is
-        up to 256 bytes for others to read. Renewal is due before a third of the TTL has passed.
+        It waits in line, first come first served, for up to `wait`, which may be math.inf, through
+        outages too. `limit` is the most holders, this one included, to share the name with: from 1
+        to SHARED. `value` is up to 256 bytes for others to read. Automatic renewal happens before a
+        third of the TTL has passed.
 
         A client has one lease or one place in line for a name, whichever task asks. A second call
         raises BusyError; or, if it may wait, stays out of the line until the first has let go.
@@ -97,16 +99,16 @@ class AsyncClient:
         """Up to 16 names, all or none, without waiting. The leases are independent and in order."""
         members = [m.Member(name, m.new_secret()) for name in names]
         operation = m.AcquireAll(members, m.Terms(ttl, limit, value))
-        answer = await self._session.timed_write(operation)
-        return believe(self._session, operation, *answer, auto_renew)
+        answer = await self._session.timed_write(operation, Job())
+        return await believe(self._session, operation, *answer, auto_renew)
 
     async def redeem(
         self, ticket: m.Handle, *, ttl: float = 10, value: bytes = b"", auto_renew: bool = True
     ) -> AsyncLease:
         """Takes over a transferred lease, with a new token and the limit that it had."""
         operation = m.Redeem(ticket, m.new_secret(), ttl, value)
-        answer = await self._session.timed_write(operation)
-        return believe(self._session, operation, *answer, auto_renew)[0]
+        answer = await self._session.timed_write(operation, Job())
+        return (await believe(self._session, operation, *answer, auto_renew))[0]
 
     async def get(self, name: str, after: int = 0) -> m.NameInfo:
         """Who holds it. Like every read, this reflects all the calls that ended before it began.

@@ -1,5 +1,8 @@
 import time
 
+# A dispatcher counts in whole nanoseconds, so that its times are exactly those of C++ and Go.
+MICROSECOND, MILLISECOND, SECOND, NEVER = 1_000, 1_000_000, 1_000_000_000, 2**63
+
 
 def now() -> float:
     """The clock of beliefs: CLOCK_MONOTONIC_RAW plus the time that the machine was suspended.

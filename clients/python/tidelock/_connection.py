@@ -2,21 +2,20 @@ import asyncio
 import contextlib
 import secrets
 import socket
-from functools import partial
 
 from . import errors
 from ._calls import Deferred
-from ._clock import now
+from ._clock import MILLISECOND, NEVER, SECOND, now
 from ._codec import encode
 from ._config import Config, check
 from ._dispatcher import Dispatcher
 from ._fork import ForkDetector
-from ._frontend_list import Address
+from ._frontend_list import Address, FrontendList
 from ._key_follower import KeyFollower
 from ._messages import Failed, Reason, Request, Result
-from ._pacing import MILLISECOND, NEVER, SECOND
 from ._resolver import Resolver, family_of
 from ._seal import MAX_DATAGRAM, Channel
+from ._window import Job
 
 _MAX_REQUEST = 1200
 _DATAGRAMS_AT_ONCE = 64
@@ -34,11 +33,6 @@ def _nanoseconds() -> int:
     return round(now() * SECOND)
 
 
-def _resolve(answer: asyncio.Future[Result | None], result: Result | None) -> None:
-    if not answer.cancelled():
-        answer.set_result(result)
-
-
 class Connection:
     """Gives a Dispatcher a socket, encryption, a clock and the event loop."""
 
@@ -51,9 +45,8 @@ class Connection:
         self._loop, self._fork = asyncio.get_running_loop(), ForkDetector()
         self._resolver = Resolver(names, self._follow_addresses)
         # A fleet must spread out even if its programs seed the `random` module alike.
-        random, known = partial(secrets.randbits, 64), self._resolver.addresses
-        self._dispatcher = Dispatcher(config.replicas, known, random, self._send, self._on_turn)
-        self._answers: dict[int, asyncio.Future[Result | None]] = {}  # By call.
+        frontends = FrontendList(self._resolver.addresses, secrets.randbits(64))
+        self._dispatcher = Dispatcher(config.replicas, frontends, self._send, self._on_turn)
         self._alarm: asyncio.Handle | None = None
 
         self._sockets: dict[socket.AddressFamily, socket.socket] = {}  # Opened at first use.
@@ -65,8 +58,7 @@ class Connection:
         for opened in self._sockets.values():
             self._loop.remove_reader(opened)
             opened.close()
-        for id in list(self._answers):
-            self._give_up(id)
+        self._dispatcher.give_up()
 
     @property
     def inherited(self) -> bool:
@@ -81,7 +73,7 @@ class Connection:
         if self.inherited:  # A copy would repeat its parent's nonces.
             raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
 
-    async def call(self, request: Request) -> Result | None:
+    async def call(self, request: Request, job: Job) -> Result | None:
         """None if the client is rejected or closed. If it is cancelled, a copy may still arrive."""
         self.require_same_process()
         try:
@@ -97,14 +89,26 @@ class Connection:
         if self.closed:
             return None
         answer: asyncio.Future[Result | None] = self._loop.create_future()
-        id = self._dispatcher.call(body, partial(_resolve, answer))
-        self._answers[id] = answer
-        self._advance_soon()
+        id = 0
+
+        def resolve(result: Result | None) -> None:
+            if not answer.done():
+                answer.set_result(result)
+
+        def send() -> None:
+            """A job that becomes urgent gets a new call, which overtakes the old one."""
+            nonlocal id
+            if not id or self._dispatcher.remove(id):
+                id = self._dispatcher.call(body, job.urgent, resolve)
+                self._advance_soon()
+
+        send()
+        job.on_promoted = send
         try:
             return await answer
         finally:
-            self._give_up(id)
-            del self._answers[id]
+            job.on_promoted = None
+            self._dispatcher.remove(id)
 
     def silence(self, *, may_have_effect: bool) -> errors.Error:
         """Explains a call that had no result."""
@@ -123,11 +127,6 @@ class Connection:
     def _rejected(self) -> bool:
         return bool(self._channel.complaint) and not self._channel.connected
 
-    def _give_up(self, id: int) -> None:
-        if self._dispatcher.remove(id):
-            _resolve(self._answers[id], None)
-            self._advance_soon()
-
     # Sending.
 
     def _advance_soon(self) -> None:
@@ -144,8 +143,7 @@ class Connection:
         self._reload_key()
         at = _nanoseconds()
         if self._rejected:
-            for id in self._dispatcher.sent_before(at - _BENEFIT_OF_THE_DOUBT):
-                self._give_up(id)
+            self._dispatcher.give_up(sent_by=at - _BENEFIT_OF_THE_DOUBT)
         if (next_at := self._dispatcher.advance(at)) != NEVER and not self._alarm:
             self._alarm = self._loop.call_later((next_at - _nanoseconds()) / SECOND, self._advance)
 
@@ -188,7 +186,7 @@ class Connection:
             with contextlib.suppress(OSError):  # Then it is like one that is lost.
                 self._socket_for(source).sendto(hello, source)
         elif messages := self._channel.open(datagram):
-            self._dispatcher.receive(messages, _nanoseconds())
+            self._dispatcher.receive(messages, source[:2], _nanoseconds())
             self._advance_soon()
         elif wanted_hello and not self._channel.wants_hello:
             self._dispatcher.start_over()

@@ -1,26 +1,33 @@
 """The rules of docs/protocol.md for retries and overload, without a socket, a loop or a clock."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import islice
 
 from ._calls import Advice, Answer, Call, Certificate, Deferral, Deferred, Preamble, Route, ToClient
+from ._clock import MICROSECOND, MILLISECOND, NEVER, SECOND
 from ._codec import decode, decode_each, encode
 from ._frontend_list import Address, FrontendList, KnownFrontends
 from ._messages import Result, YourTurn
-from ._pacing import MAX_DEFERRAL, MICROSECOND, NEVER, SECOND, SHORTEST_SILENCE, Pacing
 from ._seal import MAX_MESSAGES
 
-_MAX_CALLS_OUT = 1024  # The rest wait here, where waiting costs nothing.
+_MAX_CALLS_PER_DATAGRAM = 64  # Rule 1.
+# Rule 2. A pause of this process makes round trips look long, and must not delay retries for long.
+_LONGEST_ROUND_TRIP = _MAX_WAIT = 100 * MILLISECOND
+_LONGEST_SPACING = 10 * MILLISECOND  # Rule 3.
+# Rule 4: the least time to wait after each of a call's copies. Their sum is about the servers' own
+# failure timeout, so a frontend that only pauses keeps its clients.
+_LEAST_WAITS = 0, 8 * MILLISECOND, 32 * MILLISECOND
+_MAX_DEFERRAL = 200 * MILLISECOND  # Rules 5 and 6.
 
 
 @dataclass
 class _Pending:
+    id: int
     message: bytes
-    on_answer: Callable[[Result], None]
+    on_answer: Callable[[Result | None], None]
     first_sent: int = NEVER
-    due_at: int = NEVER  # Of the next copy.
-    early: bool = False  # The next copy comes before any backoff, so it needs budget.
+    due_at: int = -NEVER  # Of the next copy.
+    unacknowledged: int = 0  # Copies since the frontend last deferred it.
 
 
 @dataclass(frozen=True)
@@ -42,39 +49,46 @@ class Dispatcher:
     def __init__(
         self,
         replicas: int,
-        known: KnownFrontends,
-        random: Callable[[], int],
+        frontends: FrontendList,
         send: Callable[[Address | None, bytes], None],
         on_turn: Callable[[int], None],
     ) -> None:
         self.last_refusal: Refusal | None = None
-        self._replicas, self._random, self._send, self._on_turn = replicas, random, send, on_turn
-        self._pacing, self._frontends = Pacing(), FrontendList(known, random())
-        self._out: dict[int, _Pending] = {}  # Sent since the last start_over. Oldest first.
-        self._unsent: dict[int, _Pending] = {}
-        self._last_call = 0
+        self._replicas, self._send, self._on_turn = replicas, send, on_turn
+        self._frontends = frontends
+        self._calls: dict[int, _Pending] = {}  # Oldest first.
+        self._last_call = self._last_sent = 0
+        self._due_at = self._sent_at = self._latest_echo = -NEVER  # No call is due before _due_at.
+        self._searching_since = NEVER  # We have moved, and have heard no frontend since.
         self._origin = NEVER  # Of our timestamps, from the first datagram on.
-        self._sent_at = self._latest_echo = -NEVER
-        self._move_at = NEVER  # Set by a retry, and cleared when a frontend is heard.
-        self._probing = False  # We have moved, and have heard nothing since.
+        self._wait, self._round_trips = 10 * MILLISECOND, (5 * MILLISECOND, 5 * MILLISECOND)
+        self._datagram: list[bytes] = []  # A preamble and calls, while they are being packed.
+        self._room = 0  # In that datagram.
 
-    def call(self, body: bytes, on_answer: Callable[[Result], None]) -> int:
-        """Returns the new call's id. `on_answer` runs inside `receive`, at most once."""
+    def call(self, body: bytes, urgent: bool, on_answer: Callable[[Result | None], None]) -> int:
+        """Returns the new call's id. `on_answer` runs at most once, in `receive` or `give_up`."""
+        if not self._calls:
+            self.start_over()
+        elif self._searching_since == NEVER:
+            self._due_at = -NEVER
         id = self._last_call = self._last_call + 1
-        self._unsent[id] = _Pending(encode(Call(id, body)), on_answer)
+        self._calls[id] = _Pending(id, encode(Call(id, body, urgent)), on_answer)
         return id
 
     def remove(self, id: int) -> _Pending | None:
         """Gives None if the call has ended. Otherwise a copy of the call may still arrive."""
-        return self._out.pop(id, None) or self._unsent.pop(id, None)
+        return self._calls.pop(id, None)
 
-    def sent_before(self, time: int) -> list[int]:
-        return [id for id, call in self._out.items() if call.first_sent < time]
+    def give_up(self, sent_by: int = NEVER) -> None:
+        """Answers with None the calls that were first sent by that time: by default, all calls."""
+        for call in [call for call in self._calls.values() if call.first_sent <= sent_by]:
+            self._calls.pop(call.id).on_answer(None)
 
     def start_over(self) -> None:
         """Sends every call afresh. Until the end of a handshake, no frontend could read them."""
-        self._out, self._unsent = {}, self._out | self._unsent
-        self._move_at, self._probing = NEVER, False
+        for call in self._calls.values():
+            call.due_at, call.unacknowledged = -NEVER, 0
+        self._due_at, self._sent_at, self._searching_since = -NEVER, -NEVER, NEVER
 
     def set_known(self, known: KnownFrontends) -> None:
         """Takes the frontends' present addresses. Calls that had nowhere to go are sent at once."""
@@ -84,16 +98,16 @@ class Dispatcher:
 
     # Receiving.
 
-    def receive(self, messages: bytes, now: int) -> None:
-        """Takes the plaintext of a datagram."""
+    def receive(self, messages: bytes, source: Address, now: int) -> None:
+        """Takes the plaintext of a datagram. Its source address is only a hint."""
         echo, newest, proven = None, False, False
         for message in decode_each(ToClient, messages):
             match message:
                 # An echo may be a little ahead of our clock, if the frontend's clock runs fast.
                 case Advice() if (at := self._origin + message.echo * MICROSECOND) <= now + SECOND:
-                    echo, newest = min(at, now), self._on_advice(at, message.wait, now)
+                    echo, newest = min(at, now), self._on_advice(at, message.wait, source, now)
                 case Route() if newest:
-                    self._frontends.follow(message)  # Rule 8.
+                    self._frontends.follow(message)  # Rule 7.
                 case Deferral() if echo is not None:
                     self._on_deferral(message, echo, now)
                 case Certificate():
@@ -101,19 +115,23 @@ class Dispatcher:
                 case Answer() if proven:
                     self._on_answer(message)
 
-    def _on_advice(self, echo: int, wait_micros: int, now: int) -> bool:
+    def _on_advice(self, echo: int, wait_micros: int, source: Address, now: int) -> bool:
         """Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend."""
         if echo <= self._latest_echo:
             return False
-        self._latest_echo, self._move_at, self._probing = min(echo, now), NEVER, False
-        self._pacing.on_advice(now - self._latest_echo, wait_micros * MICROSECOND)
+        self._latest_echo, self._wait = min(echo, now), min(wait_micros * MICROSECOND, _MAX_WAIT)
+        self._round_trips = min(now - self._latest_echo, _LONGEST_ROUND_TRIP), self._round_trips[0]
+        if self._searching_since != NEVER:
+            # A slow frontend's reply may come after the search has moved on, perhaps to a dead one.
+            self._frontends.stay_with(source)
+            self._searching_since, self._due_at = NEVER, -NEVER
         return True
 
     def _on_deferral(self, deferral: Deferral, echo: int, now: int) -> None:
-        """Rule 6."""
-        if call := self._out.get(deferral.call):
-            until = echo + min(deferral.delay * MICROSECOND, MAX_DEFERRAL) + self._pacing.margin
-            call.due_at, call.early = max(call.due_at, until), False
+        """Rule 5. A replayed deferral has run out, so it cannot keep us at a dead frontend."""
+        until = echo + min(deferral.delay * MICROSECOND, _MAX_DEFERRAL) + self._margin
+        if (call := self._calls.get(deferral.call)) and call.id <= self._last_sent and until >= now:
+            call.due_at, call.unacknowledged, self._due_at = until, 0, min(self._due_at, until)
             if deferral.reason is not Deferred.IN_PROGRESS:
                 self.last_refusal = Refusal(deferral.reason, now)
 
@@ -130,81 +148,74 @@ class Dispatcher:
 
     def advance(self, now: int) -> int:
         """Sends all that is due, in as few datagrams as it can, and says when more will be."""
-        if not self._out and not self._unsent:
-            self.start_over()
-            return NEVER
-        if now >= self._move_at:
-            self._probe_next_frontend(now)
-        elif now >= self._next_send() and (calls := self._take_due(now) + self._take_new(now)):
-            self._transmit(calls, now)
-        return min(self._next_send(), self._move_at)
+        if now >= self._next_send():
+            due = [call for call in self._calls.values() if call.due_at <= now]
+            ignored = any(call.unacknowledged == len(_LEAST_WAITS) for call in due)
+            if ignored or self._searching_since != NEVER:
+                self._try_next_frontend(now)
+            else:
+                self._send_due(due, now)
+            self._flush(now)
+        return self._next_send()
+
+    @property
+    def _margin(self) -> int:
+        return 2 * min(self._round_trips)
+
+    @property
+    def _timeout(self) -> int:
+        return self._wait + self._margin
 
     def _next_send(self) -> int:
         """Rule 3."""
-        if self._probing:
-            return NEVER
-        if not self._out:
-            return -NEVER
-        spaced = self._sent_at + self._pacing.spacing
-        if self._unsent and len(self._out) < _MAX_CALLS_OUT:
-            return spaced
-        return max(spaced, min(call.due_at for call in self._out.values()))
+        spaced = self._sent_at + min(self._timeout // 3, _LONGEST_SPACING)
+        return max(self._due_at, spaced) if self._calls else NEVER
 
-    def _take_new(self, now: int) -> list[_Pending]:
+    def _send_due(self, due: list[_Pending], now: int) -> None:
         """Rule 4."""
-        ids = list(islice(self._unsent, _MAX_CALLS_OUT - len(self._out)))
-        new = [self._put_out(id, now) for id in ids]
-        for call in new:
-            self._pacing.earn()
-            call.early, call.due_at = True, now + self._pacing.timeout
-        return new
-
-    def _take_due(self, now: int) -> list[_Pending]:
-        """Rule 5. A live frontend replies to a retry in time, so a retry starts rule 7's clock."""
-        retries, random = [], self._random()  # One for all, so that retries stay together.
-        for call in self._out.values():
-            if call.due_at > now:
-                continue
-            call.due_at = now + self._pacing.backoff(now - call.first_sent, random)
-            if not call.early or self._pacing.try_spend():
-                retries.append(call)
-                self._move_at = min(self._move_at, max(call.due_at, now + SHORTEST_SILENCE))
-            call.early = False
-        return retries
-
-    def _probe_next_frontend(self, now: int) -> None:
-        """Rule 7. An outage costs one datagram for each backoff, however many calls pile up."""
-        waited = now - next((call.first_sent for call in self._out.values()), now)
-        self._frontends.move_on(now)
-        backoff = self._pacing.backoff(waited, self._random())
-        self._probing, self._move_at = True, now + max(backoff, SHORTEST_SILENCE)
-        oldest, room = [], MAX_MESSAGES - len(self._preamble(now))
-        for id, call in (self._out | self._unsent).items():
-            if (room := room - len(call.message)) < 0:
+        for call in due:
+            self._pack(call, now)
+            call.due_at = now + max(self._timeout, _LEAST_WAITS[call.unacknowledged])
+            call.unacknowledged += 1
+        self._due_at = min(call.due_at for call in self._calls.values())
+        # The deferred calls fill the datagram, so in an outage they all wait on one timer.
+        for call in self._calls.values():
+            if not self._fits(call):
                 break
-            if id in self._unsent:
-                self._put_out(id, now)
-            call.early, call.due_at = False, self._move_at
-            oldest.append(call)
-        self._transmit(oldest, now)
+            if not call.unacknowledged:
+                self._pack(call, now)
 
-    def _put_out(self, id: int, now: int) -> _Pending:
-        call = self._out[id] = self._unsent.pop(id)
-        call.first_sent = now
-        return call
+    def _try_next_frontend(self, now: int) -> None:
+        """Rule 6. An outage costs one datagram for each backoff, however many calls pile up."""
+        since = min(self._searching_since, now)
+        self.start_over()
+        self._frontends.move_on(now)
+        backoff = min(max(now - since, _LEAST_WAITS[-1]), _MAX_DEFERRAL)
+        self._searching_since, self._due_at = since, now + max(self._timeout, backoff)
+        for call in self._calls.values():
+            if self._datagram and not self._fits(call):
+                break
+            self._pack(call, now)
+            call.due_at, call.unacknowledged = self._due_at, 1
 
-    def _preamble(self, now: int) -> bytes:
-        """Rule 1."""
-        self._origin = min(self._origin, now)
-        timestamp, wait = (now - self._origin) // MICROSECOND, self._pacing.wait // MICROSECOND
-        return encode(Preamble(timestamp, wait, self._frontends.route_digest(now)))
+    def _fits(self, call: _Pending) -> bool:
+        """Has a datagram been begun, with room for this call?"""
+        return len(call.message) <= self._room and len(self._datagram) <= _MAX_CALLS_PER_DATAGRAM
 
-    def _transmit(self, calls: Iterable[_Pending], now: int) -> None:
-        datagram = preamble = self._preamble(now)
-        for call in calls:
-            if len(datagram) + len(call.message) > MAX_MESSAGES:
-                self._send(self._frontends.current, datagram)
-                datagram = preamble
-            datagram += call.message
-        self._send(self._frontends.current, datagram)
-        self._sent_at = now
+    def _pack(self, call: _Pending, now: int) -> None:
+        """Rule 1. A wait of zero makes a frontend that works reply at once."""
+        if not self._fits(call):
+            self._flush(now)
+            self._origin = min(self._origin, now)
+            wait = self._wait // MICROSECOND if self._searching_since == NEVER else 0
+            timestamp = (now - self._origin) // MICROSECOND
+            preamble = encode(Preamble(timestamp, wait, self._frontends.route_digest(now)))
+            self._datagram, self._room = [preamble], MAX_MESSAGES - len(preamble)
+        self._datagram.append(call.message)
+        self._room -= len(call.message)
+        self._last_sent, call.first_sent = max(self._last_sent, call.id), min(call.first_sent, now)
+
+    def _flush(self, now: int) -> None:
+        if self._datagram:
+            self._send(self._frontends.current, b"".join(self._datagram))
+            self._datagram, self._room, self._sent_at = [], 0, now

@@ -2,12 +2,13 @@ from dataclasses import dataclass
 from ipaddress import ip_address
 
 from ._calls import Endpoint, Route
-from ._pacing import NEVER, SECOND
+from ._clock import NEVER, SECOND
 
 Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
 
 # A connection that has left its best frontend asks for its route again after this long.
 _RETURN_AFTER = 5 * SECOND
+_TRIED_BEFORE_SEQUENCERS = 3
 
 
 @dataclass(frozen=True)
@@ -15,7 +16,7 @@ class KnownFrontends:
     """The frontends that a client's configuration names."""
 
     proxies: list[Address]
-    sequencers: list[Address]  # A last resort, if there are proxies.
+    sequencers: list[Address]  # A fallback, if there are proxies.
 
 
 class FrontendList:
@@ -35,10 +36,13 @@ class FrontendList:
 
     def set_known(self, known: KnownFrontends) -> None:
         """Keeps the current frontend, if that is still listed."""
-        current, random = self.current, self._random
-        self._known = _rotated(known.proxies, random) + _rotated(known.sequencers, random)
-        self._order = list(dict.fromkeys(self._route + self._known))
-        self._position = self._order.index(current) if current and current in self._order else 0
+        current, self._known = self.current, known
+        self._put_in_order()
+        self.stay_with(current)
+
+    def stay_with(self, frontend: Address | None) -> None:
+        if frontend in self._order:
+            self._position = self._order.index(frontend)
 
     def route_digest(self, now: int) -> int:
         return self._digest if now < self._route_expires_at else 0
@@ -53,11 +57,18 @@ class FrontendList:
             self._digest, self._route_expires_at = route.digest, NEVER
             if _address_of(route.sender) in self._order:
                 self._route = first
-                self._order, self._position = list(dict.fromkeys(first + self._known)), 0
+                self._put_in_order()
 
     def move_on(self, now: int) -> None:
         self._position = (self._position + 1) % max(len(self._order), 1)
         self._route_expires_at = now + _RETURN_AFTER
+
+    def _put_in_order(self) -> None:
+        """The sequencers come early, or a client would try every proxy when all have died."""
+        others = dict.fromkeys(self._route + _rotated(self._known.proxies, self._random))
+        sequencers = dict.fromkeys(_rotated(self._known.sequencers, self._random))
+        self._order, self._position, early = list(others), 0, _TRIED_BEFORE_SEQUENCERS
+        self._order[early:early] = [each for each in sequencers if each not in others]
 
 
 def _address_of(endpoint: Endpoint) -> Address | None:

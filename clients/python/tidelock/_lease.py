@@ -25,8 +25,8 @@ class Standing(enum.Enum):
     GIVEN_UP = "given_up"  # It was released, transferred or detached.
 
 
-async def renew(session: Session, lease: m.Handle, ttl: float) -> float:
-    result, first_sent = await session.renew(m.Renew(lease, ttl))
+async def renew(session: Session, lease: m.Handle, ttl: float, due_at: float = -math.inf) -> float:
+    result, first_sent = await session.renew(m.Renew(lease, ttl), due_at)
     return believe_until(first_sent, expect(m.Renewed, result).ttl)
 
 
@@ -47,6 +47,7 @@ class AsyncLease:
     ) -> None:
         self._session, self._handle, self._ttl, self._until = session, handle, ttl, until
         self._revoked = False
+        self._renewing = False  # A call of `renew` is under way, and will fall due.
         self._ending: Standing | None = None
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
@@ -89,8 +90,18 @@ class AsyncLease:
 
     async def renew(self, ttl: float = 0) -> None:
         """Makes it last at least `ttl` from now: by default, the TTL that it was granted."""
+        # One due renewal keeps the lease, so however often the holder asks, only one falls due.
+        if self._renewing:
+            return await self._renew(ttl, math.inf)
+        self._renewing = True
         try:
-            until = await renew(self._session, self._handle, ttl)
+            await self._renew(ttl, self._until - self._ttl * 5 / 6)
+        finally:
+            self._renewing = False
+
+    async def _renew(self, ttl: float = 0, due_at: float = -math.inf) -> None:
+        try:
+            until = await renew(self._session, self._handle, ttl, due_at)
         except errors.RevokedError:
             self._revoked = True
             self._doom()
@@ -168,7 +179,7 @@ async def _keep_renewing(weak: weakref.ref[AsyncLease], session: Session) -> Non
             early = max(grid.renewal_time(lease._until, lease._ttl), not_before) - now()
             if early <= 0:
                 try:
-                    await lease.renew()
+                    await lease._renew()
                 except errors.Error:  # One that fails at once must not be repeated at once.
                     not_before = now() + lease._ttl / 20
             doomed = lease._doomed

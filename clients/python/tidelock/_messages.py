@@ -304,11 +304,6 @@ def new_secret() -> Opaque:
     return Opaque(secrets.randbits(64))
 
 
-def is_urgent(operation: Operation) -> bool:
-    """Does it go first under overload?"""
-    return isinstance(operation, Renew | Confirm | Release)
-
-
 def handles_won(operation: Operation, result: Result) -> list[Handle]:
     """Joins an operation's secrets to its result's tokens: the leases, the place or the ticket."""
     match operation, result:

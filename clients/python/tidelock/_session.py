@@ -12,7 +12,7 @@ from ._clock import now
 from ._config import Config
 from ._connection import Connection
 from ._renewal_grid import RenewalGrids
-from ._window import Window
+from ._window import Job, Window
 
 T = TypeVar("T")
 
@@ -84,12 +84,14 @@ class _Numbered:
     """A write belongs to its identity for good: under another it could be executed twice."""
 
     identity: _Identity
+    job: Job
     number: int
     first_sent: float  # No copy left before this.
 
 
 @dataclasses.dataclass
 class _Renewal:
+    job: Job = dataclasses.field(default_factory=Job)
     ended: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     answer: tuple[m.Result, float] | None = None
 
@@ -114,50 +116,51 @@ class Session:
         self._giving_up = collections.Counter[int]()
 
     async def read(self, kind: type[T], request: m.Request) -> T:
-        leave, time_left = await self._take_turn(None)
+        time_left = await self._take_turn(job := Job())
         try:
             async with at_most(time_left):
-                if (result := await self.connection.call(request)) is not None:
+                if (result := await self.connection.call(request, job)) is not None:
                     return expect(kind, result)
         finally:
-            leave()
+            self._window.leave(job)
         raise self.connection.silence(may_have_effect=False)
 
     async def write(self, kind: type[T], operation: m.Operation) -> T:
-        result, _ = await self.timed_write(operation)
+        result, _ = await self.timed_write(operation, Job())
         return expect(kind, result)
 
-    async def timed_write(self, operation: m.Operation) -> tuple[m.Result, float]:
+    async def timed_write(self, operation: m.Operation, job: Job) -> tuple[m.Result, float]:
         """Also says when it was first sent, which is what belief counts from."""
         write = result = None
         with self.delaying_close(), contextlib.ExitStack() as unresolved:
             if isinstance(operation, m.Transfer):
                 unresolved.callback(self._begin_giving_up(operation.lease))
-            leave, time_left = await self._take_turn(operation)
+            time_left = await self._take_turn(job, operation)
             try:
                 async with at_most(time_left):
-                    if write := await self._number():
+                    if write := await self._number(job):
                         result = await self._send(write, operation)
                 if write and result is None:
                     async with at_most(self.config.resolve_for):
                         result = await self._send(write, m.Resolve())
             finally:
                 if write and result is None:
-                    unresolved.callback(leave)
+                    unresolved.callback(self._window.leave, job)
                     settled = unresolved.pop_all().close
                     self.spawn(self._settle(write, operation)).add_done_callback(
                         lambda _: settled()
                     )
                 else:
-                    leave()
+                    self._window.leave(job)
         if not write or result is None or isinstance(result, m.NotExecuted):
             raise self.connection.silence(may_have_effect=bool(write) and result is None)
         return result, write.first_sent
 
-    async def renew(self, operation: m.Renew) -> tuple[m.Result, float]:
+    async def renew(self, operation: m.Renew, due_at: float) -> tuple[m.Result, float]:
         """Is `timed_write`, but takes the answer of a twin that is still waiting in the window.
 
-        That is sent after both were asked for, so it does all that two would.
+        That is sent after both were asked for, so it does all that two would. It is urgent from
+        `due_at` on.
         """
         self.connection.require_same_process()
         if self._giving_up[operation.lease.token]:  # A renewal could overtake that write.
@@ -166,14 +169,16 @@ class Session:
             )
         async with at_most(self.config.retry_for):
             while twin := self._renewals.get(operation):
-                await twin.ended.wait()
+                with self._falling_due(twin.job, due_at):
+                    await twin.ended.wait()
                 if twin.answer:
                     return twin.answer
         if twin:
             raise self.connection.silence(may_have_effect=False)
         mine = self._renewals[operation] = _Renewal()
         try:
-            mine.answer = await self.timed_write(operation)
+            with self._falling_due(mine.job, due_at):
+                mine.answer = await self.timed_write(operation, mine.job)
             return mine.answer
         finally:
             mine.ended.set()
@@ -223,20 +228,31 @@ class Session:
                 while self._unfinished or self._tasks:  # noqa: ASYNC110
                     await asyncio.sleep(0.001)
                 if self._identity:
-                    await self.connection.call(m.Goodbye(self._identity.client))
+                    await self.connection.call(m.Goodbye(self._identity.client), Job())
         finally:
             self.connection.close()
             self._finished.set()
 
-    async def _take_turn(self, operation: m.Operation | None) -> tuple[Callable[[], None], float]:
-        """Gives the function that frees its place in the window, and the time left for retries."""
+    @contextlib.contextmanager
+    def _falling_due(self, job: Job, due_at: float) -> Iterator[None]:
+        if (left := due_at - now()) <= 0:
+            self._window.promote(job)
+            yield
+            return
+        timer = asyncio.get_running_loop().call_later(left, self._window.promote, job)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    async def _take_turn(self, job: Job, operation: m.Operation | None = None) -> float:
+        """Waits for a place in the window, and gives the time that is left for retries."""
         self.connection.require_same_process()
         began, retry_for = now(), self.config.retry_for
         try:
             async with at_most(retry_for):
-                urgent = operation is not None and m.is_urgent(operation)
-                if leave := await self._window.enter(urgent):
-                    return leave, max(began + retry_for - now(), retry_for / 2)
+                if await self._window.enter(job):
+                    return max(began + retry_for - now(), retry_for / 2)
         finally:
             if isinstance(operation, m.Renew):  # From now on, another needs a request of its own.
                 self._renewals.pop(operation, None)
@@ -263,16 +279,16 @@ class Session:
         """A release is never resolved, which would bar it. A second one does no harm."""
         if backoff:
             await asyncio.sleep(backoff)
-        if not (leave := await self._window.enter(urgent=True)):
+        if not await self._window.enter(job := Job()):
             raise self.connection.silence(may_have_effect=False)
         try:
-            write = await self._number()
+            write = await self._number(job)
             result = await self._send(write, m.Release(handle)) if write else None
         except errors.Error as refusal:  # The service has no room for our identity.
             self._begin_release(handle, _REGISTER_BACKOFF)
             raise errors.UnknownError(str(refusal)) from None
         finally:
-            leave()
+            self._window.leave(job)
         if result is None:
             raise self.connection.silence(may_have_effect=bool(write))
         if isinstance(result, m.Failed) and result.reason is m.Reason.UNKNOWN_CLIENT:
@@ -284,13 +300,14 @@ class Session:
         if (result := await self._send(write, m.Resolve())) is not None:
             self.give_back(*m.handles_won(operation, result))
 
-    async def _number(self) -> _Numbered | None:
+    async def _number(self, job: Job) -> _Numbered | None:
         checked = False
         async with self._numbering:
             while not self.connection.closed:
                 who = self._identity
                 if not who:
-                    if (result := await self.connection.call(m.Register(m.new_secret()))) is None:
+                    result = await self.connection.call(m.Register(m.new_secret()), job)
+                    if result is None:
                         break
                     registered = expect(m.Registered, result)
                     self._identity = _Identity(registered.client, registered.idle_limit, now())
@@ -301,7 +318,7 @@ class Session:
                 else:
                     who.last += 1
                     who.open.add(who.last)
-                    return _Numbered(who, who.last, now())
+                    return _Numbered(who, job, who.last, now())
         return None
 
     def _start_keepalives(self, who: _Identity) -> None:
@@ -326,9 +343,11 @@ class Session:
     async def _send_keepalive(self, who: _Identity) -> bool:
         """Resolving an unused number changes nothing, but counts as a write. False if unanswered.
 
-        The caller holds `_numbering`. Until one is answered, each takes the same number.
+        The caller holds `_numbering`. Until one is answered, each takes the same number. Renewals
+        wait for it, so it is urgent.
         """
-        if await self._send(_Numbered(who, who.last + 1, now()), m.Resolve()) is None:
+        keepalive = _Numbered(who, Job(urgent=True), who.last + 1, now())
+        if await self._send(keepalive, m.Resolve()) is None:
             return False
         who.last, who.last_seen = who.last + 1, now()
         return True
@@ -338,7 +357,10 @@ class Session:
 
         Sending it sooner would only add to the load that filled the service's table.
         """
+        write.job.on_promoted = self._finished.set
         while write.number > write.identity.acknowledged + 1 and not self.connection.closed:
+            if write.job.urgent:
+                self._window.promote_batch()
             self._finished.clear()
             await self._finished.wait()
 
@@ -347,7 +369,7 @@ class Session:
         who = write.identity
         while True:
             request = m.Write(who.client, write.number, who.acknowledged, operation)
-            match result := await self.connection.call(request):
+            match result := await self.connection.call(request, write.job):
                 case None:
                     return None
                 case m.Failed(m.Reason.TOO_MANY_IN_FLIGHT):

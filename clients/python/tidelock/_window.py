@@ -1,41 +1,50 @@
+"""Which of an identity's requests may be sent: rules 8 to 11 of docs/protocol.md."""
+
 import asyncio
 from collections import OrderedDict
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 MAX_IN_FLIGHT = 256
-# Other requests wait longest at a frontend, so they may not keep urgent ones from being sent.
-_MAX_ORDINARY_IN_FLIGHT = MAX_IN_FLIGHT // 2
-MAX_QUEUED = 16_384  # Of each kind, urgent or not.
+MAX_BATCH = MAX_IN_FLIGHT // 2  # The other write numbers are kept for urgent requests.
+MAX_QUEUED = 16_384  # Of each priority.
+
+
+@dataclass(eq=False)
+class Job:
+    """One request on its way through a window."""
+
+    urgent: bool = False
+    on_promoted: Callable[[], None] | None = None
+    out: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Window:
-    """Keeps what an identity may not send yet here, where waiting is free. Urgent ones go first."""
+    """Lets out one batch of ordinary requests at a time, and urgent requests at once."""
 
     def __init__(self) -> None:
-        self._urgent = OrderedDict[asyncio.Event, None]()
-        self._ordinary = OrderedDict[asyncio.Event, None]()
+        self._urgent, self._ordinary = OrderedDict[Job, None](), OrderedDict[Job, None]()
+        self._batch: dict[Job, None] = {}  # The ordinary jobs that are out.
         self._taken = 0  # Places.
+        self._letting_out = False
 
-    async def enter(self, urgent: bool) -> Callable[[], None] | None:
-        """Waits for a place, and gives the function that frees it; or None if too many wait."""
-        queue, turn = self._urgent if urgent else self._ordinary, asyncio.Event()
+    async def enter(self, job: Job) -> bool:
+        """Waits for a place, which `leave` frees. False if too many jobs wait already."""
+        queue = self._urgent if job.urgent else self._ordinary
         if len(queue) >= MAX_QUEUED:
-            return None
-
-        def leave() -> None:
-            if turn.is_set():
-                self.hold(-1)
-            else:
-                del queue[turn]
-
-        queue[turn] = None
-        self._let_out()
+            return False
+        queue[job] = None
+        self._let_out_soon()
         try:
-            await turn.wait()
+            return await job.out.wait()
         except asyncio.CancelledError:
-            leave()
+            self.leave(job)
             raise
-        return leave
+
+    def leave(self, job: Job) -> None:
+        for jobs in self._urgent, self._ordinary, self._batch:
+            jobs.pop(job, None)
+        self.hold(-job.out.is_set())
 
     def hold(self, places: int) -> None:
         """Takes places at once, or frees them if the count is negative.
@@ -44,13 +53,41 @@ class Window:
         within MAX_IN_FLIGHT of the oldest.
         """
         self._taken += places
-        self._let_out()
+        self._let_out_soon()
+
+    def promote(self, job: Job) -> None:
+        """Makes a job urgent, wherever it is."""
+        if job in self._ordinary:
+            self._urgent[job] = self._ordinary.pop(job)
+        self._batch.pop(job, None)
+        was_urgent, job.urgent = job.urgent, True
+        if job.on_promoted and not was_urgent:
+            job.on_promoted()
+        self._let_out_soon()
+
+    def promote_batch(self) -> None:
+        """Priority inheritance, for an urgent write that has to wait for older writes."""
+        for job in list(self._batch):
+            self.promote(job)
+
+    def _let_out_soon(self) -> None:
+        """The requests that are made in one turn of the loop share a batch."""
+        if not self._letting_out and (self._urgent or self._ordinary):
+            self._letting_out = True
+            asyncio.get_running_loop().call_soon(self._let_out)
 
     def _let_out(self) -> None:
-        for queue, limit in (
-            (self._urgent, MAX_IN_FLIGHT),
-            (self._ordinary, _MAX_ORDINARY_IN_FLIGHT),
-        ):
-            while queue and self._taken < limit:
-                queue.popitem(last=False)[0].set()
-                self._taken += 1
+        self._letting_out = False
+        while self._urgent and self._taken < MAX_IN_FLIGHT:
+            self._take_first(self._urgent)
+        if self._urgent:
+            self.promote_batch()
+        elif not self._batch:
+            while self._ordinary and self._taken < MAX_BATCH:
+                self._batch[self._take_first(self._ordinary)] = None
+
+    def _take_first(self, queue: OrderedDict[Job, None]) -> Job:
+        job, _ = queue.popitem(last=False)
+        job.out.set()
+        self._taken += 1
+        return job

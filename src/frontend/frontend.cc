@@ -253,7 +253,7 @@ void Frontend::send_heartbeat(Instant now) {
                                        .demands = accounts_.demands()};
   for (std::uint8_t sequencer = 0; sequencer < settings_.sequencers; ++sequencer) {
     heartbeat.echo = uplink_.echo(sequencer, now);
-    outlet_.to_sequencer(sequencer, {self_.thread(), heartbeat});
+    outlet_.to_sequencer(sequencer, {self_.thread(), nopaxos::padded(heartbeat)});
   }
 }
 

@@ -37,7 +37,7 @@ class Uplink {
     return now - std::min(waiting_since_, now);
   }
   // The next four are the fields of nopaxos::FrontendHeartbeat.
-  [[nodiscard]] bool cut_off(Instant now) const;
+  [[nodiscard]] bool cut_off(Instant now) const { return timed_out(session_heard_at_, now); }
   [[nodiscard]] bool in_service(Instant now) const;
   [[nodiscard]] bool urgent_late(Instant now) const;
   [[nodiscard]] std::optional<Instant> echo(std::uint8_t sequencer, Instant now) const;
@@ -91,10 +91,9 @@ class Uplink {
   std::vector<Sent> lost_;             // To be forwarded again.
   std::uint64_t resent_ = 0;
 
-  Instant session_heard_at_ = kNever;        // Or when this frontend started.
-  Instant steady_loss_at_ = Instant::min();  // When a call that keeps being lost was last resent.
-  Instant waiting_since_ = kNever;           // See unanswered_for().
-  Instant urgent_drained_at_ = kNever;       // When no urgent call last waited for the window.
+  Instant session_heard_at_ = kNever;   // Or when this frontend started.
+  Instant waiting_since_ = kNever;      // See unanswered_for().
+  Instant urgent_drained_at_ = kNever;  // When no urgent call last waited for the window.
 };
 
 }  // namespace tidelock::frontend

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "leases/limits.h"
 #include "nopaxos/settings.h"
@@ -34,10 +35,12 @@ struct Scenario;
 
 struct FleetPlan {
   static constexpr std::size_t kRealRunners = 28'000;
+  static constexpr std::size_t kRealLeasesPerKeeper = 1000;
 
   const Scenario* scenario = nullptr;
   std::size_t runners = 200;
   double calls_per_runner = 7;  // A second, besides the automatic renewal.
+  std::size_t leases_per_keeper = kRealLeasesPerKeeper;
   leases::Millis retry_for = 5s;
   // Of the machines' budgets of datagrams, once one frontend is lost.
   double frontend_utilization = 0.3;
@@ -47,10 +50,6 @@ struct FleetPlan {
   [[nodiscard]] std::size_t scaled(std::size_t real) const {
     return std::max<std::size_t>(real * runners / kRealRunners, 1);
   }
-  // Fewer in a tiny fleet, whose load would otherwise be mostly one keeper's.
-  [[nodiscard]] std::size_t leases_per_keeper() const {
-    return std::min<std::size_t>(runners, 1000);
-  }
 };
 
 struct Plan {
@@ -58,6 +57,7 @@ struct Plan {
 
   std::uint64_t seed = 0;
   bool trace = false;
+  std::string trial;  // If it is set, the seed runs this trial in place of the one that it draws.
 
   nopaxos::Settings settings;
   storage::Layout layout{.segment_bytes = 64 << 10,

@@ -76,7 +76,7 @@ void Sequencer::reply_to_heartbeat(FrontendId to, Instant now) {
     if (to.node() != self_) reply.linger = stamper_->linger();
     reply.allowances = directory_.allowances();
   }
-  network_.send(to.node(), Downstream{to.thread(), latest_.number, std::move(reply)});
+  network_.send(to.node(), Downstream{to.thread(), latest_.number, padded(std::move(reply))});
 }
 
 Instant Sequencer::advance() {
@@ -116,7 +116,8 @@ SequencerStatus Sequencer::status() const {
     status.stamped = stamper_->relay().stamped();
     status.saved = stamper_->relay().saved();
     status.answered = stamper_->answered();
-    status.stalled = stamper_->has_outage(timing_.outage, agenda_.now());
+    status.stalled = status.answered == latest_.opened_at ||
+                     stamper_->unanswered_for(agenda_.now()) > timing_.outage;
     status.requests_in_flight = stamper_->requests_in_flight();
   }
   return status;

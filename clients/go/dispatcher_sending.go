@@ -49,15 +49,17 @@ func (d *dispatcher) isIgnored(now Instant) bool {
 
 func (d *dispatcher) sendDue(datagrams *packer, now Instant) {
 	d.dueAt = never
+	deferralEnded := false
 	for _, c := range d.calls {
 		if c.dueAt <= now {
+			deferralEnded = deferralEnded || c.unacknowledged == 0 && c.id <= d.lastSent
 			datagrams.add(c)
 			c.dueAt, c.unacknowledged = now.Add(most(d.timeout(), leastWaits[c.unacknowledged])), c.unacknowledged+1
 		}
 		d.dueAt = least(d.dueAt, c.dueAt)
 	}
-	// The deferred calls fill the datagram, so in an outage they all wait on one timer.
-	for i := 0; i < len(d.calls) && datagrams.count > 0 && datagrams.fits(d.calls[i]); i++ {
+	// The other deferred calls fill the datagram, so in an outage they all wait on one timer.
+	for i := 0; i < len(d.calls) && deferralEnded && datagrams.fits(d.calls[i]); i++ {
 		if d.calls[i].unacknowledged == 0 {
 			datagrams.add(d.calls[i])
 		}

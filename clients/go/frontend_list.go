@@ -56,6 +56,7 @@ func (l *frontendList) stayWith(frontend netip.AddrPort) {
 	for i, listed := range l.order {
 		if listed == frontend {
 			l.position = i
+			return
 		}
 	}
 }
@@ -90,22 +91,30 @@ func (l *frontendList) moveOn(now Instant) {
 	}
 }
 
-// Any frontend that works knows which others do. So the sequencers come early, or else a client
-// would try every proxy in vain when all have died.
+// Any frontend that works knows which others do. So after the first few proxies, every second try is
+// at a sequencer. Otherwise a client would try every proxy in vain when all have died.
 func (l *frontendList) putInOrder() {
 	l.order, l.position = nil, 0
-	add := func(group []netip.AddrPort, first uint64) {
-		for i := range group {
-			if frontend := group[(int(first%uint64(len(group)))+i)%len(group)]; !hasAddress(l.order, frontend) {
-				l.order = append(l.order, frontend)
-			}
+	fromRandomStart := func(group []netip.AddrPort, i int) netip.AddrPort {
+		return group[(int(l.random%uint64(len(group)))+i)%len(group)]
+	}
+	addIfNew := func(frontend netip.AddrPort) {
+		if !hasAddress(l.order, frontend) {
+			l.order = append(l.order, frontend)
 		}
 	}
-	add(l.route, 0)
-	add(l.known.proxies, l.random)
-	proxies := len(l.order)
-	add(l.known.sequencers, l.random)
-	if all, early := l.order, triedBeforeSequencers; proxies > early {
-		l.order = append(append(all[:early:early], all[proxies:]...), all[early:proxies]...)
+	for _, frontend := range l.route {
+		addIfNew(frontend)
+	}
+	sequencers := 0
+	for i := range l.known.proxies {
+		proxy := fromRandomStart(l.known.proxies, i)
+		if !hasAddress(l.order, proxy) && len(l.order) >= triedBeforeSequencers && len(l.known.sequencers) > 0 {
+			l.order, sequencers = append(l.order, fromRandomStart(l.known.sequencers, sequencers)), sequencers+1
+		}
+		addIfNew(proxy)
+	}
+	for i := range l.known.sequencers {
+		addIfNew(fromRandomStart(l.known.sequencers, i))
 	}
 }

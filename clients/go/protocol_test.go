@@ -127,8 +127,8 @@ func TestDatagramVectors(t *testing.T) {
 func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 	answered := func(before string) (answered bool) {
 		d := &dispatcher{replicas: 3, lastCall: 8}
-		d.call(nil, func(result) { answered = true })
-		d.receive(unhex(before+vectors("to_client")["answer"]), Now())
+		d.call(nil, false, func(result) { answered = true })
+		d.receive(unhex(before+vectors("to_client")["answer"]), netip.AddrPort{}, Now())
 		return answered
 	}
 	equal(t, answered(""), false)

@@ -173,14 +173,15 @@ class Dispatcher:
 
     def _send_due(self, due: list[_Pending], now: int) -> None:
         """Rule 4."""
+        deferral_ended = any(not call.unacknowledged and call.id <= self._last_sent for call in due)
         for call in due:
             self._pack(call, now)
             call.due_at = now + max(self._timeout, _LEAST_WAITS[call.unacknowledged])
             call.unacknowledged += 1
         self._due_at = min(call.due_at for call in self._calls.values())
-        # The deferred calls fill the datagram, so in an outage they all wait on one timer.
+        # The other deferred calls fill the datagram, so in an outage they all wait on one timer.
         for call in self._calls.values():
-            if not self._fits(call):
+            if not (deferral_ended and self._fits(call)):
                 break
             if not call.unacknowledged:
                 self._pack(call, now)

@@ -1,5 +1,6 @@
 from dataclasses import dataclass
 from ipaddress import ip_address
+from itertools import cycle
 
 from ._calls import Endpoint, Route
 from ._clock import NEVER, SECOND
@@ -64,11 +65,19 @@ class FrontendList:
         self._route_expires_at = now + _RETURN_AFTER
 
     def _put_in_order(self) -> None:
-        """The sequencers come early, or a client would try every proxy when all have died."""
-        others = dict.fromkeys(self._route + _rotated(self._known.proxies, self._random))
-        sequencers = dict.fromkeys(_rotated(self._known.sequencers, self._random))
-        self._order, self._position, early = list(others), 0, _TRIED_BEFORE_SEQUENCERS
-        self._order[early:early] = [each for each in sequencers if each not in others]
+        """After the first few proxies, every second try is at a sequencer.
+
+        Otherwise a client would try every proxy in vain when all have died.
+        """
+        order, self._position = list(dict.fromkeys(self._route)), 0
+        sequencers = _rotated(self._known.sequencers, self._random)
+        in_turn = cycle(sequencers)
+        for proxy in _rotated(self._known.proxies, self._random):
+            if proxy not in order:
+                if sequencers and len(order) >= _TRIED_BEFORE_SEQUENCERS:
+                    order.append(next(in_turn))
+                order.append(proxy)
+        self._order = order + [each for each in dict.fromkeys(sequencers) if each not in order]
 
 
 def _address_of(endpoint: Endpoint) -> Address | None:

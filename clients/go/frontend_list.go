@@ -5,13 +5,16 @@ import (
 	"time"
 )
 
-// A connection that has left its best frontend asks for its route again after this long.
-const returnAfter = 5 * time.Second
+const (
+	// A connection that has left its best frontend asks for its route again after this long.
+	returnAfter           = 5 * time.Second
+	triedBeforeSequencers = 3
+)
 
 // knownFrontends are the frontends that a client's configuration names.
 type knownFrontends struct {
 	proxies    []netip.AddrPort
-	sequencers []netip.AddrPort // A last resort, if there are proxies.
+	sequencers []netip.AddrPort // A fallback, if there are proxies.
 }
 
 // A frontendList has the frontends in the order in which a connection tries them: those of its
@@ -45,9 +48,15 @@ func (l *frontendList) setKnown(known knownFrontends) {
 	current := l.current()
 	l.known = known
 	l.putInOrder()
-	for i, frontend := range l.order {
-		if frontend == current {
+	l.stayWith(current)
+}
+
+// stayWith does nothing unless the frontend is on the list.
+func (l *frontendList) stayWith(frontend netip.AddrPort) {
+	for i, listed := range l.order {
+		if listed == frontend {
 			l.position = i
+			return
 		}
 	}
 }
@@ -82,16 +91,30 @@ func (l *frontendList) moveOn(now Instant) {
 	}
 }
 
+// Any frontend that works knows which others do. So after the first few proxies, every second try is
+// at a sequencer. Otherwise a client would try every proxy in vain when all have died.
 func (l *frontendList) putInOrder() {
 	l.order, l.position = nil, 0
-	add := func(group []netip.AddrPort, first uint64) {
-		for i := range group {
-			if frontend := group[(int(first%uint64(len(group)))+i)%len(group)]; !hasAddress(l.order, frontend) {
-				l.order = append(l.order, frontend)
-			}
+	fromRandomStart := func(group []netip.AddrPort, i int) netip.AddrPort {
+		return group[(int(l.random%uint64(len(group)))+i)%len(group)]
+	}
+	addIfNew := func(frontend netip.AddrPort) {
+		if !hasAddress(l.order, frontend) {
+			l.order = append(l.order, frontend)
 		}
 	}
-	add(l.route, 0)
-	add(l.known.proxies, l.random)
-	add(l.known.sequencers, l.random)
+	for _, frontend := range l.route {
+		addIfNew(frontend)
+	}
+	sequencers := 0
+	for i := range l.known.proxies {
+		proxy := fromRandomStart(l.known.proxies, i)
+		if !hasAddress(l.order, proxy) && len(l.order) >= triedBeforeSequencers && len(l.known.sequencers) > 0 {
+			l.order, sequencers = append(l.order, fromRandomStart(l.known.sequencers, sequencers)), sequencers+1
+		}
+		addIfNew(proxy)
+	}
+	for i := range l.known.sequencers {
+		addIfNew(fromRandomStart(l.known.sequencers, i))
+	}
 }

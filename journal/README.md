@@ -57,6 +57,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [restore](restore.md): why a restore brings back no lease, and where its tokens begin.
 - [host-names](host-names.md): why a name that does not resolve is only a silent server.
 - [monitor](monitor.md): metrics and a status page from a process apart.
+- [health-checks](health-checks.md): a real read through each address that clients use.
 
 ## Leases and clients
 

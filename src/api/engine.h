@@ -28,7 +28,8 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // With a `file` that the key came from, it moves to whatever key replaces it there.
   Engine(const config::Config& config, const client::Settings& settings,
-         const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file = {});
+         const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file = {},
+         client::Routes routes = client::Routes::kFollow);
 
   // True in a forked child. The core may have been copied in the middle of a change, so there it is
   // never touched again, not even to destroy it.

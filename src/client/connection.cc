@@ -52,6 +52,7 @@ class Connection::Packer {
 
 Connection::Connection(Topology topology, Link& link, Entropy entropy, Observer* observer)
     : group_(topology.group),
+      routes_(topology.routes),
       link_(link),
       entropy_(std::move(entropy)),
       observer_(observer),
@@ -101,7 +102,7 @@ void Connection::receive(ByteView datagram, Instant now) {
         newest = on_advice(advice, now);
       },
       [&](nopaxos::Route& route) {
-        if (newest) frontends_.follow(std::move(route));  // Rule 8.
+        if (newest && routes_ == Routes::kFollow) frontends_.follow(std::move(route));  // Rule 8.
       },
       [&](const nopaxos::Deferral& deferral) {
         if (echo) on_deferral(deferral, *echo, now);

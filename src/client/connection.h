@@ -25,9 +25,14 @@
 
 namespace tidelock::client {
 
+// A health check ignores the service's Routes, since it must try the very address that it was
+// given.
+enum class Routes : std::uint8_t { kFollow, kIgnore };
+
 struct Topology {
   nopaxos::Group group;
   KnownFrontends frontends;
+  Routes routes = Routes::kFollow;
 };
 
 // Carries datagrams to the frontends, unreliably. It never calls back into the sender.
@@ -105,6 +110,7 @@ class Connection {
   void probe_next_frontend(Instant now);
 
   nopaxos::Group group_;
+  Routes routes_;
   Link& link_;
   Entropy entropy_;
   Observer* observer_;

@@ -58,12 +58,15 @@ void Lookout::follow_config_file() {
 void Lookout::look() {
   const bool was_serving = !latest_ || draft_.status.serving();
   draft_.at = net::now();
-  if (line_->keys.poll(draft_.at)) line_->prober.reset();
+  if (line_->keys.poll(draft_.at) || !line_->reader) {
+    line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
+    line_->reader.emplace(line_->config, line_->keys.key(), kProbePatience);
+  }
   draft_.config = line_->config;
   draft_.keyring = line_->keys.key();
-  draft_.status = line_->surveyor.survey(kSurveyPatience);
+  draft_.status = line_->prober->probe(line_->surveyor.survey(kSurveyPatience));
   draft_.history.add(draft_.status, draft_.at, wall_time());
-  probe();
+  read_principals();
 
   if (was_serving && !draft_.status.serving()) {
     const server::Finding why = diagnose(draft_.status, draft_.config).front();
@@ -77,10 +80,9 @@ void Lookout::look() {
 }
 
 // Listing the principals takes the same path as any client's call, and says whose passes are good.
-void Lookout::probe() {
-  if (!line_->prober) line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
+void Lookout::read_principals() {
   const Instant began = net::now();
-  auto principals = line_->prober->list();
+  auto principals = line_->reader->list();
   draft_.probe = principals ? std::optional(net::now() - began) : std::nullopt;
   if (principals) draft_.principals = std::move(principals).value();
 }

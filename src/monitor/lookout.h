@@ -8,6 +8,7 @@
 
 #include "api/administrator.h"
 #include "monitor/history.h"
+#include "monitor/prober.h"
 #include "seal/key_watch.h"
 #include "server/admin/operator.h"
 
@@ -49,13 +50,14 @@ class Lookout {
     config::Config config;
     seal::KeyringWatch keys{config.cluster_key};
     server::Operator surveyor{config};
-    std::optional<api::Administrator> prober;
+    std::optional<Prober> prober;
+    std::optional<api::Administrator> reader;
   };
 
   void run(const std::stop_token& stop);
   void follow_config_file();
   void look();
-  void probe();
+  void read_principals();
 
   const config::Path config_file_;
   std::filesystem::file_time_type config_written_;

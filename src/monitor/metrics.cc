@@ -119,12 +119,15 @@ void add_replica(const Series& series, const server::ClusterStatus& cluster, std
   add_events(series, status.events);
 }
 
-void add_frontend(const Series& series, const server::FrontendReport& report) {
+void add_frontend(const Series& series, const server::ClusterStatus& status,
+                  server::Member member) {
+  const server::FrontendReport& report = *status.frontend(member);
   const frontend::Stats& stats = report.stats;
-  series.gauge("frontend_in_service", stats.in_service,
-               "Whether it gets answers from the sequencer, and is not draining.");
+  series.gauge("frontend_in_service", status.in_service(member),
+               "Whether it gets answers from the sequencer, is not draining, and failed no probe.");
   series.gauge("frontend_draining", stats.draining, "Whether it has been told to stop.");
-  series.gauge("frontend_connections", report.connections, "Clients that it remembers.");
+  series.gauge("frontend_connections", report.connections,
+               "Clients heard in the last 10 to 20 seconds.");
   series.gauge("frontend_backlog", stats.backlog, "The cost of the calls that it has queued.");
   series.gauge("frontend_forwarded", stats.in_flight,
                "The cost of the calls that it has forwarded, and that are not answered yet.");
@@ -147,7 +150,6 @@ void add_sequencer(const Series& series, const server::SequencerReport& report) 
   series.gauge("sequencer_stamping", report.status.active, "Whether it stamps or stands by.");
   series.gauge("sequencer_requests_in_flight", report.status.requests_in_flight,
                "Requests that are queued or stamped, and not yet answered.");
-  add_frontend(series, report.frontend);
   add_events(series, report.status.events);
 }
 
@@ -164,9 +166,10 @@ void add_server(const Series& series, server::Member member, const Sighting& sig
     case server::Member::Role::kSequencer:
       series.gauge("sequencer_ready", status.sequencer_ready(member.index),
                    "Whether it gets requests answered or, as a standby, could take over.");
+      add_frontend(series, status, member);
       return add_sequencer(series, *status.sequencers[member.index]);
     case server::Member::Role::kProxy:
-      return add_frontend(series, status.proxies[member.index]->frontend);
+      return add_frontend(series, status, member);
     case server::Member::Role::kController:
       return series.counter("sequencers_started_total",
                             status.controllers[member.index]->sequencers_started,
@@ -176,8 +179,9 @@ void add_server(const Series& series, server::Member member, const Sighting& sig
 
 void add_cluster(const Series& series, const Sighting& sighting) {
   const server::ClusterStatus& status = sighting.status;
-  series.gauge("serving", status.serving(),
-               "Whether it has a leader, a majority and a sequencer, and answers requests.");
+  series.gauge(
+      "serving", status.serving(),
+      "Whether it has a leader, a majority and a sequencer, and a client address answers.");
   series.gauge("healthy", status.healthy(),
                "Whether it grants leases, and could lose any one server.");
   series.gauge("voters", status.voters(), "Replicas that vote in the leader's view.");

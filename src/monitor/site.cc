@@ -50,13 +50,12 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
   if (path == "/readyz/all") return sighting.ready() && sighting.status.healthy();
   for (const server::Member member : server::members_of(sighting.config)) {
     if (path != "/readyz/" + member.label()) continue;
-    if (member.role == server::Member::Role::kProxy) {
-      const server::FrontendReport* frontend = sighting.status.frontend(member);
-      return frontend != nullptr && frontend->stats.in_service;
-    }
     using enum server::Member::Role;
+    if (member.role == kProxy) return sighting.status.in_service(member);
     if (member.role == kReplica) return sighting.status.votes(member.index);
-    if (member.role == kSequencer) return sighting.status.sequencer_ready(member.index);
+    if (member.role == kSequencer) {
+      return sighting.status.sequencer_ready(member.index) && !sighting.status.failed_probe(member);
+    }
     return sighting.status.process(member) != nullptr;
   }
   return std::nullopt;

@@ -81,9 +81,10 @@ Json sequencer_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"counters", to_json(report.status.events)}};
 }
 
-Json frontend_json(const server::FrontendReport& report) {
+Json frontend_json(const ClusterStatus& cluster, Member member) {
+  const server::FrontendReport& report = *cluster.frontend(member);
   const frontend::Stats& stats = report.stats;
-  return {{"frontend", report.state()},
+  return {{"frontend", cluster.frontend_state(member)},
           {"connections", report.connections},
           {"backlog", stats.backlog},
           {"forwarded", stats.in_flight},
@@ -110,12 +111,12 @@ Json member_json(Member member, const ClusterStatus& status, const config::Confi
   } else if (member.role == Member::Role::kSequencer) {
     json.update(sequencer_json(status, member.index));
   } else if (member.role == Member::Role::kProxy) {
-    json["state"] = status.frontend(member)->state();
+    json["state"] = status.frontend_state(member);
   } else {
     json["counters"] = {
         {"sequencers_started", status.controllers[member.index]->sequencers_started}};
   }
-  if (const auto* frontend = status.frontend(member)) json.update(frontend_json(*frontend), true);
+  if (status.frontend(member) != nullptr) json.update(frontend_json(status, member), true);
   json["dropped"] = to_json(process->drops);
   return json;
 }

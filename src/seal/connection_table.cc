@@ -28,4 +28,22 @@ Connection& ConnectionTable::add(nopaxos::ConnectionId id) {
   return connections_[way.position - 1] = {.id = id};
 }
 
+void ConnectionTable::note_heard(Connection& connection, Instant now) {
+  if (now >= period_start_ + kPeriod) {
+    heard_in_period_before_ = recent(now);
+    heard_in_period_ = 0;
+    period_start_ = now - (now - period_start_) % kPeriod;
+  }
+  if (connection.heard_at < period_start_) {
+    if (connection.heard_at >= period_start_ - kPeriod) --heard_in_period_before_;
+    ++heard_in_period_;
+  }
+  connection.heard_at = std::max(now, period_start_);
+}
+
+std::size_t ConnectionTable::recent(Instant now) const {
+  if (now < period_start_ + kPeriod) return heard_in_period_ + heard_in_period_before_;
+  return now < period_start_ + 2 * kPeriod ? heard_in_period_ : 0;
+}
+
 }  // namespace tidelock::seal

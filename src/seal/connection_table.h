@@ -34,7 +34,7 @@ struct Connection {
   std::uint32_t credential = 0;
   Source source;
   ReplayWindow<256> window;
-  Instant heard_at;
+  Instant heard_at = Instant::min();
   RateLimit pace;
 };
 
@@ -48,9 +48,14 @@ class ConnectionTable {
   // For an id that is absent. If its set is full, it replaces the one that was silent longest.
   Connection& add(nopaxos::ConnectionId id);
 
+  void note_heard(Connection& connection, Instant now);
+
   [[nodiscard]] std::size_t size() const { return connections_.size(); }
+  // Clients leave without a word, so this counts those heard in this period or the one before.
+  [[nodiscard]] std::size_t recent(Instant now) const;
 
  private:
+  static constexpr Duration kPeriod = 10s;
   static constexpr std::size_t kSets = 1 << 16;
   static constexpr std::size_t kWays = 8;
 
@@ -67,6 +72,11 @@ class ConnectionTable {
 
   std::vector<Set> sets_;
   std::vector<Connection> connections_;
+
+  // Each connection counts in the period in which it was last heard.
+  Instant period_start_;
+  std::size_t heard_in_period_ = 0;
+  std::size_t heard_in_period_before_ = 0;
 };
 
 }  // namespace tidelock::seal

@@ -106,7 +106,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
 
   if (!connection) connection = &table_.add(caller.connection);
   connection->window.record(header->counter);
-  connection->heard_at = now;
+  table_.note_heard(*connection, now);
   if (header->epoch != keyring_.current) old_key_used_at_ = now;
   // Replies follow the newest datagram, so a straggler cannot bring back an old key or address.
   if (!cached && header->counter == connection->window.highest()) {

@@ -63,6 +63,7 @@ class Gate {
 
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
+  [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
   // When a client last used a cluster key other than the current one.
   [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 

@@ -23,6 +23,7 @@ std::string_view FrontendReport::state() const {
 FrontendReport& FrontendReport::operator+=(const FrontendReport& other) {
   stats += other.stats;
   connections += other.connections;
+  if (other.client_address.valid()) client_address = other.client_address;
   old_key_unused_for = std::min(old_key_unused_for, other.old_key_unused_for);
   return *this;
 }

@@ -10,6 +10,7 @@
 
 #include "frontend/stats.h"
 #include "leases/limits.h"
+#include "nopaxos/client_messages.h"
 #include "nopaxos/messages.h"
 #include "nopaxos/status.h"
 #include "seal/drop.h"
@@ -59,7 +60,8 @@ struct ControllerReport {
 // Of a proxy's frontend, or of all a sequencer's frontends together.
 struct FrontendReport {
   frontend::Stats stats;
-  std::uint64_t connections = 0;
+  std::uint64_t connections = 0;                  // Those that it has heard from lately.
+  nopaxos::Endpoint client_address;               // Where it listens.
   Duration old_key_unused_for = Duration::max();  // By clients, during a rotation.
 
   [[nodiscard]] std::string_view state() const;  // "in-service", "draining" or "stalled".

@@ -1,5 +1,7 @@
 // The commands for restarting and replacing servers while the cluster serves.
 #include "cli/cluster/operating.h"
+#include "monitor/prober.h"
+#include "seal/key_file.h"
 #include "server/admin/operator.h"
 #include "server/home.h"
 #include "server/words.h"
@@ -76,6 +78,10 @@ struct WaitHealthy {
     std::optional<std::string> obstacle;
     const auto healthy = [&](const ClusterStatus& status) {
       obstacle = obstacle_in(status, config);
+      if (!obstacle) {  // The key is read now, since it may have been rotated during the wait.
+        monitor::Prober prober(config, seal::read_keyring(config.cluster_key), kProbeTimeout);
+        obstacle = obstacle_in(prober.probe(status), config);
+      }
       if (obstacle) progress.show(*obstacle);
       return !obstacle;
     };

@@ -3,6 +3,7 @@
 
 #include "api/administrator.h"
 #include "cli/cluster/operating.h"
+#include "monitor/prober.h"
 #include "monitor/status_view.h"
 #include "seal/key_file.h"
 #include "server/admin/operator.h"
@@ -14,13 +15,19 @@ using server::ClusterStatus;
 
 struct Status {
   static void declare(CLI::App& app) {
-    app.footer("Needs the cluster key. Exits 3 if the cluster is not serving.");
+    app.footer(
+        "Needs the cluster key. It makes a read through each address that clients use.\n"
+        "Exits 3 if the cluster is not serving.");
   }
 
   static Exit run(const Options& options) {
     const config::Config config = options.load_config();
-    const ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
-    const monitor::Busiest busiest = monitor::busiest_in(status, principals_of(status, config));
+    server::Operator admin(config);
+    const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+    const ClusterStatus status =
+        monitor::Prober(config, keyring, kProbeTimeout).probe(admin.survey(kSurveyPatience));
+    const monitor::Busiest busiest =
+        monitor::busiest_in(status, principals_of(status, config, keyring));
     Json json = monitor::status_json(status, config);
     json["busiest"] = monitor::busiest_json(busiest);
     answer(options, json, monitor::status_text(status, config, busiest));
@@ -29,10 +36,11 @@ struct Status {
 
   // Frontends know principals by number. Their names take a read through the log.
   static std::vector<leases::Principal> principals_of(const ClusterStatus& status,
-                                                      const config::Config& config) {
+                                                      const config::Config& config,
+                                                      const seal::Keyring& keyring) {
     constexpr Millis kTimeout = 1s;
     if (!status.serving() || monitor::busiest_in(status, {}).empty()) return {};
-    auto all = api::Administrator(config, seal::read_keyring(config.cluster_key), kTimeout).list();
+    auto all = api::Administrator(config, keyring, kTimeout).list();
     return all ? std::move(all).value() : std::vector<leases::Principal>();
   }
 };

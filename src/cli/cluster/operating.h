@@ -11,6 +11,7 @@
 namespace tidelock::cli {
 
 inline constexpr Duration kSurveyPatience = 500ms;
+inline constexpr Duration kProbeTimeout = 2s;
 inline constexpr Duration kOrderPatience = 10s;
 
 inline Exit fail_unserved(const Options& options, const server::ClusterStatus& status,

@@ -22,6 +22,10 @@ bool all_answered(const auto& reports) {
   return std::ranges::count(reports, false, [](auto& report) { return report.has_value(); }) == 0;
 }
 
+bool has_link(const SequencerReport& sequencer, std::size_t proxy) {
+  return (sequencer.proxies >> proxy & 1) != 0;
+}
+
 }  // namespace
 
 const ProcessReport* ClusterStatus::process(Member member) const {
@@ -119,16 +123,32 @@ std::vector<const FrontendReport*> ClusterStatus::frontends() const {
   return all;
 }
 
+bool ClusterStatus::failed_probe(Member member) const {
+  return probes.contains(member) && !probes.at(member);
+}
+
+bool ClusterStatus::in_service(Member member) const {
+  const FrontendReport* report = frontend(member);
+  return report != nullptr && report->stats.in_service && !failed_probe(member);
+}
+
+std::string_view ClusterStatus::frontend_state(Member member) const {
+  const FrontendReport& report = *frontend(member);
+  return report.stats.in_service && failed_probe(member) ? "unreachable" : report.state();
+}
+
 std::size_t ClusterStatus::proxies_in_service() const {
-  return std::ranges::count_if(
-      proxies, [](const auto& report) { return report && report->frontend.stats.in_service; });
+  std::size_t count = 0;
+  for (std::size_t proxy = 0; proxy < proxies.size(); ++proxy)
+    count += in_service(proxy_member(proxy));
+  return count;
 }
 
 std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
   std::set<std::uint8_t> unlisted;
   for (const std::optional<SequencerReport>& report : sequencers) {
     for (std::size_t index = proxies.size(); report && index < nopaxos::kMaxProxies; ++index) {
-      if ((report->proxies >> index & 1) != 0) unlisted.insert(index);
+      if (has_link(*report, index)) unlisted.insert(index);
     }
   }
   return unlisted;
@@ -143,9 +163,21 @@ std::vector<std::uint8_t> ClusterStatus::unreached_by(std::uint8_t sequencer) co
   return unreached;
 }
 
+std::vector<std::uint8_t> ClusterStatus::proxies_unreached_by(std::uint8_t sequencer) const {
+  std::vector<std::uint8_t> unreached;
+  for (std::size_t index = 0; index < proxies.size(); ++index) {
+    if (in_service(proxy_member(index)) && !has_link(*sequencers.at(sequencer), index)) {
+      unreached.push_back(index);
+    }
+  }
+  return unreached;
+}
+
 bool ClusterStatus::could_take_over(std::uint8_t sequencer) const {
   const auto leading = leader();
   if (!leading || !sequencers.at(sequencer)) return false;
+  const std::size_t wanted = proxies_in_service();
+  if (wanted > 0 && proxies_unreached_by(sequencer).size() == wanted) return false;
   const nopaxos::SequencerStatus& standby = sequencers[sequencer]->status;
   std::size_t reached = 0;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
@@ -156,7 +188,7 @@ bool ClusterStatus::could_take_over(std::uint8_t sequencer) const {
 }
 
 bool ClusterStatus::sequencer_ready(std::uint8_t sequencer) const {
-  return could_take_over(sequencer) || (serving() && active_sequencer() == sequencer);
+  return could_take_over(sequencer) || (answers_requests() && active_sequencer() == sequencer);
 }
 
 bool ClusterStatus::silent() const {
@@ -170,8 +202,13 @@ bool ClusterStatus::has_every_role() const {
          sequencers[*stamping]->status.session == replicas[*leader()]->status.session;
 }
 
-bool ClusterStatus::serving() const {
+bool ClusterStatus::answers_requests() const {
   return has_every_role() && !sequencers[*active_sequencer()]->status.stalled;
+}
+
+bool ClusterStatus::serving() const {
+  return answers_requests() &&
+         (probes.empty() || std::ranges::any_of(probes, [](auto& probe) { return probe.second; }));
 }
 
 bool ClusterStatus::healthy() const {
@@ -180,7 +217,10 @@ bool ClusterStatus::healthy() const {
     return false;
   }
   for (std::size_t index = 0; index < sequencers.size(); ++index) {
-    if (!sequencer_ready(index) || !unreached_by(index).empty()) return false;
+    if (!sequencer_ready(index) || !unreached_by(index).empty() ||
+        !proxies_unreached_by(index).empty() || failed_probe(sequencer_member(index))) {
+      return false;
+    }
   }
   const ReplicaReport& leading = *replicas[*leader()];
   return !leading.status.stalled_lately && leading.grants_in == 0s && !leading.leases_full;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -21,6 +22,9 @@ struct ClusterStatus {
   std::vector<std::optional<ProxyReport>> proxies;
   std::optional<seal::Complaint> complaint;  // Why some server would not answer us.
   std::vector<std::string> unresolved;       // Why names in the configuration do not resolve here.
+  // Whether a read through a frontend's client address was answered, for those that were tried.
+  // A survey tries none. A health check must: see monitor::Prober.
+  std::map<Member, bool> probes;
 
   [[nodiscard]] const ProcessReport* process(Member member) const;
 
@@ -46,13 +50,21 @@ struct ClusterStatus {
   // Of a sequencer or a proxy that answered; otherwise null.
   [[nodiscard]] const FrontendReport* frontend(Member member) const;
   [[nodiscard]] std::vector<const FrontendReport*> frontends() const;  // All that answered.
+  [[nodiscard]] bool failed_probe(Member member) const;
+  // Whether the frontend says that it is in service, and no probe has shown otherwise.
+  [[nodiscard]] bool in_service(Member member) const;
+  // Of one that answered: the state that it reports, or "unreachable".
+  [[nodiscard]] std::string_view frontend_state(Member member) const;
   [[nodiscard]] std::size_t proxies_in_service() const;
   // Proxies that a sequencer hears from, and that our configuration does not list.
   [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
 
   // The replicas that answered us, but have no two-way link with this sequencer, which did too.
   [[nodiscard]] std::vector<std::uint8_t> unreached_by(std::uint8_t sequencer) const;
+  // The same for the proxies that are in service.
+  [[nodiscard]] std::vector<std::uint8_t> proxies_unreached_by(std::uint8_t sequencer) const;
   // Whether it is a standby that knows the present session, and reaches the leader and a majority.
+  // If any proxy is in service, it must reach one of those too.
   [[nodiscard]] bool could_take_over(std::uint8_t sequencer) const;
   // Whether it could take over, or else is the sequencer that stamps.
   [[nodiscard]] bool sequencer_ready(std::uint8_t sequencer) const;
@@ -61,6 +73,8 @@ struct ClusterStatus {
   // There is a leader, a majority votes in its view, and its session's sequencer is active.
   [[nodiscard]] bool has_every_role() const;
   // It has every role, and the sequencer gets requests answered.
+  [[nodiscard]] bool answers_requests() const;
+  // It answers requests, and if there were probes, one of them was answered.
   [[nodiscard]] bool serving() const;
   // It is serving and grants leases, it has not just stalled, and any one server could be stopped.
   [[nodiscard]] bool healthy() const;

@@ -39,9 +39,11 @@ class Diagnosis {
     note_unresolved_names();
     if (status_.serving()) {
       note_laggards();
+      note_bare_majority();
       note_refusals();
     }
     if (status_.leader()) note_sequencers();
+    note_failed_probes();
     std::ranges::move(diagnose_proxies(status_, config_), std::back_inserter(findings_));
     return std::move(findings_);
   }
@@ -71,6 +73,9 @@ class Diagnosis {
       add("a sequencer remembers a saved session that the replicas' log lacks",
           "if this lasts, a disk that was vouched for had forgotten saved writes, and tokens could "
           "repeat; take a backup, stop the cluster, and `tidelock restore`");
+    } else if (status_.answers_requests()) {
+      add("the servers work, but no read through any client address was answered",
+          "check that clients, and this machine, may reach each `client_address` over UDP");
     } else if (status_.has_every_role()) {
       add("the sequencer stamps requests, but none is answered", kUnansweredAdvice);
     } else {
@@ -152,6 +157,14 @@ class Diagnosis {
     }
   }
 
+  void note_bare_majority() {
+    const std::size_t voters = status_.voters();
+    if (voters > config_.protocol.group.majority() || voters == status_.replicas.size()) return;
+    add(fmt::format("only {} of {} replicas vote, so the loss of one more stops the service",
+                    voters, status_.replicas.size()),
+        "stop no replica until the others are back");
+  }
+
   void note_refusals() {
     const ReplicaReport& leader = *status_.replicas[*status_.leader()];
     if (leader.status.stalled_lately) {
@@ -174,14 +187,42 @@ class Diagnosis {
     for (std::size_t index = 0; index < status_.sequencers.size(); ++index) {
       if (!status_.sequencers[index]) continue;
       const bool unready = status_.active_sequencer() != index && !status_.could_take_over(index);
-      const Indexes unreached = status_.unreached_by(index);
+      const std::vector<std::string> unreached = unreached_by(index);
       if (!unready && unreached.empty()) continue;
       add(fmt::format("sequencer {} {}{}", index, unready ? "could not take over: it " : "",
-                      unreached.empty()
-                          ? "is not in step with the group"
-                          : "has no two-way link with " + names_of(kReplica, unreached)),
+                      unreached.empty() ? "is not in step with the group"
+                                        : fmt::format("has no two-way link with {}",
+                                                      fmt::join(unreached, " or "))),
           "if this lasts, check the firewall, and that every server has its present address");
     }
+  }
+
+  void note_failed_probes() {
+    for (const Member::Role role : {kProxy, kSequencer}) {
+      Indexes failed;
+      for (const auto& [member, answered] : status_.probes) {
+        if (member.role != role || answered) continue;
+        // A proxy that is stalled or draining has a finding that says so.
+        if (role == kSequencer || status_.frontend(member)->stats.in_service)
+          failed.push_back(member.index);
+      }
+      if (failed.empty()) continue;
+      add(fmt::format("no read through the client address of {} was answered",
+                      names_of(role, failed)),
+          role == kSequencer && config_.proxies.size() == 1
+              ? "clients need the sequencers while the only proxy is stopped; open their client "
+                "ports, or add a proxy"
+              : "check the firewall: clients, monitors and operators must reach that address");
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> unreached_by(std::uint8_t sequencer) const {
+    const Indexes replicas = status_.unreached_by(sequencer);
+    const Indexes proxies = status_.proxies_unreached_by(sequencer);
+    std::vector<std::string> names;
+    if (!replicas.empty()) names.push_back(names_of(kReplica, replicas));
+    if (!proxies.empty()) names.push_back(names_of(kProxy, proxies));
+    return names;
   }
 
   [[nodiscard]] Indexes absent(Member::Role role) const {

@@ -34,8 +34,8 @@ std::vector<Finding> diagnose_proxies(const ClusterStatus& status, const config:
       silent.push_back(index);
     } else if (frontend->stats.draining) {
       draining.push_back(index);
-    } else if (!frontend->stats.in_service && status.serving()) {  // In an outage, all are stalled.
-      stalled.push_back(index);
+    } else if (!frontend->stats.in_service && status.answers_requests()) {
+      stalled.push_back(index);  // In an outage all are stalled, which is no news.
     }
   }
   const std::set unlisted = status.unlisted_proxies();

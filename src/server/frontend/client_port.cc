@@ -98,7 +98,9 @@ void ClientPort::to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& m
 
 FrontendReport ClientPort::report() const {
   const Instant now = net::now();
-  FrontendReport report{.stats = frontend_.stats(now), .connections = gate_.connections()};
+  FrontendReport report{.stats = frontend_.stats(now),
+                        .connections = gate_.recent_connections(now),
+                        .client_address = config::endpoint_of(socket_.address())};
   if (const auto used_at = gate_.old_key_used_at()) report.old_key_unused_for = now - *used_at;
   return report;
 }

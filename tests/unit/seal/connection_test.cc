@@ -31,6 +31,24 @@ TEST_F(Connections, AReplayCannotRedirectRepliesEvenAtANewSequencer) {
   EXPECT_EQ(fresh.connections(), 0);
 }
 
+TEST_F(Connections, ThoseThatHaveLeftAreSoonNoLongerCounted) {
+  ClientChannel bob{key};
+  shake_hands(bob);
+  knock(gate, request_of(bob));
+  const Instant bob_left_at = now;
+  for (; now < bob_left_at + 1min; now += 700ms) {
+    knock(gate, request_of(ada));
+    if (now < bob_left_at + 10s || now > bob_left_at + 20s) {
+      EXPECT_EQ(gate.recent_connections(now), now < bob_left_at + 10s ? 2 : 1);
+    }
+  }
+  EXPECT_EQ(gate.recent_connections(now + 20s), 0);
+
+  now += 1h;
+  knock(gate, request_of(bob));
+  EXPECT_EQ(gate.recent_connections(now), 1);
+}
+
 TEST_F(Connections, AClientThatMovesShakesHandsAgainAndKeepsItsIdentity) {
   const nopaxos::Caller before = caller;
   const Bytes straggler = request_of(ada);

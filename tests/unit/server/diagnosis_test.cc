@@ -44,6 +44,7 @@ TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage)
   config.proxies = config::on_one_machine("", net::Address::resolve("127.0.0.1:1"), 3).proxies;
   status.proxies.assign(3, ProxyReport{{.charter = charter_of(config)}});
   status.proxies[1]->frontend.stats.in_service = true;
+  for (auto& sequencer : status.sequencers) sequencer->proxies = 1 << 1;
   EXPECT_FALSE(status.healthy());
   EXPECT_THAT(first().problem, HasSubstr("proxies 0, 2 are stalled"));
 
@@ -95,6 +96,14 @@ TEST_F(Diagnosing, OneBrokenLinkLeavesNoSlack) {
   EXPECT_TRUE(status.could_take_over(1));
   EXPECT_FALSE(status.healthy());
   EXPECT_EQ(first().problem, "sequencer 1 has no two-way link with replica 4");
+}
+
+TEST_F(Diagnosing, ABareMajorityIsAWarning) {
+  const auto warning = testing::Field(&Finding::problem, HasSubstr("only 3 of 5 replicas vote"));
+  status.replicas[4].reset();
+  EXPECT_THAT(diagnose(status, config), testing::Not(testing::Contains(warning)));
+  status.replicas[3]->status.voting = false;
+  EXPECT_THAT(diagnose(status, config), testing::Contains(warning));
 }
 
 TEST_F(Diagnosing, TwoReplicasMayBeDownButNotThree) {

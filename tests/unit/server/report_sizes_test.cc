@@ -36,6 +36,7 @@ FrontendReport busy_frontend() {
   report.stats.busiest_principals.resize(frontend::kBusiest);
   report.stats.busiest_hosts.resize(frontend::kBusiest);
   inflate(report);
+  report.client_address.ip = Bytes(16, '\xff');
   report.stats.latencies.total_us = std::numeric_limits<std::uint64_t>::max();
   for (frontend::Usage& usage : report.stats.busiest_principals) usage.host = {};
   return report;

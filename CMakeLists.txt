@@ -76,8 +76,12 @@ if(TIDELOCK_TESTS)
   include(GoogleTest)
 
   # A test of a real cluster runs eight servers. With one such test on every core, a killed process
-  # can wait longer for its turn to die than `tidelock run` allows it.
-  set(cores_for_a_cluster 4)
+  # can wait longer for its turn to die than `tidelock run` allows it. Each test must pass on a
+  # machine of two cores, but a sanitizer doubles the work.
+  set(cores_for_a_cluster 2)
+  if(TIDELOCK_SANITIZE OR TIDELOCK_SANITIZE_THREADS)
+    set(cores_for_a_cluster 4)
+  endif()
 
   # Makes the current folder's *_test.cc files the program NAME_test. With CLUSTERS, its tests run
   # the real program, whose path is TIDELOCK_PROGRAM.

@@ -1,8 +1,8 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
-CTEST = ctest --output-on-failure --no-tests=error -j $(shell nproc)
 
 .PHONY: all install-library up deb compare mutants audit audit-programs lint format clean
-.PHONY: test test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-deb test-clients
+.PHONY: test test-all test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
+.PHONY: test-deb
 
 all:
 	@tools/install build
@@ -19,43 +19,36 @@ up: all
 deb: all
 	@deploy/debian/make-package build
 
-test: test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients lint
+test:
+	@echo "make test: unit tests, the simulator, real processes and the three clients."
+	@echo "It installs a C++ toolchain and libraries, Go and Python with apt, where they are missing,"
+	@echo "and the clients' test tools with go and pip. With the build it takes about 15 minutes on"
+	@echo "four cores, and 4 GB of disk."
+	@tools/install build test clients
+	@tests/run sim plain clients
+
+test-all:
+	@echo "make test-all: make test, and the dashboards, sanitizers, audit, fuzzers, models and lint."
+	@echo "It installs what make test does, and Chromium, Prometheus, Clang and Spin. It takes over"
+	@echo "an hour on four cores, or about 12 minutes on 32, and 11 GB of disk."
+	@tools/install build test clients dashboards audit fuzz spec lint
+	@tests/run all
 
 test-plain:
-	@tools/install build test
-	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
-	@cmake --build build
-	@$(CTEST) --test-dir build
+	@tools/install build test dashboards
+	@tests/run sim plain dashboards
 
 test-sanitized:
-	@tools/install build test
-	@$(CONFIGURE) -B build-sanitized -DTIDELOCK_SANITIZE=ON
-	@cmake --build build-sanitized
-	@$(CTEST) --test-dir build-sanitized
+	@tools/install build test dashboards
+	@tests/run sim-sanitized sanitized
 
 test-threads:
 	@tools/install build test
-	@$(CONFIGURE) -B build-threads -DTIDELOCK_SANITIZE_THREADS=ON
-	@tests/threads/run build-threads
+	@tests/run threads
 
-test-fuzz:
-	@tools/install build test fuzz
-	@$(CONFIGURE) -B build-fuzz -DCMAKE_CXX_COMPILER=clang++-16 -DTIDELOCK_SANITIZE=ON -DTIDELOCK_FUZZ=ON
-	@cmake --build build-fuzz --target fuzzers
-	@$(CTEST) --test-dir build-fuzz/tests/fuzz
-
-test-spec:
-	@tools/install build test
-	@spec/check --jobs $(shell nproc)
-
-test-audit: audit-programs
-	@tests/audit/run build 2
-
-test-clients:
-	@tools/install build test clients
-	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
-	@cmake --build build --target contender contest with_cluster
-	@tests/clients/run build
+test-fuzz test-spec test-audit test-clients: test-%:
+	@tools/install build test $*
+	@tests/run $*
 
 audit: audit-programs
 	@tests/audit/run build 6 --rounds 8
@@ -67,7 +60,7 @@ audit-programs:
 	@$(CONFIGURE) -B build -DTIDELOCK_TESTS=ON
 	@cmake --build build --target tidelock-audit
 
-# Not part of `make test`, since it boots a container, which not every machine allows.
+# Not part of `make test-all`, since it boots a container, which not every machine allows.
 test-deb: deb
 	@tools/install container
 	@tests/package/run build/tidelock.deb

@@ -6,3 +6,5 @@ foreach(subject access hardening holders mistakes mounts page prometheus proxies
                        PROCESSORS ${cores_for_a_cluster}
                        ENVIRONMENT TIDELOCK_PROGRAM=$<TARGET_FILE:tidelock>)
 endforeach()
+# These need Chromium and Prometheus, which `make test` does not install.
+set_tests_properties(operators.page operators.prometheus PROPERTIES LABELS "operators;dashboards")

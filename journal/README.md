@@ -85,6 +85,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Testing and measuring
 
+- [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): a fleet in the simulator, and what it found in the frontend.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.

@@ -57,6 +57,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [restore](restore.md): why a restore brings back no lease, and where its tokens begin.
 - [host-names](host-names.md): why a name that does not resolve is only a silent server.
 - [monitor](monitor.md): metrics and a status page from a process apart.
+- [health-checks](health-checks.md): a real read through each address that clients use.
 
 ## Leases and clients
 
@@ -84,6 +85,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Testing and measuring
 
+- [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): a fleet in the simulator, and what it found in the frontend.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.

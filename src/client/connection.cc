@@ -69,6 +69,7 @@ class Connection::Packer {
 
 Connection::Connection(Topology topology, Link& link, Entropy entropy, Observer* observer)
     : group_(topology.group),
+      routes_(topology.routes),
       link_(link),
       entropy_(std::move(entropy)),
       observer_(observer),
@@ -123,7 +124,7 @@ void Connection::receive(ByteView datagram, Instant now, const nopaxos::Endpoint
         newest = on_advice(advice, from, now);
       },
       [&](nopaxos::Route& route) {
-        if (newest) frontends_.follow(std::move(route));  // Rule 7.
+        if (newest && routes_ == Routes::kFollow) frontends_.follow(std::move(route));  // Rule 7.
       },
       [&](const nopaxos::Deferral& deferral) {
         if (echo) on_deferral(deferral, *echo, now);

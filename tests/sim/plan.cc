@@ -2,6 +2,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include "sim/fleet/scenario.h"
 #include "sim/random.h"
 
 namespace tidelock::sim {
@@ -18,6 +19,25 @@ nopaxos::Timing draw_timing(Random& random, Duration heartbeat, Duration timeout
 }
 
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
+nopaxos::FlowSettings draw_flow(Random& random) {
+  return {.window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
+          .max_backlog = random.one_of({256U, 1U << 18}),
+          .backlog_shares = random.one_of({1U, 8U}),
+          .urgent_shares = random.one_of({2U, 16U}),
+          .ordinary_shares = random.one_of({2U, 64U}),
+          .turn = random.one_of({1U, 8U, 64U}),
+          .advice_samples = random.one_of({8U, 128U}),
+          .deferral_factor = random.one_of({1U, 4U, 16U}),
+          .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
+          .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
+          .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),
+          .list_interval = random.one_of<Duration>({100ms, 250ms, 1s}),
+          .demand_period = random.one_of<Duration>({20ms, 100ms}),
+          .rate_burst = random.one_of<Duration>({100ms, 1s}),
+          .ordinary_first_every = random.one_of({2U, 8U}),
+          .lease_time_slowdown = random.one_of({16U, 32U, 1000U})};
+}
+
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
   const Duration heartbeat = random.one_of<Duration>({10ms, 20ms, 30ms});
   const Duration timeout = heartbeat * random.one_of({5, 6, 8});
@@ -34,8 +54,7 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .max_stamp_wait = random.one_of<Duration>({100ms, 250ms, 500ms}),
       .max_unanswered_slots = unanswered,
       .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
-      .capacity = random.one_of({2'000U, 1'000'000U}),
-      .max_backlog = random.one_of({32U, 1U << 18}),
+      .flow = draw_flow(random),
       .fetch_window = random.one_of<std::size_t>({2, 8, 256}),
       .max_buffered_bytes = random.one_of<std::size_t>({8 << 10, 64 << 10, 160 << 20}),
       .snapshot_after_bytes = random.one_of<std::size_t>({1 << 10, 4 << 10, 16 << 10, 256 << 20}),
@@ -72,41 +91,11 @@ Weather draw_storm(Random& random, Weather weather) {
   return weather;
 }
 
-// A fleet has a hundredth of the real one's runners, and the real timeouts. So that the servers'
-// own datagrams do not outnumber the runners' by far, they linger for longer than real ones do.
-Plan draw_with_fleet(std::uint64_t seed, Random& random) {
-  const FleetPlan fleet{.runners = 200 + random.below(200),
-                        .calls_per_runner = random.one_of({4U, 8U, 8U, 12U}),
-                        .utilization = random.one_of({0.5, 0.7, 0.8})};
-  const auto sequencers = random.one_of<std::uint8_t>({2, 3});
-  Plan plan{.seed = seed,
-            .sequencers = sequencers,
-            .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
-            .controllers = random.one_of<std::uint8_t>({0, 1}),
-            .weather = {.delay = random.spread(50us, 1ms), .jitter = 100us, .loss = 0.01},
-            .sync_time = random.spread(100us, 2ms),
-            .wake_time = random.spread(5us, 100us),
-            .drift = random.one_of({0.0, 0.001}),
-            .icmp = random.one_of({0.0, 1.0}),
-            .fleet = fleet};
-  plan.settings.group = {random.one_of<std::uint8_t>({3, 5})};
-  plan.settings.sequencer_hosts = sequencers;
-  plan.settings.linger = 2ms;
-  // It fills a 25th of the real one's slots, so these bounds cover as much time as the real ones.
-  plan.settings.max_unanswered_slots /= 25;
-  plan.settings.repair_window_slots /= 25;
-  plan.settings.fetch_window /= 25;
-  plan.settings.catch_up_bytes_per_second /= 100;
-  plan.settings.capacity = static_cast<std::uint32_t>(6 * fleet.calls_per_second());
-  plan.settings.max_backlog = plan.settings.capacity / 4;
-  return plan;
-}
-
 }  // namespace
 
 Plan Plan::draw(std::uint64_t seed) {
   Random random(~seed);
-  if (seed % kFleetSeeds == 0) return draw_with_fleet(seed, random);
+  if (seed % kFleetSeeds == 0) return draw_fleet_plan(seed);
   const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
   const auto sequencers = random.one_of<std::uint8_t>({2, 2, 3});
   return {

@@ -74,6 +74,7 @@ struct ReplicaHost::Running {
         machine(world, host.cpu(), host.executor_blocked_),
         replica(host.index(), world.plan.settings,
                 {host, journal, storage.snapshots(), machine, world.random.entropy(),
+                 [] { return 0ns; },  // A simulated turn takes no time.
                  [&world] { return world.date(); }},
                 recover(host, world), host.now()) {}
 

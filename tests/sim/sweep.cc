@@ -1,11 +1,14 @@
 #include "sim/sweep.h"
 
+#include <fmt/format.h>
+
 #include <atomic>
 #include <csignal>
 #include <mutex>
 #include <thread>
 
-#include "sim/fleet_run.h"
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
 #include "sim/nemesis.h"
 #include "sim/trials.h"
 #include "sim/workload.h"
@@ -21,9 +24,14 @@ void report_crash(int signal) {
   std::raise(signal);
 }
 
-const Trial& draw_trial(Random& random) {
+const Trial& draw_trial(Random& random, const std::string& forced) {
   std::vector<const Trial*> lots;
-  for (const Trial& trial : trials()) lots.insert(lots.end(), trial.weight, &trial);
+  for (const Trial& trial : trials()) {
+    if (forced.empty() || trial.name == "trial: " + forced) {
+      lots.insert(lots.end(), trial.weight, &trial);
+    }
+  }
+  require(!lots.empty(), "--trial names a trial that --probes lists");
   return *random.pick(lots);
 }
 
@@ -42,7 +50,7 @@ void live_through(Cluster& cluster) {
 
   // The storm's last replays are still on their way, and must not count as the trial's trouble.
   world.network.drop_stragglers();
-  const Trial& trial = draw_trial(world.random);
+  const Trial& trial = draw_trial(world.random, world.plan.trial);
   const bool loaded = trial.load == Trial::Load::kSometimes ? world.random.chance(0.3)
                                                             : trial.load == Trial::Load::kAlways;
   if (!loaded) workload.stop();
@@ -62,20 +70,28 @@ void live_through(Cluster& cluster) {
   finish_calls();
 }
 
+void live_with_a_fleet(Cluster& cluster) {
+  const FleetReport report = run_fleet(cluster);
+  if (report.misses.empty()) return;
+  violated(fmt::format("{}: {}\n  {}", cluster.world().plan.fleet->scenario->name,
+                       fmt::join(report.misses, "; "), report.figures));
+}
+
 }  // namespace
 
 Outcome run(const Plan& plan) {
   running_seed = plan.seed;
   try {
     Cluster cluster(plan);
-    plan.fleet ? run_fleet(cluster) : live_through(cluster);
+    plan.fleet ? live_with_a_fleet(cluster) : live_through(cluster);
     return {{}, cluster.probes(), cluster.world().network.fingerprint(), cluster.world().now()};
   } catch (const std::exception& violation) {
     return {.violation = violation.what()};
   }
 }
 
-Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std::uint64_t step) {
+Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std::uint64_t step,
+            const std::string& trial) {
   for (const int signal : {SIGABRT, SIGFPE, SIGSEGV}) std::signal(signal, report_crash);
   Sweep result;
   std::mutex mutex;
@@ -83,7 +99,10 @@ Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads, std
   const auto work = [&] {
     for (std::uint64_t index = taken++; index < count; index = taken++) {
       const std::uint64_t seed = first_seed + index * step;
-      const Outcome one = run(Plan::draw(seed));
+      Plan plan = Plan::draw(seed);
+      if (plan.fleet && !trial.empty()) continue;
+      plan.trial = trial;
+      const Outcome one = run(plan);
       const std::scoped_lock lock(mutex);
       ++result.seeds;
       result.simulated += one.simulated;
@@ -105,7 +124,7 @@ std::vector<std::string_view> Sweep::silent_probes() const {
   names.insert(names.end(), nopaxos::kReasonNames.begin(), nopaxos::kReasonNames.end());
   for (const Nemesis::Fault& fault : Nemesis::faults()) names.push_back(fault.name);
   for (const Trial& trial : trials()) names.push_back(trial.name);
-  for (const Disturbance& disturbance : disturbances()) names.push_back(disturbance.name);
+  for (const Scenario& scenario : scenarios()) names.push_back(scenario.name);
   std::erase_if(names, [&](std::string_view name) { return probes[name] > 0; });
   return names;
 }

@@ -1,5 +1,5 @@
 // Runs seeds. Most are a storm, a recovery with a bare majority, a full recovery, and one trial.
-// The others are a fleet and one disturbance.
+// The others are a fleet and one scenario.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,8 @@ struct Sweep {
   [[nodiscard]] std::vector<std::string_view> silent_probes() const;
 };
 
+// With a `trial`, every seed runs that one, and the seeds that draw a fleet are skipped.
 [[nodiscard]] Sweep sweep(std::uint64_t first_seed, std::uint64_t count, unsigned threads,
-                          std::uint64_t step = 1);
+                          std::uint64_t step = 1, const std::string& trial = {});
 
 }  // namespace tidelock::sim

@@ -12,6 +12,7 @@
 namespace tidelock::cli {
 
 inline constexpr Duration kSurveyPatience = 500ms;
+inline constexpr Duration kProbeTimeout = 2s;
 inline constexpr Duration kOrderPatience = 10s;
 
 inline constexpr const char* kTokensAboveHelp =

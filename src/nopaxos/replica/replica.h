@@ -23,6 +23,7 @@ struct Surroundings {
   SnapshotStore& snapshots;
   StateMachine& machine;
   Entropy entropy;
+  CpuClock cpu_time;
   std::function<Date()> date;
 };
 
@@ -115,6 +116,7 @@ class Replica {
   Context context_;
   std::function<Date()> date_;
   SnapshotStore& snapshots_;
+  CpuClock cpu_time_;
   Ledger ledger_;
   GapRepair gaps_;
   Voter voter_;

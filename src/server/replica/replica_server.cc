@@ -47,7 +47,7 @@ class ReplicaServer final : PeerPort::Listener {
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
                  {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
-                  net::system_entropy, date_now},
+                  net::system_entropy, [] { return net::read_clock(CLOCK_THREAD_CPUTIME_ID); }, date_now},
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});

@@ -8,9 +8,9 @@
 #include <list>
 #include <map>
 #include <random>
+#include <set>
 
 #include "client/acquirer.h"
-#include "leases/urgency.h"
 #include "unit/client/service.h"
 
 namespace tidelock::client {
@@ -34,6 +34,9 @@ class World {
 
     void send(const nopaxos::Endpoint& to, ByteView datagram) override {
       ++datagrams;
+      for (const nopaxos::Call& call : testing::Calls(datagram).calls) {
+        calls[call.priority].insert(call.id);
+      }
       if (mute) return;
       world.carry([this, at = to.port, copy = Bytes(datagram)] { world.arrive(id, at, copy); });
     }
@@ -72,6 +75,7 @@ class World {
     bool deaf = false;  // What is sent to it is lost.
     bool auto_renew = false;
     std::size_t datagrams = 0;
+    nopaxos::ByPriority<std::set<nopaxos::CallId>> calls;  // That it has sent.
     std::vector<Standing> changes;
   };
 
@@ -86,6 +90,7 @@ class World {
     user.client.enrol(now);
     run_until([&] { return user.client.identity() != leases::ClientId{}; });
     user.datagrams = 0;
+    user.calls = {};
     return user;
   }
   User& newcomer(const Settings& settings = {}) { return users_.emplace_back(*this, settings); }
@@ -118,6 +123,7 @@ class World {
   std::function<Duration()> one_way = [] { return 500us; };
   double loss = 0;
   Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
+  std::optional<Bytes> ignored;    // Frontends say nothing of a call that has this in it.
   Observer* observer = nullptr;    // Of the users that come from now on.
 
  private:
@@ -143,6 +149,7 @@ class World {
     Bytes to_execute = wire::encode<nopaxos::ToFrontend>(arrived.preamble);
     Bytes deferrals;
     for (const nopaxos::Call& call : arrived.calls) {
+      if (ignored && call.body.find(*ignored) != ByteView::npos) continue;
       if (mode == Mode::kOverloaded || !serving() || holds(from, call)) {
         const auto reason = mode == Mode::kOverloaded ? kOverloaded : kInProgress;
         wire::put<nopaxos::ToClient>(deferrals, nopaxos::Deferral{call.id, reason, 50ms});
@@ -156,7 +163,7 @@ class World {
   // The first copy that arrives after the wait is executed.
   bool holds(nopaxos::ConnectionId from, const nopaxos::Call& call) {
     const std::pair key(from, call.id);
-    if (ordinary_calls_wait > 0ns && !leases::is_urgent_encoded(call.body)) {
+    if (ordinary_calls_wait > 0ns && call.priority == nopaxos::Priority::kOrdinary) {
       held_until_.try_emplace(key, now + ordinary_calls_wait);
     }
     return held_until_.contains(key) && now < held_until_[key];

@@ -172,6 +172,7 @@ struct DoViewChange {
   Prefix log;
   Slot trimmed;
   Generations generations{};
+  Date date{};  // By the sender's clock.
 };
 
 // For each replica, an incarnation that was running before the view's deciding round began.

@@ -48,6 +48,7 @@ struct ReplicaReport {
   std::uint64_t last_token = 0;
   Duration grants_in{};  // After an accepted loss, no lease is granted for this much longer.
   bool leases_full = false;
+  nopaxos::Date date{};
 };
 
 // A controller answers nobody. It tells the sequencers that it is there, and they pass that on.

@@ -109,7 +109,7 @@ class Fleet : nopaxos::OutputSink {
     replies_.clear();
   }
 
-  LeaseMachine machine;
+  LeaseMachine machine{{.max_ttl = 24h}};
   Timings timings;
 
  private:

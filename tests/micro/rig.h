@@ -74,7 +74,7 @@ class Rig : nopaxos::OutputSink {
     }
   }
 
-  LeaseMachine machine;
+  LeaseMachine machine{{.max_ttl = 24h}};
   Duration clock{};
 
  private:

@@ -62,6 +62,7 @@ class Configured(unittest.TestCase):
               {{ client_address = "{self.host}:7405", peer_address = "{self.host}:7406" }},
               {{ client_address = "{self.host}:7407", peer_address = "{self.host}:7408" }}]
             controllers = [{{ address = "{self.host}:7409", sequencers = [0, 1] }}]
+            limits = {{ max_ttl = "1h" }}
             tuning = {{ segment_bytes = 262144, max_segments = 4096, frontend_threads = 2 }}
             """)
         self.must("init")

@@ -265,5 +265,41 @@ TEST(Resumption, AViewThatReliesOnOldCopiesRepeatsNoToken) {
   EXPECT_GT(scanner->holding().belief().token, printer->holding().belief().token);
 }
 
+// The candidate's own clock is wrong, as after a power cut with a flat battery.
+TEST(Resumption, TwoWrongClocksOfFiveDoNotMoveTheTokens) {
+  for (const Duration error : {-24h, 24h}) {
+    Cluster cluster;
+    cluster.await(cluster.add_client().acquire("printer"));
+    ReplicaHost& candidate = cluster.follower(0);
+    for (ReplicaHost* wrong : {&candidate, &cluster.follower(1)}) wrong->set_date_ahead(error);
+    for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+    const Date stopped = cluster.world().date();
+    cluster.trap(carrying<Suspicion>() && !to(candidate));
+    for (ReplicaHost& replica : cluster.replicas()) replica.start();
+
+    const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+    ASSERT_EQ(&cluster.leader(), &candidate);
+    EXPECT_GT(scanner->holding().belief().token.value, stopped.value);
+    EXPECT_LT(scanner->holding().belief().token.value, cluster.world().date().value);
+  }
+}
+
+// Three machines come back from images that were made just after `init`.
+TEST(Resumption, UnusedDisksBesideEmptyOnesDoNotPassForANewCluster) {
+  Cluster cluster;
+  const CallPtr printer = cluster.await(cluster.add_client().acquire("printer"));
+
+  cluster.world().invariants.excuse_history();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (ReplicaHost& replica : cluster.replicas()) {
+    replica.cut_power();
+    replica.index() < 3 ? replica.init_again() : replica.wipe();
+  }
+  cluster.world().network.drop_stragglers();
+  for (Server* server : cluster.servers()) server->start();
+  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+  EXPECT_GT(scanner->holding().belief().token, printer->holding().belief().token);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -75,7 +75,7 @@ struct ReplicaHost::Running {
         replica(host.index(), world.plan.settings,
                 {host, journal, storage.snapshots(), machine, world.random.entropy(),
                  [] { return 0ns; },  // A simulated turn takes no time.
-                 [&world] { return world.date(); }},
+                 [&world, &host] { return Date{world.date().value + host.date_error_ / 100ns}; }},
                 recover(host, world), host.now()) {}
 
   Recovered recover(const ReplicaHost& host, World& world) {

@@ -41,6 +41,7 @@ class ReplicaHost final : public Server {
   void fail_disk_after(std::size_t writes);
   void mend_disk();
   void block_executor(bool blocked);  // Restarts do not unblock it.
+  void set_date_ahead(Duration error) { date_error_ = error; }
   // The two orders of `tidelock accept-loss`. Each may need repeating.
   void accept_loss(const nopaxos::AcceptedLoss& loss);
   void begin_history(const leases::Limits& limits);
@@ -68,6 +69,7 @@ class ReplicaHost final : public Server {
 
   storage::SimulatedDisk disk_;
   storage::SimulatedDisk other_machine_;
+  Duration date_error_{};
   Duration disk_slowness_{};
   Duration snapshot_slowness_{};
   // The lanes with a write that is due to finish. A new epoch calls those off.

@@ -57,6 +57,10 @@ class Attempt {
   }
 
   [[nodiscard]] leases::Limits limits(std::uint64_t tokens_above) const {
+    std::vector<nopaxos::Date> dates;
+    for (const std::uint8_t index : present_) dates.push_back(before_.replicas[index]->date);
+    server::require_agreed_date(dates);
+
     std::uint64_t highest = 0;
     for (const std::uint8_t index : present_) {
       highest = std::max({highest, replica(index).end.value, replica(index).session.resumed.value,
@@ -139,8 +143,9 @@ class Attempt {
   // A silent replica's disk keeps its place, and so its vote once it has caught up.
   [[nodiscard]] nopaxos::Generations generations() const {
     nopaxos::Generations all = replica(source()).standing.generations;
-    for (const std::uint8_t index : present_)
+    for (const std::uint8_t index : present_) {
       all[index] = nopaxos::Generation::draw(net::system_entropy);
+    }
     return all;
   }
 
@@ -158,10 +163,9 @@ struct AcceptLoss {
     app.add_option("--confirm", code, "The code that it prints. Without it, nothing is changed");
     add_tokens_above(app, tokens_above, kTokensAboveHelp);
     app.footer(
-        "For a group that cannot prove that it has every saved write. It ends every lease, goes "
-        "on\n"
-        "above every token, and grants nothing for max_ttl. Keys stay valid. A majority of the\n"
-        "replicas must answer, and this machine's date must be right. See docs/runbook.md.");
+        "For a group that cannot prove that it has every saved write. It ends every lease, goes\n"
+        "on above every token, and grants nothing for max_ttl. Keys stay valid. A majority of\n"
+        "the replicas must answer, and have this machine's date. See docs/runbook.md.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
@@ -184,10 +188,9 @@ struct ShortenWait {
     add_duration(app, "--longest-ttl", longest_ttl, "The longest TTL that any lease had")
         ->required();
     app.footer(
-        "After `accept-loss` or `restore`, nothing is granted for max_ttl. This is your word that "
-        "no\n"
-        "lease was longer. IF ONE WAS, IT MAY HAVE TWO HOLDERS, though the newer has the higher\n"
-        "token. The time that the cluster has served since the loss counts.");
+        "After `accept-loss` or `restore`, nothing is granted for max_ttl. This is your word that\n"
+        "no lease was longer. IF ONE WAS, IT MAY HAVE TWO HOLDERS, though the newer has the\n"
+        "higher token. The time that the cluster has served since the loss counts.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {

@@ -106,12 +106,14 @@ void Replica::leave_view() {
 
 // An operator may have changed disks during an outage, and unproven disks may be old copies. Either
 // way the view's log may lack tokens that were issued. A new cluster, whose log has only sessions,
-// is left to count from the start.
+// counts from the start, unless an empty disk has taken the place of one that may have known more.
 bool Replica::must_raise_tokens() const {
   const Log& log = ledger_.log();
   const bool after_outage = !saved_at_ || context_.real_time - *saved_at_ > kOutage;
-  const bool is_new = origin() == Slot{} && log.end().value == log.session().number.value;
-  return !is_new && (after_outage || candidacy_->needs_unproven());
+  const bool unused = origin() == Slot{} && log.end().value == log.session().number.value;
+  const TrustCount& quorum = candidacy_->quorum();
+  if (unused && !quorum.has_lost()) return false;
+  return after_outage || quorum.needs_unproven(context_.settings.group);
 }
 
 }  // namespace tidelock::nopaxos

@@ -95,6 +95,7 @@ void Replica::start_view() {
   StartView start = candidacy_->start();
   start.reasons.view = standing_because_;
   const bool raises_tokens = must_raise_tokens();
+  const Date date = candidacy_->median_date();
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
   const Session last = ledger_.log().session();
@@ -103,7 +104,7 @@ void Replica::start_view() {
   if (next || raises_tokens) {
     // With no sequencer at hand it is nobody's session, and the next view opens another.
     Session session = next ? next->first : Session{last.number.next(), slot};
-    session.resumed = std::max(last.resumed, raises_tokens ? date_() : Date{});
+    session.resumed = std::max(last.resumed, raises_tokens ? date : Date{});
     ledger_.append(session);
     if (next) start.reasons.session = next->second;
     context_.events.count(Event::kSessionOpened);
@@ -217,7 +218,8 @@ DoViewChange Replica::describe_log(Round round) const {
           .last_normal = ledger_.standing().last_normal,
           .log = ledger_.log().tip(),
           .trimmed = ledger_.log().trimmed(),
-          .generations = ledger_.standing().generations};
+          .generations = ledger_.standing().generations,
+          .date = date_()};
 }
 
 }  // namespace tidelock::nopaxos

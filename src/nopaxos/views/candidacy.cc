@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 namespace tidelock::nopaxos {
 namespace {
@@ -46,6 +47,15 @@ std::size_t Candidacy::promises() const {
                                [](const auto& promiser) { return promiser.has_value(); });
 }
 
+Date Candidacy::median_date() const {
+  std::vector<Date> dates;
+  for (const std::optional<Promiser>& promiser : promisers_) {
+    if (promiser && confirmed(*promiser)) dates.push_back(promiser->promise.date);
+  }
+  std::ranges::sort(dates);
+  return dates.at(dates.size() / 2);
+}
+
 bool Candidacy::confirmed(const Promiser& promiser) const {
   return promiser.first_heard_in < round_ && promiser.promise.round == round_;
 }
@@ -80,8 +90,8 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
   const TrustCount sure = tally(best.promise.generations, is_confirmed);
   if (!start_ && sure.is_quorum(group) && !awaits_newcomers()) {
     decide(best.promise, own_log);
-    needs_unproven_ = sure.needs_unproven(group);
-    if (needs_unproven_) context_.events.count(Event::kViewFromUnverified);
+    quorum_ = sure;
+    if (sure.needs_unproven(group)) context_.events.count(Event::kViewFromUnverified);
     return best;
   }
   bool ask = context_.agenda.every(context_.timing().resend_interval, ask_at_);

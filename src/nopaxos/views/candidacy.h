@@ -40,7 +40,9 @@ class Candidacy {
   [[nodiscard]] Round round() const { return round_; }
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
-  [[nodiscard]] bool needs_unproven() const { return needs_unproven_; }
+  [[nodiscard]] const TrustCount& quorum() const { return quorum_; }
+  // Of the replicas in that quorum, so a minority of wrong clocks among them has no effect.
+  [[nodiscard]] Date median_date() const;
   [[nodiscard]] std::size_t promises() const;
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
@@ -68,7 +70,7 @@ class Candidacy {
   Instant ask_at_;
   std::array<std::optional<Promiser>, kMaxReplicas> promisers_;
   std::optional<StartView> start_;
-  bool needs_unproven_ = false;
+  TrustCount quorum_;
 };
 
 }  // namespace tidelock::nopaxos

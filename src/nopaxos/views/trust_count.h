@@ -29,6 +29,7 @@ class TrustCount {
     return verified_ + unproven_ - hidden >= group.majority();
   }
   [[nodiscard]] bool needs_unproven(Group group) const { return verified_ < group.majority(); }
+  [[nodiscard]] bool has_lost() const { return lost_ > 0; }
 
  private:
   std::size_t verified_ = 0;

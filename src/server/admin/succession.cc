@@ -24,6 +24,18 @@ leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
   return next;
 }
 
+void require_agreed_date(std::span<const nopaxos::Date> dates) {
+  const nopaxos::Date own = date_now();
+  const std::size_t agreeing = std::ranges::count_if(dates, [&](nopaxos::Date date) {
+    return DateTick(lead(own, date) + lead(date, own)) < 1min;
+  });
+  if (2 * agreeing > dates.size()) return;
+  throw Error(
+      "only {} of the {} replicas that answer have this machine's date, to within a minute; tokens "
+      "depend on it, so set the clocks",
+      agreeing, dates.size());
+}
+
 Duration age_of(const leases::Limits& successor) {
   return DateTick(lead(date_now(), nopaxos::Date{successor.counts_from}));
 }

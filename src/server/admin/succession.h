@@ -3,9 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/time.h"
 #include "leases/limits.h"
+#include "nopaxos/entry.h"
 
 namespace tidelock::server {
 
@@ -16,6 +18,9 @@ namespace tidelock::server {
 [[nodiscard]] leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
                                               std::uint64_t highest_known,
                                               std::uint64_t tokens_above = 0);
+
+// Throws an Error unless this machine's date is within a minute of more than half of `dates`.
+void require_agreed_date(std::span<const nopaxos::Date> dates);
 
 // How long ago successor_limits() chose these limits.
 [[nodiscard]] Duration age_of(const leases::Limits& successor);

@@ -47,7 +47,8 @@ class ReplicaServer final : PeerPort::Listener {
         machine_(setup.config.limits),
         replica_(owner_.replica, setup.config.protocol,
                  {port_, storage_.journal(), storage_.snapshots(), decorate(machine_),
-                  net::system_entropy, [] { return net::read_clock(CLOCK_THREAD_CPUTIME_ID); }, date_now},
+                  net::system_entropy, [] { return net::read_clock(CLOCK_THREAD_CPUTIME_ID); },
+                  date_now},
                  storage_.take_recovered(), net::now()) {
     poller_.watch(disk_.progress().fd(), kDisk);
     log::info("listening", {{"address", setup.address.text()}, {"data", disk_.name()}});
@@ -136,7 +137,8 @@ class ReplicaServer final : PeerPort::Listener {
         port_.report(),   replica_.status(),
         census.leases,    census.waiters,
         census.clients,   census.revision,
-        census.grants_in, census.leases + census.waiters >= setup_.config.limits.max_leases};
+        census.grants_in, census.leases + census.waiters >= setup_.config.limits.max_leases,
+        date_now()};
   }
 
   void obey(const AcceptLoss& order, Instant now) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "server/date.h"
 
 namespace tidelock::server {
 namespace {
@@ -28,6 +29,15 @@ TEST(Succession, AClockThatIsBehindAKnownTokenIsRefused) {
   EXPECT_THROW(std::ignore = successor_limits({}, {.counts_from = next_year}, 0), Error);
   EXPECT_THROW(std::ignore = successor_limits({}, {}, next_year, next_year), Error);
   EXPECT_GT(successor_limits({}, {}, next_year, next_year + 1).counts_from, next_year);
+}
+
+TEST(Succession, MostReplicasMustHaveTheOperatorsDate) {
+  const nopaxos::Date right = date_now();
+  const nopaxos::Date ahead{right.value + DateTick(1h).count()};
+  const nopaxos::Date behind{};
+  EXPECT_NO_THROW(require_agreed_date(std::array{right, ahead, right}));
+  EXPECT_THROW(require_agreed_date(std::array{right, ahead, ahead}), Error);
+  EXPECT_THROW(require_agreed_date(std::array{behind, behind, right}), Error);
 }
 
 TEST(Succession, AnOperatorCanRaiseTheTokensButNotLowerThem) {

@@ -1,0 +1,58 @@
+# One remedy for lost disks, and tokens that follow the date
+
+## The problem
+
+At `02c6d6f` an operator had five ways on when the group could not prove that it had every saved write: an empty replica, `vouch`,
+`vouch --saved-writes-may-be-lost`, `restore`, and skipping a request. Each had its own way to two holders, on real processes:
+
+| the operator | what followed | the test now, in `AcceptLoss` unless named |
+|---|---|---|
+| vouched once, and then the missing disks turned up | a later restart wiped the serving cluster | `ThatWasGivenUp…`; `AcceptedLoss.AHistoryThatOneDisk…` |
+| vouched for two replicas in a loop | two histories; tokens went back by 9,000 to 46,000 | the same; `AcceptedLoss.TokensGrowWhichever…` |
+| vouched for a stand-in, and replaced it | it later made a quorum with two laggards | `AStandInThatHasBeenReplaced…` |
+| started two empty replicas beside an old copy | token 1 twice | `EmptyReplicasBesideAnOldCopy…` |
+| vouched for an old copy | token 1 twice | `KeepsTheKeysAndRepeatsNoToken…` |
+| skipped a request that the leader had answered | its token was issued again | `CrashingRequest.ThatWasAnswered…` |
+
+The causes were two. The operator's word was written to one disk, where it outlived the incident. And three of the five remedies
+went on from a log that could lack saved writes, without raising the tokens.
+
+## The options
+
+The rejected ones were only reasoned about.
+
+| | |
+|---|---|
+| Mend each remedy. | Five paths stay, and each pair of them needs an argument. |
+| Keep only `restore`. | Every client needs a new key, although a disk may still know all the principals. |
+| Keep `vouch` for an operator who is sure. | An empty replica ends the same waits, and the quorum formula accounts for it. |
+| Skip a request only if no sequencer saw it answered. | A sequencer that restarts forgets that. |
+| **One `accept-loss`, whose order lives in memory.** | Chosen (`6183ca7`). `halt_at_slot` keeps crashing replicas up long enough to take the order. |
+
+A history that no majority has entered has no view, so it invites nobody and claims no sequencer. That rule, and not a cleanup
+step, is what makes an abandoned attempt harmless. `spec/loss.pml` came first (`ee775bf`), and has a flaw for each safeguard.
+
+**The price.** A request that crashes every replica now ends every lease, where skipping kept them. And the wait is `max_ttl`, so
+its default fell from 24 hours to 10 minutes. `shorten-wait` is a logged operation, so it can be given late, or twice.
+
+## Tokens
+
+No server can tell that an operator has put back three old disks, or that an unproven disk is an old copy. So tokens cannot rely on a command:
+**any view that follows an outage, or needs unproven disks, moves them up to the date.** A failover does not, so tokens stay small in a cluster that never stops.
+
+| | |
+|---|---|
+| Add a large step to the last known token. | Two groups that start from the same log get the same tokens. |
+| The candidate's date. | The first version. Machines lose their date in the very power cuts that need it, and one date far ahead disables every later move. |
+| **The median of the quorum's dates.** | Chosen. It takes 8 bytes in a promise. `accept-loss` compares the operator's date with the replicas' too. |
+
+A new cluster is exempt, so that its first token is 1. The first version took any log without a request for a new cluster, and so issued
+token 1 again from three unused disks beside two empty ones. A quorum with an empty disk is no longer exempt.
+
+## The waits that still need an operator
+
+One replica is down, and two others reboot before either is verified again. Four whole disks are up, but the servers would see the same
+if the two were old copies, and the dead disk alone still had a saved write. Going on would break P1 within its stated limit of two forgotten disks.
+The same holds when the group needs a place in which a replaced machine answers, which is the only case in which the simulator's storms need an
+operator. Raising the tokens makes these cases safe for fencing, but not for `safe()`, so both still wait.
+[guarantees.md](../docs/guarantees.md) lists them.

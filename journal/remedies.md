@@ -44,7 +44,7 @@ No server can tell that an operator has put back three old disks, or that an unp
 |---|---|
 | Add a large step to the last known token. | Two groups that start from the same log get the same tokens. |
 | The candidate's date. | The first version. Machines lose their date in the very power cuts that need it, and one date far ahead disables every later move. |
-| **The median of the quorum's dates.** | Chosen. It takes 8 bytes in a promise. `accept-loss` compares the operator's date with the replicas' too. |
+| **The median of the quorum's dates.** | Chosen. It takes 8 bytes in a promise. `accept-loss` takes the replicas' median too, and checks it against the operator's date. |
 
 A new cluster is exempt, so that its first token is 1. The first version took any log without a request for a new cluster, and so issued
 token 1 again from three unused disks beside two empty ones. A quorum with an empty disk is no longer exempt.

@@ -58,15 +58,14 @@ class Attempt {
 
   [[nodiscard]] leases::Limits limits(std::uint64_t tokens_above) const {
     std::vector<nopaxos::Date> dates;
-    for (const std::uint8_t index : present_) dates.push_back(before_.replicas[index]->date);
-    server::require_agreed_date(dates);
-
     std::uint64_t highest = 0;
     for (const std::uint8_t index : present_) {
+      dates.push_back(before_.replicas[index]->date);
       highest = std::max({highest, replica(index).end.value, replica(index).session.resumed.value,
                           before_.replicas[index]->last_token});
     }
-    return server::successor_limits(config_.limits, config_.limits, highest, tokens_above);
+    return server::successor_limits(config_.limits, config_.limits, highest, tokens_above,
+                                    server::agreed_date(dates));
   }
 
   [[nodiscard]] std::string warning(const leases::Limits& limits) const {

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "server/date.h"
 
 namespace tidelock::server {
 
 leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
-                                std::uint64_t highest_known, std::uint64_t tokens_above) {
-  next.counts_from = std::max(date_now().value, tokens_above);
+                                std::uint64_t highest_known, std::uint64_t tokens_above,
+                                nopaxos::Date date) {
+  next.counts_from = std::max(date.value, tokens_above);
   highest_known = std::max(highest_known, old.counts_from);
   if (next.counts_from <= highest_known) {
     throw Error(
@@ -24,12 +24,13 @@ leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
   return next;
 }
 
-void require_agreed_date(std::span<const nopaxos::Date> dates) {
+nopaxos::Date agreed_date(std::vector<nopaxos::Date> dates) {
+  std::ranges::sort(dates);
   const nopaxos::Date own = date_now();
   const std::size_t agreeing = std::ranges::count_if(dates, [&](nopaxos::Date date) {
     return DateTick(lead(own, date) + lead(date, own)) < 1min;
   });
-  if (2 * agreeing > dates.size()) return;
+  if (2 * agreeing > dates.size()) return dates[dates.size() / 2];
   throw Error(
       "only {} of the {} replicas that answer have this machine's date, to within a minute; tokens "
       "depend on it, so set the clocks",

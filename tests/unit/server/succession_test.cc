@@ -35,9 +35,9 @@ TEST(Succession, MostReplicasMustHaveTheOperatorsDate) {
   const nopaxos::Date right = date_now();
   const nopaxos::Date ahead{right.value + DateTick(1h).count()};
   const nopaxos::Date behind{};
-  EXPECT_NO_THROW(require_agreed_date(std::array{right, ahead, right}));
-  EXPECT_THROW(require_agreed_date(std::array{right, ahead, ahead}), Error);
-  EXPECT_THROW(require_agreed_date(std::array{behind, behind, right}), Error);
+  EXPECT_EQ(agreed_date({right, ahead, right}), right);
+  EXPECT_THROW(std::ignore = agreed_date({right, ahead, ahead}), Error);
+  EXPECT_THROW(std::ignore = agreed_date({behind, behind, right}), Error);
 }
 
 TEST(Succession, AnOperatorCanRaiseTheTokensButNotLowerThem) {

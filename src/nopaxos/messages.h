@@ -172,7 +172,8 @@ struct DoViewChange {
   Prefix log;
   Slot trimmed;
   Generations generations{};
-  Date date{};  // By the sender's clock.
+  Date date{};                // By the sender's clock.
+  bool saved_lately = false;  // The sender has seen no outage since its sync point last moved.
 };
 
 // For each replica, an incarnation that was running before the view's deciding round began.

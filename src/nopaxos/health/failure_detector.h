@@ -32,6 +32,7 @@ class FailureDetector {
   void heard_sequencer(std::uint8_t index, const Heartbeat& heartbeat, Instant real_time);
   void heard_standby(std::uint8_t index, const SessionRequest& offer);
   void sequencer_stopping(SessionNumber session);
+  void end_session(Reason reason) { seen_.sequencer.must_go = reason; }
   void port_closed(Node node);
 
   // ---- What the replica does

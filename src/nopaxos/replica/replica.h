@@ -87,6 +87,7 @@ class Replica {
   void prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source);
   void advance_history();
   void leave_view();
+  [[nodiscard]] bool saved_lately() const;
   [[nodiscard]] bool must_raise_tokens() const;
 
   // replica_views.cc: from one view to the next.

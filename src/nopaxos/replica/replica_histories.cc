@@ -104,16 +104,19 @@ void Replica::leave_view() {
   resign(Reason::kReplicaRejoined);
 }
 
+bool Replica::saved_lately() const {
+  return saved_at_ && context_.real_time - *saved_at_ <= kOutage;
+}
+
 // An operator may have changed disks during an outage, and unproven disks may be old copies. Either
 // way the view's log may lack tokens that were issued. A new cluster, whose log has only sessions,
 // counts from the start, unless an empty disk has taken the place of one that may have known more.
 bool Replica::must_raise_tokens() const {
   const Log& log = ledger_.log();
-  const bool after_outage = !saved_at_ || context_.real_time - *saved_at_ > kOutage;
   const bool unused = origin() == Slot{} && log.end().value == log.session().number.value;
   const TrustCount& quorum = candidacy_->quorum();
   if (unused && !quorum.has_lost()) return false;
-  return after_outage || quorum.needs_unproven(context_.settings.group);
+  return candidacy_->follows_outage() || quorum.needs_unproven(context_.settings.group);
 }
 
 }  // namespace tidelock::nopaxos

@@ -98,6 +98,7 @@ void Replica::start_view() {
   const Date date = candidacy_->median_date();
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
+  if (raises_tokens) context_.detector.end_session(Reason::kStartup);
   const Session last = ledger_.log().session();
   const Slot slot = ledger_.log().end().next();
   const auto next = context_.detector.next_session(slot);
@@ -219,7 +220,8 @@ DoViewChange Replica::describe_log(Round round) const {
           .log = ledger_.log().tip(),
           .trimmed = ledger_.log().trimmed(),
           .generations = ledger_.standing().generations,
-          .date = date_()};
+          .date = date_(),
+          .saved_lately = saved_lately()};
 }
 
 }  // namespace tidelock::nopaxos

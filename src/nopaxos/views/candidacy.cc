@@ -47,6 +47,12 @@ std::size_t Candidacy::promises() const {
                                [](const auto& promiser) { return promiser.has_value(); });
 }
 
+bool Candidacy::follows_outage() const {
+  return std::ranges::none_of(promisers_, [&](const std::optional<Promiser>& promiser) {
+    return promiser && confirmed(*promiser) && promiser->promise.saved_lately;
+  });
+}
+
 Date Candidacy::median_date() const {
   std::vector<Date> dates;
   for (const std::optional<Promiser>& promiser : promisers_) {

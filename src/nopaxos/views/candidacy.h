@@ -41,6 +41,7 @@ class Candidacy {
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
   [[nodiscard]] const TrustCount& quorum() const { return quorum_; }
+  [[nodiscard]] bool follows_outage() const;
   // Of the replicas in that quorum, so a minority of wrong clocks among them has no effect.
   [[nodiscard]] Date median_date() const;
   [[nodiscard]] std::size_t promises() const;

@@ -25,7 +25,6 @@ namespace tidelock::nopaxos {
   EVENT(kViewRenewed, "views_renewed")                               \
   EVENT(kViewFromUnverified, "views_from_unverified_disks")          \
   EVENT(kResumed, "resumptions")                                     \
-  EVENT(kHistoryEntered, "histories_entered")                        \
   EVENT(kPromiserRestarted, "promisers_restarted")                   \
   EVENT(kSteppedDown, "leaders_stepped_down")                        \
   EVENT(kLogDiverged, "logs_diverged")                               \

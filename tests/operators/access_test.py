@@ -96,7 +96,7 @@ class Access(Running):
 
     def test_a_search_is_bounded(self):
         for row in range(4):
-            self.must("acquire-all", *(f"rack/{row}/{i:02}" for i in range(16)), "--ttl", "1h")
+            self.must("acquire-all", *(f"rack/{row}/{i:02}" for i in range(16)), "--ttl", "10m")
         names, more = self.names("rack/", self.operator)
         self.assertEqual((len(names), names[0], more), (50, "rack/0/00", True))
 

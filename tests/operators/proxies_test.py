@@ -15,7 +15,7 @@ class Up(Configured):
         self.assertTrue(up.stdout.readline(), (self.folder / "up.log").read_text())
         self.must("wait-healthy")
         self.assertIn("stop that cluster first", self.tidelock("up", "--proxies", "9").stderr)
-        self.must("acquire", f"lease/{up.pid}", "--ttl", "1h", "--timeout", "60s")
+        self.must("acquire", f"lease/{up.pid}", "--ttl", "10m", "--timeout", "60s")
         proxies = json.loads(self.must("status", "--json"))["proxies"]
         up.terminate()
         up.wait()

@@ -62,7 +62,6 @@ class Configured(unittest.TestCase):
               {{ client_address = "{self.host}:7405", peer_address = "{self.host}:7406" }},
               {{ client_address = "{self.host}:7407", peer_address = "{self.host}:7408" }}]
             controllers = [{{ address = "{self.host}:7409", sequencers = [0, 1] }}]
-            limits = {{ max_ttl = "1h" }}
             tuning = {{ segment_bytes = 262144, max_segments = 4096, frontend_threads = 2 }}
             """)
         self.must("init")
@@ -90,7 +89,7 @@ class Configured(unittest.TestCase):
 
     def acquire(self, name, *flags):
         return json.loads(
-            self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
+            self.must("acquire", name, "--ttl", "10m", "--timeout", "60s", "--json", *flags))
 
 
 class Running(Configured):

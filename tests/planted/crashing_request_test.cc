@@ -56,6 +56,7 @@ TEST_F(CrashingRequest, IsNamedAndAnAcceptedLossGetsPastIt) {
                              TIDELOCK_PROGRAM, name, file.string()));
     ASSERT_NO_FATAL_FAILURE(halt_before(name));
     runner.signal(SIGKILL);
+    restart_sequencers();
     ASSERT_THAT(accept_loss(), Exits(0, "every lease has ended"));
     await_health();
     EXPECT_TRUE(client->list("please-").wait()->names.empty());

@@ -33,11 +33,6 @@ class AcceptLoss : public Losing {
     swap_machines(2);
     run({0, 1, 2});
   }
-  // So that they forget the last session.
-  void restart_sequencers() {
-    for (const std::uint8_t sequencer : {0, 1}) cluster->pause(sequencer_member(sequencer));
-    for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
-  }
   // Only replicas 2, 3 and 4 hear of the lease. After a power cut, 2 is an old copy.
   Lease grant_and_forget() {
     stop({0, 1, 2});
@@ -119,6 +114,7 @@ TEST_F(AcceptLoss, KeepsTheKeysAndRepeatsNoTokenAndNoBeliefThoughADiskIsAnOldCop
 }
 
 TEST_F(AcceptLoss, EmptyReplicasBesideAnOldCopyRepeatNoToken) {
+  config.limits.max_ttl = 10min;
   start();
   const Lease ada = grant_and_forget();
   EXPECT_THAT(tidelock("status"), Exits(3, "A LEASE MAY THEN HAVE TWO HOLDERS"));

@@ -24,6 +24,11 @@ class Losing : public Running {
         },
         60s);
   }
+  // So that they forget the last session, and the calls that they hold.
+  void restart_sequencers() {
+    for (const std::uint8_t sequencer : {0, 1}) cluster->pause(sequencer_member(sequencer));
+    for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
+  }
 
   // The option that `accept-loss` asks for, or nothing if it does not offer to go ahead.
   [[nodiscard]] std::string confirmation() const {

@@ -83,7 +83,6 @@ void Replica::advance_history() {
     if (prepared) entering_.reset();
     saved_at_.reset();
     leave_view();
-    context_.events.count(Event::kHistoryEntered);
   }
   if (executor_.halted() && (!follower_ || ledger_.view().leader != context_.self)) leave_view();
   if (!entering_ || snapshots_.publishing()) return;

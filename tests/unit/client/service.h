@@ -9,6 +9,7 @@
 #include "leases/machine/lease_machine.h"
 #include "nopaxos/client_messages.h"
 #include "wire/codec.h"
+#include "support/long_leases.h"
 
 namespace tidelock::testing {
 
@@ -42,7 +43,7 @@ class Service : private nopaxos::OutputSink {
   using Deliver = std::function<void(nopaxos::ConnectionId, ByteView datagram)>;
 
   Service(const leases::Limits& limits, Deliver deliver)
-      : machine_(limits), deliver_(std::move(deliver)) {
+      : machine_(support::with_long_leases(limits)), deliver_(std::move(deliver)) {
     machine_.begin_session();
   }
 

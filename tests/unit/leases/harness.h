@@ -11,6 +11,7 @@
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
 #include "wire/codec.h"
+#include "support/long_leases.h"
 
 namespace tidelock::leases {
 
@@ -53,7 +54,7 @@ struct Outputs : nopaxos::OutputSink {
 
 class Service {
  public:
-  explicit Service(const Limits& limits = {.max_ttl = 24h}) : machine(limits) {
+  explicit Service(const Limits& limits = {}) : machine(support::with_long_leases(limits)) {
     machine.begin_session();
     tick_at(clock);
   }

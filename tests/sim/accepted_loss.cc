@@ -73,6 +73,7 @@ class CarelessOperator {
         "abandoned orders expire",
         [&] { return std::ranges::none_of(cluster_.replicas(), is_entering); },
         kOrdersExpire + kProgressBound);
+    wait(1s);  // A leader that has lost its quorum steps down.
     for (int look = 0; look < 100 && !has_leader(); ++look) wait(20ms);
     if (!has_leader()) LossAttempt(cluster_, kWait).finish();
 
@@ -87,7 +88,6 @@ class CarelessOperator {
       const ReplicaStatus status = replica.status();
       if (status.standing.origin == history || status.session.resumed.value < history.value)
         continue;
-      cluster_.world().probes.hit("foreign disk emptied");
       replica.wipe();
       replica.start();
     }

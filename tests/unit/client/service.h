@@ -8,8 +8,8 @@
 #include "base/overloaded.h"
 #include "leases/machine/lease_machine.h"
 #include "nopaxos/client_messages.h"
-#include "wire/codec.h"
 #include "support/long_leases.h"
+#include "wire/codec.h"
 
 namespace tidelock::testing {
 

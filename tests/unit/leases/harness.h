@@ -10,8 +10,8 @@
 
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
-#include "wire/codec.h"
 #include "support/long_leases.h"
+#include "wire/codec.h"
 
 namespace tidelock::leases {
 

@@ -25,7 +25,8 @@ class Arguments {
  public:
   explicit Arguments(const Words& words) {
     for (const std::string& word : words) values_.insert(absl::StrSplit(word, '='));
-    values_.insert({{"count", "1"}, {"size", "1"}, {"random", "0"}, {"from", "0"}, {"urgent", "0"}});
+    values_.insert(
+        {{"count", "1"}, {"size", "1"}, {"random", "0"}, {"from", "0"}, {"urgent", "0"}});
   }
 
   [[nodiscard]] std::uint64_t number(const std::string& key) const { return numbers(key).at(0); }
@@ -91,7 +92,8 @@ class Player : private Link {
   void apply(const std::string& verb, const Arguments& args) {
     if (verb == "open") {
       Topology topology{{.replicas = 3}, {args.frontends("proxies"), args.frontends("sequencers")}};
-      connection_.emplace(std::move(topology), static_cast<Link&>(*this), [random = args.number("random")] { return random; });
+      connection_.emplace(std::move(topology), static_cast<Link&>(*this),
+                          [random = args.number("random")] { return random; });
     } else if (verb == "call") {
       for (std::uint64_t i = 0; i < args.number("count"); ++i) call(args);
     } else if (verb == "cancel") {

@@ -55,10 +55,15 @@ void contend(tidelock::Client& client, const std::string& name) {
 
 }  // namespace
 
-int main() {
+int main(int argc, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   tidelock::Client client(
       {.config_file = std::getenv("TIDELOCK_CONFIG"), .retry_for = 200ms, .resolve_for = 400ms});
+  if (argc > 1) {
+    auto lease = client.acquire(argv[1], {.wait = tidelock::LeaseOptions::kForever}).wait();
+    hold(argv[1], lease.value(), false);
+    return 0;
+  }
   for (int i = 0; i < kNames; ++i) {
     std::thread([&client, i] {
       for (;;) contend(client, fmt::format("contest/{}", i));

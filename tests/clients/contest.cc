@@ -9,6 +9,9 @@
 //
 //   belief NAME TOKEN FROM UNTIL     in nanoseconds of tidelock::Clock
 //   change REVISION KIND NAME TOKEN
+//
+// If a name is added to the command, the contender only waits for that name, once and without a
+// limit. Then it prints its belief and exits.
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -104,6 +107,7 @@ class Contest : Stage {
     std::this_thread::sleep_for(1s);
     for (const Member member : members) cluster.start(member);
     all_get_through("the death of every server");
+    begin_waits_in_an_outage();
 
     await_health();
     const std::string rotate = fmt::format("'{}' rotate-principal default '{}' --grace 1s >&-",
@@ -158,6 +162,32 @@ class Contest : Stage {
     all_get_through("a pause of the sequencer, with no proxy");
     cluster.resume(active);
     for (std::uint8_t i = 0; i < kProxies; ++i) cluster.start(server::proxy_member(i));
+  }
+
+  // As after a power cut, runners start first, then the frontends, and the replicas last.
+  void begin_waits_in_an_outage() {
+    await_health();
+    const std::vector members = server::members_of(cluster.config());
+    for (const Member member : members) cluster.kill(member);
+    std::list<Contender> waiters;
+    for (const Contender& contender : contenders_) {
+      const std::string name = fmt::format("waiter-{}", waiters.size());
+      waiters.emplace_back(contender.command + " " + name, folder.path() / (name + ".out"));
+    }
+    for (const bool replicas : {false, true}) {
+      std::this_thread::sleep_for(2s);
+      for (const Member member : members) {
+        if ((member.role == Member::Role::kReplica) == replicas) cluster.start(member);
+      }
+    }
+    const Instant limit = net::now() + 60s;
+    for (Contender& waiter : waiters) {
+      for (; waiter.beliefs.empty(); waiter.read_on()) {
+        if (net::now() > limit) throw Error("{} did not get its lease", waiter.command);
+        std::this_thread::sleep_for(50ms);
+      }
+    }
+    all_get_through("an outage in which waits began");
   }
 
   void all_get_through(const std::string& fault) {

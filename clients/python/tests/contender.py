@@ -1,8 +1,10 @@
 """The Python client's part in tests/clients/contest.cc, which says what it must do."""
 
 import contextlib
+import math
 import os
 import random
+import sys
 import threading
 import time
 
@@ -56,6 +58,9 @@ def main() -> None:
     config = tidelock.Config.load(os.environ["TIDELOCK_CONFIG"])
     config.retry_for, config.resolve_for = 0.2, 0.4
     client = tidelock.Client(config)
+    if len(sys.argv) > 1:
+        hold(sys.argv[1], client.acquire(sys.argv[1], wait=math.inf))
+        return
     for i in range(NAMES):
         threading.Thread(target=contend_for_ever, args=(client, f"contest/{i}")).start()
     watch = client.watch("contest/", after=0)

@@ -79,6 +79,14 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if len(os.Args) > 1 {
+		lease, err := client.Acquire(context.Background(), os.Args[1], tidelock.Options{})
+		if err != nil {
+			log.Fatal(err)
+		}
+		hold(os.Args[1], lease, false)
+		return
+	}
 	for i := 0; i < names; i++ {
 		go func(name string) {
 			for {

@@ -207,12 +207,10 @@ func (l *Lease) keepRenewing() {
 
 // sleepUntil returns true at the moment, which may move later meanwhile, or false if ctx ends.
 func sleepUntil(ctx context.Context, moment func() Instant) bool {
-	for ctx.Err() == nil {
-		early := moment().Sub(Now())
-		if early <= 0 {
-			return true
+	for {
+		// The end of a lease moves the moment into the past, so ctx is checked second.
+		if early := moment().Sub(Now()); early <= 0 || !nap(least(early, longestNap), nil, ctx.Done()) {
+			return ctx.Err() == nil
 		}
-		nap(least(early, longestNap), nil, ctx.Done())
 	}
-	return false
 }

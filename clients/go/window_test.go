@@ -41,7 +41,8 @@ func (c *byHand) next() (sent sentWrite) {
 		_, pending := c.session.dispatcher.find(c.newest)
 		if pending != nil {
 			message := decodeEach[toFrontend](pending.message)[0].(call)
-			sent = sentWrite{decodeEach[request]([]byte(message.Body))[0].(write), message.ID, message.Urgent}
+			w, _ := decodeEach[request]([]byte(message.Body))[0].(write) // Zero for any other request.
+			sent = sentWrite{w, message.ID, message.Urgent}
 		}
 		return pending != nil
 	})
@@ -179,6 +180,17 @@ func TestAKeepaliveIsUrgent(t *testing.T) {
 	c.revoke()
 	keepalive := c.next()
 	equal(t, []any{keepalive.Operation, keepalive.urgent}, []any{resolve{}, true})
+}
+
+func TestARegistrationIsPromotedWhenAnUrgentWriteWaitsForIt(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.answer(c.next(), failed{Reason: failedUnknownClient})
+	c.revoke()
+	equal(t, c.next().urgent, false)
+	c.renewDetached(1)
+	registration := c.next()
+	equal(t, []any{registration.write, registration.urgent}, []any{write{}, true})
 }
 
 func TestALateGrantIsRenewedBeforeItIsHandedOver(t *testing.T) {

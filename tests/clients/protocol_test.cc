@@ -104,8 +104,9 @@ TEST(Protocol, MalformedResultsAreRefused) {
 
 TEST(Protocol, Messages) {
   using namespace nopaxos;
-  expect_encodings<ToFrontend>("to_frontend", {{"call", Call{{9}, "\x03\x01\x61", Priority::kUrgent}},
-                                               {"preamble", Preamble{1s, 10ms, {300}}}});
+  expect_encodings<ToFrontend>("to_frontend",
+                               {{"call", Call{{9}, "\x03\x01\x61", Priority::kUrgent}},
+                                {"preamble", Preamble{1s, 10ms, {300}}}});
   const Endpoint v4{{10, 0, 0, 1}, 7405};
   const Endpoint v6{Bytes(15, 0) + '\1', 7405};
   expect_encodings<ToClient>("to_client",

@@ -57,7 +57,7 @@ class ByHand(AsyncClient):
         return [Sent(decode(m.Request, x.body), x.urgent, x.id) for x in calls if x.id > seen]
 
     async def next(self) -> Sent:
-        while not (sent := await self.sent()):
+        while not (sent := await self.sent()):  # noqa: ASYNC110
             await asyncio.sleep(0.005)
         [only] = sent
         return only
@@ -169,6 +169,17 @@ async def test_a_keepalive_is_urgent(client: ByHand) -> None:
     client.start(client.revoke("a"))
     keepalive = await client.next()
     assert (keepalive.write.operation, keepalive.urgent) == (m.Resolve(), True)
+
+
+@by_hand
+async def test_a_registration_is_promoted_when_an_urgent_write_waits_for_it(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    client.answer(await client.next(), m.Failed(m.Reason.UNKNOWN_CLIENT, ""))
+    client.start(client.revoke("a"))
+    assert not (await client.next()).urgent
+    client.start(client.renew(handle(1)))
+    registration = await client.next()
+    assert (type(registration.write).__name__, registration.urgent) == ("Register", True)
 
 
 @by_hand

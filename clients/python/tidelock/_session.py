@@ -301,7 +301,13 @@ class Session:
             self.give_back(*m.handles_won(operation, result))
 
     async def _number(self, job: Job) -> _Numbered | None:
-        checked = False
+        def hasten_registration() -> None:
+            """An ordinary write may hold `_numbering` in order to register."""
+            if job.urgent and not self._identity:
+                self._window.promote_batch()
+
+        checked, job.on_promoted = False, hasten_registration
+        hasten_registration()
         async with self._numbering:
             while not self.connection.closed:
                 who = self._identity

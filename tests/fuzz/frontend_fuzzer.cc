@@ -16,8 +16,7 @@ constexpr FlowSettings kSmallFlow{.window = {16, 16},
                                   .backlog_shares = 1,
                                   .urgent_shares = 2,
                                   .turn = 2,
-                                  .remembered_answers = 4,
-                                  .steady_loss = 3};
+                                  .remembered_answers = 4};
 
 Caller caller(std::uint8_t number) { return {{1, number}, {number}}; }
 

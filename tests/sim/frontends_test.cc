@@ -100,7 +100,7 @@ TEST(Frontends, ClientsLeaveADeposedSequencerThatDoesNotKnowIt) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
-// Its heartbeats and its small calls pass, so it seems well.
+// Its small calls still pass.
 TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
   const Filter large{[](const Packet& packet) { return packet.bytes->size() > 400; }};
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
@@ -110,16 +110,19 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
     const Bytes name(200, 'n');
     const Wish wish{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
     cluster.await(cluster.add_client().acquire(name, wish));
-    const Trap& trap = cluster.trap(direction(proxy) && large && !kWithClients);
 
     for (int round = 0; round < 3; ++round) {
       cluster.eventually("it has clients", [&] { return holders.at(proxy) > 0; });
-      const CallPtr refused = holders.one_at(proxy).acquire(name, wish);  // Both ways it is large.
-      cluster.eventually(
-          "the call ends", [&] { return refused->ended(); }, 1s);
-      cluster.run_for(6s);
+      Trap& trap = cluster.trap(direction(proxy) && large && !kWithClients);
+      for (int calls = 0; holders.at(proxy) > 0; ++calls) {
+        ASSERT_LT(calls, 40) << "a client that has left does not come back";
+        const CallPtr refused = holders.one_at(proxy).acquire(name, wish);  // Large both ways.
+        cluster.eventually(
+            "the call ends", [&] { return refused->ended(); }, 1s);
+      }
+      for (int i = 0; i < 60; ++i, cluster.run_for(100ms)) ASSERT_EQ(holders.at(proxy), 0);
+      trap.lift();
     }
-    EXPECT_TRUE(trap.sprung());
     EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
   }
 }

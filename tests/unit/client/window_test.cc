@@ -157,6 +157,7 @@ TEST_F(SlowService, ARenewalThatIsDueAlreadyLeavesAsUrgent) {
 }
 
 TEST_F(SlowService, RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer) {
+  world.ordinary_calls_wait = 200ms;
   send_a_batch();
   const auto first = renew();
   world.run_for(10ms);
@@ -164,7 +165,8 @@ TEST_F(SlowService, RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer) {
   const auto longer = renew(2min);
 
   EXPECT_EQ(world.await(first).number, world.await(second).number);
-  EXPECT_EQ(world.await(longer).as<leases::Renewed>()->ttl, 2min);
+  EXPECT_NE(world.await(longer).number, world.await(first).number);
+  EXPECT_GT(lease->belief().until, world.now + 1min);
 }
 
 TEST_F(SlowService, ARenewalThatIsDueTakesOneThatWaitsAlong) {

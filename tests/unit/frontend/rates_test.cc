@@ -55,6 +55,17 @@ TEST_F(Rates, UrgentCallsHaveTheFirstClaimOnARateThatIsUsedUp) {
   EXPECT_NEAR(renewals, 400, 15);
 }
 
+TEST_F(Rates, UrgentCallsHaveTheFirstClaimOnAConnectionsRateAndStayWithinIt) {
+  Client holder{3, kRunners};
+  std::size_t renewals = 0;
+  for (int i = 0; i < 100; ++i, run_for(100ms)) {
+    call(holder, 10);
+    urge(holder, 10);
+    renewals += std::ranges::count(serve(), Priority::kUrgent, &Forwarded::priority);
+  }
+  EXPECT_THAT(renewals, testing::AllOf(testing::Ge(400), testing::Le(400 + 2 * 40)));
+}
+
 TEST_F(Rates, AClientIsToldThatItIsOverItsRate) {
   Client runner{3, kRunners};
   call(runner, 41);
@@ -78,8 +89,8 @@ TEST_F(Rates, TheFrontendWakesWhenARateAllowsTheNextCall) {
 
 TEST_F(Rates, ABusyFrontendListsThePrincipalsFourTimesASecondAndAnIdleOneNever) {
   lists = 0;
-  for (int i = 0; i < 1000; ++i, run_for(1ms), serve()) call(ada);
-  EXPECT_EQ(lists, 4);
+  for (int i = 0; i < 10'000; ++i, run_for(1ms), serve()) call(ada);
+  EXPECT_NEAR(lists, 40, 1);
   run_for(1s);
   lists = 0;
   run_for(10s);

@@ -120,12 +120,14 @@ TEST_F(Directory, AProxyThatDoesNotHearTheSequencerIsNotListed) {
 
 TEST_F(Directory, OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed) {
   add(proxy(2), 2);
-  round_trips = {{proxy(0), 100us}, {proxy(1), 100us}, {proxy(2), 10ms}};
+  round_trips = {{proxy(0), 100us}, {proxy(1), 100us}, {proxy(2), 100us}};
   run_for(kSettled);
+  round_trips[proxy(2)] = 1h;  // For one heartbeat.
+  run_for(settings.heartbeat_interval);
   EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
 
-  round_trips[proxy(2)] = 1h;
-  run_for(settings.heartbeat_interval);
+  round_trips[proxy(2)] = 10ms;
+  run_for(kSettled);
   EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
   round_trips[proxy(2)] = 100ms;
   run_for(kSettled);

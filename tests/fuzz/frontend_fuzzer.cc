@@ -22,7 +22,9 @@ Caller caller(std::uint8_t number) { return {{1, number}, {number}}; }
 
 class Harness final : frontend::Outlet {
  public:
-  explicit Harness(Input& input) : input_(input) { deliver({0, {1}, HeartbeatReply{.stamping = true}}); }
+  explicit Harness(Input& input) : input_(input) {
+    deliver({0, {1}, HeartbeatReply{.stamping = true}});
+  }
 
   void step() {
     now_ += 1ms * input_.PickValueInArray({0, 0, 1, 30, 400});
@@ -53,7 +55,8 @@ class Harness final : frontend::Outlet {
     const Bytes outputs = std::exchange(outputs_, {});
     const std::array<decltype(Downstream::body), 5> samples{
         Answers{{last_forward_, last_forward_}, {}, outputs}, Answers{{last_forward_, {}}, {}, {}},
-        Missing{{1}, last_forward_}, HeartbeatReply{true, input_.ConsumeBool(), 1ms, {{1, 5}}, now_},
+        Missing{{1}, last_forward_},
+        HeartbeatReply{true, input_.ConsumeBool(), 1ms, {{1, 5}}, now_},
         InService{{1}, {{Bytes(16, 'a'), 1}, {Bytes(4, 'b'), 2}}}};
     const std::size_t kind = input_.ConsumeIntegralInRange<std::size_t>(0, samples.size() - 1);
     const SessionNumber session{input_.ConsumeIntegralInRange(1U, 2U)};
@@ -84,7 +87,8 @@ class Harness final : frontend::Outlet {
       wire::put(outputs_, SlotOutput{{1}, {connection, request.call, body}});
     };
     for (const Priority priority : kUrgentFirst) {
-      check(wire::decode_each<Request>(forward->requests[priority], answer), "a Forward is well formed");
+      check(wire::decode_each<Request>(forward->requests[priority], answer),
+            "a Forward is well formed");
     }
   }
 
@@ -94,12 +98,10 @@ class Harness final : frontend::Outlet {
   }
 
   Input& input_;
-  frontend::Frontend frontend_{{.flow = kSmallFlow},
-                               FrontendId{},
-                               {Bytes(16, '\1'), 1},
-                               *this,
-                               std::identity{},
-                               [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; }};
+  frontend::Frontend frontend_{
+      {.flow = kSmallFlow}, FrontendId{},
+      {Bytes(16, '\1'), 1}, *this,
+      std::identity{},      [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; }};
   RateLimit bucket_;
   Instant now_{1h};
   ForwardNumber last_forward_;

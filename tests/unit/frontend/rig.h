@@ -73,7 +73,8 @@ class Rig : public testing::Test, private Outlet {
     while (count-- > 0) send(client, encoded((++client.last_call).value, body));
   }
   void urge(Client& client, int count = 1) {
-    while (count-- > 0) send(client, encoded((++client.last_call).value, kRenewal, Priority::kUrgent));
+    while (count-- > 0)
+      send(client, encoded((++client.last_call).value, kRenewal, Priority::kUrgent));
   }
   void retry(Client& client, std::uint64_t id) { send(client, encoded(id)); }
   // What the client has been sent since the last time: a line for each datagram.
@@ -200,12 +201,14 @@ class Rig : public testing::Test, private Outlet {
     }
     last_forward = forward->number;
     forwarded_to = to;
-    for (const Priority priority : kUrgentFirst) note_forwarded(forward->requests[priority], priority);
+    for (const Priority priority : kUrgentFirst)
+      note_forwarded(forward->requests[priority], priority);
   }
 
   void note_forwarded(ByteView requests, Priority priority) {
     wire::decode_each<nopaxos::Request>(requests, [&](const nopaxos::Request& request) {
-      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body), priority};
+      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body),
+                     priority};
       if (call.connection == nopaxos::kFrontendsConnection) {
         listing_ = call;
       } else {

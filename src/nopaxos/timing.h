@@ -43,10 +43,10 @@ struct Timing {
 
   // Each replica waits 3 ms longer than the replica before it, so that candidates seldom collide.
   Duration stagger = timeout / 16;
-  // A replica waits 50 ms more if it would be a poor leader. It waits 50 to 100 ms more if it has
-  // lost an election lately.
+  // A replica waits 50 ms more if it would be a poor leader, and 50 ms more if it has lost an
+  // election lately.
   Duration backoff = timeout;
-  // A leader that has had to step down waits 150 to 200 ms more, and so stands after all of those.
+  // A leader that has had to step down waits 150 ms more, and so stands after all of those.
   Duration leader_backoff = timeout * 3;
 
   // ---- Memory

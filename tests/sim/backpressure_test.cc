@@ -82,6 +82,17 @@ TEST(Backpressure, ALeaderWhoseSnapshotsAreStuckIsReplaced) {
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
 }
 
+TEST(Backpressure, JournalsThatAllWaitForTheirSnapshotsCauseNoFailover) {
+  Cluster cluster(with_journals_of(256 << 10));
+  const NoFailover no_failover(cluster);
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_snapshots(1h);
+  Load load(cluster);
+  load.run_until("the leader's journal is full", [&] { return is_full(cluster.leader()); });
+  load.run_for(2s);
+  cluster.calm();
+  cluster.settle();
+}
+
 TEST(Backpressure, FullJournalsOutlastRestartsAndViewChangesAndServeOnceASnapshotEnds) {
   constexpr std::size_t kBound = 256 << 10;
   Cluster cluster(with_journals_of(kBound));

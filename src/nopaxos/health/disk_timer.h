@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
 #include "nopaxos/journal.h"
@@ -12,7 +14,8 @@ namespace tidelock::nopaxos {
 class DiskTimer {
  public:
   // Everything that has changed so far is on disk once write `needed` is synced.
-  void observe(WriteNumber needed, WriteNumber synced, Instant now) {
+  void observe(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes, Instant now) {
+    if (std::exchange(device_writes_, device_writes) != device_writes) device_finished_at_ = now;
     if (awaited_ && synced >= *awaited_) {
       recent_ = std::max(now - began_at_, recent_ / 2);
       awaited_.reset();
@@ -23,14 +26,22 @@ class DiskTimer {
     }
   }
 
-  [[nodiscard]] Duration pending(Instant now) const { return awaited_ ? now - began_at_ : 0s; }
-  // The slowest of the last few writes, the pending one included.
-  [[nodiscard]] Duration recent(Instant now) const { return std::max(recent_, pending(now)); }
+  // How long the device has been busy with its present write. A large change takes several writes,
+  // and must not make the device look slow.
+  [[nodiscard]] Duration pending(Instant now) const {
+    return awaited_ ? now - std::max(began_at_, device_finished_at_) : 0s;
+  }
+  // The longest wait of the last few changes, the pending change included.
+  [[nodiscard]] Duration recent(Instant now) const {
+    return awaited_ ? std::max(recent_, now - began_at_) : recent_;
+  }
 
  private:
   std::optional<WriteNumber> awaited_;
   Instant began_at_;
   Duration recent_{};
+  std::uint64_t device_writes_ = 0;
+  Instant device_finished_at_;
 };
 
 }  // namespace tidelock::nopaxos

@@ -15,11 +15,9 @@ bool is_timeout(Reason reason) {
 
 }  // namespace
 
-FailureDetector::FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda,
-                                 Entropy entropy)
+FailureDetector::FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda)
     : settings_(settings),
       agenda_(agenda),
-      entropy_(std::move(entropy)),
       seen_{.group = settings.group, .self = self},
       timeouts_(settings.timing()) {}
 
@@ -62,8 +60,8 @@ void FailureDetector::port_closed(Node node) {
   }
 }
 
-void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced) {
-  disk_.observe(needed, synced, now());
+void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes) {
+  disk_.observe(needed, synced, device_writes, now());
   seen_.pending_write = disk_.pending(now());
   seen_.write_time = disk_.recent(now());
 }
@@ -92,15 +90,12 @@ void FailureDetector::promised(const View& view) {
   seen_.leader = {.heard_at = now()};
 }
 
-// The backoff is random, so that replicas which keep failing do not always stand in one order.
 void FailureDetector::resigned(Reason reason) {
   seen_.own.office = Office::kFollower;
   seen_.leader.resigned = reason;
   seen_.replaced_sequencer_at.reset();
   if (reason == Reason::kHandover || reason == Reason::kReplicaRejoined) return;
-  const Duration least =
-      reason == Reason::kElectionFailed ? timing().backoff : timing().leader_backoff;
-  seen_.backoff = least + Duration(entropy_() % timing().backoff.count());
+  seen_.backoff = reason == Reason::kElectionFailed ? timing().backoff : timing().leader_backoff;
   seen_.failed_at = now();
 }
 
@@ -120,7 +115,7 @@ void FailureDetector::began_to_lead(Reason reason) {
 Verdict FailureDetector::decide(const OwnState& own) {
   seen_.own = own;
   timeouts_.advance(now());
-  if (own.office == Office::kLeader && !any_replica_reaches_sequencer(seen_, timing(), now())) {
+  if (own.office == Office::kLeader && !failover_could_help(seen_, timing(), now())) {
     seen_.answers.restart(now());
   }
   const Verdict verdict = judge(seen_, timing(), now());

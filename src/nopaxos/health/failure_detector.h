@@ -3,7 +3,6 @@
 #include <functional>
 #include <optional>
 
-#include "base/entropy.h"
 #include "nopaxos/agenda.h"
 #include "nopaxos/health/adaptive_timeout.h"
 #include "nopaxos/health/clock_check.h"
@@ -20,8 +19,7 @@ using CpuClock = std::function<Duration()>;
 // protocol state: the replica acts on its verdicts. It reads the time from `agenda`.
 class FailureDetector {
  public:
-  FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda,
-                  Entropy entropy);
+  FailureDetector(ReplicaIndex self, const Settings& settings, const Agenda& agenda);
 
   // ---- What the replica hears
 
@@ -36,7 +34,7 @@ class FailureDetector {
 
   // ---- What the replica does
 
-  void observe_disk(WriteNumber needed, WriteNumber synced);
+  void observe_disk(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes);
   void observe_cpu(Instant real_time, const CpuClock& cpu_time);
   // `session` is the last in the log. Its sequencer `may_speak` once that entry is saved.
   void observe_session(const Session& session, bool may_speak);
@@ -65,7 +63,6 @@ class FailureDetector {
 
   const Settings& settings_;
   const Agenda& agenda_;
-  Entropy entropy_;
   Observations seen_;
   AdaptiveTimeout timeouts_;
   DiskTimer disk_;

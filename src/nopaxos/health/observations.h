@@ -19,6 +19,7 @@ struct OwnState {
   Office office = Office::kFollower;
   ReplicaIndex leader = 0;  // Of the view that it has promised.
   Slot executed;
+  bool awaits_snapshot = false;  // As in Health.
 
   // As a candidate.
   Instant progressed_at;     // When it stood, or last fetched a new part of the best log.
@@ -64,8 +65,8 @@ struct Observations {
   Group group;
   ReplicaIndex self = 0;
   OwnState own;
-  Duration pending_write{};  // How long the write in progress has taken so far.
-  Duration write_time{};     // How long recent writes have taken, that one included.
+  Duration pending_write{};  // How long the device's present write has taken so far.
+  Duration write_time{};     // How long recent changes have waited for the disk.
   std::uint8_t starved_percent = 0;
 
   Leader leader;
@@ -84,7 +85,7 @@ struct Observations {
 
   // When this replica, as the leader, last replaced a sequencer on a timeout.
   std::optional<Instant> replaced_sequencer_at;
-  // When this replica last failed as a leader or candidate, and the backoff that it drew then.
+  // When this replica last failed as a leader or candidate, and the backoff that it earned then.
   std::optional<Instant> failed_at;
   Duration backoff{};
 };

@@ -123,12 +123,12 @@ class Evaluation {
       reaches_sequencer = reaches_sequencer || is_usable(index);
     }
     return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees,
-            seen_.starved_percent, seen_.own.executed};
+            seen_.starved_percent, seen_.own.executed, seen_.own.awaits_snapshot};
   }
 
   // Counts this replica and the peers that it hears.
-  [[nodiscard]] std::size_t count_replicas(bool Health::*condition) const {
-    return (own_health().*condition ? 1 : 0) + count_peers(condition);
+  [[nodiscard]] std::size_t count_replicas(auto condition) const {
+    return (std::invoke(condition, own_health()) ? 1 : 0) + count_peers(condition);
   }
 
  private:
@@ -250,8 +250,12 @@ Health own_health(const Observations& seen, const Timing& timing, Instant now) {
   return Evaluation(seen, timing, now).own_health();
 }
 
-bool any_replica_reaches_sequencer(const Observations& seen, const Timing& timing, Instant now) {
-  return Evaluation(seen, timing, now).count_replicas(&Health::reaches_sequencer) > 0;
+bool failover_could_help(const Observations& seen, const Timing& timing, Instant now) {
+  const Evaluation evaluation(seen, timing, now);
+  const std::size_t full = evaluation.count_replicas(&Health::awaits_snapshot);
+  const std::size_t with_room = evaluation.count_replicas(std::not_fn(&Health::awaits_snapshot));
+  return evaluation.count_replicas(&Health::reaches_sequencer) > 0 &&
+         (full == 0 || with_room >= seen.group.majority());
 }
 
 }  // namespace tidelock::nopaxos

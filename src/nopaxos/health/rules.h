@@ -5,12 +5,15 @@
 //   candidate   2. its election makes no progress                gives up, and backs off
 //   leader      3. no majority answers its heartbeats            steps down, and backs off
 //   leader      4. its disk is much slower than a majority's     steps down, and backs off
-//   leader      5. the sequencer is silent, gone or unwanted     replaces the sequencer
-//   leader      6. no request is answered                        replaces the sequencer
-//   leader      7. frontends cannot work with the sequencer      replaces the sequencer
+//   leader      5. it is starved of CPU, and a majority is not   steps down, and backs off
+//   leader      6. it replays its log, and a follower is ready   steps down, and backs off
+//   leader      7. the sequencer is silent, gone or unwanted     replaces the sequencer
+//   leader      8. no request is answered (answer_timer.h)       replaces the sequencer
+//   leader      9. frontends reach a standby, not the sequencer  replaces the sequencer
 //
+// Rules 4 to 6 compare the leader with its followers, so overload alone meets none of them.
 // A timeout cannot tell whose fault it is. So a leader that has just replaced a sequencer on a
-// timeout (5 to 7) blames itself for the next 5 or 6, and steps down.
+// timeout (7 or 8) blames itself for the next, and steps down.
 #pragma once
 
 #include <cstdint>
@@ -55,8 +58,8 @@ struct Replacement {
 // What a replica tells its peers about itself.
 [[nodiscard]] Health own_health(const Observations& seen, const Timing& timing, Instant now);
 
-// If no replica reaches a sequencer, then no failover could get a request answered.
-[[nodiscard]] bool any_replica_reaches_sequencer(const Observations& seen, const Timing& timing,
-                                                 Instant now);
+// No failover could get a request answered while no replica reaches a sequencer, or while every
+// majority has a replica that waits for its snapshot.
+[[nodiscard]] bool failover_could_help(const Observations& seen, const Timing& timing, Instant now);
 
 }  // namespace tidelock::nopaxos

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
+#include <utility>
 
 #include "base/time.h"
 
@@ -18,15 +18,14 @@ class StarvationMeter {
  public:
   void note_message(Duration sequencer_clock, Instant now) {
     const Duration offset = now.time_since_epoch() - sequencer_clock;
-    const Duration since_last = now - message_at_;
-    // A message that did not wait has the least offset. It may creep, since clocks drift apart.
-    least_offset_ = std::min(offset, least_offset_.value_or(offset) + since_last / kDriftDivisor);
-    const Duration waited = std::min(offset - *least_offset_, since_last);
+    least_offset_ = std::min(least_offset_, offset);
+    const Duration prompt = std::min(least_offset_, earlier_least_offset_);
+    const Duration waited = std::min(offset - prompt, now - message_at_);
     if (waited > kNetworkJitter) waited_ += waited;
     message_at_ = now;
   }
   // Each session has a clock of its own.
-  void begin_session() { least_offset_.reset(); }
+  void begin_session() { least_offset_ = earlier_least_offset_ = Duration::max(); }
 
   // `read_cpu_time` is called only once in each `period`, since it costs a system call.
   void advance(Instant now, Duration period, const auto& read_cpu_time) {
@@ -38,17 +37,20 @@ class StarvationMeter {
     period_began_ = now;
     cpu_time_ = cpu_time;
     waited_ = {};
+    earlier_least_offset_ = std::exchange(least_offset_, Duration::max());
   }
 
   [[nodiscard]] std::uint8_t percent() const { return static_cast<std::uint8_t>(100 * share_); }
 
  private:
-  static constexpr int kDriftDivisor = 100;
   static constexpr Duration kNetworkJitter = 1ms;
   // So one pause, however long, gives at most 12%.
   static constexpr int kPeriodsAveraged = 8;
 
-  std::optional<Duration> least_offset_;
+  // The least offsets between the two clocks, in this period and the one before, come from messages
+  // that did not wait. Older offsets are forgotten, since clocks and routes change.
+  Duration least_offset_ = Duration::max();
+  Duration earlier_least_offset_ = Duration::max();
   Instant message_at_;
   Instant period_began_;
   Duration cpu_time_{};  // When the period began.

@@ -147,6 +147,7 @@ void Replica::observe_session() {
 Verdict Replica::ask_detector(OwnState own) {
   own.leader = ledger_.view().leader;
   own.executed = executor_.executed();
+  own.awaits_snapshot = journal_was_full_ && snapshotter_.writing();
   const Verdict verdict = context_.detector.decide(own);
   context_.agenda.continue_by(verdict.deadline);
   return verdict;

@@ -22,7 +22,7 @@ struct Context {
   Agenda agenda;
   Instant real_time;
   Events events;
-  FailureDetector detector{self, settings, agenda, entropy};
+  FailureDetector detector{self, settings, agenda};
 
   [[nodiscard]] Instant now() const { return agenda.now(); }
   [[nodiscard]] const Timing& timing() const { return detector.timing(); }

@@ -35,6 +35,16 @@ TEST(StarvationMeter, AProcessThatIsBusyWithItsOwnWorkIsNot) {
 
 TEST(StarvationMeter, OneLongPauseCountsForLittle) { EXPECT_LE(measure(10s, 5s, 0), 12); }
 
+TEST(StarvationMeter, ALongerRouteIsSoonForgotten) {
+  const Instant origin(24h);
+  StarvationMeter meter;
+  for (Duration time{}; time < 3s; time += 10ms) {
+    meter.note_message(time, origin + time + (time < 1s ? 0ms : 20ms));
+    meter.advance(origin + time, 50ms, [] { return 0ns; });
+    ASSERT_LT(meter.percent(), 25);
+  }
+}
+
 TEST(StarvationMeter, ClocksThatDriftApartDoNotAddUpToAWait) {
   EXPECT_LT(measure(5ms, 2ms, 0, 0.995), measure(5ms, 2ms, 0) + 3);
   EXPECT_EQ(measure(1ms, 1ms, 0, 0.995), 0);

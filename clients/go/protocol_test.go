@@ -112,7 +112,7 @@ func TestResultVectors(t *testing.T) {
 
 func TestDatagramVectors(t *testing.T) {
 	expectEncodings(t, "to_frontend", map[string]toFrontend{
-		"call":     call{9, "\x03\x01a"},
+		"call":     call{9, "\x03\x01a", true},
 		"preamble": preamble{Timestamp: 1_000_000, Wait: 10_000, Route: 300},
 	})
 	at := func(ip string) endpoint { return endpoint{string(netip.MustParseAddr(ip).AsSlice()), 7405} }
@@ -127,8 +127,8 @@ func TestDatagramVectors(t *testing.T) {
 func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 	answered := func(before string) (answered bool) {
 		d := &dispatcher{replicas: 3, lastCall: 8}
-		d.call(nil, func(result) { answered = true })
-		d.receive(unhex(before+vectors("to_client")["answer"]), Now())
+		d.call(nil, false, func(result) { answered = true })
+		d.receive(unhex(before+vectors("to_client")["answer"]), netip.AddrPort{}, Now())
 		return answered
 	}
 	equal(t, answered(""), false)

@@ -25,10 +25,12 @@ Duration ttl_in(const leases::Result& result) {
 
 void Client::enrol(Instant now) {
   if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
-  registering_ = connection_.call(leases::Register{{connection_.random()}}, now,
-                                  [this, now](leases::Result&& result, Instant at) {
-                                    on_registered(std::move(result), now, at);
-                                  });
+  registering_ = connection_.call(
+      leases::Register{{connection_.random()}}, now,
+      [this, now](leases::Result&& result, Instant at) {
+        on_registered(std::move(result), now, at);
+      },
+      queued_.urgent.empty() ? Priority::kOrdinary : Priority::kUrgent);
 }
 
 void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {
@@ -45,7 +47,8 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
   for (auto next = refused.begin(); next != refused.end();) {
     const auto task = next++;
     tasks.push_back(&*task);
-    if (task->persistent) urgent_.splice(urgent_.end(), refused, task);
+    if (task->persistent)
+      queued_[task->priority].splice(queued_[task->priority].end(), refused, task);
   }
   identity_timer_.set(now + kRegisterBackoff);
   for (Task* task : tasks) {
@@ -69,7 +72,8 @@ bool Client::may_be_evicted(Instant now) const {
   return now >= keepalive_time() && acknowledged() == last_number_;
 }
 
-// Resolving a number that no write has used changes nothing, but counts as a write.
+// Resolving a number that no write has used changes nothing, but counts as a write. Renewals wait
+// for the answer, so the call is urgent.
 void Client::send_keepalive(Instant now) {
   if (registering_ != nopaxos::CallId{}) return;
   const leases::RequestNumber finished = last_number_;
@@ -82,7 +86,8 @@ void Client::send_keepalive(Instant now) {
         registering_ = {};
         note_seen(at, result, at);
         start_queued(at);
-      });
+      },
+      Priority::kUrgent);
 }
 
 // The identity must last as long as its leases: a new one could take a second place in a semaphore,
@@ -122,7 +127,7 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
 void Client::leave(Instant now) {
   check(idle(), "a client leaves only when it is idle");
   if (identity_ == leases::ClientId{}) return;
-  submit(leases::Goodbye{std::exchange(identity_, {})}, now, {});
+  submit(leases::Goodbye{std::exchange(identity_, {})}, kNever, now, {});
 }
 
 }  // namespace tidelock::client

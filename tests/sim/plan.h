@@ -2,6 +2,7 @@
 // trouble.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,7 @@ namespace tidelock::sim {
 struct Weather {
   Duration delay = 100us;
   Duration jitter = 0s;
+  Duration between_sites = 0s;  // On top of the delay.
   // The odds for each packet.
   double loss = 0;
   double duplication = 0;
@@ -29,13 +31,26 @@ struct Costs {
   Duration send{};     // and to send one to a client.
 };
 
-struct FleetPlan {
-  std::size_t runners = 200;
-  unsigned calls_per_runner = 8;  // A second, besides the automatic renewals.
-  leases::Millis ttl = 3s;
-  double utilization = 0.7;  // Of the machines' budgets, once one frontend is lost.
+struct Scenario;
 
-  [[nodiscard]] double calls_per_second() const { return runners * calls_per_runner; }
+struct FleetPlan {
+  static constexpr std::size_t kRealRunners = 28'000;
+  static constexpr std::size_t kRealLeasesPerKeeper = 1000;
+
+  const Scenario* scenario = nullptr;
+  std::size_t runners = 200;
+  double calls_per_runner = 7;  // A second, besides the automatic renewal.
+  std::size_t leases_per_keeper = kRealLeasesPerKeeper;
+  bool hosts_to_scale = false;  // A host's shares of the windows shrink too, and so do keepers.
+  leases::Millis retry_for = 5s;
+  // Of the machines' budgets of datagrams, once one frontend is lost.
+  double frontend_utilization = 0.3;
+  double server_utilization = 0.7;
+
+  [[nodiscard]] double scale() const { return static_cast<double>(runners) / kRealRunners; }
+  [[nodiscard]] std::size_t scaled(std::size_t real) const {
+    return std::max<std::size_t>(real * runners / kRealRunners, 1);
+  }
 };
 
 struct Plan {
@@ -69,13 +84,13 @@ struct Plan {
   Duration think_time{};    // at most this far apart.
   std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
 
-  std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet_run.h.
+  std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet/run.h.
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);
 
   [[nodiscard]] bool has_small_backlog() const {
-    return settings.max_backlog < nopaxos::Settings().max_backlog;
+    return settings.flow.max_backlog < nopaxos::FlowSettings().max_backlog;
   }
 };
 

@@ -40,6 +40,7 @@ ClientPort::ClientPort(const Setup& setup, std::uint8_t thread, net::UdpSocket s
 void ClientPort::drain() {
   intake_.drain(socket_, kMaxDrained,
                 [&](const net::Datagram& datagram, Instant now) { on_datagram(datagram, now); });
+  if (intake_.caught_up()) frontend_.caught_up(net::now());
 }
 
 void ClientPort::on_datagram(const net::Datagram& datagram, Instant now) {
@@ -98,7 +99,9 @@ void ClientPort::to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& m
 
 FrontendReport ClientPort::report() const {
   const Instant now = net::now();
-  FrontendReport report{.stats = frontend_.stats(now), .connections = gate_.connections()};
+  FrontendReport report{.stats = frontend_.stats(now),
+                        .connections = gate_.recent_connections(now),
+                        .client_address = config::endpoint_of(socket_.address())};
   if (const auto used_at = gate_.old_key_used_at()) report.old_key_unused_for = now - *used_at;
   return report;
 }

@@ -112,7 +112,8 @@ struct Health {
   bool doubts_sequencer_clock = false;
   std::uint8_t starved_percent = 0;  // Of recent time, in which it had work and could not run.
   Slot executed;
-  bool awaits_snapshot = false;  // Its journal is full, and it is writing the snapshot that trims it.
+  bool awaits_snapshot =
+      false;  // Its journal is full, and it is writing the snapshot that trims it.
 };
 
 struct SyncReply {

@@ -45,11 +45,7 @@ void expect_large_calls(Cluster& cluster, std::string_view despite, Duration wit
   for (int i = 0; i < 3; ++i) names.push_back(fmt::format("{:x<232}{}", prefix, i));
   await(client.acquire_all(names, {.value = Bytes(leases::kMaxValue, 'v')}));
   std::vector<CallPtr> reads;
-  for (const Bytes& name : names) {
-    reads.push_back(client.read(leases::List{name}));
-    // The smallest backlog holds only one of them, and refuses the others even without a fault.
-    if (cluster.world().plan.has_small_backlog()) await(reads.back());
-  }
+  for (const Bytes& name : names) reads.push_back(client.read(leases::List{name}));
   std::ranges::for_each(reads, await);
 }
 

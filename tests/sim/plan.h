@@ -88,10 +88,6 @@ struct Plan {
 
   // Each seed turns on its own few troubles, so that one does not always drown out another.
   [[nodiscard]] static Plan draw(std::uint64_t seed);
-
-  [[nodiscard]] bool has_small_backlog() const {
-    return settings.flow.max_backlog < nopaxos::FlowSettings().max_backlog;
-  }
 };
 
 }  // namespace tidelock::sim

@@ -60,7 +60,8 @@ void FailureDetector::port_closed(Node node) {
   }
 }
 
-void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes) {
+void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced,
+                                   std::uint64_t device_writes) {
   disk_.observe(needed, synced, device_writes, now());
   seen_.pending_write = disk_.pending(now());
   seen_.write_time = disk_.recent(now());

@@ -122,7 +122,7 @@ class Evaluation {
     for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
       reaches_sequencer = reaches_sequencer || is_usable(index);
     }
-    return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees,
+    return {seen_.write_time,      reaches_sequencer,  seen_.sequencer.clock_disagrees,
             seen_.starved_percent, seen_.own.executed, seen_.own.awaits_snapshot};
   }
 

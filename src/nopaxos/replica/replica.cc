@@ -107,7 +107,8 @@ bool Replica::normal() const {
 }
 
 void Replica::observe_disk() {
-  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced(), ledger_.device_writes());
+  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced(),
+                                 ledger_.device_writes());
 }
 
 void Replica::extend_log() {

@@ -24,7 +24,9 @@ class Snapshotter {
   // Whether a new snapshot could be published at once, without waiting for a quorum or a fetch.
   [[nodiscard]] bool can_take_one() const;
   // Whether a snapshot is under way that needs nothing but the disk.
-  [[nodiscard]] bool writing() const { return stage_ == Stage::kWriting || stage_ == Stage::kPublishing; }
+  [[nodiscard]] bool writing() const {
+    return stage_ == Stage::kWriting || stage_ == Stage::kPublishing;
+  }
 
  private:
   enum class Stage { kIdle, kWriting, kAwaitingSync, kPublishing };

@@ -41,6 +41,20 @@ TEST(SlowLeader, StaysIfEveryReplicaIsStarved) {
   offer_reads(cluster, 2000, 2s);
 }
 
+TEST(SlowLeader, StaysIfItsFollowersRestartJustAfterEveryReplicaWasStarved) {
+  Cluster cluster({.settings = {.group = {3}}, .costs = kCosts});
+  const NoFailover no_failover(cluster);
+  for (ReplicaHost& replica : cluster.replicas()) replica.starve(0.2);
+  offer_reads(cluster, 500, 2s);
+  cluster.calm();
+  offer_reads(cluster, 500, 2 * Settings().failure_timeout);
+  for (const std::size_t place : {0, 1}) {
+    cluster.follower(place).crash();
+    cluster.follower(place).start();
+  }
+  offer_reads(cluster, 500, 1s);
+}
+
 TEST(SlowLeader, StaysInABurstOfSixTimesWhatTheGroupCanDo) {
   Cluster cluster({.costs = kCosts, .weather = {.jitter = 300us, .loss = 0.01}});
   const NoFailover no_failover(cluster);

@@ -70,6 +70,7 @@ void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced,
 void FailureDetector::observe_cpu(Instant real_time, const CpuClock& cpu_time) {
   starvation_.advance(real_time, settings_.failure_timeout, cpu_time);
   seen_.starved_percent = starvation_.percent();
+  seen_.starved_percent_now = starvation_.percent_now();
 }
 
 void FailureDetector::observe_session(const Session& session, bool may_speak) {

@@ -139,11 +139,12 @@ class Evaluation {
     });
   }
 
+  // The average alone would blame this replica for a past that restarted followers have forgotten.
   [[nodiscard]] bool is_starved_unlike_followers() const {
     const auto runs_freely = [&](const Health& peer) {
       return kSlowerThanMajority * peer.starved_percent < seen_.starved_percent;
     };
-    return seen_.starved_percent >= kStarvedPercent &&
+    return std::min(seen_.starved_percent, seen_.starved_percent_now) >= kStarvedPercent &&
            count_peers(runs_freely) >= seen_.group.majority();
   }
 

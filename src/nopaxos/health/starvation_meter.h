@@ -33,14 +33,17 @@ class StarvationMeter {
     if (elapsed < period) return;
     const Duration cpu_time = read_cpu_time();
     const Duration starved = std::clamp(waited_ - (cpu_time - cpu_time_), Duration{}, elapsed);
-    share_ += (std::chrono::duration<double>(starved) / elapsed - share_) / kPeriodsAveraged;
+    latest_ = std::chrono::duration<double>(starved) / elapsed;
+    average_ += (latest_ - average_) / kPeriodsAveraged;
     period_began_ = now;
     cpu_time_ = cpu_time;
     waited_ = {};
     earlier_least_offset_ = std::exchange(least_offset_, Duration::max());
   }
 
-  [[nodiscard]] std::uint8_t percent() const { return static_cast<std::uint8_t>(100 * share_); }
+  [[nodiscard]] std::uint8_t percent() const { return static_cast<std::uint8_t>(100 * average_); }
+  // In the latest period alone.
+  [[nodiscard]] std::uint8_t percent_now() const { return static_cast<std::uint8_t>(100 * latest_); }
 
  private:
   static constexpr Duration kNetworkJitter = 1ms;
@@ -55,7 +58,8 @@ class StarvationMeter {
   Instant period_began_;
   Duration cpu_time_{};  // When the period began.
   Duration waited_{};    // In this period.
-  double share_ = 0;
+  double average_ = 0;
+  double latest_ = 0;
 };
 
 }  // namespace tidelock::nopaxos

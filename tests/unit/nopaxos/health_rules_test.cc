@@ -97,10 +97,12 @@ TEST(HealthRules, ForALeaderAboutItself) {
      [](Seen& s) { s.write_time = s.pending_write = 1s; slow_down(s, {3, 4}); }, kNone},
     {"no majority can do without its slow disk",
      [](Seen& s) { s.write_time = s.pending_write = 1s; s.peers[3] = s.peers[4] = {}; }, kNone},
-    {"it is starved", [](Seen& s) { s.starved_percent = 33; }, kResign, kSlowLeader},
-    {"it is a little starved", [](Seen& s) { s.starved_percent = 32; }, kNone},
+    {"it is starved", [](Seen& s) { s.starved_percent = s.starved_percent_now = 33; }, kResign, kSlowLeader},
+    {"it is a little starved", [](Seen& s) { s.starved_percent = s.starved_percent_now = 32; }, kNone},
+    {"it was starved", [](Seen& s) { s.starved_percent = 90; }, kNone},
+    {"it paused once", [](Seen& s) { s.starved_percent = 12; s.starved_percent_now = 100; }, kNone},
     {"two followers are starved too, if less",
-     [](Seen& s) { s.starved_percent = 60;
+     [](Seen& s) { s.starved_percent = s.starved_percent_now = 60;
                    s.peers[0].health.starved_percent = s.peers[2].health.starved_percent = 20; }, kNone},
     {"a replica waits", [](Seen& s) { s.own.replica_waits = true; }, kRenewView, kReplicaRejoined},
     {"it may have been deposed",

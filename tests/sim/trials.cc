@@ -135,8 +135,7 @@ void troubled_leader(Cluster& cluster) {
   expect_steady_service(cluster, "a replica with a slow disk");
 }
 
-// Lets `replicas` run for a fifth of the time, until `done`. Reads keep stamps coming meanwhile,
-// since a replica that has no work cannot be short of CPU.
+// Lets `replicas` run for a fifth of the time, until `done`. A client reads meanwhile.
 void starve_until(Cluster& cluster, const std::vector<ReplicaHost*>& replicas,
                   std::string_view what, const Cluster::Condition& done) {
   World& world = cluster.world();
@@ -158,14 +157,8 @@ void starve_until(Cluster& cluster, const std::vector<ReplicaHost*>& replicas,
 
 void starved_leader(Cluster& cluster) {
   ReplicaHost& leader = cluster.leader();
-  const Plan& plan = cluster.world().plan;
-  // A tiny window, or back-pressure from a tiny journal, leaves the leader idle most of the time.
-  const bool may_idle = plan.settings.max_unanswered_slots <= 2 ||
-                        plan.layout.max_segments < Plan().layout.max_segments;
-  const TrueTime enough = cluster.world().now() + 20 * plan.settings.failure_timeout;
-  starve_until(cluster, {&leader}, "a starved leader is replaced", [&] {
-    return &cluster.leader() != &leader || (may_idle && cluster.world().now() >= enough);
-  });
+  starve_until(cluster, {&leader}, "a starved leader is replaced",
+               [&] { return &cluster.leader() != &leader; });
   expect_steady_service(cluster, "a starved leader");
 }
 

@@ -19,7 +19,8 @@ FailureDetector::FailureDetector(ReplicaIndex self, const Settings& settings, co
     : settings_(settings),
       agenda_(agenda),
       seen_{.group = settings.group, .self = self},
-      timeouts_(settings.timing()) {}
+      timeouts_(settings.timing()),
+      starvation_(settings.failure_timeout) {}
 
 void FailureDetector::heard_leader() {
   seen_.leader.heard_at = now();
@@ -68,7 +69,7 @@ void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced,
 }
 
 void FailureDetector::observe_cpu(Instant real_time, const CpuClock& cpu_time) {
-  starvation_.advance(real_time, settings_.failure_timeout, cpu_time);
+  starvation_.begin_turn(real_time, cpu_time);
   seen_.starved_percent = starvation_.percent();
   seen_.starved_percent_now = starvation_.percent_now();
 }
@@ -78,7 +79,6 @@ void FailureDetector::observe_session(const Session& session, bool may_speak) {
     seen_.sequencer = {.session = session, .heard_at = now()};
     seen_.answers = {session.opened_at, now()};
     clock_ = {};
-    starvation_.begin_session();
   }
   if (!may_speak) seen_.sequencer.heard_at = now();
 }

@@ -36,6 +36,10 @@ class FailureDetector {
 
   void observe_disk(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes);
   void observe_cpu(Instant real_time, const CpuClock& cpu_time);
+  // Returns when the next turn is due. That is sooner than `wanted` while the CPU seems scarce.
+  [[nodiscard]] Instant end_turn(Instant real_time, Instant wanted) {
+    return starvation_.end_turn(real_time, wanted);
+  }
   // `session` is the last in the log. Its sequencer `may_speak` once that entry is saved.
   void observe_session(const Session& session, bool may_speak);
   // It restores a piece of a snapshot, or executes the slot after `executed`.

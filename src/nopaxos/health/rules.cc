@@ -13,7 +13,8 @@ namespace {
 constexpr int kWritesPerViewChange = 6;
 // Disks or CPUs that are equally slow still differ from one moment to the next.
 constexpr int kSlowerThanMajority = 3;
-// A replica that is kept from running for this much of the time makes a poor leader.
+// A leader that is kept from running for this much of the time steps down. A replica that is half
+// way there makes a poor successor.
 constexpr int kStarvedPercent = 33;
 // A leader that is this many slots behind must execute them all before it can answer a request.
 constexpr std::uint64_t kFarBehind = 1024;
@@ -236,7 +237,7 @@ Duration election_delay(const Observations& seen, const Timing& timing, Instant 
   const int place_after_leader = (seen.self + size - seen.own.leader - 1) % size;
   const bool poor_leader = !own_health(seen, timing, now).reaches_sequencer ||
                            seen.write_time > timing.disk_timeout ||
-                           seen.starved_percent >= kStarvedPercent ||
+                           seen.starved_percent >= kStarvedPercent / 2 ||
                            lead(seen.answers.answered(), seen.own.executed) > kFarBehind;
   const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
   const Duration turn = place_after_leader * timing.stagger;

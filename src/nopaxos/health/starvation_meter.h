@@ -8,56 +8,65 @@
 
 namespace tidelock::nopaxos {
 
-// Measures the share of time in which this process had work and was kept from running: by other
-// processes, a cgroup's quota or a hypervisor. All replicas get the same stamps, so their figures
-// can be compared, although the leader has more to do than the followers.
+// Measures the share of time in which this process was kept from running: by other processes, a
+// cgroup's quota or a hypervisor. That is how late its turns begin, less the CPU time that it used,
+// so overload does not count as starvation.
 //
-// The sequencer's clock in each message shows how long that message waited in the socket. The
-// process's own CPU time is subtracted from those waits, so overload does not count as starvation.
+// A replica that sleeps cannot see a pause, and followers sleep longer than the leader. So after
+// any sign of a pause the meter asks for a turn every 2 ms, and the replicas' figures can be
+// compared.
 class StarvationMeter {
  public:
+  explicit StarvationMeter(Duration period) : period_(period) {}
+
+  // A message that took longer than the one before it may have waited in the socket.
   void note_message(Duration sequencer_clock, Instant now) {
     const Duration offset = now.time_since_epoch() - sequencer_clock;
-    least_offset_ = std::min(least_offset_, offset);
-    const Duration prompt = std::min(least_offset_, earlier_least_offset_);
-    const Duration waited = std::min(offset - prompt, now - message_at_);
-    if (waited > kNetworkJitter) waited_ += waited;
-    message_at_ = now;
+    if (offset - std::exchange(offset_, offset) > kJitter) sample_until_ = now + period_;
   }
-  // Each session has a clock of its own.
-  void begin_session() { least_offset_ = earlier_least_offset_ = Duration::max(); }
 
-  // `read_cpu_time` is called only once in each `period`, since it costs a system call.
-  void advance(Instant now, Duration period, const auto& read_cpu_time) {
+  // `read_cpu_time` is called only once in each period, since it costs a system call.
+  void begin_turn(Instant now, const auto& read_cpu_time) {
+    if (now - kJitter > turn_due_at_) {
+      late_ += now - turn_due_at_;
+      sample_until_ = now + period_;
+    }
     const Duration elapsed = now - period_began_;
-    if (elapsed < period) return;
+    if (elapsed < period_) return;
     const Duration cpu_time = read_cpu_time();
-    const Duration starved = std::clamp(waited_ - (cpu_time - cpu_time_), Duration{}, elapsed);
+    const Duration starved = std::clamp(late_ - (cpu_time - cpu_time_), Duration{}, elapsed);
     latest_ = std::chrono::duration<double>(starved) / elapsed;
     average_ += (latest_ - average_) / kPeriodsAveraged;
     period_began_ = now;
     cpu_time_ = cpu_time;
-    waited_ = {};
-    earlier_least_offset_ = std::exchange(least_offset_, Duration::max());
+    late_ = {};
   }
 
-  [[nodiscard]] std::uint8_t percent() const { return static_cast<std::uint8_t>(100 * average_); }
+  // Returns when the next turn is due, which is no later than the replica has `wanted`.
+  [[nodiscard]] Instant end_turn(Instant now, Instant wanted) {
+    turn_due_at_ = now < sample_until_ ? std::min(wanted, now + kSampleInterval) : wanted;
+    return turn_due_at_;
+  }
+
+  [[nodiscard]] std::uint8_t percent() const { return to_percent(average_); }
   // In the latest period alone.
-  [[nodiscard]] std::uint8_t percent_now() const { return static_cast<std::uint8_t>(100 * latest_); }
+  [[nodiscard]] std::uint8_t percent_now() const { return to_percent(latest_); }
 
  private:
-  static constexpr Duration kNetworkJitter = 1ms;
+  static constexpr Duration kJitter = 1ms;  // Of the network, and of a timer.
+  static constexpr Duration kSampleInterval = 2ms;
   // So one pause, however long, gives at most 12%.
   static constexpr int kPeriodsAveraged = 8;
 
-  // The least offsets between the two clocks, in this period and the one before, come from messages
-  // that did not wait. Older offsets are forgotten, since clocks and routes change.
-  Duration least_offset_ = Duration::max();
-  Duration earlier_least_offset_ = Duration::max();
-  Instant message_at_;
+  static std::uint8_t to_percent(double share) { return static_cast<std::uint8_t>(100 * share); }
+
+  Duration period_;
+  Duration offset_{};  // Between the two clocks, at the last message.
+  Instant sample_until_;
+  Instant turn_due_at_ = kNever;
   Instant period_began_;
   Duration cpu_time_{};  // When the period began.
-  Duration waited_{};    // In this period.
+  Duration late_{};      // In this period.
   double average_ = 0;
   double latest_ = 0;
 };

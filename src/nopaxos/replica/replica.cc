@@ -73,7 +73,8 @@ Instant Replica::advance(Instant now) {
   leave_earlier_histories();
   executor_.advance(leader_.has_value());
 
-  return now + context_.agenda.end_turn(context_.timing().heartbeat);
+  const Duration wait = context_.agenda.end_turn(context_.timing().heartbeat);
+  return context_.detector.end_turn(now, now + wait);
 }
 
 void Replica::hand_over(const View& view, Instant now) {

@@ -9,7 +9,7 @@ namespace tidelock {
 
 struct Rate {
   std::uint32_t per_second = 1;
-  std::uint32_t burst = 1;  // How many may come at once after a quiet time.
+  std::uint64_t burst = 1;  // How many may come at once after a quiet time.
 };
 
 // A token bucket, kept as the time at which it will be full again.
@@ -23,7 +23,9 @@ struct RateLimit {
   [[nodiscard]] bool admit(Rate rate, Instant now, std::uint32_t tokens = 1) {
     RateLimit after = *this;
     after.charge(rate.per_second, now, tokens);
-    if (after.full_at - now > Duration(1s) / rate.per_second * rate.burst) return false;
+    if (after.full_at - now >
+        Duration(1s) / rate.per_second * static_cast<Duration::rep>(rate.burst))
+      return false;
     *this = after;
     return true;
   }

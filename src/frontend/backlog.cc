@@ -49,6 +49,7 @@ void Backlog::push(Flow& flow, Call& call) {
   queue.last = &call;
 
   if (host.open() == 0) ++lane.hosts;
+  if (host.queued == 0) host.waiting_since = call.began_at;
   queue.queued += call.cost;
   host.queued += call.cost;
   flow.account->queued += call.cost;
@@ -64,20 +65,21 @@ Call* Backlog::pop(Instant now) {
   });
   for (const Priority priority : kUrgentFirst) {
     if (!has_ready(priority) || lanes_[priority].in_flight >= settings_.window[priority]) continue;
-    Call& call = take(priority);
+    Call& call = take(priority, now);
     charge_rate(*call.flow->account, call.cost, now);
     return &call;
   }
   return nullptr;
 }
 
-Call& Backlog::take(Priority priority) {
+Call& Backlog::take(Priority priority, Instant now) {
   Lane& lane = lanes_[priority];
   auto& queue = static_cast<Flow::Queue&>(lane.turns.next_leaf());
   Call& call = *queue.first;
   Flow::Queue& host = call.flow->parent->queues[priority];
   queue.first = call.next;
   call.stage = Call::Stage::kForwarded;
+  if (now - std::exchange(host.waiting_since, now) > settings_.slow_turn) lane.slow_turn_at = now;
 
   for (Flow::Queue* each : {&queue, &host}) {
     each->queued -= call.cost;

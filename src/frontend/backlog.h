@@ -30,6 +30,10 @@ class Backlog {
   [[nodiscard]] bool has_ready(Priority priority) const {
     return lanes_[priority].turns.has_work();
   }
+  // When a host last had to wait for its turn for longer than `slow_turn`.
+  [[nodiscard]] Instant slow_turn_at(Priority priority) const {
+    return lanes_[priority].slow_turn_at;
+  }
   // When a principal that is over its rate may continue.
   [[nodiscard]] Instant next_refill() const;
   [[nodiscard]] std::uint64_t queued() const {
@@ -45,10 +49,11 @@ class Backlog {
     std::uint64_t queued = 0;  // These two are in units of cost.
     std::uint64_t in_flight = 0;
     std::uint32_t hosts = 0;  // That have open calls.
+    Instant slow_turn_at = Instant::min();
   };
 
   [[nodiscard]] std::uint32_t host_share(Priority priority) const;
-  [[nodiscard]] Call& take(Priority priority);
+  [[nodiscard]] Call& take(Priority priority, Instant now);
   void charge_rate(Account& account, std::uint32_t cost, Instant now);
   [[nodiscard]] Instant refill_at(const Account& account) const {
     return account.bucket.full_at - settings_.rate_burst;

@@ -39,6 +39,7 @@ struct Flow {
     Call* last = nullptr;
     std::uint32_t queued = 0;  // These two are in units of cost.
     std::uint32_t in_flight = 0;
+    Instant waiting_since;  // For a host: of its next turn.
 
     [[nodiscard]] std::uint32_t open() const { return queued + in_flight; }
   };

@@ -73,9 +73,11 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   for (std::uint64_t* asked : {&flow.asked, &flow.parent->asked, &account.asked}) *asked += cost;
   if (known != nullptr) return on_copy(*known, arrival);
 
+  // Urgent calls may use twice the burst, so they have the first claim on a rate that is used up.
   const std::uint32_t limit = account.connection_rate;
+  const std::uint64_t bursts = call.priority == Priority::kUrgent ? 2 : 1;
   if (limit != leases::kUnlimited &&
-      !sender.connection_bucket.admit({limit, std::max(limit, cost)}, arrival.at, cost)) {
+      !sender.connection_bucket.admit({limit, bursts * std::max(limit, cost)}, arrival.at, cost)) {
     return refuse(key, arrival, true);
   }
   account.arrived += cost;
@@ -247,7 +249,7 @@ void Frontend::send_heartbeat(Instant now) {
   nopaxos::FrontendHeartbeat heartbeat{.endpoint = endpoint_,
                                        .in_service = uplink_.in_service(now) && !draining_,
                                        .cut_off = uplink_.cut_off(now),
-                                       .urgent_late = uplink_.urgent_late(now),
+                                       .urgent_late = uplink_.urgent_late(backlog_, now),
                                        .connections = flows_.connections(),
                                        .route = replies_.route_digest(),
                                        .demands = accounts_.demands()};

@@ -54,9 +54,12 @@ bool Uplink::in_service(Instant now) const {
          std::none_of(heard_.begin(), heard_.begin() + settings_.sequencers, is_silent);
 }
 
-bool Uplink::urgent_late(Instant now) const {
+// A few hosts can keep the window full, but the other hosts then still get their turns promptly.
+bool Uplink::urgent_late(const Backlog& backlog, Instant now) const {
   const std::deque<Sent>& sent = sent_.urgent;
-  return !in_service(now) || timed_out(urgent_drained_at_, now) ||
+  const bool long_line = timed_out(urgent_drained_at_, now) &&
+                         !timed_out(backlog.slow_turn_at(Priority::kUrgent), now);
+  return !in_service(now) || long_line ||
          (!sent.empty() && timed_out(sent.front().call->forwarded_at, now));
 }
 

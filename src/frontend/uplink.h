@@ -39,7 +39,7 @@ class Uplink {
   // The next four are the fields of nopaxos::FrontendHeartbeat.
   [[nodiscard]] bool cut_off(Instant now) const { return timed_out(session_heard_at_, now); }
   [[nodiscard]] bool in_service(Instant now) const;
-  [[nodiscard]] bool urgent_late(Instant now) const;
+  [[nodiscard]] bool urgent_late(const Backlog& backlog, Instant now) const;
   [[nodiscard]] std::optional<Instant> echo(std::uint8_t sequencer, Instant now) const;
 
   [[nodiscard]] bool is_local() const {  // The sequencer is in this process.

@@ -23,6 +23,8 @@ struct FlowSettings {
   // What one principal, host or connection may forward while the others wait. A usual batch takes
   // one turn, so well-behaved clients are served first come, first served.
   std::uint32_t turn = 64;
+  // A host that waits longer for each turn cannot renew 1,000 leases of 3 s before they expire.
+  Duration slow_turn = 150ms;
 
   // ---- Replies to clients
 

@@ -16,6 +16,7 @@ struct Settings {
   Group group;
   std::uint8_t sequencers = 2;
   std::uint8_t sequencer_hosts = 1;  // As many as the sequencers, if each has a machine of its own.
+  bool has_proxies = false;
 
   Duration heartbeat_interval = 10ms;
   Duration failure_timeout = 50ms;  // At least; it grows for a few seconds after false alarms.

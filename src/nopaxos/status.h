@@ -49,8 +49,9 @@ struct SequencerStatus {
   Slot saved;
   Slot answered;
   std::uint64_t requests_in_flight = 0;  // Queued or stamped, and not yet answered.
-  bool stalled = false;  // It has answered nothing yet, or nothing for Timing::outage.
-  ReplicaSet reaches{};  // The replicas with which it has had a two-way link lately.
+  bool stalled = false;           // It has answered nothing yet, or nothing for Timing::outage.
+  bool slows_lease_time = false;  // Most clients' due renewals are not being served.
+  ReplicaSet reaches{};           // The replicas with which it has had a two-way link lately.
   Events events;
 };
 

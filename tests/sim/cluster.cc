@@ -2,7 +2,16 @@
 
 namespace tidelock::sim {
 
-Cluster::Cluster(const Plan& plan) : world_(plan) {
+namespace {
+
+Plan with_derived_settings(Plan plan) {
+  plan.settings.has_proxies = plan.proxies > 0;
+  return plan;
+}
+
+}  // namespace
+
+Cluster::Cluster(const Plan& plan) : world_(with_derived_settings(plan)) {
   for (std::uint8_t i = 0; i < plan.settings.group.replicas; ++i) replicas_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.sequencers; ++i) sequencers_.emplace_back(world_, i);
   for (std::uint8_t i = 0; i < plan.proxies; ++i) proxies_.emplace_back(world_, i);

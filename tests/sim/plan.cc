@@ -26,6 +26,7 @@ nopaxos::FlowSettings draw_flow(Random& random) {
           .urgent_shares = random.one_of({2U, 16U}),
           .ordinary_shares = random.one_of({2U, 64U}),
           .turn = random.one_of({1U, 8U, 64U}),
+          .slow_turn = random.one_of<Duration>({50ms, 150ms}),
           .advice_samples = random.one_of({8U, 128U}),
           .deferral_factor = random.one_of({1U, 4U, 16U}),
           .longest_crossing = random.one_of<Duration>({0ms, 20ms}),

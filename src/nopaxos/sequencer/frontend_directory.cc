@@ -42,7 +42,14 @@ std::optional<std::uint32_t> fair_share(std::uint32_t limit, std::vector<std::ui
 void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& heartbeat,
                                Instant now) {
   Entry& entry = entries_[frontend];
+  const bool was_usable = entry.usable();
   entry = {heartbeat, now, entry.round_trip};
+  heard_a_proxy_ |= frontend.node().role == Role::kProxy;
+  // A proxy that returns must not be given the list from its absence, which sends its clients away.
+  if (entry.usable() && !was_usable) {
+    update_at_ = now;
+    update(now);
+  }
   if (!heartbeat.echo) return;
   const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
   entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
@@ -54,7 +61,11 @@ void FrontendDirectory::update(Instant now) {
   for (auto& [frontend, entry] : entries_) {
     entry.silent = now - entry.heard_at > settings_.frontend_timeout();
   }
-  renewals_unserved_ = most_clients_unserved();
+  // After a power cut the proxies may start last, and their clients may know no other address.
+  started_at_ = std::min(started_at_, now);
+  const bool awaits_proxies =
+      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kForgetSilentProxy;
+  renewals_unserved_ = awaits_proxies || most_clients_unserved();
   absl::erase_if(entries_, [&](const auto& each) {
     const Entry& entry = each.second;
     return entry.silent && (!renewals_unserved_ || now - entry.heard_at > kForgetSilentProxy);
@@ -74,13 +85,20 @@ void FrontendDirectory::update(Instant now) {
 // A client that has moved counts at both frontends, so the condition ends once half of the clients
 // have found a frontend that works. A silent sequencer's frontends do not count: every client that
 // knows one sequencer knows the others.
+//
+// One runner can open any number of connections to one proxy. So unserved proxies count only if
+// they are most of the proxies, which also means that their clients may have nowhere to go.
 bool FrontendDirectory::most_clients_unserved() const {
+  int proxies_balance = 0;
+  for (const auto& [frontend, entry] : entries_) {
+    if (frontend.node().role == Role::kProxy) proxies_balance += entry.unserved() ? 1 : -1;
+  }
   std::uint64_t served = 0;
   std::uint64_t unserved = 0;
   for (const auto& [frontend, entry] : entries_) {
-    if (entry.silent && frontend.node().role != Role::kProxy) continue;
-    (entry.silent || entry.heartbeat.urgent_late ? unserved : served) +=
-        entry.heartbeat.connections;
+    const bool counts = frontend.node().role == Role::kProxy ? proxies_balance > 0 : !entry.silent;
+    if (!entry.unserved()) served += entry.heartbeat.connections;
+    if (entry.unserved() && counts) unserved += entry.heartbeat.connections;
   }
   return unserved > 2 * served;
 }
@@ -115,7 +133,7 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
   const auto those = [&](auto&& wanted) {
     std::vector<Endpoint> endpoints;
     for (const auto& [frontend, entry] : entries_) {
-      if (!entry.linked() || !entry.heartbeat.in_service) continue;
+      if (!entry.usable()) continue;
       if (!wanted(frontend.node(), entry.round_trip)) continue;
       // The threads of one sequencer have one endpoint.
       if (endpoints.empty() || endpoints.back() != entry.heartbeat.endpoint) {

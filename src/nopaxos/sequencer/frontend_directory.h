@@ -38,6 +38,8 @@ class FrontendDirectory {
     bool silent = false;
 
     [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
+    [[nodiscard]] bool usable() const { return linked() && heartbeat.in_service; }
+    [[nodiscard]] bool unserved() const { return silent || heartbeat.urgent_late; }
   };
 
   [[nodiscard]] bool most_clients_unserved() const;
@@ -49,6 +51,8 @@ class FrontendDirectory {
   Node self_;
   absl::btree_map<FrontendId, Entry> entries_;
   Instant update_at_ = Instant::min();
+  Instant started_at_ = kNever;
+  bool heard_a_proxy_ = false;
 
   InService in_service_;
   std::vector<Endpoint> chosen_;  // They become `in_service_` once they stop changing.

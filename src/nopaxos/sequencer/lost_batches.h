@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "nopaxos/batch.h"
 #include "nopaxos/entry.h"
 
 namespace tidelock::nopaxos {
@@ -15,7 +16,8 @@ namespace tidelock::nopaxos {
 class LostBatches {
  public:
   void note_lost(Slot slot, std::size_t bytes, Instant now) {
-    least_bytes_ = first_ ? std::min(least_bytes_, bytes) : bytes;
+    // Full batches differ by a few bytes, and any of them shows that the largest request can pass.
+    least_bytes_ = std::min(bytes, first_ ? least_bytes_ : kMaxRequestBody);
     first_ = std::min(first_.value_or(slot), slot);
     last_at_ = now;
   }

@@ -59,7 +59,9 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
         directory_.record(*frontend, heartbeat, now);
         reply_to_heartbeat(*frontend, now);
         const InService& in_service = directory_.in_service();
-        if (links_ && heartbeat.route != in_service.digest) links_->send(*frontend, in_service);
+        if (links_ && heartbeat.echo && heartbeat.route != in_service.digest) {
+          links_->send(*frontend, in_service);
+        }
       },
   };
   std::visit(handlers, message.body);
@@ -118,6 +120,7 @@ SequencerStatus Sequencer::status() const {
     status.answered = stamper_->answered();
     status.stalled = status.answered == latest_.opened_at ||
                      stamper_->unanswered_for(agenda_.now()) > timing_.outage;
+    status.slows_lease_time = directory_.renewals_unserved();
     status.requests_in_flight = stamper_->requests_in_flight();
   }
   return status;

@@ -177,6 +177,10 @@ class Diagnosis {
           "holders from before the restore may still believe in their leases; wait, or see "
           "`tidelock restore --help`");
     }
+    if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
+      add("leases expire late, because most clients' due renewals are not being served",
+          "this ends by itself once most proxies are up, and the group keeps up with the renewals");
+    }
     if (leader.leases_full) {
       add("no lease is granted, because there are `max_leases` already",
           "find who holds them with `tidelock list`, and revoke what is not needed");

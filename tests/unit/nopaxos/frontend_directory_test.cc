@@ -154,6 +154,30 @@ TEST_F(Directory, RenewalsAreUnservedOnlyWhileMostClientsAreAtFrontendsThatAreLa
   EXPECT_FALSE(directory.renewals_unserved());
 }
 
+TEST_F(Directory, OneSilentProxyOfTwoDoesNotSlowLeaseTimeHoweverManyConnectionsItHad) {
+  alive[proxy(0)].connections = 10'000;
+  alive[proxy(1)].connections = 10;
+  run_for(kSettled);
+  alive.erase(proxy(0));
+  run_for(1s);
+  EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinuteAtMost) {
+  settings.has_proxies = true;
+  FrontendDirectory restarted(settings, sequencer_node(0));
+  const Instant start{1h};
+  for (const Duration after : {0s, 29s, 31s}) {
+    restarted.update(start + after);
+    EXPECT_EQ(restarted.renewals_unserved(), after < 30s);
+  }
+
+  FrontendDirectory joined(settings, sequencer_node(0));
+  joined.record(proxy(0), {}, start);
+  joined.update(start);
+  EXPECT_FALSE(joined.renewals_unserved());
+}
+
 TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {
   alive[proxy(0)].connections = alive[proxy(1)].connections = 100;
   alive[proxy(0)].demands = alive[proxy(1)].demands = {{7, 100, 100}};

@@ -130,6 +130,14 @@ func TestWaitingRenewalsShareARequestThatIsSentAfterAllWereAskedFor(t *testing.T
 	equal(t, least(must(first()), must(second())) >= believeUntil(asked, time.Hour), true)
 }
 
+func TestARenewalDoesNotShareARequestThatIsOut(t *testing.T) {
+	c := answeringByHand(t)
+	c.renewDetached(1)
+	first := c.next()
+	c.renewDetached(1)
+	equal(t, c.next().Number, first.Number+1)
+}
+
 func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()
@@ -139,6 +147,30 @@ func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
 	equal(t, c.next().urgent, true)
 	renewLater(lease, time.Minute)
 	c.awaitQueues(0, 1)
+}
+
+func TestADueRenewalPromotesTheRequestThatItShares(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	renewLater(c.leaseDueIn(10*time.Minute), 0)
+	c.awaitQueues(0, 1)
+	c.renewDetached(0)
+	equal(t, c.next().urgent, true)
+	c.awaitQueues(0, 0)
+}
+
+func TestAWriteThatIsBeingResolvedIsStillOut(t *testing.T) {
+	c := answeringByHand(t)
+	impatient, cancel := context.WithCancel(ctx)
+	later(func() (Revocation, error) { return c.Revoke(impatient, "a", 0) })
+	c.next()
+	cancel()
+	resolving := c.next()
+	c.revoke()
+	c.awaitQueues(0, 1)
+	c.answer(resolving, notExecuted{})
+	equal(t, c.next().Number, resolving.Number+1)
 }
 
 func TestTheBatchIsPromotedWhenAnUrgentWriteNeedsItsNumbers(t *testing.T) {
@@ -207,6 +239,14 @@ func TestALateGrantIsRenewedBeforeItIsHandedOver(t *testing.T) {
 	for _, lease := range must(acquired()) {
 		equal(t, lease.Standing(), Held)
 	}
+}
+
+func TestAPromptGrantCostsNoRenewal(t *testing.T) {
+	c := answeringByHand(t)
+	acquired := later(func() (*Lease, error) { return c.TryAcquire(ctx, "a", Options{}) })
+	c.answer(c.next(), granted{1, time.Hour})
+	must(acquired())
+	c.awaitQueues(0, 0)
 }
 
 func TestAFullBacklogRefusesAtOnceButOnlyItsOwnKind(t *testing.T) {

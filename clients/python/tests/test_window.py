@@ -122,6 +122,14 @@ async def test_waiting_renewals_share_a_request_sent_after_all_were_asked(client
 
 
 @by_hand
+async def test_a_renewal_does_not_share_a_request_that_is_out(client: ByHand) -> None:
+    client.start(client.renew(handle(1)))
+    first = await client.next()
+    client.start(client.renew(handle(1)))
+    assert (await client.next()).write.number == first.write.number + 1
+
+
+@by_hand
 async def test_one_renewal_of_a_lease_is_promoted_when_it_falls_due(client: ByHand) -> None:
     client.start(client.revoke("a"))
     await client.next()
@@ -130,6 +138,28 @@ async def test_one_renewal_of_a_lease_is_promoted_when_it_falls_due(client: ByHa
     assert (await client.next()).urgent
     client.start(lease.renew(60))
     assert not await client.sent()
+
+
+@by_hand
+async def test_a_due_renewal_promotes_the_request_that_it_shares(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    await client.next()
+    client.start(client.lease_due_in(600).renew())
+    assert not await client.sent()
+    client.start(client.renew(handle(0)))
+    assert (await client.next()).urgent
+
+
+@by_hand
+async def test_a_write_that_is_being_resolved_is_still_out(client: ByHand) -> None:
+    abandoned = client.start(client.revoke("a"))
+    await client.next()
+    abandoned.cancel()
+    resolving = await client.next()
+    client.start(client.revoke("a"))
+    assert not await client.sent()
+    client.answer(resolving, m.NotExecuted())
+    assert (await client.next()).write.number == resolving.write.number + 1
 
 
 @by_hand
@@ -192,6 +222,14 @@ async def test_a_late_grant_is_renewed_before_it_is_handed_over(client: ByHand) 
         assert renewal.urgent
         client.answer(renewal, m.Renewed(HOUR))
     assert [lease.standing for lease in await acquired] == [Standing.HELD] * 2
+
+
+@by_hand
+async def test_a_prompt_grant_costs_no_renewal(client: ByHand) -> None:
+    acquired = client.start(client.acquire("a"))
+    client.answer(await client.next(), m.Granted(1, HOUR))
+    assert not await client.sent()
+    (await acquired).detach()
 
 
 @by_hand

@@ -134,6 +134,7 @@ TEST_F(AcceptedLoss, ADiskWhosePlaceWentToAStandInJoinsWithoutItsVote) {
   accept_the_loss();
   expect_a_higher_token();
 
+  cluster.trap(carrying<StartView>() && to(stand_in));  // A view would tell it too.
   stand_in.change_machine();
   stand_in.start();
   cluster.run_for(2s);

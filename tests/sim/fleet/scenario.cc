@@ -1,9 +1,12 @@
 #include "sim/fleet/scenario.h"
 
+#include <boost/pfr/core.hpp>
+
 #include <algorithm>
 #include <cmath>
 #include <vector>
 
+#include "base/overloaded.h"
 #include "sim/random.h"
 
 namespace tidelock::sim {
@@ -55,6 +58,19 @@ void scale_to_the_fleet(Plan& plan) {
   flow.window.urgent = share * flow.urgent_shares;
 }
 
+// No bound may depend on the exact value of a constant, so each is moved by up to a fifth. The seeds
+// without a fleet draw extreme values, since they check no latencies.
+nopaxos::FlowSettings draw_flow(Random& random) {
+  nopaxos::FlowSettings flow;
+  const auto move = [&]<class T>(T& value) { value = T(value * (80 + random.below(41)) / 100); };
+  const auto move_both = [&](nopaxos::ByPriority<std::uint32_t>& values) {
+    move(values.ordinary);
+    move(values.urgent);
+  };
+  boost::pfr::for_each_field(flow, Overloaded{move, move_both});
+  return flow;
+}
+
 Plan completed(Plan plan) {
   plan.settings.sequencer_hosts = plan.sequencers;
   // A keeper renews hundreds of leases at once. A tiny group would need 30 ms or more for those.
@@ -98,7 +114,7 @@ Plan draw_fleet_plan(std::uint64_t seed) {
                         .frontend_utilization = utilization,
                         .server_utilization = utilization};
   return completed({.seed = seed,
-                    .settings = {.group = {random.one_of<std::uint8_t>({3, 5})}},
+                    .settings = {.group = {random.one_of<std::uint8_t>({3, 5})}, .flow = draw_flow(random)},
                     .sequencers = random.one_of<std::uint8_t>({2, 3}),
                     .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
                     .controllers = random.one_of<std::uint8_t>({0, 1}),

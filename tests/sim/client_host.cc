@@ -176,6 +176,7 @@ Instant ClientHost::advance(Instant now) { return running_->connection.advance(n
 
 void ClientHost::send(const nopaxos::Endpoint& to, ByteView datagram) {
   ++traffic_->sent;
+  traffic_->moves += std::exchange(last_frontend_, Address::at(to)) != Address::at(to);
   world_.network.send({address(), Address::at(to), std::make_shared<const Bytes>(datagram),
                        running_->id, credential_});
 }

@@ -34,6 +34,7 @@ struct Traffic {
   std::uint64_t sent = 0;  // These two are datagrams.
   std::uint64_t received = 0;
   std::uint64_t automatic_renewals = 0;
+  std::uint64_t moves = 0;  // Datagrams that went to another frontend than the one before.
 };
 
 struct Wish {
@@ -101,6 +102,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   nopaxos::Credential credential_ = kDefaultCredential;
   std::uint64_t calls_begun_ = 0;
   Traffic own_traffic_;
+  std::optional<Address> last_frontend_;
   Traffic* traffic_ = &own_traffic_;
   std::unique_ptr<Running> running_;
 };

@@ -36,10 +36,11 @@ struct Scenario;
 struct FleetPlan {
   static constexpr std::size_t kRealRunners = 28'000;
   static constexpr std::size_t kRealLeasesPerKeeper = 1000;
+  static constexpr double kRealCallsPerRunner = 7;
 
   const Scenario* scenario = nullptr;
   std::size_t runners = 200;
-  double calls_per_runner = 7;  // A second, besides the automatic renewal.
+  double calls_per_runner = kRealCallsPerRunner;  // A second, besides the automatic renewal.
   std::size_t leases_per_keeper = kRealLeasesPerKeeper;
   bool hosts_to_scale = false;  // A host's shares of the windows shrink too, and so do keepers.
   leases::Millis retry_for = 5s;
@@ -47,7 +48,10 @@ struct FleetPlan {
   double frontend_utilization = 0.3;
   double server_utilization = 0.7;
 
-  [[nodiscard]] double scale() const { return static_cast<double>(runners) / kRealRunners; }
+  // The machines' speed, as a share of the real ones'. They can always take 3.3 times the load.
+  [[nodiscard]] double scale() const {
+    return std::max(calls_per_runner / kRealCallsPerRunner, 1.0) * runners / kRealRunners;
+  }
   [[nodiscard]] std::size_t scaled(std::size_t real) const {
     return std::max<std::size_t>(real * runners / kRealRunners, 1);
   }

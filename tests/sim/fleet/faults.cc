@@ -39,11 +39,13 @@ void eight_proxies(Plan& plan) {
   plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
 }
 
-// Short round trips make the clients' timeouts short, as in peak-loss.toml.
+// Short round trips make the clients' timeouts short, as in peak-loss.toml. And a loopback
+// interface is never the bottleneck.
 void loopback(Plan& plan) {
   plan.proxies = 0;
   plan.weather.delay = 20us;
   plan.sync_time = 300us;
+  plan.fleet->frontend_utilization = plan.fleet->server_utilization = 0.1;
 }
 
 void calm(FleetRun& run) {

@@ -103,8 +103,10 @@ void Fleet::offer(const ClientHost& host, const CallPtr& call,
   const bool is_keeper = std::ranges::find(keepers_.hosts, &host) != keepers_.hosts.end();
   Tally& tally = is_keeper ? keepers_tally_ : tally_;
   tally.on_offer();
-  call->on_end = [&tally, offered_at = world_.now(), then = std::move(then)](const Call& ended) {
-    tally.on_end(offered_at, is_done(ended));
+  call->on_end = [this, &tally, &host, frontend = host.frontend(), offered_at = world_.now(),
+                  then = std::move(then)](const Call& ended) {
+    const bool moved = host.frontend() != frontend && world_.now() - offered_at > kWaitBeforeMoving;
+    tally.on_end(offered_at, is_done(ended), moved ? kWaitBeforeMoving : 0s);
     if (then) then(ended);
   };
 }

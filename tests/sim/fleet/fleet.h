@@ -17,6 +17,10 @@ namespace tidelock::sim {
 class Fleet {
  public:
   static constexpr leases::Millis kTtl = 3s;
+  // A client learns that its frontend is dead only at its next call, however late that is. It then
+  // spends this much before it moves, which does not count against a fleet's return to normal.
+  static constexpr Duration kWaitBeforeMoving = 40ms;
+  static constexpr int kCopiesBeforeMoving = 3;
 
   struct Beliefs {
     std::uint64_t watched = 0;

@@ -6,6 +6,7 @@ namespace tidelock::sim {
 namespace {
 
 constexpr Duration kAfterAnOutage = 5s;
+constexpr std::uint64_t kFrontendsOfARoute = 3;
 
 // Beliefs run out, and calls time out. A dead holder's lease is late by the outage's length.
 void allow_an_outage(FleetRun& run, Duration length) {
@@ -22,6 +23,7 @@ void crash_briefly(FleetRun& run) {
   run.allow().timeouts = false;
   run.allow().views = 2;
   const bool everything = run.random().chance(0.5);
+  if (everything) run.allow().frontends_tried = kFrontendsOfARoute;
   for (Server* server : cluster.servers()) {
     if (everything || server->address().kind == Address::Kind::kReplica) server->crash();
   }
@@ -60,6 +62,7 @@ void pause_the_proxies(FleetRun& run) {
   constexpr Duration kLength = 10s;
   Cluster& cluster = run.cluster();
   allow_an_outage(run, kLength);
+  run.allow().frontends_tried = kFrontendsOfARoute;
   for (const SequencerHost& sequencer : cluster.sequencers()) {
     if (Hidden) cluster.trap(to(sequencer) && with_clients());
   }
@@ -81,7 +84,8 @@ void many_idle_proxies(Plan& plan) {
 template <std::size_t Count>
 void kill_proxies(FleetRun& run) {
   for (std::size_t i = 0; i < Count; ++i) run.cluster().proxies()[i].crash();
-  run.expect_normal_within(kAfterOverload, 4s);
+  // The idlest runners notice only at their next automatic renewal.
+  run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
 }
 
 }  // namespace

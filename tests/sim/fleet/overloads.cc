@@ -70,11 +70,11 @@ void hold_snapshots_up(FleetRun& run) {
 // With a real host's share of each window, a flooder would get more than a small group can execute.
 void hosts_to_scale(Plan& plan) { plan.fleet->hosts_to_scale = true; }
 
-// Nothing can help a machine whose own network queue is flooded. So the flood, with a large reply
-// to each of its datagrams, takes just what the fleet leaves of one machine's budget.
+// Nothing can help a machine whose own network queue is flooded. So the flood must fit what the
+// fleet leaves of one machine's budget, with its deferrals, its answers and its Forwards.
 template <Flood::Kind Kind>
 void flood(FleetRun& run) {
-  const double budget_per_datagram = Kind == Flood::Kind::kCopies ? 4 : 3;
+  const double budget_per_datagram = Kind == Flood::Kind::kCopies ? 4 : 5;
   Flood flood{.datagrams_per_second = run.spare_datagrams() / budget_per_datagram,
               .targets = {run.fleet().keeper().frontend()},
               .kind = Kind};

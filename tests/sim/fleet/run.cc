@@ -15,11 +15,9 @@ constexpr Duration kNormalLatency = 50ms;
 constexpr double kNormalDatagramsPerCall = 1.15;
 
 constexpr int kCalmP99InP50s = 4;  // At 1% loss, p99 is a call that was sent twice: 2.2 to 3.4.
-// In any second. While calls wait, each datagram may draw a deferral, and each call has an answer.
-constexpr double kMostSentPerCall = 1.5;
-constexpr double kMostReceivedPerCall = kMostSentPerCall + 1;
-// A runner sends about this many in a second while it searches for a working frontend, however
-// seldom it calls.
+constexpr double kMostSentPerCall = 1.5;  // In any second.
+// However seldom it calls, a runner that hears nothing sends this many in the first second: three
+// copies, and eight tries at other frontends.
 constexpr std::uint64_t kDatagramsOfASearch = 11;
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -95,8 +93,10 @@ void FleetRun::measure_calm() {
 bool FleetRun::is_normal(TrueTime from) const {
   const Tally& tally = fleet_.tally();
   const TrueTime to = from + kObservation;
+  const Traffic traffic = tally.traffic(from, to);
+  const double sent = traffic.sent - Fleet::kCopiesBeforeMoving * 1.0 * traffic.moves;
   return tally.latency(0.99, from, to) <= std::max(kNormalLatency, 2 * calm_p99_) &&
-         tally.datagrams_per_call(from, to).sent <= kNormalDatagramsPerCall;
+         sent <= kNormalDatagramsPerCall * tally.calls(from, to);
 }
 
 void FleetRun::expect_normal_within(Duration bound, Duration watched) {
@@ -115,17 +115,24 @@ void FleetRun::expect_normal_within(Duration bound, Duration watched) {
 }
 
 Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
-  const std::uint64_t searching = kDatagramsOfASearch * cluster_.world().plan.fleet->runners;
+  const std::uint64_t runners = cluster_.world().plan.fleet->runners;
+  const Tally& tally = fleet_.tally();
   Tally::Ratios worst;
   bool sent_too_much = false;
+  bool received_too_much = false;
   for (TrueTime from = began_at_; from + 1s <= end; from += Tally::kInterval) {
-    const Tally::Ratios ratios = fleet_.tally().datagrams_per_call(from, from + 1s);
+    const Tally::Ratios ratios = tally.datagrams_per_call(from, from + 1s);
     worst = {std::max(worst.sent, ratios.sent), std::max(worst.received, ratios.received)};
-    sent_too_much |=
-        ratios.sent > kMostSentPerCall && fleet_.tally().traffic(from, from + 1s).sent > searching;
+    const double most_sent = std::max<double>(kMostSentPerCall * tally.calls(from, from + 1s),
+                                              kDatagramsOfASearch * runners) +
+                             allowed_.frontends_tried * runners;
+    sent_too_much |= tally.traffic(from, from + 1s).sent > most_sent;
+    // While calls wait, each datagram may draw a deferral, and each call has an answer.
+    received_too_much |= ratios.received > std::max(ratios.sent, kMostSentPerCall) + 1;
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
-  expect(worst.received <= kMostReceivedPerCall, "the fleet is sent little more than it offers");
+  // The calls that timed out during a long outage are all answered at its end.
+  expect(!received_too_much || allowed_.timeouts, "the fleet is sent little more than it offers");
   return worst;
 }
 

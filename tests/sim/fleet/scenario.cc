@@ -18,6 +18,8 @@ constexpr Costs kRealCosts{.execute = 1250ns, .receive = 2us, .send = 5us};
 constexpr unsigned kRealProxies = 8;
 constexpr unsigned kThreadsOfASequencer = 6;  // For its frontends, if there are no proxies.
 
+constexpr int kRequestsInABatch = 32;         // If it is full.
+
 // The timeouts stay real, so a longer linger than this would distort them.
 constexpr Duration kLongestLinger = 2ms;
 
@@ -38,6 +40,8 @@ void scale_to_the_fleet(Plan& plan) {
   nopaxos::Settings& settings = plan.settings;
   const Duration linger = std::min(times(settings.linger, 1 / scale), kLongestLinger);
   const double slot_rate = 1.0 * std::exchange(settings.linger, linger) / linger;
+  // The sequencer asks again for results that are two retries late. A batch must take less.
+  settings.min_retry = std::max(settings.min_retry, plan.costs.execute * kRequestsInABatch * 2 / 3);
   const auto shrink = [](auto& value, double factor) { value = std::llround(value * factor); };
   shrink(settings.max_unanswered_slots, slot_rate);
   shrink(settings.repair_window_slots, slot_rate);
@@ -47,15 +51,14 @@ void scale_to_the_fleet(Plan& plan) {
   nopaxos::FlowSettings& flow = settings.flow;
   shrink(flow.max_backlog, scale * threads);
   shrink(flow.window.ordinary, scale * threads);
-  // There are fewer hosts, and each is as busy as a real one.
-  if (!plan.fleet->hosts_to_scale) shrink(flow.ordinary_shares, scale * threads);
-  flow.ordinary_shares = std::max(flow.ordinary_shares, 2U);
-  // A host's share of the urgent window shrinks only as much as a keeper does.
-  std::uint32_t share = flow.window.urgent / flow.urgent_shares;
-  shrink(share, 1.0 * plan.fleet->leases_per_keeper / FleetPlan::kRealLeasesPerKeeper);
+  std::uint32_t urgent_share = flow.window.urgent / flow.urgent_shares;
   shrink(flow.window.urgent, scale * threads);
-  flow.urgent_shares = std::max(flow.window.urgent / share, 2U);
-  flow.window.urgent = share * flow.urgent_shares;
+  // There are fewer hosts, and usually each is as busy as a real one and has a real one's shares.
+  plan.fleet->hosts_to_scale ? shrink(urgent_share, scale)
+                             : shrink(flow.ordinary_shares, scale * threads);
+  flow.ordinary_shares = std::max(flow.ordinary_shares, 2U);
+  flow.urgent_shares = std::max(flow.window.urgent / urgent_share, 2U);
+  flow.window.urgent = urgent_share * flow.urgent_shares;
 }
 
 // No bound may depend on the exact value of a constant, so each is moved by up to a fifth. The seeds

@@ -19,10 +19,10 @@ std::size_t Tally::index(TrueTime time) const {
 
 void Tally::on_offer() { ++intervals_[index(timeline_.now())].offered; }
 
-void Tally::on_end(TrueTime offered_at, bool done) {
+void Tally::on_end(TrueTime offered_at, bool done, Duration excused) {
   if (!done) return void(++failed_);
   ++intervals_.back().answered;
-  intervals_[index(offered_at)].latencies.push_back(timeline_.now() - offered_at);
+  intervals_[index(offered_at)].latencies.push_back(timeline_.now() - offered_at - excused);
 }
 
 Duration Tally::latency(double share, TrueTime from, TrueTime to) const {
@@ -42,19 +42,22 @@ Traffic Tally::traffic(TrueTime from, TrueTime to) const {
   const Traffic& before = intervals_[index(from)].traffic_before;
   const Traffic& after = intervals_[index(to)].traffic_before;
   return {after.sent - before.sent, after.received - before.received,
-          after.automatic_renewals - before.automatic_renewals};
+          after.automatic_renewals - before.automatic_renewals, after.moves - before.moves};
 }
 
-Tally::Ratios Tally::datagrams_per_call(TrueTime from, TrueTime to) const {
+double Tally::calls(TrueTime from, TrueTime to) const {
   std::uint64_t offered = 0;
   std::uint64_t answered = 0;
   for (std::size_t i = index(from); i < index(to); ++i) {
     offered += intervals_[i].offered;
     answered += intervals_[i].answered;
   }
+  return static_cast<double>(std::max(offered, answered) + traffic(from, to).automatic_renewals);
+}
+
+Tally::Ratios Tally::datagrams_per_call(TrueTime from, TrueTime to) const {
   const Traffic span = traffic(from, to);
-  const auto calls = static_cast<double>(std::max(offered, answered) + span.automatic_renewals);
-  return {span.sent / calls, span.received / calls};
+  return {span.sent / calls(from, to), span.received / calls(from, to)};
 }
 
 }  // namespace tidelock::sim

@@ -13,7 +13,7 @@ class Tally {
   static constexpr Duration kInterval = 10ms;
   static constexpr Duration kUnanswered = 1h;  // The latency of a call that has no result.
 
-  // Datagrams for each call. Calls that piled up earlier count in the span that answers them.
+  // Datagrams for each call.
   struct Ratios {
     double sent = 0;
     double received = 0;
@@ -24,11 +24,13 @@ class Tally {
 
   [[nodiscard]] Traffic& traffic() { return traffic_; }  // For the clients' hosts to count in.
   void on_offer();
-  void on_end(TrueTime offered_at, bool done);
+  void on_end(TrueTime offered_at, bool done, Duration excused);
 
   // Of the calls that were offered in that span, the time within which this share were done.
   [[nodiscard]] Duration latency(double share, TrueTime from, TrueTime to) const;
   [[nodiscard]] Traffic traffic(TrueTime from, TrueTime to) const;
+  // Calls that piled up earlier count in the span that answers them.
+  [[nodiscard]] double calls(TrueTime from, TrueTime to) const;
   [[nodiscard]] Ratios datagrams_per_call(TrueTime from, TrueTime to) const;
   [[nodiscard]] std::uint64_t failed() const { return failed_; }
 

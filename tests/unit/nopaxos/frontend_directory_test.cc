@@ -120,12 +120,14 @@ TEST_F(Directory, AProxyThatDoesNotHearTheSequencerIsNotListed) {
 
 TEST_F(Directory, OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed) {
   add(proxy(2), 2);
-  round_trips = {{proxy(0), 100us}, {proxy(1), 100us}, {proxy(2), 10ms}};
+  round_trips = {{proxy(0), 100us}, {proxy(1), 100us}, {proxy(2), 100us}};
   run_for(kSettled);
+  round_trips[proxy(2)] = 1h;  // For one heartbeat.
+  run_for(settings.heartbeat_interval);
   EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
 
-  round_trips[proxy(2)] = 1h;
-  run_for(settings.heartbeat_interval);
+  round_trips[proxy(2)] = 10ms;
+  run_for(kSettled);
   EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
   round_trips[proxy(2)] = 100ms;
   run_for(kSettled);
@@ -150,6 +152,30 @@ TEST_F(Directory, RenewalsAreUnservedOnlyWhileMostClientsAreAtFrontendsThatAreLa
   alive[sequencer(0)].connections = 100;
   run_for(kSettled);
   EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, OneSilentProxyOfTwoDoesNotSlowLeaseTimeHoweverManyConnectionsItHad) {
+  alive[proxy(0)].connections = 10'000;
+  alive[proxy(1)].connections = 10;
+  run_for(kSettled);
+  alive.erase(proxy(0));
+  run_for(1s);
+  EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinuteAtMost) {
+  settings.has_proxies = true;
+  FrontendDirectory restarted(settings, sequencer_node(0));
+  const Instant start{1h};
+  for (const Duration after : {0s, 29s, 31s}) {
+    restarted.update(start + after);
+    EXPECT_EQ(restarted.renewals_unserved(), after < 30s);
+  }
+
+  FrontendDirectory joined(settings, sequencer_node(0));
+  joined.record(proxy(0), {}, start);
+  joined.update(start);
+  EXPECT_FALSE(joined.renewals_unserved());
 }
 
 TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {

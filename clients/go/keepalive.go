@@ -18,7 +18,7 @@ func (who *identity) mayBeEvicted(now, keyChangedAt Instant) bool {
 func (s *session) keepIdentity(who *identity, interval time.Duration) {
 	ctx := context.Background()
 	for current := true; current && nap(least(interval, longestKeepaliveNap), nil, s.closed); {
-		s.numbering <- struct{}{}
+		enter(ctx, s.numbering)
 		s.identityMu.Lock()
 		current = s.identity == who
 		holds := Now() < who.holdsUntil

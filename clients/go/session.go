@@ -140,7 +140,7 @@ func (s *session) inBackground(work func()) {
 
 // number returns nil if time ran out, or with an error if the service would not register us.
 func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
-	if !s.beginNumbering(ctx, t) {
+	if !enter(ctx, s.numbering) {
 		return nil, nil
 	}
 	defer func() { <-s.numbering }()
@@ -163,25 +163,6 @@ func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
 		s.identityMu.Unlock()
 	}
 	return nil, nil
-}
-
-// beginNumbering takes numbering, unless ctx ends first. An ordinary write may hold it in order to
-// register, so an urgent write that finds no identity promotes the batch.
-func (s *session) beginNumbering(ctx context.Context, t *task) bool {
-	for urgent := t.urgent; ; urgent = nil {
-		select {
-		case s.numbering <- struct{}{}:
-			return true
-		case <-urgent:
-			s.identityMu.Lock()
-			if s.identity == nil {
-				s.window.change(s.window.promoteBatch)
-			}
-			s.identityMu.Unlock()
-		case <-ctx.Done():
-			return false
-		}
-	}
 }
 
 // nextNumber returns nil if there is no identity.
@@ -269,4 +250,14 @@ func (s *session) leave() {
 		s.call(ctx, goodbye{who.Client}, nil)
 	}
 	s.close()
+}
+
+// enter takes a place in a semaphore, unless ctx ends first.
+func enter(ctx context.Context, semaphore chan<- struct{}) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

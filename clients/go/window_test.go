@@ -214,12 +214,11 @@ func TestAKeepaliveIsUrgent(t *testing.T) {
 	equal(t, []any{keepalive.Operation, keepalive.urgent}, []any{resolve{}, true})
 }
 
-func TestARegistrationIsPromotedWhenAnUrgentWriteWaitsForIt(t *testing.T) {
+func TestTheRegistrationThatARenewalBeginsIsUrgent(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()
 	c.answer(c.next(), failed{Reason: failedUnknownClient})
-	c.revoke()
-	equal(t, c.next().urgent, false)
+	eventually(t, func() bool { return locked(&c.session.identityMu, &c.session.identity) == nil })
 	c.renewDetached(1)
 	registration := c.next()
 	equal(t, []any{registration.write, registration.urgent}, []any{write{}, true})

@@ -202,11 +202,10 @@ async def test_a_keepalive_is_urgent(client: ByHand) -> None:
 
 
 @by_hand
-async def test_a_registration_is_promoted_when_an_urgent_write_waits_for_it(client: ByHand) -> None:
+async def test_the_registration_that_a_renewal_begins_is_urgent(client: ByHand) -> None:
     client.start(client.revoke("a"))
     client.answer(await client.next(), m.Failed(m.Reason.UNKNOWN_CLIENT, ""))
-    client.start(client.revoke("a"))
-    assert not (await client.next()).urgent
+    await settle()
     client.start(client.renew(handle(1)))
     registration = await client.next()
     assert (type(registration.write).__name__, registration.urgent) == ("Register", True)

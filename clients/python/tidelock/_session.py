@@ -301,13 +301,7 @@ class Session:
             self.give_back(*m.handles_won(operation, result))
 
     async def _number(self, job: Job) -> _Numbered | None:
-        def hasten_registration() -> None:
-            """An ordinary write may hold `_numbering` in order to register."""
-            if job.urgent and not self._identity:
-                self._window.promote_batch()
-
-        checked, job.on_promoted = False, hasten_registration
-        hasten_registration()
+        checked = False
         async with self._numbering:
             while not self.connection.closed:
                 who = self._identity

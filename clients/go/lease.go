@@ -105,9 +105,9 @@ func (l *Lease) Standing() Standing {
 // Renew makes the lease last at least ttl from now (if zero, the TTL that it was granted). It never
 // shortens a lease, nor revives one that has expired.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) error {
-	// One due renewal keeps the lease, so however often the holder asks, only one at a time falls due.
+	// If an earlier renewal is still out, this one falls due as if that one had just succeeded.
 	if l.renewing.Swap(true) {
-		return l.renew(ctx, ttl, never)
+		return l.renew(ctx, ttl, Now().Add(l.ttl/6))
 	}
 	defer l.renewing.Store(false)
 	return l.renew(ctx, ttl, l.SafeUntil().Add(-l.ttl*5/6))

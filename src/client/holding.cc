@@ -27,12 +27,12 @@ Standing Holding::standing(Instant now) const {
   return revoked_ || stopped_ || now >= doubt_at() ? Standing::kInDoubt : Standing::kHeld;
 }
 
-// A renewal is due once a sixth of the TTL has passed. One due renewal keeps the lease, so however
-// often the holder asks, only one of its requests at a time can become urgent.
+// A renewal is due once a sixth of the TTL has passed. If an earlier renewal is still out,
+// that time counts from now, so a holder that asks often makes no more urgent calls.
 void Holding::renew(Instant now, ReplyHandler on_reply, leases::Millis ttl) {
   const bool first = !std::exchange(renewing_, true);
   client_.renew(
-      {handle(), ttl}, first ? belief_.until - ttl_ * 5 / 6 : kNever, now,
+      {handle(), ttl}, first ? belief_.until - ttl_ * 5 / 6 : now + ttl_ / 6, now,
       [weak = weak_from_this(), first, on_reply = std::move(on_reply)](const Reply& reply) {
         if (const std::shared_ptr self = weak.lock()) {
           if (first) self->renewing_ = false;

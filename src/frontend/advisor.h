@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "base/time.h"
+#include "nopaxos/client_messages.h"
 
 namespace tidelock::frontend {
 
@@ -16,7 +17,7 @@ class Advisor {
 
   // A single stalled call moves the estimate little, and a standing queue moves it quickly.
   void record(Duration latency) {
-    const Duration error = std::min(latency, 2 * usual_latency()) - mean_;
+    const Duration error = std::min({latency, 2 * usual_latency(), kLongest}) - mean_;
     mean_ += error / samples_;
     deviation_ += (std::chrono::abs(error) - deviation_) / samples_;
   }
@@ -28,6 +29,8 @@ class Advisor {
 
  private:
   static constexpr Duration kShortest = 200us;
+  // No client is advised to wait longer, and a larger estimate would only take longer to forget.
+  static constexpr Duration kLongest = nopaxos::kMaxWait;
 
   std::uint32_t samples_;
   Duration mean_ = 10 * kShortest;

@@ -31,10 +31,10 @@ bool Backlog::would_hold_back(const Flow& flow, Priority priority) const {
 // The urgent share is fixed, so that no single host can fill the urgent window. That would make the
 // frontend report late urgent calls, which slows lease time.
 std::uint32_t Backlog::host_share(Priority priority) const {
-  const std::uint32_t shares =
-      priority == Priority::kUrgent
-          ? settings_.urgent_shares
-          : std::clamp(lanes_.ordinary.hosts, 1U, settings_.ordinary_shares);
+  const std::uint32_t shares = priority == Priority::kUrgent
+                                   ? settings_.urgent_shares
+                                   : std::clamp(std::max(busy_hosts(), busy_hosts_elsewhere_), 1U,
+                                                settings_.ordinary_shares);
   return std::max(settings_.window[priority] / shares, 1U);
 }
 

@@ -26,6 +26,11 @@ class Backlog {
   [[nodiscard]] Call* pop(Instant now);
   void finish(Call& call);  // A call in flight has been answered or abandoned.
 
+  // All frontends share one group. So a host must not get a larger share by going to a frontend
+  // that the other hosts do not use.
+  [[nodiscard]] std::uint32_t busy_hosts() const { return lanes_.ordinary.hosts; }
+  void set_busy_hosts_elsewhere(std::uint32_t hosts) { busy_hosts_elsewhere_ = hosts; }
+
   // Whether some queued call is within its rate and its share, and needs only room in the window.
   [[nodiscard]] bool has_ready(Priority priority) const {
     return lanes_[priority].turns.has_work();
@@ -61,6 +66,7 @@ class Backlog {
 
   const nopaxos::FlowSettings& settings_;
   ByPriority<Lane> lanes_;
+  std::uint32_t busy_hosts_elsewhere_ = 0;
   std::vector<Account*> over_rate_;
 };
 

@@ -175,7 +175,9 @@ void Frontend::from_sequencer(std::uint8_t sequencer, const nopaxos::Downstream&
       },
       [&](const nopaxos::HeartbeatReply& reply) {
         uplink_.on_reply(sequencer, message.session, reply, now);
-        if (is_current()) accounts_.allow(reply.allowances);
+        if (!is_current()) return;
+        accounts_.allow(reply.allowances);
+        backlog_.set_busy_hosts_elsewhere(reply.busy_hosts);
       },
       [&](const nopaxos::InService& in_service) {
         const bool valid = std::ranges::all_of(in_service.frontends, &nopaxos::Endpoint::valid);
@@ -246,11 +248,14 @@ void Frontend::send_heartbeat(Instant now) {
   accounts_.measure_demands(now);
   accounts_.rank_busiest(now);
   flows_.scan(now);
+  // Renewals that wait in the socket, or overflow it, are late too.
+  const bool behind = caught_up_at_ < now - settings_.frontend_timeout();
   nopaxos::FrontendHeartbeat heartbeat{.endpoint = endpoint_,
                                        .in_service = uplink_.in_service(now) && !draining_,
                                        .cut_off = uplink_.cut_off(now),
-                                       .urgent_late = uplink_.urgent_late(backlog_, now),
+                                       .urgent_late = behind || uplink_.urgent_late(backlog_, now),
                                        .connections = flows_.connections(),
+                                       .busy_hosts = backlog_.busy_hosts(),
                                        .route = replies_.route_digest(),
                                        .demands = accounts_.demands()};
   for (std::uint8_t sequencer = 0; sequencer < settings_.sequencers; ++sequencer) {

@@ -40,8 +40,9 @@ struct FrontendHeartbeat {
   Endpoint endpoint;
   bool in_service = false;   // No other frontend would do better, and it is not stopping.
   bool cut_off = false;      // The sequencer that stamps has not replied for the frontend_timeout.
-  bool urgent_late = false;  // Urgent calls are waiting for longer than the frontend_timeout.
+  bool urgent_late = false;  // Due renewals are not being served (rule 5).
   std::uint32_t connections = 0;  // That have called within the last second or two.
+  std::uint32_t busy_hosts = 0;   // That have ordinary calls open.
   RouteDigest route;              // Of the last InService that it received.
   std::vector<Demand> demands;
   // The `sent_at` of the recipient's last HeartbeatReply, plus the time since the frontend read it.
@@ -66,8 +67,9 @@ struct Allowance {
 // A sequencer also sends this unasked when it begins to stamp.
 struct HeartbeatReply {
   bool stamping = false;
-  bool hears_majority = false;  // Of the replicas, within the frontend_timeout.
-  Duration linger{};            // The least time between two rounds of Forwards.
+  bool hears_majority = false;   // Of the replicas, within the frontend_timeout.
+  Duration linger{};             // The least time between two rounds of Forwards.
+  std::uint32_t busy_hosts = 0;  // The most that any frontend has reported.
   std::vector<Allowance> allowances;
   Instant sent_at;
   Bytes padding;

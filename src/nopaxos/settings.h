@@ -25,10 +25,8 @@ struct Settings {
 
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
   Duration linger = 120us;        // Between rounds of stamps, at least; it grows with distance.
-  // The sequencer stops stamping when a stamp waits this long.
-  Duration max_stamp_wait = 500ms;
   // An urgent request cannot overtake what is stamped, so it waits for at most this many slots.
-  std::size_t max_unanswered_slots = 128;
+  std::size_t max_unanswered_slots = 512;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
   FlowSettings flow;

@@ -25,7 +25,6 @@ class Failover : public Running {
  protected:
   Failover() {
     // The old sequencer goes on stamping, though nothing is saved.
-    config.protocol.max_stamp_wait = 60s;
     config.protocol.max_unanswered_slots = 1 << 16;
     // Its frontends go on forwarding, and their clients go on sending.
     config.protocol.flow.window = {1 << 20, 1 << 20};

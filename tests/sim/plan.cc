@@ -52,7 +52,6 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .asks_before_noop = random.one_of({1U, 1U, 2U, 3U, 6U}),
       .tick_interval = random.one_of<Duration>({20ms, 40ms, 80ms}),
       .linger = random.one_of<Duration>({10us, 80us, 1ms}),
-      .max_stamp_wait = random.one_of<Duration>({100ms, 250ms, 500ms}),
       .max_unanswered_slots = unanswered,
       .repair_window_slots = unanswered * random.one_of({1, 2, 8}),
       .flow = draw_flow(random),

@@ -90,9 +90,9 @@ class AsyncLease:
 
     async def renew(self, ttl: float = 0) -> None:
         """Makes it last at least `ttl` from now: by default, the TTL that it was granted."""
-        # One due renewal keeps the lease, so however often the holder asks, only one falls due.
+        # If an earlier renewal is still out, this one falls due as if that one had just succeeded.
         if self._renewing:
-            return await self._renew(ttl, math.inf)
+            return await self._renew(ttl, now() + self._ttl / 6)
         self._renewing = True
         try:
             await self._renew(ttl, self._until - self._ttl * 5 / 6)

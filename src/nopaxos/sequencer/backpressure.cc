@@ -45,7 +45,7 @@ std::optional<std::uint64_t> Backpressure::scarce_room(Instant now) const {
   std::array<JournalSpace, kMaxReplicas> voters{};  // The rest have no room, and so sort last.
   std::size_t count = 0;
   for (const auto& [space, heard_at] : reports_) {
-    if (heard_at && now - *heard_at < settings_.max_stamp_wait) voters[count++] = space;
+    if (heard_at && now - *heard_at < settings_.timing().outage) voters[count++] = space;
   }
   if (std::ranges::none_of(voters, &JournalSpace::over_half)) return std::nullopt;
 

@@ -43,7 +43,9 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
                                Instant now) {
   Entry& entry = entries_[frontend];
   const bool was_usable = entry.usable();
-  entry = {heartbeat, now, entry.round_trip};
+  const bool complains = heartbeat.cut_off && heartbeat.echo;
+  entry = {heartbeat, now, entry.round_trip,
+           complains ? std::min(entry.complains_since, now) : kNever};
   heard_a_proxy_ |= frontend.node().role == Role::kProxy;
   // A proxy that returns must not be given the list from its absence, which sends its clients away.
   if (entry.usable() && !was_usable) {
@@ -55,11 +57,19 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
   entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
 }
 
+void FrontendDirectory::forget(Node sequencer, Instant now) {
+  absl::erase_if(entries_, [&](const auto& each) { return each.first.node() == sequencer; });
+  update_at_ = now;
+  update(now);
+}
+
 void FrontendDirectory::update(Instant now) {
   if (now < update_at_) return;
   update_at_ = now + settings_.heartbeat_interval;
+  busy_hosts_ = 0;
   for (auto& [frontend, entry] : entries_) {
     entry.silent = now - entry.heard_at > settings_.frontend_timeout();
+    if (!entry.silent) busy_hosts_ = std::max(busy_hosts_, entry.heartbeat.busy_hosts);
   }
   // After a power cut the proxies may start last, and their clients may know no other address.
   started_at_ = std::min(started_at_, now);
@@ -103,13 +113,16 @@ bool FrontendDirectory::most_clients_unserved() const {
   return unserved > 2 * served;
 }
 
-// One process's complaint may be its own fault, and so may a minority's.
+// One process's complaint may be its own fault, and so may a minority's. A complaint must last,
+// since a frontend that wakes from a pause may happen to hear the standby first.
 bool FrontendDirectory::frontends_cut_off() const {
   std::set<Node> linked;
   std::set<Node> cut_off;
   for (const auto& [frontend, entry] : entries_) {
     if (entry.linked()) linked.insert(frontend.node());
-    if (entry.linked() && entry.heartbeat.cut_off) cut_off.insert(frontend.node());
+    if (entry.linked() && entry.complains_since <= entry.heard_at - settings_.failure_timeout) {
+      cut_off.insert(frontend.node());
+    }
   }
   return cut_off.size() >= 2 && 2 * cut_off.size() >= linked.size();
 }

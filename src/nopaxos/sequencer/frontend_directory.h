@@ -18,12 +18,17 @@ class FrontendDirectory {
 
   void record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Instant now);
   void update(Instant now);
+  // Its frontends are not listed until their next heartbeats.
+  void forget(Node sequencer, Instant now);
 
   // The frontends that this sequencer hears, and that hear it.
   [[nodiscard]] std::vector<FrontendId> frontends() const;
   // The frontends that clients should use. The list is empty while it is changing.
   [[nodiscard]] const InService& in_service() const { return in_service_; }
   [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
+  [[nodiscard]] std::uint32_t busy_hosts() const {
+    return busy_hosts_;
+  }  // The most at one frontend.
   // Whether most clients depend on frontends that are silent, or are late with urgent calls.
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
   // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.
@@ -34,7 +39,8 @@ class FrontendDirectory {
   struct Entry {
     FrontendHeartbeat heartbeat;
     Instant heard_at;
-    Duration round_trip{};  // Of heartbeats, smoothed.
+    Duration round_trip{};             // Of heartbeats, smoothed.
+    Instant complains_since = kNever;  // That it hears us, but not the sequencer that stamps.
     bool silent = false;
 
     [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
@@ -58,6 +64,7 @@ class FrontendDirectory {
   std::vector<Endpoint> chosen_;  // They become `in_service_` once they stop changing.
   Instant chosen_at_;
   std::vector<Allowance> allowances_;
+  std::uint32_t busy_hosts_ = 0;
   bool renewals_unserved_ = false;
 };
 

@@ -31,7 +31,6 @@ class Relay {
   // The requests in all the slots up to answered().
   [[nodiscard]] const RequestCounts& answered_requests() const { return answered_requests_; }
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
-  [[nodiscard]] Instant oldest_stamped_at() const { return slots_.front().stamped_at; }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
   // What distance and the disks take, without the losses and the queues.
   [[nodiscard]] Duration least_time_to_save() const { return least_time_to_save_; }

@@ -76,6 +76,7 @@ void Sequencer::reply_to_heartbeat(FrontendId to, Instant now) {
     links_->add_frontend(to);
     // A frontend inside this process costs no datagrams, so it need not linger.
     if (to.node() != self_) reply.linger = stamper_->linger();
+    reply.busy_hosts = directory_.busy_hosts();
     reply.allowances = directory_.allowances();
   }
   network_.send(to.node(), Downstream{to.thread(), latest_.number, padded(std::move(reply))});
@@ -128,6 +129,7 @@ SequencerStatus Sequencer::status() const {
 
 void Sequencer::learn(const Session& session, Instant now) {
   if (session.number <= latest_.number) return;
+  const Node predecessor = sequencer_node(latest_.sequencer_index);
   latest_ = session;
   learnt_at_ = now;
   apply_at_ = {};
@@ -141,6 +143,8 @@ void Sequencer::learn(const Session& session, Instant now) {
     links_.emplace(session.number, network_);
     stamper_.emplace(settings_, session, network_, *links_, now);
     for (const FrontendId frontend : directory_.frontends()) reply_to_heartbeat(frontend, now);
+    // The predecessor may be dead, and clients that have just left it must not be routed back.
+    if (predecessor != self_) directory_.forget(predecessor, now);
   }
 }
 

@@ -88,14 +88,13 @@ void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches)
   note_answers(now);
   const auto next_round_at = [&] {
     if (queue_.empty()) return stamped_at_ + settings_.tick_interval;
-    const Duration rest = queue_.bytes() >= kStampsPerRound * kMaxPackedRequests ? 0ns : linger();
-    return std::max(stamped_at_ + rest, backpressure_.next_stamp_at());
+    return std::max(stamped_at_ + linger(), backpressure_.next_stamp_at());
   };
-  if (may_stamp(now) && agenda.reached(next_round_at())) {
+  if (may_stamp() && agenda.reached(next_round_at())) {
     std::size_t stamps = 0;
     do {
       stamp(now, events, reaches);
-    } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp(now) &&
+    } while (!queue_.empty() && ++stamps < kStampsPerRound && may_stamp() &&
              backpressure_.next_stamp_at() <= now);
     if (agenda.reached(next_round_at())) agenda.continue_at_once();
   }
@@ -116,13 +115,8 @@ Duration Stamper::linger() const {
   return std::max(settings_.linger, std::min(journey / 2, kLongestLinger));
 }
 
-// While nothing is being saved, nothing is stamped, ticks included. So no log runs far beyond its
-// sync point.
-bool Stamper::may_stamp(Instant now) const {
-  if (relay_.open_slots() == 0) return true;
-  return relay_.open_slots() < settings_.max_unanswered_slots &&
-         now - relay_.oldest_stamped_at() < settings_.max_stamp_wait;
-}
+// Ticks count too, so no log runs far beyond its sync point.
+bool Stamper::may_stamp() const { return relay_.open_slots() < settings_.max_unanswered_slots; }
 
 // With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.
 Duration Stamper::heartbeat_interval() const {

@@ -150,6 +150,14 @@ TEST_F(SlowService, ARenewalThatWaitsAtTheFrontendBecomesUrgentWhenItIsDue) {
   EXPECT_EQ(ada.calls.urgent.size(), 2);
 }
 
+TEST_F(SlowService, ARenewalThatIsAskedForWhileAnotherIsOutFallsDueToo) {
+  renew();
+  world.run_for(500ms);
+  const auto second = renew();
+  world.run_for(1100ms);
+  EXPECT_TRUE(*second);
+}
+
 TEST_F(SlowService, ARenewalThatIsDueAlreadyLeavesAsUrgent) {
   world.run_for(1s);
   world.await(renew());

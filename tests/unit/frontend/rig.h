@@ -132,6 +132,7 @@ class Rig : public testing::Test, private Outlet {
       if (standby_replies) {
         frontend->from_sequencer(1 - sequencer, {0, session, nopaxos::HeartbeatReply{}}, now);
       }
+      if (!behind) frontend->caught_up(now);
       take_turn();
       if (now == end) return;
     }

@@ -59,8 +59,9 @@ bool Uplink::urgent_late(const Backlog& backlog, Instant now) const {
   const std::deque<Sent>& sent = sent_.urgent;
   const bool long_line = timed_out(urgent_drained_at_, now) &&
                          !timed_out(backlog.slow_turn_at(Priority::kUrgent), now);
-  return !in_service(now) || long_line ||
-         (!sent.empty() && timed_out(sent.front().call->forwarded_at, now));
+  const bool slow_group =
+      !sent.empty() && now - sent.front().call->forwarded_at > settings_.frontend_timeout() / 2;
+  return !in_service(now) || long_line || slow_group;
 }
 
 std::optional<Instant> Uplink::echo(std::uint8_t sequencer, Instant now) const {

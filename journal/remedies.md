@@ -56,3 +56,18 @@ if the two were old copies, and the dead disk alone still had a saved write. Goi
 The same holds when the group needs a place in which a replaced machine answers, which is the only case in which the simulator's storms need an
 operator (34 times in 5,812 seeds). Raising the tokens makes these cases safe for fencing, but not for `safe()`, so both still wait.
 [guarantees.md](../docs/guarantees.md) lists them.
+
+## Attempts to misuse them
+
+A second reader tried these on real processes at `312d0f0`. Two broke something.
+
+| the operator | what followed | the test now |
+|---|---|---|
+| accepted a loss while the leader and a follower were paused, and then went back to them | They finished their old view on waking, which passed for recent service. Token 2 followed a token of 15 digits, and a later restart ended that lease with no wait. | `Resumption.TokensMoveUpToTheDateAfterALongPauseToo` |
+| deleted the files in each running replica's directory | All five stayed `verified`, and saved a grant on no disk. | `RealDisk.FailsWhenItsFilesAreDeletedOrReplaced` |
+
+These did no harm: a directory that was renamed, replaced, unmounted or mounted over; an old copy written over live files; a second `restore --replica`
+of all five disks; `init` of three disks, or on a restored configuration; `--tokens-above` ahead of the date; and a `shorten-wait` that was abandoned during an outage.
+
+Nor did 15 random runs, with 1,664 steps in all: stops, reboots, pauses, empty disks, old copies, and 92 runs of `accept-loss`, some of them killed.
+Each of 591 grants had a higher token than the last, and the advice of `status` alone made each cluster healthy again. These runs did not check beliefs.

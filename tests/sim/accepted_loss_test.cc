@@ -241,6 +241,31 @@ TEST(Resumption, TokensMoveUpToTheDateAfterALongOutageButNotAfterAFailover) {
   EXPECT_GT(next_token("scanner"), healed.value);
 }
 
+// While they were paused, an operator may have accepted a loss and then gone back to them. What
+// they save on waking was under way before the pause, and does not show that the group has been
+// serving.
+TEST(Resumption, TokensMoveUpToTheDateAfterALongPauseToo) {
+  for (const bool leader_restarts : {false, true}) {
+    Cluster cluster;
+    cluster.await(cluster.add_client().acquire("printer"));
+    ReplicaHost& leader = cluster.leader();
+    const std::array followers{&cluster.follower(0), &cluster.follower(1), &cluster.follower(2),
+                               &cluster.follower(3)};
+    for (ReplicaHost* follower : {followers[0], followers[1]}) follower->pause();
+    cluster.await(cluster.add_client().acquire("plotter"));
+    cluster.run_for(20ms);
+    for (ReplicaHost* follower : {followers[2], followers[3]}) follower->crash();
+    leader_restarts ? leader.crash() : leader.pause();
+    cluster.run_for(4s);
+
+    const Date woke = cluster.world().date();
+    leader_restarts ? leader.start() : leader.resume();
+    for (ReplicaHost* follower : {followers[0], followers[1]}) follower->resume();
+    const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+    EXPECT_GT(scanner->holding().belief().token.value, woke.value) << leader_restarts;
+  }
+}
+
 // Three disks have forgotten Ada, which is one too many, and the other two have just been serving.
 TEST(Resumption, AViewThatReliesOnOldCopiesRepeatsNoToken) {
   Cluster cluster;

@@ -102,6 +102,7 @@ void Replica::set_time(Instant now) {
   const Duration awake = std::clamp(passed, Duration::zero(), 2 * context_.timing().heartbeat);
   context_.agenda.set_time(context_.now() + awake);
   context_.real_time = now;
+  note_pause(passed);
 }
 
 // A replica that led its view and then resigned or restarted has no further part in it.

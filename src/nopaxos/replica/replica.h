@@ -88,6 +88,7 @@ class Replica {
   void prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source);
   void advance_history();
   void leave_view();
+  void note_pause(Duration length);
   [[nodiscard]] bool saved_lately() const;
   [[nodiscard]] bool must_raise_tokens() const;
 
@@ -151,6 +152,7 @@ class Replica {
   std::optional<Entering> entering_;
   Slot seen_saved_;
   std::optional<Instant> saved_at_;  // When its sync point last moved in an installed view.
+  Instant saves_count_from_;         // Later than now, just after a long pause.
 };
 
 }  // namespace tidelock::nopaxos

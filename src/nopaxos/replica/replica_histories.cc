@@ -72,7 +72,8 @@ void Replica::begin_history(Slot origin, ByteView state) {
 }
 
 void Replica::advance_history() {
-  if (std::exchange(seen_saved_, ledger_.sync_point()) != seen_saved_ && ledger_.installed()) {
+  if (std::exchange(seen_saved_, ledger_.sync_point()) != seen_saved_ && ledger_.installed() &&
+      context_.real_time >= saves_count_from_) {
     saved_at_ = context_.real_time;
   }
   if (ledger_.standing().origin != origin()) {
@@ -101,6 +102,14 @@ void Replica::leave_view() {
   const ViewNumber number = std::max(ledger_.view().number.next(), ViewNumber{origin().value});
   promise({number, context_.self, context_.incarnation});
   resign(Reason::kReplicaRejoined);
+}
+
+// A long pause may hide an outage, since the messages that waited for this process look new. So
+// they must neither keep its view going, nor count as recent saves.
+void Replica::note_pause(Duration length) {
+  if (length <= kOutage) return;
+  saves_count_from_ = context_.real_time + kOutage;
+  if (!follower_) resign(Reason::kLeaderSilent);
 }
 
 bool Replica::saved_lately() const {

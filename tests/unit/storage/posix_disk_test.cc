@@ -151,6 +151,24 @@ TEST_F(RealDisk, TouchesNothingInADirectoryThatTookItsPath) {
   EXPECT_TRUE(fs::is_empty(options.directory));
 }
 
+TEST_F(RealDisk, FailsWhenItsFilesAreDeletedOrReplaced) {
+  for (const bool replaced : {false, true}) {
+    restart();
+    const Ticket written = disk->submit(Lane::kJournal, {"log", 0, "bytes", Sync::kThisWrite});
+    while (disk->finished(Lane::kJournal) < written) std::this_thread::yield();
+    disk->submit(Lane::kJournal, {"log", kPage, "bytes", Sync::kThisWrite});
+    fs::remove(options.directory / "log");
+    if (replaced) std::ofstream(options.directory / "log") << "a copy";
+
+    const auto poll = [&] {
+      for (int turn = 0; turn < 1000; ++turn, std::this_thread::sleep_for(1ms)) {
+        std::ignore = disk->finished(Lane::kJournal);
+      }
+    };
+    EXPECT_THAT(poll, fails_saying("was deleted or replaced"));
+  }
+}
+
 TEST_F(RealDisk, RefusesAnotherFormatUntouched) {
   restart();
   append(40);

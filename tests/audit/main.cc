@@ -23,6 +23,8 @@ int run(int argc, char** argv) {
   local.add_option("--load", ordeal.load, "A workload to run meanwhile")->check(CLI::ExistingFile);
   bool steady = false;
   local.add_flag("--steady", steady, "Record for P7 and P8 instead");
+  local.add_option("--holder", ordeal.holders, "A language, and its holder for --steady");
+  local.add_option("--only", ordeal.only, "The faults for --steady, by name");
   local.callback([&] { steady ? inflict_one_at_a_time(ordeal) : inflict(ordeal); });
 
   std::filesystem::path config_file;
@@ -42,8 +44,13 @@ int run(int argc, char** argv) {
   add_client("record", "Fight over leases until SIGTERM", [&](History& history) {
     record(config_file, history, seed);
   })->add_option("--seed", seed, "Chooses the calls");
-  add_client("hold", "Keep leases until SIGTERM",
-             [&](History& history) { hold_leases(config_file, history); });
+  Holding holding;
+  CLI::App* hold = add_client("hold", "Keep leases until SIGTERM", [&](History& history) {
+    holding.author = author;
+    hold_leases(config_file, holding, history);
+  });
+  hold->add_option("--clients", holding.clients, "How many clients");
+  hold->add_option("--leases", holding.leases_each, "How many leases each client holds");
   add_client("demand", "Record that the cluster ought to serve now", [&](History& history) {
     Witness witness({config_file}, history);
     if (!demand_progress(witness)) throw Error("the cluster grants nothing");

@@ -25,8 +25,11 @@ import (
 //
 // A history for P7 and P8 has no calls, but
 //
-//	held        at Sent, the lease on Name, which the library renews, was safe until SafeUntil
-//	starved     from Sent to Ended, a thread of those holders waited for a CPU
+//	holder      from Sent on, the process Client held HolderCount leases, which its library renews
+//	held        at Sent, Client's lease on Name was safe until SafeUntil
+//	lost        at Sent, Client had learned that the service had ended its lease on Name
+//	fault       from Sent to Ended; beliefs may lapse in an Outage; in a flood, calls were Refused
+//	starved     from Sent to Ended, a thread of the holder or server Client waited for a CPU
 //	succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
 //	            ones, got Token at Ended
 //	answered    at Sent, the client of the live waiter for Name got an answer to a read
@@ -53,6 +56,9 @@ type Event struct {
 
 	Watcher  string `json:",omitempty"`
 	Revision uint64 `json:",omitempty"`
+
+	Outage  bool `json:",omitempty"`
+	Refused *int `json:",omitempty"`
 }
 
 // A Holder is a lease or a ticket, as others see it.

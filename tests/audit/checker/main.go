@@ -20,7 +20,7 @@ func main() {
 		os.Exit(2)
 	}
 	promises, summarize := promises, summarize
-	if len(history.all("held")) > 0 {
+	if len(history.all("succession")) > 0 {
 		promises, summarize = timelyPromises, summarizeTimely
 	}
 	summarize(history)

@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
 
 #include "config/config.h"
 
@@ -12,6 +15,10 @@ struct Ordeal {
   std::uint64_t seed = 0;        // An odd one gives the cluster two controllers, and two addresses.
   unsigned rounds = 1;           // Each inflicts every kind of fault once.
   std::filesystem::path load;    // A workload for `tidelock bench` to run meanwhile, if any.
+
+  // These two are for P7 and P8.
+  std::map<std::string, std::string> holders;  // Programs like recorder/holder.py, by language.
+  std::vector<std::string> only;               // The names of the faults to inflict, if not all.
 };
 
 [[nodiscard]] config::Config config_for(const Ordeal& ordeal);

@@ -8,11 +8,17 @@
 namespace tidelock::audit {
 
 inline const std::string kHeld = "held/";
-inline constexpr int kHolders = 16;  // Enough for every frontend to have some.
 
-// For P7. Holds leases with a TTL of 3 s that the library renews, each with a client of its own,
-// until this process gets SIGTERM. Records every move of safe_until(), and how long the process
-// waited for a CPU, since a holder that does not run is promised nothing.
-void hold_leases(const std::filesystem::path& config_file, History& history);
+struct Holding {
+  std::string author;
+  int clients = 1;
+  int leases_each = 1;
+};
+
+// For P7. Holds leases with a TTL of 3 s that the library renews, until this process gets SIGTERM.
+// Records every move of safe_until(), and every lease that the service has ended. go/holder.go and
+// holder.py do the same with the other two libraries.
+void hold_leases(const std::filesystem::path& config_file, const Holding& holding,
+                 History& history);
 
 }  // namespace tidelock::audit

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "base/bytes.h"
+#include "config/config.h"
+#include "nopaxos/priority.h"
+
+namespace tidelock::audit {
+
+// A runner with the fleet's key that speaks the protocol by itself. For as long as this object
+// lives it repeats one request, and never waits for an answer.
+class HostileRunner {
+ public:
+  struct Plan {
+    std::vector<net::Address> sources;  // Its connections use these in turn.
+    std::vector<net::Address> frontends;
+    std::size_t connections = 0;
+    Bytes request;
+    nopaxos::Priority priority = nopaxos::Priority::kUrgent;
+    std::uint32_t calls_per_datagram = 1;
+    double datagrams_per_second = 0;  // In all.
+  };
+
+  // Returns once every connection has been accepted. Throws Error if that takes a minute.
+  HostileRunner(const config::Config& cluster, const Plan& plan);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace tidelock::audit

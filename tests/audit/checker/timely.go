@@ -15,7 +15,8 @@ var timelyPromises = []promise{
 	{"P7 no running holder's lease expires", noLeaseExpires, []forgery{loseInOutage, loseAfterBriefDelay,
 		neverRevive, hideLease, hideHolder}},
 	{"P7 the floods were more than was served", floodsOverload, []forgery{serveWholeFlood}},
-	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood, passNever}},
+	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood,
+		passLateAfterOutage, passNever}},
 	{"P6 but not while it believes", heirsWait, []forgery{passEarly}},
 }
 
@@ -47,7 +48,9 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 		}
 	}
 	gapUntil(succession.Ended)
-	return late, outage
+	// Lease time is slow until most clients are served again, and the probe is only one of them.
+	inflicted := covered(h.where(func(e *Event) bool { return e.Outage }), succession.Sent, succession.Ended)
+	return late, time.Duration(later(int64(outage), int64(inflicted)))
 }
 
 func leasesPassOn(h History) error {
@@ -123,6 +126,12 @@ func passBehindTheDead(h History) History { return forgedSuccession(h, 12, 4001*
 func passLateInFlood(h History) History {
 	succession, refused := passLate(h)[0], 1
 	return History{succession, {Op: "fault", Sent: succession.Sent, Ended: succession.Ended, Refused: &refused}}
+}
+
+func passLateAfterOutage(h History) History {
+	forged := forgedSuccession(h, 0, 1101*time.Millisecond)
+	began := forged[0].Sent + 1
+	return forged.adding(Event{Op: "fault", Outage: true, Sent: began, Ended: began + int64(time.Second)})
 }
 
 func passNever(h History) History {

@@ -13,7 +13,7 @@ namespace tidelock::audit {
 namespace {
 
 // With syncs as slow as the round trip of separate machines, these few slots let the group save about
-// 50,000 calls a second, so that a small machine can overload it. Ordinary calls then queue at the
+// 30,000 calls a second, so that a small machine can overload it. Ordinary calls then queue at the
 // sequencer and at the frontends. The urgent window keeps its size, since P7 depends on it.
 constexpr std::uint32_t kUnansweredSlots = 12;
 constexpr std::uint32_t kOrdinaryWindow = 1024;

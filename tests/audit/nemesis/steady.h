@@ -49,6 +49,7 @@ class Steady {
   std::vector<Fault> failures();
   std::vector<Fault> floods();
   std::vector<Fault> outages();
+  Members frontends() const;
   Members all(Member::Role role) const;
   Members machine_of_one(Member::Role role);
   HostileRunner::Plan urgent_flood(std::string_view source) const;
@@ -61,6 +62,7 @@ class Steady {
   void isolate(const Members& victims, Duration length);
   void cut_off_clients(const Members& victims, Duration length);
   void pause_with_no_way_round(const Members& proxies, Duration length);
+  void restart_sequencers_first(const Members& proxies, Duration length);
 
   const Ordeal& ordeal_;
   const std::filesystem::path file_ = ordeal_.folder / "tidelock.toml";

@@ -91,7 +91,17 @@ std::vector<Steady::Fault> Steady::outages() {
   add("kill all proxies", &Steady::kill, all(Role::kProxy), kOutageLasts);
   add("pause all proxies with no way round", &Steady::pause_with_no_way_round, all(Role::kProxy),
       kOutageLasts);
+  add("restart the sequencers before the proxies", &Steady::restart_sequencers_first,
+      all(Role::kProxy), kOutageLasts);
+  faults.push_back({"cut the clients off from all frontends", Kind::kOutage,
+                    [this] { cut_off_clients(frontends(), kOutageLasts); }, false});
   return faults;
+}
+
+Steady::Members Steady::frontends() const {
+  Members members = all(Role::kSequencer);
+  std::ranges::copy(all(Role::kProxy), std::back_inserter(members));
+  return members;
 }
 
 Steady::Members Steady::all(Role role) const {
@@ -175,9 +185,9 @@ void Steady::isolate(const Members& victims, Duration length) {
 }
 
 void Steady::cut_off_clients(const Members& victims, Duration length) {
-  cluster_.cut_off_clients(victims.back(), true);
+  for (const Member member : victims) cluster_.cut_off_clients(member, true);
   std::this_thread::sleep_for(length);
-  cluster_.cut_off_clients(victims.back(), false);
+  for (const Member member : victims) cluster_.cut_off_clients(member, false);
 }
 
 // The clients cannot fall back on the sequencers, and the group goes on saving. So the leases
@@ -185,6 +195,14 @@ void Steady::cut_off_clients(const Members& victims, Duration length) {
 void Steady::pause_with_no_way_round(const Members& proxies, Duration length) {
   for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, true);
   pause(proxies, length);
+  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, false);
+}
+
+// As after a power cut to a cluster whose clients can reach only its proxies.
+void Steady::restart_sequencers_first(const Members& proxies, Duration length) {
+  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, true);
+  for (const Member member : frontends()) cluster_.kill(member);
+  kill(proxies, length);  // Meanwhile the controller starts the sequencers again.
   for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, false);
 }
 

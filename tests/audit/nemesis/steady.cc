@@ -18,7 +18,6 @@ namespace {
 constexpr std::uint32_t kUnansweredSlots = 12;
 constexpr std::uint32_t kOrdinaryWindow = 1024;
 constexpr std::uint32_t kBacklog = 1 << 16;
-constexpr Duration kSyncTime = 4ms;
 constexpr std::array kDeadWaiters{0U, 0U, 1U, 12U};
 constexpr int kSmallHolders = 16;  // Enough for every frontend to have some.
 constexpr std::array kLeasesOfLargeHolders{1000, 200};
@@ -63,7 +62,7 @@ Steady::Steady(const Ordeal& ordeal)
   for (std::size_t i = 0; i < cluster_.config().replicas.size(); ++i) {
     cluster_.delay_syncs(i, kSyncTime);
   }
-  cluster_.set_weather({.loss_percent = 1, .seed = dice_.roll()});
+  cluster_.set_weather(weather_);
 }
 
 void Steady::start_holders() {

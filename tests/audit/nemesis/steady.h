@@ -26,6 +26,8 @@ class Steady {
   using Members = std::vector<Member>;
   using Harm = void (Steady::*)(const Members&, Duration);
 
+  static constexpr Duration kSyncTime = 4ms;
+
   enum class Kind : std::uint8_t {
     kFailure,  // No belief may lapse.
     kAttack,   // The same, and it tries to delay the handover.
@@ -59,6 +61,8 @@ class Steady {
   void kill(const Members& victims, Duration length);
   void pause(const Members& victims, Duration length);
   void starve(const Members& victims, Duration length);
+  void slow_disks(const Members& replicas, Duration length);
+  void slow_network(const Members& victims, Duration length);
   void isolate(const Members& victims, Duration length);
   void cut_off_clients(const Members& victims, Duration length);
   void pause_with_no_way_round(const Members& proxies, Duration length);
@@ -69,6 +73,7 @@ class Steady {
   const std::filesystem::path program_ =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("tidelock");
   Dice dice_;
+  const net::Weather weather_{.loss_percent = 1, .seed = dice_.roll()};
   server::LocalCluster cluster_;
   History history_{ordeal_.folder / "history", "nemesis"};
   CpuWaits cpu_waits_{history_};

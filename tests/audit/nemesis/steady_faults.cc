@@ -39,7 +39,7 @@ std::vector<Steady::Fault> Steady::failures() {
   }
   if (!all(Role::kProxy).empty()) {
     faults.push_back(
-        {"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }, false});
+        {"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }});
   }
   return faults;
 }
@@ -72,7 +72,7 @@ std::vector<Steady::Fault> Steady::floods() {
           {"urgent flood of 600 connections", Kind::kFlood, attacking(crowd(kFlood.source))},
           {"urgent flood of 600 connections from the holders' address", Kind::kFlood,
            attacking(crowd(kHoldersAddress)), false},
-          {"urgent flood from 32 addresses", Kind::kFlood, attacking(many_addresses), false}};
+          {"urgent flood from 32 addresses", Kind::kFlood, attacking(many_addresses)}};
 }
 
 std::vector<Steady::Fault> Steady::outages() {
@@ -86,6 +86,8 @@ std::vector<Steady::Fault> Steady::outages() {
   add("pause all replicas", &Steady::pause, all(Role::kReplica), 5s + dice_.below(5'000) * 1ms);
   add("kill all replicas", &Steady::kill, all(Role::kReplica), 5s);
   add("starve all replicas", &Steady::starve, all(Role::kReplica), 5s);
+  add("slow all disks", &Steady::slow_disks, all(Role::kReplica), kOutageLasts);
+  add("slow the network", &Steady::slow_network, all(Role::kReplica), kOutageLasts);
   add("pause all sequencers", &Steady::pause, sequencers, 5s);
   add("pause all proxies", &Steady::pause, all(Role::kProxy), kOutageLasts);
   add("kill all proxies", &Steady::kill, all(Role::kProxy), kOutageLasts);
@@ -176,6 +178,24 @@ void Steady::starve(const Members& victims, Duration length) {
     starvers.emplace_back(server::Process::adopt(cluster_.pid(member)).value());
   }
   std::this_thread::sleep_for(length);
+}
+
+// Saves go on, so lease time does not simply stop.
+void Steady::slow_disks(const Members& replicas, Duration length) {
+  const Duration delay = 50ms + dice_.below(100) * 1ms;
+  fmt::print("  a sync takes {} ms\n", delay / 1ms);
+  for (const Member member : replicas) cluster_.delay_syncs(member.index, delay);
+  std::this_thread::sleep_for(length);
+  for (const Member member : replicas) cluster_.delay_syncs(member.index, kSyncTime);
+}
+
+void Steady::slow_network(const Members& /*victims*/, Duration length) {
+  net::Weather slow = weather_;
+  slow.delay = 20ms + dice_.below(60) * 1ms;
+  fmt::print("  a hop takes {} ms\n", slow.delay / 1ms);
+  cluster_.set_weather(slow);
+  std::this_thread::sleep_for(length);
+  cluster_.set_weather(weather_);
 }
 
 void Steady::isolate(const Members& victims, Duration length) {

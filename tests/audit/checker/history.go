@@ -32,7 +32,7 @@ import (
 //	starved     from Sent to Ended, a thread of the holder or server Client waited for a CPU
 //	succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
 //	            ones, got Token at Ended
-//	answered    at Sent, the client of the live waiter for Name got an answer to a read
+//	answered    at Sent, the client of the live waiter for Name got an answer to an urgent call
 type Event struct {
 	Op          string
 	Name        string

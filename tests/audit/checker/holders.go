@@ -114,7 +114,7 @@ func (r holders) describe(fault *Event) string {
 				least[step.before.Client] = step.reserve
 			}
 		}
-		if step.reserve <= 0 && step.after.Sent > fault.Sent && step.before.SafeUntil < fault.Ended+int64(recovery) {
+		if fault.Outage && step.reserve <= 0 && step.before.SafeUntil < fault.Ended+int64(recovery) {
 			back = later(back, step.after.Sent-fault.Ended)
 		}
 	}

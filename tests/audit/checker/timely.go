@@ -31,7 +31,7 @@ const (
 // by outages. The deadline is at most a TTL after the answer to the last renewal.
 func lateness(h History, succession *Event) (late, outage time.Duration) {
 	late = time.Duration(succession.Ended-succession.Sent) - succession.ttl()
-	// A flood delays the probe's reads, but it is no outage: the waiter's confirmation is urgent.
+	// One runner's flood is no outage, even if it delays the probe.
 	for _, fault := range h.all("fault") {
 		if fault.Refused != nil && succession.Sent <= fault.Sent && fault.Sent < succession.Ended {
 			return late, 0

@@ -75,7 +75,7 @@ HostileRunner::HostileRunner(const config::Config& cluster, const Plan& plan)
         const Instant began = net::now();
         for (std::size_t sent = 0; !stop.stop_requested(); std::this_thread::sleep_for(500us)) {
           const double due = plan.datagrams_per_second * ((net::now() - began) / 1.0s);
-          for (; static_cast<double>(sent) < due; ++sent) {
+          for (; static_cast<double>(sent) < due && !stop.stop_requested(); ++sent) {
             connections[sent % connections.size()].send(plan);
           }
         }

@@ -56,7 +56,7 @@ class Steady {
   Members machine_of_one(Member::Role role);
   HostileRunner::Plan urgent_flood(std::string_view source) const;
   void flood(const bench::FloodPlan& plan);
-  void attack(const HostileRunner::Plan& plan);
+  void attack(const HostileRunner::Plan& plan, std::size_t threads = 1);
   void kill_a_crowded_proxy();
   void kill(const Members& victims, Duration length);
   void pause(const Members& victims, Duration length);

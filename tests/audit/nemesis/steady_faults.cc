@@ -61,11 +61,20 @@ std::vector<Steady::Fault> Steady::floods() {
     plan.connections = 600;
     return plan;
   };
+  // Three such threads send more than a frontend can read, in under 500 Mbit/s.
+  HostileRunner::Plan saturating = crowd(kFlood.source);
+  saturating.frontends.resize(1);
+  saturating.priority = nopaxos::Priority::kOrdinary;
+  saturating.calls_per_datagram = 8;
+  saturating.datagrams_per_second = 100'000;
+  saturating.connections = 200;
+
   const auto attacking = [this](const HostileRunner::Plan& plan) {
     return [=, this] { attack(plan); };
   };
   return {{"flood", Kind::kFlood, [this] { flood(kFlood); }},
           {"flood from the holders' address", Kind::kFlood, [=, this] { flood(beside_holders); }},
+          {"flood of one frontend's socket", Kind::kFlood, [=, this] { attack(saturating, 3); }},
           {"urgent flood", Kind::kFlood, attacking(urgent_flood(kFlood.source))},
           {"urgent flood from the holders' address", Kind::kFlood,
            attacking(urgent_flood(kHoldersAddress))},
@@ -140,8 +149,9 @@ void Steady::flood(const bench::FloodPlan& plan) {
   std::this_thread::sleep_for(kFaultLasts);
 }
 
-void Steady::attack(const HostileRunner::Plan& plan) {
-  const HostileRunner runner(cluster_.config(), plan);
+void Steady::attack(const HostileRunner::Plan& plan, std::size_t threads) {
+  std::list<HostileRunner> runners;
+  while (runners.size() < threads) runners.emplace_back(cluster_.config(), plan);
   std::this_thread::sleep_for(kAttackLasts);
 }
 

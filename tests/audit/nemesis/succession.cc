@@ -16,10 +16,13 @@ using namespace std::chrono_literals;
 constexpr Millis kTtl = 3s;
 constexpr Millis kLongestWait = 60s;
 
-// The gaps between these answers are the outages, as this client feels them.
-void probe(Client& client, const std::string& name, History& history, const std::stop_token& stop) {
+// The gaps between these answers are the outages, as this client feels them. It renews a lease that
+// has ended, since a renewal is as urgent as a waiter's confirmation. A read would wait in a burst.
+void probe(Client& client, Handle ended, const std::string& name, History& history,
+           const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    if (client.get("probe").wait()) {
+    const auto renewed = client.renew(ended).wait();
+    if (!renewed && renewed.error().code == Failure::Code::kGone) {
       const std::int64_t at = now();
       history.add({{"op", "answered"}, {"name", name}, {"sent", at}, {"ended", at}});
     }
@@ -33,6 +36,8 @@ void time_a_succession(const Succession& succession, History& history) {
   const std::string name = "passed/" + history.unique_word();
   Client holder({.config_file = succession.config_file, .retry_for = kLongestWait});
   Client heir({.config_file = succession.config_file});
+  const Handle ended = holder.acquire(name, {}).wait().value().detach();
+  holder.release(ended).wait().value();
   Lease lease = holder.acquire(name, {.ttl = kTtl, .auto_renew = false}).wait().value();
   const auto await_line = [&](unsigned length) {
     const auto limit = Clock::now() + kLongestWait;
@@ -56,7 +61,8 @@ void time_a_succession(const Succession& succession, History& history) {
   await_line(succession.dead_waiters + 1);
 
   Record record{{"op", "succession"}, {"name", name}, {"waiter_count", succession.dead_waiters}};
-  const std::jthread prober([&](const std::stop_token& stop) { probe(heir, name, history, stop); });
+  const std::jthread prober(
+      [&](const std::stop_token& stop) { probe(heir, ended, name, history, stop); });
   lease.renew().wait().value();
   const Clock::time_point renewed = Clock::now();
   record.update({{"sent", nanoseconds(renewed)}, {"ttl_ms", kTtl.count()}});

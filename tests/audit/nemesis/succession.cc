@@ -22,7 +22,7 @@ void probe(Client& client, Handle ended, const std::string& name, History& histo
            const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const auto renewed = client.renew(ended).wait();
-    if (!renewed && renewed.error().code == Failure::Code::kGone) {
+    if (!renewed && renewed.failure().code == Failure::Code::kGone) {
       const std::int64_t at = now();
       history.add({{"op", "answered"}, {"name", name}, {"sent", at}, {"ended", at}});
     }

@@ -53,7 +53,7 @@ test-fuzz test-spec test-audit test-clients: test-%:
 audit: audit-programs
 	@tests/audit/run build 6 --rounds 8
 	@tests/audit/run build 2 --rounds 8 --load tests/audit/background.toml
-	@tests/audit/run build 2 --rounds 2 --steady --load tests/audit/bursts.toml
+	@tests/audit/run build 2 --steady --load tests/audit/bursts.toml
 
 audit-programs:
 	@tools/install build test audit

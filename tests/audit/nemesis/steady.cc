@@ -12,9 +12,9 @@
 namespace tidelock::audit {
 namespace {
 
-// With syncs as slow as the round trip of separate machines, these few slots let the group save about
-// 30,000 calls a second, so that a small machine can overload it. Ordinary calls then queue at the
-// sequencer and at the frontends. The urgent window keeps its size, since P7 depends on it.
+// With syncs as slow as the round trip of separate machines, these few slots let the group save
+// about 30,000 calls a second, so that a small machine can overload it. Ordinary calls then queue
+// at the sequencer and at the frontends. The urgent window keeps its size, since P7 depends on it.
 constexpr std::uint32_t kUnansweredSlots = 12;
 constexpr std::uint32_t kOrdinaryWindow = 1024;
 constexpr std::uint32_t kBacklog = 1 << 16;
@@ -81,8 +81,9 @@ void Steady::start_holders() {
                   {"sent", now()},
                   {"ended", now()}});
   };
-  start("c++-1", kSmallHolders,
-        {.arguments = {"hold", file_, folder, "c++-1", "--clients", std::to_string(kSmallHolders)}});
+  start(
+      "c++-1", kSmallHolders,
+      {.arguments = {"hold", file_, folder, "c++-1", "--clients", std::to_string(kSmallHolders)}});
   for (const int leases : kLeasesOfLargeHolders) {
     const std::string count = std::to_string(leases);
     const std::string cpp = "c++-" + count;

@@ -38,8 +38,7 @@ std::vector<Steady::Fault> Steady::failures() {
     add("cut the clients off from", &Steady::cut_off_clients, victim, role);
   }
   if (!all(Role::kProxy).empty()) {
-    faults.push_back(
-        {"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }});
+    faults.push_back({"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }});
   }
   return faults;
 }

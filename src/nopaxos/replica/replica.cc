@@ -22,12 +22,13 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
                .network = surroundings.network,
                .entropy = surroundings.entropy,
                .real_time = now},
+      date_(std::move(surroundings.date)),
       snapshots_(surroundings.snapshots),
       cpu_time_(std::move(surroundings.cpu_time)),
       ledger_(surroundings.journal, latest_prefix(snapshots_), std::move(recovered)),
       gaps_(context_, ledger_.log()),
       voter_(context_, ledger_),
-      executor_(context_, ledger_, snapshots_, surroundings.machine, surroundings.skipped_requests),
+      executor_(context_, ledger_, snapshots_, surroundings.machine),
       snapshotter_(context_, ledger_, executor_, snapshots_, surroundings.machine),
       donor_(context_, snapshots_, snapshotter_),
       pre_vote_(context_) {
@@ -41,7 +42,8 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
   } else if (ledger_.view().leader == self) {
     context_.detector.leader_resigned(Reason::kLeaderExited);
   }
-  leave_earlier_histories();
+  seen_saved_ = ledger_.sync_point();
+  advance_history();
 }
 
 void Replica::unreachable(Node node, Instant now) {
@@ -70,7 +72,7 @@ Instant Replica::advance(Instant now) {
   // the executor rebuilds that state.
   advance_catch_up();
   snapshotter_.advance(fetch_.has_value());
-  leave_earlier_histories();
+  advance_history();
   executor_.advance(leader_.has_value());
 
   const Duration wait = context_.agenda.end_turn(context_.timing().heartbeat);
@@ -153,6 +155,8 @@ ReplicaStatus Replica::status() const {
                        .standing = ledger_.standing(),
                        .voting = voting(),
                        .rebuilding = !executor_.in_step(),
+                       .halted = executor_.halted(),
+                       .entering = entering_ ? entering_->history.origin : Slot{},
                        .failure_timeout = context_.timeout(),
                        .session = log.session(),
                        .trimmed = log.trimmed(),

@@ -43,11 +43,13 @@ struct Timing {
 
   // Each replica waits 3 ms longer than the replica before it, so that candidates seldom collide.
   Duration stagger = timeout / 16;
-  // A replica waits 50 ms more if it would be a poor leader, and 50 ms more if it has lost an
-  // election lately.
+  // A replica waits 50 ms more if it would be a poor leader, and 50 ms more for each election that
+  // it has lost lately.
   Duration backoff = timeout;
-  // A leader that has had to step down waits 150 ms more, and so stands after all of those.
+  // It waits 150 ms more for each time that it has had to step down as the leader.
   Duration leader_backoff = timeout * 3;
+  // Its failures add up to at most 400 ms.
+  Duration max_backoff = timeout * 8;
 
   // ---- Memory
 

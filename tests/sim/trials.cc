@@ -200,6 +200,12 @@ void equally_slow_disks(Cluster& cluster) {
   World& world = cluster.world();
   const nopaxos::View view = world.invariants.newest_view();
   const Duration write_time = world.plan.settings.failure_timeout * world.random.one_of({2, 4});
+  // Otherwise one slot would be written fast by the followers, and slowly by the leader alone.
+  cluster.run_until("no follower has synced more than the leader", [&] {
+    return std::ranges::all_of(cluster.replicas(), [&](const ReplicaHost& replica) {
+      return replica.status().durable <= cluster.leader().status().durable;
+    });
+  });
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(write_time);
   cluster.run_for(4 * write_time);
   expect_service(cluster, "equally slow disks", 6 * kProgressBound);

@@ -92,12 +92,15 @@ void FailureDetector::promised(const View& view) {
   seen_.leader = {.heard_at = now()};
 }
 
+// Backoffs add up, so a replica that fails every election soon stands after all the others.
 void FailureDetector::resigned(Reason reason) {
   seen_.own.office = Office::kFollower;
   seen_.leader.resigned = reason;
   seen_.replaced_sequencer_at.reset();
   if (reason == Reason::kHandover || reason == Reason::kReplicaRejoined) return;
-  seen_.backoff = reason == Reason::kElectionFailed ? timing().backoff : timing().leader_backoff;
+  const Duration more =
+      reason == Reason::kElectionFailed ? timing().backoff : timing().leader_backoff;
+  seen_.backoff = std::min(backoff_in_force(seen_, timing(), now()) + more, timing().max_backoff);
   seen_.failed_at = now();
 }
 

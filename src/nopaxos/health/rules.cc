@@ -239,9 +239,12 @@ Duration election_delay(const Observations& seen, const Timing& timing, Instant 
                            seen.write_time > timing.disk_timeout ||
                            seen.starved_percent >= kStarvedPercent / 2 ||
                            lead(seen.answers.answered(), seen.own.executed) > kFarBehind;
-  const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
   const Duration turn = place_after_leader * timing.stagger;
-  return turn + (poor_leader ? timing.backoff : 0s) + (failed_recently ? seen.backoff : 0s);
+  return turn + (poor_leader ? timing.backoff : 0s) + backoff_in_force(seen, timing, now);
+}
+
+Duration backoff_in_force(const Observations& seen, const Timing& timing, Instant now) {
+  return seen.failed_at && now - *seen.failed_at < timing.probation ? seen.backoff : 0s;
 }
 
 bool stalled_lately(const Observations& seen, const Timing& timing, Instant now) {

@@ -52,6 +52,9 @@ struct Replacement {
 // How long a replica waits, after a quorum has joined the pre-vote, before it stands for election.
 [[nodiscard]] Duration election_delay(const Observations& seen, const Timing& timing, Instant now);
 
+// The part of that delay which the replica has earned by failing lately.
+[[nodiscard]] Duration backoff_in_force(const Observations& seen, const Timing& timing, Instant now);
+
 // Whether the group has just failed over because requests were not answered.
 [[nodiscard]] bool stalled_lately(const Observations& seen, const Timing& timing, Instant now);
 

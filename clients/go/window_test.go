@@ -41,7 +41,8 @@ func (c *byHand) next() (sent sentWrite) {
 		_, pending := c.session.dispatcher.find(c.newest)
 		if pending != nil {
 			message := decodeEach[toFrontend](pending.message)[0].(call)
-			sent = sentWrite{decodeEach[request]([]byte(message.Body))[0].(write), message.ID, message.Urgent}
+			w, _ := decodeEach[request]([]byte(message.Body))[0].(write) // Zero for any other request.
+			sent = sentWrite{w, message.ID, message.Urgent}
 		}
 		return pending != nil
 	})
@@ -129,6 +130,14 @@ func TestWaitingRenewalsShareARequestThatIsSentAfterAllWereAskedFor(t *testing.T
 	equal(t, least(must(first()), must(second())) >= believeUntil(asked, time.Hour), true)
 }
 
+func TestARenewalDoesNotShareARequestThatIsOut(t *testing.T) {
+	c := answeringByHand(t)
+	c.renewDetached(1)
+	first := c.next()
+	c.renewDetached(1)
+	equal(t, c.next().Number, first.Number+1)
+}
+
 func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()
@@ -138,6 +147,30 @@ func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
 	equal(t, c.next().urgent, true)
 	renewLater(lease, time.Minute)
 	c.awaitQueues(0, 1)
+}
+
+func TestADueRenewalPromotesTheRequestThatItShares(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	renewLater(c.leaseDueIn(10*time.Minute), 0)
+	c.awaitQueues(0, 1)
+	c.renewDetached(0)
+	equal(t, c.next().urgent, true)
+	c.awaitQueues(0, 0)
+}
+
+func TestAWriteThatIsBeingResolvedIsStillOut(t *testing.T) {
+	c := answeringByHand(t)
+	impatient, cancel := context.WithCancel(ctx)
+	later(func() (Revocation, error) { return c.Revoke(impatient, "a", 0) })
+	c.next()
+	cancel()
+	resolving := c.next()
+	c.revoke()
+	c.awaitQueues(0, 1)
+	c.answer(resolving, notExecuted{})
+	equal(t, c.next().Number, resolving.Number+1)
 }
 
 func TestTheBatchIsPromotedWhenAnUrgentWriteNeedsItsNumbers(t *testing.T) {
@@ -181,6 +214,17 @@ func TestAKeepaliveIsUrgent(t *testing.T) {
 	equal(t, []any{keepalive.Operation, keepalive.urgent}, []any{resolve{}, true})
 }
 
+func TestARegistrationIsPromotedWhenAnUrgentWriteWaitsForIt(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.answer(c.next(), failed{Reason: failedUnknownClient})
+	c.revoke()
+	equal(t, c.next().urgent, false)
+	c.renewDetached(1)
+	registration := c.next()
+	equal(t, []any{registration.write, registration.urgent}, []any{write{}, true})
+}
+
 func TestALateGrantIsRenewedBeforeItIsHandedOver(t *testing.T) {
 	c := answeringByHand(t)
 	acquired := later(func() ([]*Lease, error) { return c.TryAcquireAll(ctx, []string{"a", "b"}, Options{}) })
@@ -195,6 +239,14 @@ func TestALateGrantIsRenewedBeforeItIsHandedOver(t *testing.T) {
 	for _, lease := range must(acquired()) {
 		equal(t, lease.Standing(), Held)
 	}
+}
+
+func TestAPromptGrantCostsNoRenewal(t *testing.T) {
+	c := answeringByHand(t)
+	acquired := later(func() (*Lease, error) { return c.TryAcquire(ctx, "a", Options{}) })
+	c.answer(c.next(), granted{1, time.Hour})
+	must(acquired())
+	c.awaitQueues(0, 0)
 }
 
 func TestAFullBacklogRefusesAtOnceButOnlyItsOwnKind(t *testing.T) {

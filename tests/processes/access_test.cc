@@ -19,7 +19,7 @@ std::string contents_of(const fs::path& file) {
 
 class Access : public Running {
  protected:
-  void SetUp() override { start(); }
+  void SetUp() override { start_without_failovers(); }
 
   Ran patiently(const std::string& arguments) const {
     return tidelock(arguments + " --timeout 60s");
@@ -103,6 +103,7 @@ TEST_F(Access, ARightInUseIsDroppedOnlyOnPurpose) {
 }
 
 TEST_F(Access, PrincipalsOutliveARestartOfEveryReplica) {
+  no_failover.emplace(*cluster, std::initializer_list{Reason::kLeaderExited});
   add_runners("--hold jobs/");
   for (std::uint8_t i = 0; i < 5; ++i) cluster->kill(replica_member(i));
   for (std::uint8_t i = 0; i < 5; ++i) cluster->start(replica_member(i));
@@ -213,7 +214,7 @@ class AccessThroughAStandby : public Access {
   void SetUp() override {
     net::HostPort& address = config.sequencers[1].client_address;
     address = net::Address::resolve(fmt::format("127.0.0.2:{}", address.port()));
-    start();
+    start_without_failovers();
   }
 };
 

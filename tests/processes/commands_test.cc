@@ -69,7 +69,7 @@ TEST_F(Commands, UpStopsEverythingHoweverItEndsAndKeepsTheData) {
 }
 
 TEST_F(Commands, FailoverMovesTheSession) {
-  start();
+  start_without_failovers({Reason::kFailover});
   const int before = status()["session"];
   EXPECT_THAT(tidelock("failover"), Exits(0, "has taken over"));
   EXPECT_GT(status()["session"], before);

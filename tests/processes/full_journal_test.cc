@@ -19,7 +19,7 @@ class FullJournals : public Running {
   FullJournals() {
     config.replicas.resize(3);
     config.protocol.group.replicas = 3;
-    config.protocol.failure_timeout = 1s;
+    config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   }
 
   // Sends large reads, which fill the log and leave the state small.
@@ -57,7 +57,7 @@ TEST_F(FullJournals, AllReplicasRestartOverTheDefaultBoundAndServeAgain) {
   config = usual;
   config.layout.max_segments *= 16;
   config.protocol.snapshot_after_bytes = 4 * bound;
-  start();
+  start_without_failovers({Reason::kLeaderExited});
   ASSERT_THAT(tidelock("set-principal default --rate unlimited --connection-rate unlimited "
                        "--timeout 60s"),
               Exits(0, ""));

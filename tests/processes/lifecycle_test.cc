@@ -70,7 +70,7 @@ class Lifecycle : public Running {
 };
 
 TEST_F(Lifecycle, LeadershipIsHandedOverOnCommand) {
-  const std::uint8_t leader = *start().leader();
+  const std::uint8_t leader = *start_without_failovers({Reason::kHandover}).leader();
   Load load(file);
   ASSERT_TRUE(load.goes_on());
   EXPECT_THAT(tidelock("handover"), Exits(0, fmt::format("taken over from replica {}", leader)));
@@ -78,7 +78,7 @@ TEST_F(Lifecycle, LeadershipIsHandedOverOnCommand) {
 }
 
 TEST_F(Lifecycle, ARollingRestartFailsNoRequest) {
-  start();
+  start_without_failovers({Reason::kHandover, Reason::kSequencerStopping});
   Load load(file);
   for (const nopaxos::Node node : nodes_of(config)) {
     const Member member = member_at(node);
@@ -92,7 +92,7 @@ TEST_F(Lifecycle, ARollingRestartFailsNoRequest) {
 TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   config.protocol.snapshot_after_bytes = 16 << 10;
   config.protocol.log_tail_bytes = 0;
-  const std::uint8_t moved = (*start().leader() + 1) % 5;
+  const std::uint8_t moved = (*start_without_failovers({Reason::kReplicaRejoined, Reason::kHandover}).leader() + 1) % 5;
   const std::string replace = fmt::format("replace {}", moved);
   Load load(file);
   ASSERT_TRUE(load.goes_on());
@@ -126,7 +126,7 @@ TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
 }
 
 TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken) {
-  start();
+  start_without_failovers();
   const std::string key = folder.path() / "runners.key";
   ASSERT_EQ(tidelock("add-principal runners " + key + " --hold machine/").exit, 0);
   ASSERT_TRUE(works());
@@ -145,6 +145,7 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   const std::string there = " --config " + new_file.string();
   const std::string restore = "restore " + backup + " --longest-ttl 3s" + there;
   EXPECT_THAT(tidelock(restore), Exits(2, "still runs"));
+  no_failover.reset();
   client.reset();
   cluster.reset();
   ASSERT_THAT(tidelock(restore), Exits(0, "has served for 3.03s"));

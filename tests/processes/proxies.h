@@ -15,11 +15,14 @@ class Proxies : public Running {
   // With three proxies, the chance that one of them gets none of these is one in 140,000.
   static constexpr std::size_t kClients = 32;
 
-  void start_with(std::size_t proxies) {
+  void configure(std::size_t proxies) {
     config = LocalCluster::scratch_config(folder.path(), proxies);
     config.layout.segment_bytes = 256 << 10;
     config.layout.max_segments = 4096;
     config.frontend_threads = 1;
+  }
+  void start_with(std::size_t proxies) {
+    configure(proxies);
     start();
   }
 

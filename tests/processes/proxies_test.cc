@@ -5,7 +5,8 @@ namespace tidelock::server {
 namespace {
 
 TEST_F(Proxies, TheFirstOneTakesAllClientsOfARunningClusterAndGivesThemBack) {
-  start_with(0);
+  configure(0);
+  start_without_failovers();
   const Fleet fleet(file, kClients);
   const Process proxy = add_proxy();
   EXPECT_TRUE(gets_calls(proxy_member(0)));
@@ -18,7 +19,8 @@ TEST_F(Proxies, TheFirstOneTakesAllClientsOfARunningClusterAndGivesThemBack) {
 }
 
 TEST_F(Proxies, AnAddedOneTakesItsShareThoughNoClientOrServerListsIt) {
-  start_with(2);
+  configure(2);
+  start_without_failovers();
   const Fleet fleet(file, kClients);
   add_proxy();
   for (std::uint8_t i = 0; i < 3; ++i) EXPECT_TRUE(gets_calls(proxy_member(i))) << +i;
@@ -27,7 +29,8 @@ TEST_F(Proxies, AnAddedOneTakesItsShareThoughNoClientOrServerListsIt) {
 }
 
 TEST_F(Proxies, OneThatIsDrainedExitsAndCanReturn) {
-  start_with(3);
+  configure(3);
+  start_without_failovers();
   const Fleet fleet(file, kClients);
   ASSERT_TRUE(gets_calls(proxy_member(1)));
   cluster->terminate(proxy_member(1));
@@ -94,7 +97,8 @@ TEST_F(Proxies, WithoutThemClientsThatCannotReachTheStampingSequencerKeepTheirLe
 }
 
 TEST_F(Proxies, ThirtyTwoServeAtOnce) {
-  start_with(32);
+  configure(32);
+  start_without_failovers();
   const Fleet fleet(file, 8);
   // A client's first call goes to a proxy that it has been told of.
   for (std::size_t i = 0; i < config.proxies.size(); ++i) {
@@ -111,7 +115,8 @@ TEST_F(Proxies, ThirtyTwoServeAtOnce) {
 
 TEST_F(Proxies, APrincipalsRateHoldsAcrossThemRoughly) {
   constexpr double kRate = 200;
-  start_with(3);
+  configure(3);
+  start_without_failovers();
   const config::Path key = folder.path() / "runners.key";
   ASSERT_THAT(tidelock(fmt::format("add-principal runners {} --read '' --rate {} --timeout 60s",
                                    key.string(), kRate)),

@@ -5,7 +5,8 @@ namespace tidelock::server {
 namespace {
 
 TEST_F(Proxies, ARotationWaitsForEachOneListedOrNot) {
-  start_with(2);
+  configure(2);
+  start_without_failovers();
   cluster->kill(proxy_member(1));
   EXPECT_THAT(tidelock("rotate-cluster-key --timeout 1s"), Exits(3, "proxy 1"));
   cluster->start(proxy_member(1));
@@ -18,7 +19,8 @@ TEST_F(Proxies, ARotationWaitsForEachOneListedOrNot) {
 }
 
 TEST_F(Proxies, TheOldKeyIsNotRetiredWhileTheirClientsUseIt) {
-  start_with(2);
+  configure(2);
+  start_without_failovers();
   for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
   const Fleet fleet(file, 2);
   EXPECT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, "use the new cluster key"));
@@ -28,7 +30,8 @@ TEST_F(Proxies, TheOldKeyIsNotRetiredWhileTheirClientsUseIt) {
 }
 
 TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
-  start_with(2);
+  configure(2);
+  start_without_failovers();
   const Fleet fleet(file, 8);
   cluster->kill(proxy_member(1));
   config::Config other = config;
@@ -40,7 +43,8 @@ TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
 }
 
 TEST_F(Proxies, TheyNeedNotKnowOfAReplacedReplicaAndABackupNeedsNoneOfThem) {
-  start_with(1);
+  configure(1);
+  start_without_failovers();
   cluster->kill(proxy_member(0));
   EXPECT_THAT(tidelock("backup " + (folder.path() / "monday").string()), Exits(0, ""));
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "net/clock.h"
+#include "processes/no_failover.h"
 #include "server/admin/local_cluster.h"
 #include "support/shell.h"
 #include "support/temp_folder.h"
@@ -14,6 +15,7 @@
 
 namespace tidelock::server {
 
+using nopaxos::Reason;
 using support::Shell;
 using testing::HasSubstr;
 
@@ -45,6 +47,14 @@ class Running : public testing::Test {
     return await_health();
   }
 
+  // The same, and from then on the test fails if a view or a session begins for another reason.
+  ClusterStatus start_without_failovers(std::initializer_list<Reason> planned = {}) {
+    config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+    const ClusterStatus status = start();
+    no_failover.emplace(*cluster, planned);
+    return status;
+  }
+
   ClusterStatus await_health() { return cluster->await(&ClusterStatus::healthy, 60s); }
 
   // Whether a write goes through, and a read sees it.
@@ -67,6 +77,7 @@ class Running : public testing::Test {
   config::Config config = LocalCluster::scratch_config(folder.path());
   std::optional<LocalCluster> cluster;
   std::optional<Client> client;
+  std::optional<NoFailover> no_failover;
   int leases = 0;
 };
 

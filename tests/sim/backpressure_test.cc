@@ -91,6 +91,7 @@ TEST(Backpressure, TheJournalsOfDeadReplicasMakeNoRoom) {
 
 TEST(Backpressure, AFollowerWithAFullJournalSlowsNobodyAndCatchesUpLater) {
   Cluster cluster(with_journals_of(1 << 20));
+  const NoFailover no_failover(cluster);
   ReplicaHost& follower = cluster.follower(0);
   follower.slow_snapshots(1h);
   Load load(cluster);
@@ -179,6 +180,7 @@ TEST(Backpressure, AFullJournalDoesNotGrowByJoiningViews) {
   Plan plan = with_journals_of(kBound);
   plan.settings.log_tail_bytes = 64 << 20;  // So that the follower needs no other's snapshot.
   Cluster cluster(plan);
+  const NoFailover no_failover(cluster, {Reason::kHandover});
   ReplicaHost& follower = cluster.follower(3);
   follower.slow_snapshots(1h);
   Load load(cluster);
@@ -196,6 +198,7 @@ TEST(Backpressure, AFollowerWhoseExecutorLagsTakesASnapshotAllTheSame) {
   Plan plan = with_journals_of(4 << 20);
   plan.settings.log_tail_bytes = 64 << 20;  // So that the follower needs no other's snapshot.
   Cluster cluster(plan);
+  const NoFailover no_failover(cluster);
   ReplicaHost& follower = cluster.follower(0);
   follower.slow_snapshots(1h);
   Load(cluster).run_until("its journal is full", [&] { return is_full(follower); });

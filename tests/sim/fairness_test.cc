@@ -18,6 +18,7 @@ struct Flooded : testing::Test {
   }
 
   Cluster cluster{{.settings = {.flow = {.window = {8, 16}, .max_backlog = kMaxBacklog}}}};
+  NoFailover no_failover{cluster};
   SequencerHost& frontend = cluster.sequencer();
   Flooder flooder{cluster, {.targets = {frontend.address()}}};
 };
@@ -69,6 +70,7 @@ TEST_F(Flooded, NoQueueGrowsBeyondItsBoundEvenWhileTheGroupIsStopped) {
 TEST(Fairness, APrincipalsRateHoldsAcrossAllFrontends) {
   constexpr std::uint32_t kRate = 3000;
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   ClientHost& admin = cluster.add_client();
   admin.use_key(leases::kOperator);
   const leases::Policy policy{.permits = {{leases::Right::kHold}}, .quota = {.rate = kRate}};
@@ -89,6 +91,7 @@ TEST(Fairness, APrincipalsRateHoldsAcrossAllFrontends) {
 TEST(Fairness, AClientWhoseReadsAreBeyondItsRateKeepsItsLease) {
   for (const leases::Quota quota : {leases::Quota{.rate = 50}, {.connection_rate = 50}}) {
     Cluster cluster;
+    const NoFailover no_failover(cluster);
     ClientHost& admin = cluster.add_client();
     admin.use_key(leases::kOperator);
     const leases::Policy policy{.permits = {{leases::Right::kHold}}, .quota = quota};

@@ -56,6 +56,7 @@ class Holders {
 TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
   for (const std::uint8_t hosts : {1, 2}) {
     Cluster cluster({.settings = {.sequencer_hosts = hosts}});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 20);
     cluster.trap(touching(cluster.sequencer()) && kWithClients);
     cluster.run_for(30s);
@@ -67,6 +68,7 @@ TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
 
 TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 20);
   for (const ProxyHost& proxy : cluster.proxies()) cluster.trap(touching(proxy) && kWithClients);
   cluster.run_for(30s);
@@ -76,6 +78,7 @@ TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
 TEST(Frontends, ClientsLeaveAProxyThatIsCutOffFromTheSequencers) {
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     ASSERT_GT(holders.at(proxy), 0);
@@ -105,6 +108,7 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
   const Filter large{[](const Packet& packet) { return packet.bytes->size() > 400; }};
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     const Bytes name(200, 'n');
@@ -167,6 +171,7 @@ TEST(Frontends, AWaiterHearsOfItsTurnThroughAnyFrontend) {
 
 TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   ProxyHost& newcomer = cluster.proxies()[3];
   newcomer.crash();
   cluster.run_for(1s);
@@ -184,6 +189,7 @@ TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
 
 TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
   Cluster cluster({.proxies = 3});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 100);
   ProxyHost& proxy = cluster.proxies()[0];
   ASSERT_GT(holders.at(proxy), 0);
@@ -223,6 +229,7 @@ TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
 // The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});
+  const NoFailover no_failover(cluster);
   for (const SequencerHost& each : cluster.sequencers())
     cluster.trap(touching(each) && kWithClients);
   const Holders holders(cluster, 20);

@@ -18,6 +18,7 @@ Duration stall_after(Cluster& cluster, const std::function<void()>& event) {
 
 TEST(Handover, ALeaderIsSucceededWithoutAnyTimeout) {
   Cluster cluster;
+  const NoFailover no_failover(cluster, {Reason::kHandover});
   ReplicaHost& leader = cluster.leader();
   EXPECT_LT(stall_after(cluster, [&] { leader.hand_over(); }), Settings().heartbeat_interval);
   EXPECT_NE(&cluster.leader(), &leader);
@@ -25,6 +26,7 @@ TEST(Handover, ALeaderIsSucceededWithoutAnyTimeout) {
 
 TEST(Handover, ASequencerIsSucceededWithoutAnyTimeout) {
   Cluster cluster;
+  const NoFailover no_failover(cluster, {Reason::kSequencerStopping});
   SequencerHost& sequencer = cluster.sequencer();
   const auto retire = [&] {
     sequencer.retire();
@@ -36,6 +38,7 @@ TEST(Handover, ASequencerIsSucceededWithoutAnyTimeout) {
 
 TEST(Handover, ASequencerWithNoStandbyGoesOn) {
   Cluster cluster;
+  const NoFailover no_failover(cluster);
   cluster.standby().crash();
   cluster.run_for(1s);
   cluster.sequencer().retire();

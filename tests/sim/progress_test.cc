@@ -139,6 +139,7 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
   Cluster cluster(
       {.settings = {.max_unanswered_slots = 1, .flow = {.window = {4, 16}, .max_backlog = 128}},
        .sync_time = 50ms});
+  const NoFailover no_failover(cluster);
   ClientHost& glutton = cluster.add_client({.retry_for = 1h});
   for (int i = 0; i < 500; ++i) glutton.read(leases::Get{fmt::format("{:x>200}", i)});
   cluster.run_until("the backlog is full",

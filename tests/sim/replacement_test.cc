@@ -26,6 +26,7 @@ bool forms_a_view(Cluster& cluster) {
 
 TEST(Replacement, AViewWaitsAMomentForTheNewcomerThatItIsFor) {
   Cluster cluster;
+  const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});
   ReplicaHost& newcomer = cluster.follower(0);
   move_to_other_machine(newcomer);
   run_until_counted(cluster, Event::kViewRenewed);
@@ -159,6 +160,7 @@ TEST(Replacement, ANewcomerThatHasGoneIsNotAdmittedThoughTheOldMachineIsNotHeard
 
 TEST(Replacement, TheServiceDoesNotWaitForANewcomersDisk) {
   Cluster cluster;
+  const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});
   ReplicaHost& moved = cluster.follower(0);
   move_to_other_machine(moved);
   run_until_counted(cluster, Event::kViewRenewed);

@@ -15,6 +15,7 @@ void slow_all_disks(Cluster& cluster) {
 
 TEST(SlowGroup, ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull) {
   Cluster cluster(small_windows());
+  const NoFailover no_failover(cluster);
   slow_all_disks(cluster);
   const Flooder flooder(cluster,
                         {.datagrams_per_second = 100,
@@ -33,6 +34,7 @@ TEST(SlowGroup, ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull) {
 
 TEST(SlowGroup, AFrontendsOwnRequestsKeepNoCallWaiting) {
   Cluster cluster(small_windows());
+  const NoFailover no_failover(cluster);
   slow_all_disks(cluster);
   ClientHost& client = cluster.add_client({.retry_for = 1h});
   cluster.trap(touching(client) && !touching(cluster.sequencer()));

@@ -34,22 +34,35 @@ struct SingleAttempt {
   Trap& retries;
 };
 
-// Fails the test if a view or a session begins while it exists. Each session needs a view.
+// Fails the test if a view or a session begins while it exists, other than one for each reason
+// that is `planned`.
 class NoFailover {
  public:
-  explicit NoFailover(Cluster& cluster)
-      : cluster_(cluster), view_(cluster.world().invariants.newest_view()) {}
+  explicit NoFailover(Cluster& cluster, std::initializer_list<nopaxos::Reason> planned = {})
+      : cluster_(cluster), sessions_allowed_(cluster.count(Event::kSessionOpened)) {
+    using enum nopaxos::Reason;
+    for (std::size_t i = 0; i < views_allowed_.size(); ++i) views_allowed_[i] = count_views(i);
+    for (const nopaxos::Reason reason : planned) {
+      ++views_allowed_[static_cast<std::size_t>(reason)];
+      if (reason == kSequencerStopping || reason == kFailover) ++sessions_allowed_;
+    }
+  }
   NoFailover(const NoFailover&) = delete;
   ~NoFailover() {
-    if (cluster_.world().invariants.newest_view() == view_) return;
-    const auto reason =
-        cluster_.leader().up() ? cluster_.leader().status().view_changes.last : std::nullopt;
-    ADD_FAILURE() << "an unplanned view began: " << (reason ? name(*reason) : "its leader is down");
+    for (std::size_t i = 0; i < views_allowed_.size(); ++i) {
+      EXPECT_LE(count_views(i), views_allowed_[i]) << "unplanned: " << nopaxos::kReasonNames[i];
+    }
+    EXPECT_LE(cluster_.count(Event::kSessionOpened), sessions_allowed_) << "an unplanned session";
   }
 
  private:
+  [[nodiscard]] std::uint64_t count_views(std::size_t reason) const {
+    return cluster_.count(static_cast<nopaxos::Reason>(reason));
+  }
+
   Cluster& cluster_;
-  nopaxos::View view_;
+  std::array<std::uint64_t, nopaxos::kReasonNames.size()> views_allowed_{};
+  std::uint64_t sessions_allowed_;
 };
 
 inline void run_until_counted(Cluster& cluster, Event event) {

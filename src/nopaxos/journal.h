@@ -80,8 +80,6 @@ class Journal {
                             std::span<const LoggedEntry* const> entries) = 0;
   // The latest write that has reached the disk; lower than any that write() will return.
   [[nodiscard]] virtual WriteNumber synced() const = 0;
-  // Grows whenever the device finishes a write. One write() may take several, one after the other.
-  [[nodiscard]] virtual std::uint64_t device_writes() const = 0;
   // A published snapshot covers every slot up to `slot`, so their space may be reused. Later
   // writes rely on that snapshot: recovery without it gives no sync point and no last normal view.
   virtual void trim(Slot slot) = 0;

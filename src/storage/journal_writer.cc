@@ -40,9 +40,9 @@ void JournalWriter::prepare(const std::vector<std::string>& unused) {
 
 void JournalWriter::poll() {
   pool_.poll();
-  finished_ = disk_.finished(Lane::kJournal);
-  if (in_flight_.empty() || in_flight_.front().ticket > finished_) return;
-  for (; !in_flight_.empty() && in_flight_.front().ticket <= finished_; in_flight_.pop_front()) {
+  const Ticket finished = disk_.finished(Lane::kJournal);
+  if (in_flight_.empty() || in_flight_.front().ticket > finished) return;
+  for (; !in_flight_.empty() && in_flight_.front().ticket <= finished; in_flight_.pop_front()) {
     const InFlight& done = in_flight_.front();
     if (done.verified)
       disk_.set_marker(done.marker);  // First, since a vote may follow from synced().

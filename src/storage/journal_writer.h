@@ -30,7 +30,6 @@ class JournalWriter final : public nopaxos::Journal {
   nopaxos::WriteNumber write(const nopaxos::Standing& standing, nopaxos::Slot keep,
                              std::span<const nopaxos::LoggedEntry* const> entries) override;
   [[nodiscard]] nopaxos::WriteNumber synced() const override { return synced_; }
-  [[nodiscard]] std::uint64_t device_writes() const override { return finished_.value; }
   void trim(nopaxos::Slot slot) override;
   [[nodiscard]] nopaxos::JournalSpace space() const override;
 
@@ -61,7 +60,6 @@ class JournalWriter final : public nopaxos::Journal {
   nopaxos::Trust trust_ = nopaxos::Trust::kLost;  // In the latest write.
   std::deque<InFlight> in_flight_;
   nopaxos::WriteNumber synced_;
-  Ticket finished_;
   SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
   nopaxos::Slot trimmed_;
   nopaxos::Slot last_;                // Of the log, after the latest write.

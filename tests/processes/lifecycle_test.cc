@@ -92,7 +92,8 @@ TEST_F(Lifecycle, ARollingRestartFailsNoRequest) {
 TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   config.protocol.snapshot_after_bytes = 16 << 10;
   config.protocol.log_tail_bytes = 0;
-  const std::uint8_t moved = (*start_without_failovers({Reason::kReplicaRejoined, Reason::kHandover}).leader() + 1) % 5;
+  const std::uint8_t moved =
+      (*start_without_failovers({Reason::kReplicaRejoined, Reason::kHandover}).leader() + 1) % 5;
   const std::string replace = fmt::format("replace {}", moved);
   Load load(file);
   ASSERT_TRUE(load.goes_on());

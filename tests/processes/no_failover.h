@@ -11,8 +11,8 @@
 
 namespace tidelock::server {
 
-// Fails the test if, while it exists, a view or a session begins for a reason that is not `planned`.
-// It reads the replicas' logs, since their counters do not outlive a restart.
+// Fails the test if, while it exists, a view or a session begins for a reason that is not
+// `planned`. It reads the replicas' logs, since their counters do not outlive a restart.
 class NoFailover {
  public:
   // A busy machine stops a process for longer than the default, and a failover is then right.

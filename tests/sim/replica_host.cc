@@ -21,7 +21,6 @@ class WatchedJournal final : public Journal {
 
   [[nodiscard]] bool ready() const override { return real_.ready(); }
   [[nodiscard]] WriteNumber synced() const override { return real_.synced(); }
-  [[nodiscard]] std::uint64_t device_writes() const override { return real_.device_writes(); }
   void trim(Slot slot) override { real_.trim(slot); }
   [[nodiscard]] JournalSpace space() const override { return real_.space(); }
 

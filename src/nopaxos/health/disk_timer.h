@@ -1,9 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
 #include <optional>
-#include <utility>
 
 #include "base/time.h"
 #include "nopaxos/journal.h"
@@ -14,8 +12,7 @@ namespace tidelock::nopaxos {
 class DiskTimer {
  public:
   // Everything that has changed so far is on disk once write `needed` is synced.
-  void observe(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes, Instant now) {
-    if (std::exchange(device_writes_, device_writes) != device_writes) device_finished_at_ = now;
+  void observe(WriteNumber needed, WriteNumber synced, Instant now) {
     if (awaited_ && synced >= *awaited_) {
       recent_ = std::max(now - began_at_, recent_ / 2);
       awaited_.reset();
@@ -26,22 +23,14 @@ class DiskTimer {
     }
   }
 
-  // How long the device has been busy with its present write. A large change takes several writes,
-  // and must not make the device look slow.
-  [[nodiscard]] Duration pending(Instant now) const {
-    return awaited_ ? now - std::max(began_at_, device_finished_at_) : 0s;
-  }
-  // The longest wait of the last few changes, the pending change included.
-  [[nodiscard]] Duration recent(Instant now) const {
-    return awaited_ ? std::max(recent_, now - began_at_) : recent_;
-  }
+  [[nodiscard]] Duration pending(Instant now) const { return awaited_ ? now - began_at_ : 0s; }
+  // The slowest of the last few writes, the pending one included.
+  [[nodiscard]] Duration recent(Instant now) const { return std::max(recent_, pending(now)); }
 
  private:
   std::optional<WriteNumber> awaited_;
   Instant began_at_;
   Duration recent_{};
-  std::uint64_t device_writes_ = 0;
-  Instant device_finished_at_;
 };
 
 }  // namespace tidelock::nopaxos

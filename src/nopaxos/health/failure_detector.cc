@@ -61,9 +61,8 @@ void FailureDetector::port_closed(Node node) {
   }
 }
 
-void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced,
-                                   std::uint64_t device_writes) {
-  disk_.observe(needed, synced, device_writes, now());
+void FailureDetector::observe_disk(WriteNumber needed, WriteNumber synced) {
+  disk_.observe(needed, synced, now());
   seen_.pending_write = disk_.pending(now());
   seen_.write_time = disk_.recent(now());
 }
@@ -126,6 +125,7 @@ Verdict FailureDetector::decide(const OwnState& own) {
   const Verdict verdict = judge(seen_, timing(), now());
 
   const bool acts = verdict.action != Action::kNone && verdict.action != Action::kProbe;
+  // A follower that only repeats its leader's reason has had no timeout of its own.
   const bool timed_out = acts && is_timeout(verdict.reason) && !seen_.leader.resigned;
   if (!std::exchange(timed_out_, timed_out) && timed_out) timeouts_.note_alarm(now());
   if (verdict.action == Action::kRenewView && verdict.reason != Reason::kReplicaRejoined) {

@@ -34,7 +34,7 @@ class FailureDetector {
 
   // ---- What the replica does
 
-  void observe_disk(WriteNumber needed, WriteNumber synced, std::uint64_t device_writes);
+  void observe_disk(WriteNumber needed, WriteNumber synced);
   void observe_cpu(Instant real_time, const CpuClock& cpu_time);
   // Returns when the next turn is due. That is sooner than `wanted` while the CPU seems scarce.
   [[nodiscard]] Instant end_turn(Instant real_time, Instant wanted) {

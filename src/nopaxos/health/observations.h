@@ -65,8 +65,8 @@ struct Observations {
   Group group;
   ReplicaIndex self = 0;
   OwnState own;
-  Duration pending_write{};          // How long the device's present write has taken so far.
-  Duration write_time{};             // How long recent changes have waited for the disk.
+  Duration pending_write{};          // How long the write in progress has taken so far.
+  Duration write_time{};             // How long recent writes have taken, that one included.
   std::uint8_t starved_percent = 0;  // On average over the last eight timeouts.
   std::uint8_t starved_percent_now = 0;
 

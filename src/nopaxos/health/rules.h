@@ -53,7 +53,8 @@ struct Replacement {
 [[nodiscard]] Duration election_delay(const Observations& seen, const Timing& timing, Instant now);
 
 // The part of that delay which the replica has earned by failing lately.
-[[nodiscard]] Duration backoff_in_force(const Observations& seen, const Timing& timing, Instant now);
+[[nodiscard]] Duration backoff_in_force(const Observations& seen, const Timing& timing,
+                                        Instant now);
 
 // Whether the group has just failed over because requests were not answered.
 [[nodiscard]] bool stalled_lately(const Observations& seen, const Timing& timing, Instant now);

@@ -52,7 +52,7 @@ void Replica::unreachable(Node node, Instant now) {
 Instant Replica::advance(Instant now) {
   set_time(now);
   ledger_.note_syncs();
-  observe_disk();
+  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced());
   context_.detector.observe_cpu(now, cpu_time_);
   observe_session();
 
@@ -63,7 +63,7 @@ Instant Replica::advance(Instant now) {
   // The disk is the slowest step, so it starts before the leader executes.
   if (normal()) extend_log();
   ledger_.write();
-  observe_disk();
+  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced());
   if (normal()) voter_.advance(context_.detector.seen().sequencer.saved);
   // The order matters. A fetched snapshot replaces the log, which the snapshotter and the executor
   // must both see in this turn; and the snapshotter must drop a draft of an undone state before
@@ -105,11 +105,6 @@ void Replica::set_time(Instant now) {
 // A replica that led its view and then resigned or restarted has no further part in it.
 bool Replica::normal() const {
   return leader_ || (ledger_.installed() && ledger_.view().leader != context_.self);
-}
-
-void Replica::observe_disk() {
-  context_.detector.observe_disk(ledger_.last_needed(), ledger_.last_synced(),
-                                 ledger_.device_writes());
 }
 
 void Replica::extend_log() {

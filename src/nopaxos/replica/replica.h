@@ -72,7 +72,6 @@ class Replica {
   [[nodiscard]] bool normal() const;
   [[nodiscard]] ReplicaStatus::Phase phase() const;
   [[nodiscard]] bool voting() const;
-  void observe_disk();
   void extend_log();
   void advance_catch_up();
 

@@ -24,7 +24,6 @@ class Ledger {
 
   [[nodiscard]] Slot durable_end() const { return durable_.end; }
   [[nodiscard]] WriteNumber last_synced() const { return durable_.number; }
-  [[nodiscard]] std::uint64_t device_writes() const { return journal_.device_writes(); }
   // The write that has to be synced before all changes so far are on disk.
   [[nodiscard]] WriteNumber last_needed() const;
   [[nodiscard]] bool promise_is_durable() const;

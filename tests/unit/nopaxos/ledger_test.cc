@@ -13,7 +13,6 @@ class ManualJournal : public Journal {
     return ++written_;
   }
   WriteNumber synced() const override { return synced_; }
-  std::uint64_t device_writes() const override { return synced_.value; }
   void trim(Slot slot) override { trimmed = slot; }
   JournalSpace space() const override { return {}; }
 

@@ -51,6 +51,8 @@ The longest stall over 20 phases of the heartbeat, in simulated time (`Stall.*` 
 | the leader freezes | 51.9 ms | 52.0 ms |
 | the sequencer freezes | 51.4 ms | 51.4 ms |
 
+[needless-failovers](needless-failovers.md) tells what changed afterwards.
+
 **Not covered.** Rule 7 needs complaints from two servers. While two or more frontends stay cut off from every
 sequencer, it changes the session every 3.2 s, to no purpose. A fault in large datagrams shows only once a large
 datagram is sent.

@@ -60,4 +60,11 @@ At 02c6d6f, 8 of 3,126 loaded trials changed the leader, mostly because a large 
 - *The trial was unfair* in 3 of 2,906. It slowed the disks after the followers had synced a slot and before the leader had, and a full window let no later slot through.
   The leader's disk was then the only slow one that anybody could see. The trial now begins when no follower is ahead.
 
+## Found by forcing the other trials
+
+- *A replaced sequencer that never learned of it* (2 of 3,883 lasting faults). Replicas told it only in reply to a heartbeat, and a sequencer that
+  keeps stamping sends none. If its frontend could not reach the new sequencer, that frontend deferred its clients for seconds. Now an old stamp draws the same reply.
+- *A bound in seconds on a wait in writes* (4 of 10,424 loaded trials of a slow disk in a bare majority). The newcomer got its fair turns, which take up to 54 writes with the smallest
+  windows. The bound of 10 s allowed 200 writes at the shortest timeout, and 42 at the longest. It is now 80 writes at each.
+
 **Not covered.** The tests of the bench run at the default timeout on a machine of any speed, so they do not assert that no view began. The simulated fleet does, for the same scenarios.

@@ -254,9 +254,12 @@ void slow_down_bare_majority(Cluster& cluster, int timeouts_per_write) {
   replicas.back()->slow_disk(settings.failure_timeout * timeouts_per_write);
 }
 
+// The bound is in writes. With the smallest windows, each of the newcomer's three calls waits for
+// one call of each of five other hosts, and each of those takes three writes.
 void slow_majority(Cluster& cluster) {
   slow_down_bare_majority(cluster, 1);
-  expect_service(cluster, "a slow disk in a bare majority");
+  expect_service(cluster, "a slow disk in a bare majority",
+                 80 * cluster.world().plan.settings.failure_timeout);
 }
 
 void very_slow_majority(Cluster& cluster) {

@@ -37,6 +37,7 @@ void Replica::from_sequencer(Node from, const Message& message) {
       [&](const Stamp& stamp) {
         if (stamp.session < ledger_.log().session().number) {
           context_.events.count(Event::kOldSessionStamp);
+          announce_session(from.index, stamp.session);
         }
         gaps_.add(from, stamp);
         if (stamp.saved != Slot{}) {

@@ -131,8 +131,13 @@ struct Administer {
   std::variant<Add, Amend, Rotate, Remove> change;
 };
 
+// WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.
+struct ShortenWait {
+  Millis longest_ttl{};
+};
+
 using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
-                               Revoke, Resolve, Administer, ClearLine>;
+                               Revoke, Resolve, Administer, ClearLine, ShortenWait>;
 
 // Requests.
 
@@ -229,6 +234,10 @@ struct Revoked {
 struct LineCleared {
   std::uint32_t removed = 0;
   std::uint32_t left = 0;
+};
+
+struct WaitLeft {
+  Millis remaining{};  // Until leases are granted again.
 };
 
 struct NotExecuted {};
@@ -329,9 +338,10 @@ struct Failed {
   Bytes message;  // For a person: what is wrong, and what is allowed.
 };
 
-using Result = std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred,
-                            Revoked, NotExecuted, Registered, Farewell, Lease, Page, Validity,
-                            Failed, Principal, Principals, Changes, HistoryGone, LineCleared>;
+using Result =
+    std::variant<Renewed, Granted, GrantedAll, Queued, Busy, Released, Transferred, Revoked,
+                 NotExecuted, Registered, Farewell, Lease, Page, Validity, Failed, Principal,
+                 Principals, Changes, HistoryGone, LineCleared, WaitLeft>;
 
 // Notices.
 

@@ -89,7 +89,7 @@ class Configured(unittest.TestCase):
 
     def acquire(self, name, *flags):
         return json.loads(
-            self.must("acquire", name, "--ttl", "1h", "--timeout", "60s", "--json", *flags))
+            self.must("acquire", name, "--ttl", "10m", "--timeout", "60s", "--json", *flags))
 
 
 class Running(Configured):

@@ -10,6 +10,7 @@
 
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
+#include "support/long_leases.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -44,9 +45,7 @@ struct Outputs : nopaxos::OutputSink {
       called_connections.push_back(output.connection);
     }
   }
-  bool begin_request(const nopaxos::Request& /*request*/) override { return !skips; }
 
-  bool skips = false;
   Bytes transcript;
   std::vector<Result> replies;
   std::vector<Token> called;
@@ -55,7 +54,7 @@ struct Outputs : nopaxos::OutputSink {
 
 class Service {
  public:
-  explicit Service(const Limits& limits = {}) : machine(limits) {
+  explicit Service(const Limits& limits = {}) : machine(support::with_long_leases(limits)) {
     machine.begin_session();
     tick_at(clock);
   }

@@ -96,4 +96,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
-- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, and when a lapse fails a run.
+- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.

@@ -29,3 +29,38 @@ excuse a workload that has no outage.
 
 **Still unseen.** A lease that was lost with no witness before its holder was killed, and one whose release was never answered.
 Both show in `beliefs_lapsed` if they renew automatically.
+
+## Two false alarms after flow control was rewritten
+
+**A release can wait for seconds.** A power cut on separate machines gave 2,679 lost leases. In 2,677 of them, one renewal had
+failed in the outage, the holder had then called release and renewed no more, and the release waited 3 to 15 s and found the
+lease gone. The checker knew only when a release was sent. A grant's record now has the time of the call, so it is there even if
+the release never leaves the client.
+
+| a lease is not lost if release was called... | why not, or why |
+|---|---|
+| before the lease was seen gone | it excuses every lease whose loss only the release reveals |
+| before its deadline in real time | the outage keeps the lease alive past that deadline |
+| before its deadline on the progress clock | that clock also stops while lease time runs, and it would excuse a service that expires leases in an outage |
+| **either of the last two, the second only if the lease was not seen gone until half of its remaining time had passed** | a release that is answered promptly counts as it did before |
+
+**Lease time can run slowly while calls complete.** With the servers starved of CPU, `flood` reported 4,071 `late_expiry` for leases that
+[rule 5](../docs/frontends.md#the-six-rules) kept on purpose. The progress clock ran whenever any one operation was prompt. It now also stops
+while due renewals are late. A renewal is due if it is automatic, or if it is a lease's only one after a sixth of the TTL, so workloads without
+`auto_renew` give evidence too.
+
+| evidence | why not, or why |
+|---|---|
+| the sequencer's `slows_lease_time` | a service that is wrong would excuse itself |
+| the latency of all calls | a burst would excuse late expiry, although due renewals overtake it |
+| the late share of the due renewals that are outstanding | a prompt one is outstanding for a millisecond, so a few lost datagrams would be the majority |
+| the late share of those that begin | a holder that waits begins no other, so a long failure of most frontends would look healthy |
+| **those that have waited over 150 ms, against those served sooner in the last 200 ms** | it holds if two thirds take 320 ms, and not if a sixth take 600 ms |
+
+We reasoned about the rejected options in both tables and did not build them. The rule is more generous than the sequencer's: it also holds
+if a sixth of the holders of 3 s leases get no answer at all. Their beliefs then lapse, which the bench reports. The clock stays stopped for 300 ms more,
+because a frontend reports a slow turn for that long. A killed client's renewal is no evidence, but a paused client's is.
+
+**Not excused.** Lease time also runs slowly for up to 30 s while a restarted sequencer has heard no proxy, or while all proxies are silent and fewer than
+half of their clients have moved. If clients are unserved meanwhile, the clock stops. If all that call are served, no client has
+evidence, and waiters really are kept waiting, so the bench reports it.

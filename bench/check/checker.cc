@@ -22,7 +22,7 @@ void check_name(std::span<const Operation* const> operations, Clocks clocks,
   check_sightings(story, findings);
   check_line(story, findings);
   check_reentry(story, findings);
-  count_lost_leases(story, findings);
+  count_lost_leases(story, progress, findings);
   measure_successions(story, findings);
 }
 

@@ -41,6 +41,23 @@ Violation blame(const Tenure& tenure, Clocks clocks) {
   return {life->saw_the_name() ? Breach::kPhantomLease : Breach::kRevival, life, &end};
 }
 
+// Whether a lease that expired did so only after its holder had called release. A stall may have
+// kept the lease alive past its deadline, and the progress clock tells how long it had left at
+// most. That clock also stops while lease time runs, so the release must have waited for at least
+// half of that time. A release that promptly finds the lease gone shows that it was gone already.
+bool outlived_its_holder(const Story& story, const Tenure& tenure, const ProgressClock& progress) {
+  const Instant called = tenure.release_called();
+  if (tenure.gone.time < called) return false;
+  if (called <= tenure.deadline) return true;
+  Duration latest = progress.at(tenure.grant->answered) + tenure.grant->ttl;
+  for (const Operation* each : story.operations) {
+    if (each->outcome != Outcome::kRenewed || each->token != tenure.grant->token) continue;
+    latest = std::max<Duration>(latest, progress.at(each->answered) + each->ttl);
+  }
+  const Duration left = latest - progress.at(called);
+  return left > 0ns && tenure.gone.time - called >= left / 2;
+}
+
 }  // namespace
 
 void check_beliefs(const Story& story, Findings& findings) {
@@ -94,9 +111,9 @@ void check_expiry(const Story& story, const ProgressClock& progress, Findings& f
   }
 }
 
-// A lease was lost if it ended, other than by its release, although a renewal had begun in good
-// time. A renewal that was never answered counts as having come too late.
-void count_lost_leases(const Story& story, Findings& findings) {
+// A lease was lost if it expired before its holder called release, although a renewal had begun in
+// good time. A renewal that was never answered counts as having come too late.
+void count_lost_leases(const Story& story, const ProgressClock& progress, Findings& findings) {
   constexpr Duration kGoodTime = 500ms;
   std::set<const Tenure*> lost;
   for (const Operation* each : story.operations) {
@@ -108,7 +125,8 @@ void count_lost_leases(const Story& story, Findings& findings) {
     const bool renewed_later = tenure->deadline > each->sent + each->ttl;
     if (expired && !renewed_later && !each->interrupted) lost.insert(tenure);
   }
-  findings.live_leases_lost += lost.size();
+  findings.live_leases_lost += std::ranges::count_if(
+      lost, [&](const Tenure* tenure) { return !outlived_its_holder(story, *tenure, progress); });
 }
 
 }  // namespace tidelock::bench

@@ -1,5 +1,6 @@
 #include "bench/check/progress_clock.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -9,17 +10,52 @@ namespace {
 
 std::int64_t tick_of(Instant time) { return time.time_since_epoch() / ProgressClock::kTick; }
 
+// For each tick: the due renewals that are late, less those that were lately served in time.
+class LateRenewals {
+ public:
+  void add(const Offer& offer) {
+    // A running client reports a failure in the end, so one that got no reply was killed.
+    if (!offer.urgent_wait || *offer.urgent_wait == Duration::max()) return;
+    if (*offer.urgent_wait > ProgressClock::kLate) {
+      ++changes_[tick_of(offer.began + ProgressClock::kLate)];
+      --changes_[tick_of(offer.began + *offer.urgent_wait) + 1];
+    } else if (offer.completed != kNever) {
+      --changes_[tick_of(offer.completed)];
+      ++changes_[tick_of(offer.completed + ProgressClock::kLookBack)];
+    }
+  }
+
+  // Takes out of `ticks` those in which late renewals prevailed, and the tail after each.
+  void erase_from(absl::flat_hash_set<std::int64_t>& ticks, std::int64_t last) const {
+    std::int64_t first = last;
+    for (const auto& [tick, change] : changes_) first = std::min(first, tick);
+    std::int64_t balance = 0;
+    std::int64_t resumes_at = first;
+    for (std::int64_t tick = first; tick <= last; ++tick) {
+      if (const auto found = changes_.find(tick); found != changes_.end()) balance += found->second;
+      if (balance > 0) resumes_at = tick + 1 + ProgressClock::kTail / ProgressClock::kTick;
+      if (tick < resumes_at) ticks.erase(tick);
+    }
+  }
+
+ private:
+  absl::flat_hash_map<std::int64_t, std::int64_t> changes_;  // From the tick before.
+};
+
 }  // namespace
 
 ProgressClock::ProgressClock(const Archive& archive) {
   absl::flat_hash_set<std::int64_t> served;
+  LateRenewals late;
   for (const Shelf shelf : archive.shelves(Shelf::Section::kOffers)) {
     for (const Offer& offer : archive.read<Offer>(shelf)) {
       if (offer.completed <= offer.began + kPrompt) served.insert(tick_of(offer.completed));
+      late.add(offer);
     }
   }
   if (served.empty()) return;
   const auto [first, last] = std::ranges::minmax(served);
+  late.erase_from(served, last);
   first_tick_ = first;
   for (std::int64_t tick = first; tick <= last; ++tick) {
     served_before_.push_back(served_before_.back() + served.count(tick));

@@ -7,14 +7,21 @@
 
 namespace tidelock::bench {
 
-// A clock that stands still whenever the service may have stalled. Lease time stands still during
-// an outage, so only time on this clock can show that a lease has lasted too long.
+// A clock that stands still whenever lease time may have stopped or run slowly, by rule 5 of
+// docs/frontends.md. Only time on this clock can show that a lease has lasted too long. It is
+// built from what the clients saw, and takes no server's word.
 class ProgressClock {
  public:
   // The clock runs through each tick in which an offered operation completed promptly. A late
   // answer may have left the service before a stall, so it proves nothing.
   static constexpr Duration kTick = 20ms;
   static constexpr Duration kPrompt = 250ms;
+  // But it stops if more due renewals have been waiting for over kLate than were served within
+  // kLate during the last kLookBack. It stays stopped for kTail, as long as a frontend goes on
+  // reporting a slow turn.
+  static constexpr Duration kLate = 150ms;
+  static constexpr Duration kLookBack = 200ms;
+  static constexpr Duration kTail = 300ms;
 
   explicit ProgressClock(const Archive& archive);
 

@@ -25,7 +25,7 @@ void check_line(const Story& story, Findings& findings);
 // No client gets a second lease or place in line for the name.
 void check_reentry(const Story& story, Findings& findings);
 
-void count_lost_leases(const Story& story, Findings& findings);
+void count_lost_leases(const Story& story, const ProgressClock& progress, Findings& findings);
 void measure_successions(const Story& story, Findings& findings);
 
 }  // namespace tidelock::bench

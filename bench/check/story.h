@@ -34,6 +34,9 @@ struct Tenure {
 
   [[nodiscard]] bool exclusive() const { return grant->limit == leases::kExclusive; }
   [[nodiscard]] Instant given_up() const { return release ? release->sent : kNever; }
+  [[nodiscard]] Instant release_called() const {
+    return grant->release_called == Instant{} ? given_up() : grant->release_called;
+  }
   [[nodiscard]] Instant held_until() const {
     return std::max(alive.time, std::min(deadline, given_up()));
   }

@@ -127,7 +127,10 @@ std::vector<Record> Archive::read(Shelf shelf) const {
         toggle(*time, latest);
         shift(*time, by);
       }
-      if constexpr (std::same_as<Record, Operation>) shift(record.believed_until, by);
+      if constexpr (std::same_as<Record, Operation>) {
+        shift(record.believed_until, by);
+        shift(record.release_called, by);
+      }
       records.push_back(record);
     };
     if (!wire::decode_each<Record>(machine->read(shelf), restore)) {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/time.h"
@@ -43,6 +44,9 @@ struct Offer {
   Instant completed = kNever;  // When its client had a saved result that was no error.
   Ending ending = Ending::kUnknown;
   bool executed = false;  // The service ran a request for it, and no earlier offer shared that one.
+  // Only for a renewal that was due when it began: how long its holder waited for a reply, which
+  // may be a failure. Duration::max() if there was none.
+  std::optional<Duration> urgent_wait;
 };
 
 }  // namespace tidelock::bench

@@ -56,6 +56,7 @@ struct Operation {
   Instant sent;   // No copy left before this.
   Instant answered = kNever;
   Instant believed_until;  // Of a grant: where the client's belief in it ended, renewals included.
+  Instant release_called;  // Of a grant: when its holder asked its client to release it, if ever.
   Token token;             // Granted, presented or seen.
   Token place;             // In line: given to a kAcquire, or presented by a kConfirm.
   std::uint32_t client = 0;  // Its identity; zero for a kGet, which needs none.

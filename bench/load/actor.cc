@@ -54,6 +54,10 @@ void Actor::acquire_all(Stub offer, Instant now) {
 }
 
 void Actor::renew(Stub offer, Held& held, Instant now) {
+  OpenOffers& offers = script_.around.offers;
+  // The client sends this renewal as urgent, by rule 1 of docs/frontends.md.
+  const bool due = now >= held.holding->belief().until - held.holding->ttl() * 5 / 6;
+  if (due && !offers.is_open(held.last_renewal)) offers.mark_urgent(offer);
   held.last_renewal = offer;
   endpoint_.recorder().expect_renewal(held.token, now);
   held.holding->renew(now, completes(offer));
@@ -61,6 +65,7 @@ void Actor::renew(Stub offer, Held& held, Instant now) {
 
 void Actor::release(Stub offer, Held& held, Instant now) {
   endpoint_.recorder().lapses().unwatch(held.token, now);
+  endpoint_.recorder().expect_release(held.token, now);
   held.holding->release(now, completes(offer));
   drop(held);
 }
@@ -68,7 +73,9 @@ void Actor::release(Stub offer, Held& held, Instant now) {
 client::ReplyHandler Actor::offer_auto_renewal(const client::Holding& holding, Instant due,
                                                Instant now) {
   endpoint_.recorder().expect_renewal(holding.belief().token, now);
-  return completes(script_.around.offers.open(std::max(due, script_.awake_since), now));
+  const Stub offer = script_.around.offers.open(std::max(due, script_.awake_since), now);
+  script_.around.offers.mark_urgent(offer);
+  return completes(offer);
 }
 
 client::ReplyHandler Actor::completes(Stub offer) const {

@@ -44,6 +44,7 @@ void OpenOffers::end(Stub stub, const client::Reply& reply) {
   if (!is_open(stub)) return;
   Offer& offer = entries_[stub.index].offer;
   offer.ending = ending_of(reply);
+  if (offer.urgent_wait == Duration::max()) offer.urgent_wait = reply.ended - offer.began;
   if (reply.outcome != client::Outcome::kDone) return;
 
   if (completes(offer.ending)) offer.completed = reply.ended;

@@ -22,6 +22,7 @@ class OpenOffers {
   explicit OpenOffers(Ring<Offer>& filed) : filed_(filed) {}
 
   [[nodiscard]] Stub open(Instant due, Instant began);
+  void mark_urgent(Stub stub) { entries_[stub.index].offer.urgent_wait = Duration::max(); }
   [[nodiscard]] bool is_open(Stub stub) const {
     return stub.generation != 0 && entries_[stub.index].generation == stub.generation;
   }

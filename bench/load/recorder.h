@@ -29,6 +29,8 @@ class Recorder final : public client::Observer {
 
   // A renewal of this lease begins, though it may have to wait its turn inside the client.
   void expect_renewal(Token lease, Instant now);
+  // The holder asks to release this lease. The request may wait for seconds inside the client.
+  void expect_release(Token lease, Instant now);
   void prefetch(Token lease) const { claims_.prefetch(lease); }
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.

@@ -118,7 +118,7 @@ LoadFigures measure_load(const Recording& recording, Duration length,
     }
   };
   for (const Shelf shelf : recording.archive.shelves(Shelf::Section::kOffers)) {
-    for (const auto [due, began, completed, ending, executed] :
+    for (const auto [due, began, completed, ending, executed, urgent_wait] :
          recording.archive.read<Offer>(shelf)) {
       stalls.add(completed);
       if (start <= completed && completed < end)

@@ -37,7 +37,11 @@ TEST(Archive, GivesBackEveryRecordAsItWas) {
 
 TEST(Archive, MovesAMachinesTimesToTheCommonClockButNotThoseThatNeverCame) {
   Archivist archivist(2);
-  archivist.add({.began = at(1), .sent = at(2), .answered = at(3), .believed_until = at(4)});
+  archivist.add({.began = at(1),
+                 .sent = at(2),
+                 .answered = at(3),
+                 .believed_until = at(4),
+                 .release_called = at(4)});
   archivist.add({.began = at(1), .sent = at(2), .client = 1});
   Archive archive;
   archive.add(archivist.finish(), ClockMap(std::array{ClockSample{at(9), at(0), at(11)}}));
@@ -47,7 +51,9 @@ TEST(Archive, MovesAMachinesTimesToTheCommonClockButNotThoseThatNeverCame) {
       (std::array{moved[0].began, moved[0].sent, moved[0].answered, moved[0].believed_until}),
       testing::ElementsAre(at(11), at(12), at(13), at(14)));
   EXPECT_EQ(moved[1].answered, kNever);
+  EXPECT_EQ(moved[0].release_called, moved[0].believed_until);
   EXPECT_EQ(moved[1].believed_until, Instant{});
+  EXPECT_EQ(moved[1].release_called, Instant{});
 }
 
 TEST(Ring, MakesAWorkerWaitRatherThanLoseARecord) {

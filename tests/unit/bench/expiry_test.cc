@@ -50,6 +50,57 @@ TEST_F(Expiry, StallsAreAllowedFor) {
   EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
 }
 
+TEST_F(Expiry, IsExcusedWhileMostDueRenewalsAreLateAndBrieflyAfterwards) {
+  notes.serving({0, 9000});
+  notes.due_renewals({0, 9000}, 10ms, 5ms);
+  notes.due_renewals({500, 4000}, 5ms, 320ms);
+  notes.saw_held({5700, 5701}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.saw_held({5900, 5901}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+// A holder begins no further renewal while one is out, so few begin while their frontends are down.
+TEST_F(Expiry, IsExcusedWhileMostHoldersWaitForOneRenewalEach) {
+  notes.serving({0, 9000});
+  notes.due_renewals({0, 9000}, 10ms, 5ms);
+  notes.due_renewals({0, 1000}, 5ms, 5s);
+  notes.saw_held({7000, 7001}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+}
+
+TEST_F(Expiry, IsNotExcusedByABurstInWhichDueRenewalsAreServed) {
+  notes.ordinary_calls({0, 5000}, 1ms, 3s);
+  notes.due_renewals({0, 5000}, 10ms, 100ms);
+  notes.saw_held({2150, 5000}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, IsNotExcusedByAMinorityOfLateRenewals) {
+  notes.due_renewals({0, 5000}, 2ms, 5ms);
+  notes.due_renewals({0, 5000}, 10ms, 600ms);
+  notes.saw_held({2050, 2051}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, ARenewalThatFailedExcusesOnlyTheTimeThatItWaited) {
+  notes.serving({0, 9000});
+  notes.due_renewals({500, 501}, 1ms, 1s).completed = kNever;
+  notes.saw_held({3100, 3101}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.saw_held({3300, 3301}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, IsNotExcusedByTheRenewalOfAKilledClient) {
+  notes.serving({0, 9000});
+  Offer& renewal = notes.due_renewals({500, 501}, 1ms, 1s);
+  renewal.completed = kNever;
+  renewal.urgent_wait = Duration::max();
+  notes.saw_held({2050, 2051}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
 TEST_F(Expiry, AWaiterThatGivesUpBehindADeadHolderCountsInTheLag) {
   notes.queued({100, 101}, 8);
   notes.released({5100, 5101}, 8);

@@ -82,6 +82,19 @@ class Notebook {
   void serving(During when) {
     for (int ms = when.sent; ms < when.answered; ++ms) offers_.push_back({at(ms), at(ms), at(ms)});
   }
+  // One operation on another name begins every `gap`, and takes `wait`.
+  void ordinary_calls(During when, Duration gap, Duration wait) {
+    for (Instant began = at(when.sent); began < at(when.answered); began += gap) {
+      offers_.push_back({began, began, began + wait});
+    }
+  }
+  // The same for due renewals. Returns the last.
+  Offer& due_renewals(During when, Duration gap, Duration wait) {
+    const std::size_t before = offers_.size();
+    ordinary_calls(when, gap, wait);
+    for (Offer& offer : std::span(offers_).subspan(before)) offer.urgent_wait = wait;
+    return offers_.back();
+  }
 
   [[nodiscard]] Findings check(Duration uncertainty = {}) const {
     Archivist archivist(records_.size());

@@ -32,6 +32,17 @@ TEST_F(Offers, ARefusalCompletesButAnErrorDoesNot) {
   EXPECT_EQ(filed_after({}, 1, client::Outcome::kNotExecuted).ending, Ending::kNotExecuted);
 }
 
+TEST_F(Offers, OnlyADueRenewalRecordsItsWaitAndAFailureEndsIt) {
+  EXPECT_EQ(filed_after(leases::Renewed{}).urgent_wait, std::nullopt);
+  const OpenOffers::Stub renewal = offers.open(at(0), at(2));
+  offers.mark_urgent(renewal);
+  offers.end(renewal, {.outcome = client::Outcome::kNotExecuted, .ended = at(9)});
+  offers.give_up();
+  std::vector<std::optional<Duration>> waits;
+  ring.drain([&](const Offer& each) { waits.push_back(each.urgent_wait); });
+  EXPECT_EQ(waits, std::vector<std::optional<Duration>>{7ms});
+}
+
 TEST_F(Offers, ARequestThatSeveralShareIsExecutedOnce) {
   EXPECT_TRUE(filed_after(leases::Renewed{}, 1).executed);
   EXPECT_FALSE(filed_after(leases::Renewed{}, 1).executed);

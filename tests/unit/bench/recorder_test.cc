@@ -19,6 +19,7 @@ class Recorded : public testing::Test {
   // Ada's lease, with a TTL of a second from time zero.
   void grant_lease() { answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 1ms); }
   void begin_renewal(Duration at) { recorder_.expect_renewal(kLease, Instant(at)); }
+  void call_release(Duration at) { recorder_.expect_release(kLease, Instant(at)); }
   nopaxos::CallId send(leases::Operation operation, Duration at) {
     ++last_call_;
     const leases::Write write{
@@ -137,6 +138,14 @@ TEST_F(Recorded, ALeaseIsLostAlthoughItsRenewalNeverLeftTheClient) {
   begin_renewal(100ms);
   answer(send(leases::Release{{kLease}}, 2s), kGone, 2001ms);
   EXPECT_EQ(leases_lost(), 1);
+}
+
+TEST_F(Recorded, ALeaseIsNotLostIfItExpiredWhileItsReleaseWaitedInTheClient) {
+  grant_lease();
+  begin_renewal(100ms);
+  call_release(900ms);
+  answer(send(leases::Release{{kLease}}, 2s), kGone, 2001ms);
+  EXPECT_EQ(leases_lost(), 0);
 }
 
 TEST_F(Recorded, RenewalsThatSharedARequestDoNotMakeALaterOneSeemEarly) {

@@ -61,6 +61,10 @@ We reasoned about the rejected options in both tables and did not build them. Th
 if a sixth of the holders of 3 s leases get no answer at all. Their beliefs then lapse, which the bench reports. The clock stays stopped for 300 ms more,
 because a frontend reports a slow turn for that long. A killed client's renewal is no evidence, but a paused client's is.
 
+We checked eight runs of a smaller `flood` by both rules, with the sequencers held to one or two cores of a busy machine. Only the last three had dead holders.
+One of those gave 7 `late_expiry` by the old rule and none by the new. The others gave none by either.
+
 **Not excused.** Lease time also runs slowly for up to 30 s while a restarted sequencer has heard no proxy, or while all proxies are silent and fewer than
 half of their clients have moved. If clients are unserved meanwhile, the clock stops. If all that call are served, no client has
-evidence, and waiters really are kept waiting, so the bench reports it.
+evidence, and waiters really are kept waiting, so the bench reports it. The same goes for a frontend that is behind with its socket and yet
+serves due renewals within 150 ms.

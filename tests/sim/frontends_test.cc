@@ -233,6 +233,70 @@ TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
 }
 
+// Meanwhile the sequencer lists its own frontends, which these clients cannot reach.
+TEST(Frontends, AProxyThatReturnsDoesNotSendItsClientsToTheSequencers) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  const Trap& sent_away = cluster.trap(
+      to(cluster.proxies()[0], cluster.proxies()[1]) &&
+      carrying<Downstream>([&](const Downstream& message) {
+        const auto* list = std::get_if<InService>(&message.body);
+        return list != nullptr &&
+               std::ranges::count(list->frontends, cluster.sequencer().address().endpoint()) > 0;
+      }));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(2s);
+  EXPECT_FALSE(sent_away.sprung());
+}
+
+// This is the order in which a cluster may return from a power cut.
+TEST(Frontends, NoLeaseExpiresIfTheSequencersRestartLongBeforeTheProxies) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.run_for(9s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+TEST(Frontends, ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 20);
+  const NoFailover no_failover(cluster);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  Trap& late = cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(35ms);
+  late.lift();
+  cluster.run_for(1s);
+}
+
+TEST(Frontends, ANewSequencerSendsNoClientBackToTheDeadOne) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const Holders holders(cluster, 200, 1s);
+  SequencerHost& dead = cluster.sequencer();
+  std::vector<bool> has_left(holders.frontends().size());
+  dead.crash();
+  for (int step = 0; step < 1000; ++step, cluster.run_for(1ms)) {
+    const std::vector<Address> now = holders.frontends();
+    for (std::size_t i = 0; i < now.size(); ++i) {
+      ASSERT_FALSE(has_left[i] && now[i] == dead.address()) << "after " << step << " ms";
+      has_left[i] = now[i] != dead.address();
+    }
+  }
+  EXPECT_EQ(holders.at(dead), 0);
+}
+
 // An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.
 TEST(Frontends, ShortLeasesSurviveHeavyLossAfterAnOutage) {
   Cluster cluster;

@@ -274,7 +274,8 @@ TEST(Frontends, ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody) {
   const NoFailover no_failover(cluster);
   for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
   cluster.run_for(2s);
-  Trap& late = cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
+  Trap& late =
+      cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
   cluster.run_for(35ms);
   late.lift();

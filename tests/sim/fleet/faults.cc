@@ -108,6 +108,12 @@ void starve(FleetRun& run) {
   run.expect_normal_within(kAfterOverload);
 }
 
+// Half a second of the lost frontend's calls reach the others at once. Frontends that are busier
+// than this need over a second for them: see journal/simulated-fleet.md.
+void room_for_a_backlog(Plan& plan) {
+  plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.6);
+}
+
 void cut_a_frontend_off(FleetRun& run) {
   const Filter links = run.random().chance(0.5) ? with_clients() : !with_clients();
   const Server& server = any_frontend(run);
@@ -202,7 +208,7 @@ std::span<const Scenario> faults_of_one_machine() {
       {"starved-leader", starve<leader>},
       {"starved-sequencer", starve<sequencer>},
       {"starved-frontend", starve<keepers_frontend>},
-      {"frontend-half-cut-off", cut_a_frontend_off},
+      {"frontend-half-cut-off", cut_a_frontend_off, room_for_a_backlog},
       {"frontend-restarted", restart_a_frontend},
       {"frontend-replaced", replace_a_frontend},
       {"proxies-restarted", restart_the_proxies_in_turn, eight_proxies},

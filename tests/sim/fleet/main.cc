@@ -72,9 +72,9 @@ int main(int argc, char** argv) {
   auto* scaled = app.add_option("--scale", scale, "1 is 28,000 runners. By default there are 1,000")
                      ->check(CLI::Range(0.005, 1.0));
   auto* seeded = app.add_option("--seeds", seeds, "Such as 1,2,3")->delimiter(',');
-  auto* small =
-      app.add_option("--drawn", drawn, "Instead, run the small fleet that this seed of a sweep draws")
-      ->excludes(scaled, seeded);
+  auto* small = app.add_option("--drawn", drawn,
+                               "Instead, run the small fleet that this seed of a sweep draws")
+                    ->excludes(scaled, seeded);
   app.add_option("--count", count, "Run this many of the fleets from that seed on")->needs(small);
   app.add_option("--threads", threads, "Runs at once")->check(CLI::Range(1, 1024));
   app.add_flag("--timeline", timeline, "Print the latency and the traffic of each 100 ms");

@@ -18,7 +18,7 @@ constexpr Costs kRealCosts{.execute = 1250ns, .receive = 2us, .send = 5us};
 constexpr unsigned kRealProxies = 8;
 constexpr unsigned kThreadsOfASequencer = 6;  // For its frontends, if there are no proxies.
 
-constexpr int kRequestsInABatch = 32;         // If it is full.
+constexpr int kRequestsInABatch = 32;  // If it is full.
 
 // The timeouts stay real, so a longer linger than this would distort them.
 constexpr Duration kLongestLinger = 2ms;
@@ -43,7 +43,10 @@ void scale_to_the_fleet(Plan& plan) {
   // The sequencer asks again for results that are two retries late. A batch must take less.
   settings.min_retry = std::max(settings.min_retry, plan.costs.execute * kRequestsInABatch * 2 / 3);
   const auto shrink = [](auto& value, double factor) { value = std::llround(value * factor); };
-  shrink(settings.max_unanswered_slots, slot_rate);
+  // These take as long to execute as the real ones, unless a lost stamp's repair needs more.
+  shrink(settings.max_unanswered_slots, scale);
+  const std::size_t repair = 8 + 8 * plan.weather.between_sites / linger;
+  settings.max_unanswered_slots = std::max(settings.max_unanswered_slots, repair);
   shrink(settings.repair_window_slots, slot_rate);
   shrink(settings.fetch_window, slot_rate);
   shrink(settings.catch_up_bytes_per_second, scale);
@@ -61,8 +64,8 @@ void scale_to_the_fleet(Plan& plan) {
   flow.window.urgent = urgent_share * flow.urgent_shares;
 }
 
-// No bound may depend on the exact value of a constant, so each is moved by up to a fifth. The seeds
-// without a fleet draw extreme values, since they check no latencies.
+// No bound may depend on the exact value of a constant, so each is moved by up to a fifth. The
+// seeds without a fleet draw extreme values, since they check no latencies.
 nopaxos::FlowSettings draw_flow(Random& random) {
   nopaxos::FlowSettings flow;
   const auto move = [&]<class T>(T& value) { value = T(value * (80 + random.below(41)) / 100); };
@@ -116,17 +119,18 @@ Plan draw_fleet_plan(std::uint64_t seed) {
                         .calls_per_runner = random.one_of({4.0, 7.0, 7.0, 11.0}),
                         .frontend_utilization = utilization,
                         .server_utilization = utilization};
-  return completed({.seed = seed,
-                    .settings = {.group = {random.one_of<std::uint8_t>({3, 5})}, .flow = draw_flow(random)},
-                    .sequencers = random.one_of<std::uint8_t>({2, 3}),
-                    .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
-                    .controllers = random.one_of<std::uint8_t>({0, 1}),
-                    .weather = {.delay = random.spread(50us, 1ms), .jitter = 100us, .loss = 0.01},
-                    .sync_time = random.spread(100us, 2ms),
-                    .wake_time = random.spread(5us, 100us),
-                    .drift = random.one_of({0.0, 0.001}),
-                    .icmp = random.one_of({0.0, 1.0}),
-                    .fleet = fleet});
+  return completed(
+      {.seed = seed,
+       .settings = {.group = {random.one_of<std::uint8_t>({3, 5})}, .flow = draw_flow(random)},
+       .sequencers = random.one_of<std::uint8_t>({2, 3}),
+       .proxies = random.one_of<std::uint8_t>({0, 0, 2, 4}),
+       .controllers = random.one_of<std::uint8_t>({0, 1}),
+       .weather = {.delay = random.spread(50us, 1ms), .jitter = 100us, .loss = 0.01},
+       .sync_time = random.spread(100us, 2ms),
+       .wake_time = random.spread(5us, 100us),
+       .drift = random.one_of({0.0, 0.001}),
+       .icmp = random.one_of({0.0, 1.0}),
+       .fleet = fleet});
 }
 
 }  // namespace tidelock::sim

@@ -17,7 +17,8 @@ inline constexpr std::array<std::string_view, 22> kProbeNames{"restarted verifie
                                                               "restarted unproven",
                                                               "restarted lost",
                                                               "stopped by its disk",
-                                                              "vouched for",
+                                                              "loss abandoned",
+
                                                               "controller stepped in",
                                                               "controller killed a sequencer",
                                                               "served by a bare majority",

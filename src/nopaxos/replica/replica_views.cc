@@ -40,11 +40,6 @@ void Replica::on_start_view(const StartView& start) {
   if (start.view > ledger_.view()) promise(start.view);
   // A repeated StartView must not cut back a log that has grown since.
   if (ledger_.installed() || adoption_) return;
-  // That view was decided without the new history. A higher promise makes its leader renew it.
-  if (start.log.slot < ledger_.log().tip().origin) {
-    promise({start.view.number.next(), context_.self, context_.incarnation});
-    return resign(Reason::kReplicaRejoined);
-  }
   context_.detector.heard_leader();
   adoption_.emplace(context_, ledger_, start.view.leader, start.log);
   adopted_ = start;
@@ -63,14 +58,15 @@ void Replica::advance_as_follower() {
   follower_->advance(/*probe_leader=*/verdict.action != Action::kNone);
 
   if (verdict.action != Action::kPreVote) return pre_vote_.withdraw();
-  const std::optional<ViewNumber> number = pre_vote_.advance(
-      {ledger_.view(), context_.incarnation, ledger_.standing().counts_as(), verdict.reason},
-      context_.detector.election_delay());
+  const Trust trust = withdrawn() ? Trust::kLost : ledger_.standing().counts_as();
+  const std::optional<ViewNumber> number =
+      pre_vote_.advance({ledger_.view(), context_.incarnation, trust, verdict.reason, origin()},
+                        context_.detector.election_delay());
   if (number && !fetch_) stand(*number, {}, verdict.reason);
 }
 
 void Replica::advance_as_candidate() {
-  const DoViewChange own = describe_log(candidacy_->question().round);
+  const DoViewChange own = describe_log(candidacy_->round());
   if (ledger_.promise_is_durable()) candidacy_->record(context_.self, own);
   if (const auto best = candidacy_->advance(own)) {
     const DoViewChange& promise = best->promise;
@@ -80,7 +76,7 @@ void Replica::advance_as_candidate() {
     }
     if (!ledger_.log().holds(promise.log.mark) && ledger_.sync_point() < promise.trimmed) {
       resign(Reason::kElectionFailed);
-      return fetch_snapshot(promise.trimmed, promise.log.mark.slot);
+      return fetch_snapshot(origin(), promise.trimmed, promise.log.mark.slot);
     }
     // Only a later view can have saved more than the best log holds.
     if (ledger_.sync_point() > promise.log.mark.slot) return resign(Reason::kElectionFailed);
@@ -98,13 +94,23 @@ void Replica::advance_as_candidate() {
 void Replica::start_view() {
   StartView start = candidacy_->start();
   start.reasons.view = standing_because_;
+  const bool raises_tokens = must_raise_tokens();
+  const Date date = candidacy_->median_date();
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
-  if (const auto next = context_.detector.next_session(ledger_.log().end().next())) {
-    ledger_.append(next->first);
-    start.reasons.session = next->second;
+  if (raises_tokens) context_.detector.end_session(Reason::kStartup);
+  const Session last = ledger_.log().session();
+  const Slot slot = ledger_.log().end().next();
+  const auto next = context_.detector.next_session(slot);
+  if (next || raises_tokens) {
+    // With no sequencer at hand it is nobody's session, and the next view opens another.
+    Session session = next ? next->first : Session{last.number.next(), slot};
+    session.resumed = std::max(last.resumed, raises_tokens ? date : Date{});
+    ledger_.append(session);
+    if (next) start.reasons.session = next->second;
     context_.events.count(Event::kSessionOpened);
   }
+  if (raises_tokens) context_.events.count(Event::kResumed);
   install(start);
   check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
   leader_.emplace(context_, ledger_, gaps_, start);
@@ -215,7 +221,8 @@ DoViewChange Replica::describe_log(Round round) const {
           .log = ledger_.log().tip(),
           .trimmed = ledger_.log().trimmed(),
           .generations = ledger_.standing().generations,
-          .pardoned = ledger_.standing().pardoned};
+          .date = date_(),
+          .saved_lately = saved_lately()};
 }
 
 }  // namespace tidelock::nopaxos

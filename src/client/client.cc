@@ -123,6 +123,15 @@ void Client::make_urgent(Tasks::iterator task, Instant now) {
   }
 }
 
+bool Client::has_urgent_twin(const Task& task) const {
+  const leases::Renew* renewal = renewal_in(task.request);
+  return renewal != nullptr && std::ranges::any_of(in_flight_, [&](const Task& other) {
+           const leases::Renew* twin = renewal_in(other.request);
+           return other.priority == Priority::kUrgent && twin != nullptr &&
+                  twin->lease == renewal->lease;
+         });
+}
+
 // The writes that are out hold the numbers, or the room for results, that an urgent write needs.
 void Client::inherit_priority(Instant now) {
   for (auto task = in_flight_.begin(); task != in_flight_.end(); ++task) make_urgent(task, now);
@@ -215,7 +224,12 @@ void Client::send(Tasks::iterator task, Instant now) {
 
 void Client::on_timer(Tasks::iterator task, Instant now) {
   if (now >= task->urgent_at) {
-    make_urgent(task, now);
+    // One due renewal keeps the lease. In an outage, more would only pile up at the frontend.
+    if (has_urgent_twin(*task)) {
+      task->urgent_at = now + nopaxos::kMaxDeferral;
+    } else {
+      make_urgent(task, now);
+    }
     task->set_timer();
     return start_queued(now);
   }

@@ -115,6 +115,7 @@ class Client {
   Tasks::iterator submit(leases::Request request, Instant urgent_at, Instant now,
                          ReplyHandler on_reply);
   void make_urgent(Tasks::iterator task, Instant now);
+  [[nodiscard]] bool has_urgent_twin(const Task& task) const;
   void inherit_priority(Instant now);
   void stop_sharing(const Task& task);
   void start_queued(Instant now);

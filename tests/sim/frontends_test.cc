@@ -56,6 +56,7 @@ class Holders {
 TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
   for (const std::uint8_t hosts : {1, 2}) {
     Cluster cluster({.settings = {.sequencer_hosts = hosts}});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 20);
     cluster.trap(touching(cluster.sequencer()) && kWithClients);
     cluster.run_for(30s);
@@ -67,6 +68,7 @@ TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
 
 TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 20);
   for (const ProxyHost& proxy : cluster.proxies()) cluster.trap(touching(proxy) && kWithClients);
   cluster.run_for(30s);
@@ -76,6 +78,7 @@ TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
 TEST(Frontends, ClientsLeaveAProxyThatIsCutOffFromTheSequencers) {
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     ASSERT_GT(holders.at(proxy), 0);
@@ -105,6 +108,7 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
   const Filter large{[](const Packet& packet) { return packet.bytes->size() > 400; }};
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     const Bytes name(200, 'n');
@@ -167,6 +171,7 @@ TEST(Frontends, AWaiterHearsOfItsTurnThroughAnyFrontend) {
 
 TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   ProxyHost& newcomer = cluster.proxies()[3];
   newcomer.crash();
   cluster.run_for(1s);
@@ -184,6 +189,7 @@ TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
 
 TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
   Cluster cluster({.proxies = 3});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 100);
   ProxyHost& proxy = cluster.proxies()[0];
   ASSERT_GT(holders.at(proxy), 0);
@@ -223,6 +229,7 @@ TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
 // The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});
+  const NoFailover no_failover(cluster);
   for (const SequencerHost& each : cluster.sequencers())
     cluster.trap(touching(each) && kWithClients);
   const Holders holders(cluster, 20);
@@ -231,6 +238,71 @@ TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
   cluster.run_for(3s);
   EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+// Meanwhile the sequencer lists its own frontends, which these clients cannot reach.
+TEST(Frontends, AProxyThatReturnsDoesNotSendItsClientsToTheSequencers) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  const Trap& sent_away = cluster.trap(
+      to(cluster.proxies()[0], cluster.proxies()[1]) &&
+      carrying<Downstream>([&](const Downstream& message) {
+        const auto* list = std::get_if<InService>(&message.body);
+        return list != nullptr &&
+               std::ranges::count(list->frontends, cluster.sequencer().address().endpoint()) > 0;
+      }));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(2s);
+  EXPECT_FALSE(sent_away.sprung());
+}
+
+// This is the order in which a cluster may return from a power cut.
+TEST(Frontends, NoLeaseExpiresIfTheSequencersRestartLongBeforeTheProxies) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.run_for(9s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+TEST(Frontends, ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 20);
+  const NoFailover no_failover(cluster);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  Trap& late =
+      cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(35ms);
+  late.lift();
+  cluster.run_for(1s);
+}
+
+TEST(Frontends, ANewSequencerSendsNoClientBackToTheDeadOne) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const Holders holders(cluster, 200, 1s);
+  SequencerHost& dead = cluster.sequencer();
+  std::vector<bool> has_left(holders.frontends().size());
+  dead.crash();
+  for (int step = 0; step < 1000; ++step, cluster.run_for(1ms)) {
+    const std::vector<Address> now = holders.frontends();
+    for (std::size_t i = 0; i < now.size(); ++i) {
+      ASSERT_FALSE(has_left[i] && now[i] == dead.address()) << "after " << step << " ms";
+      has_left[i] = now[i] != dead.address();
+    }
+  }
+  EXPECT_EQ(holders.at(dead), 0);
 }
 
 // An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.

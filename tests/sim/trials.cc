@@ -202,6 +202,12 @@ void equally_slow_disks(Cluster& cluster) {
   World& world = cluster.world();
   const nopaxos::View view = world.invariants.newest_view();
   const Duration write_time = world.plan.settings.failure_timeout * world.random.one_of({2, 4});
+  // Otherwise one slot would be written fast by the followers, and slowly by the leader alone.
+  cluster.run_until("no follower has synced more than the leader", [&] {
+    return std::ranges::all_of(cluster.replicas(), [&](const ReplicaHost& replica) {
+      return replica.status().durable <= cluster.leader().status().durable;
+    });
+  });
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(write_time);
   cluster.run_for(4 * write_time);
   expect_service(cluster, "equally slow disks", 6 * kProgressBound);
@@ -250,9 +256,12 @@ void slow_down_bare_majority(Cluster& cluster, int timeouts_per_write) {
   replicas.back()->slow_disk(settings.failure_timeout * timeouts_per_write);
 }
 
+// The bound is in writes. With the smallest windows, each of the newcomer's three calls waits for
+// one call of each of five other hosts, and each of those takes three writes.
 void slow_majority(Cluster& cluster) {
   slow_down_bare_majority(cluster, 1);
-  expect_service(cluster, "a slow disk in a bare majority");
+  expect_service(cluster, "a slow disk in a bare majority",
+                 80 * cluster.world().plan.settings.failure_timeout);
 }
 
 void very_slow_majority(Cluster& cluster) {

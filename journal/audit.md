@@ -186,3 +186,39 @@ Each history had all its forgeries rejected, 22 or 7. The contest of the three l
   In two more runs none lapsed while the cluster ran, but that flood once left the audit's own holders only 213 ms.
 - With the default `capacity`, no proxies and the machine's load over 110, floods from another address brought repeated failovers.
   A holder of 2,000 leases lapsed in 5 runs of 10, against none of 8 at a load of 40. That holder may have been starved too.
+
+## The repetition after flow control was rewritten
+
+Its auditor wrote no part of `src` or `clients`. P7 now names holders of 1,000 leases in three libraries, and has a second half. So
+[the audit](../tests/audit/README.md#p7-and-p8) gained such holders, outages and hostile runners. All runs shared one machine of 32 cores, at a load of 20 to 80.
+
+| | at | seeds | faults | recorded | verdict |
+|---|---|---|---|---|---|
+| P1 to P6 | 46338fa, e8d60ed | 8, two with the background load | 848 | 3,259,162 calls | passed |
+| P1 to P6 | 312d0f0 | 4, two with the background load | 742 | 3,230,276 calls | passed |
+| P7 and P8, with bursts | e8d60ed, af044ce | 4 | 103 | 4,046,264 renewals | no lease lost; one late handover, in the last row below |
+| P7 and P8, with bursts | 312d0f0 | 2 | 54 | 2,185,207 renewals | passed; no lapse outside an outage |
+
+No lapse needed the excuse of a starved holder. **Every finding came from a fault that was aimed at the rule that slows lease time,** after reading that rule:
+
+| fault | what happened | since |
+|---|---|---|
+| one runner sends urgent calls from 32 addresses | it filled the urgent window, and a handover was 5.6 s late | fixed in bc5bdc8 |
+| a proxy dies with 200 connections of one runner | a handover was 9.5 s late, while every live client was served | fixed in bc5bdc8 |
+| the sequencers restart before the proxies, which alone the clients can reach | all 3,616 leases expired | fixed in bc5bdc8 |
+| syncs take 96 ms, or a hop 51 to 78 ms | up to 2,995 leases expired: large holders at one address waited at their host's cap, and no frontend counted as late | fixed in 312d0f0, up to a stated number of leases; none lost in five runs since |
+| 600 connections at the holders' address send urgent calls | 3,000 leases expired | a stated limit |
+| all clients are cut off from running frontends | all leases expired | a stated limit |
+| one address sends more than a sequencer's frontend can read | handovers were 5.2 and 5.5 s late; beside 1,000 other clients, 186 ms once | a stated limit |
+
+The bench that supplies the bursts also lost up to 73 leases a run, because a `renew()` that overlapped another never became urgent. With that
+rule removed it lost 2 to 10, which were not traced. The audit does not judge the bench's leases.
+
+**Can it fail?** Each history had its 19 forgeries rejected. A build whose lease time never slows lost all leases when the proxies were paused. A build whose frontends
+ignore urgency lost all in the floods, but only with the bursts beside them.
+
+**Wrong guesses.**
+
+- A frontend window of 128 was the first way to scale the cluster down. It left each host 2 units, and never loaded the sequencer's queue. Fewer slots in flight make the group itself the bottleneck.
+- P8's probe was a read. Reads wait in a burst, so up to 3 s of a handover counted as an outage. The probe is now a renewal.
+- With all proxies paused, a handover was 728 ms late although the probe had moved after 130 ms. Lease time is slow until most clients have moved, which is the likely cause. An inflicted outage now counts in full.

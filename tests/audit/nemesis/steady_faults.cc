@@ -71,16 +71,17 @@ std::vector<Steady::Fault> Steady::floods() {
   const auto attacking = [this](const HostileRunner::Plan& plan) {
     return [=, this] { attack(plan); };
   };
-  return {{"flood", Kind::kFlood, [this] { flood(kFlood); }},
-          {"flood from the holders' address", Kind::kFlood, [=, this] { flood(beside_holders); }},
-          {"flood of one frontend's socket", Kind::kFlood, [=, this] { attack(saturating, 3); }},
-          {"urgent flood", Kind::kFlood, attacking(urgent_flood(kFlood.source))},
-          {"urgent flood from the holders' address", Kind::kFlood,
-           attacking(urgent_flood(kHoldersAddress))},
-          {"urgent flood of 600 connections", Kind::kFlood, attacking(crowd(kFlood.source))},
-          {"urgent flood of 600 connections from the holders' address", Kind::kFlood,
-           attacking(crowd(kHoldersAddress)), false},
-          {"urgent flood from 32 addresses", Kind::kFlood, attacking(many_addresses)}};
+  return {
+      {"flood", Kind::kFlood, [this] { flood(kFlood); }},
+      {"flood from the holders' address", Kind::kFlood, [=, this] { flood(beside_holders); }},
+      {"flood of one frontend's socket", Kind::kFlood, [=, this] { attack(saturating, 3); }, false},
+      {"urgent flood", Kind::kFlood, attacking(urgent_flood(kFlood.source))},
+      {"urgent flood from the holders' address", Kind::kFlood,
+       attacking(urgent_flood(kHoldersAddress))},
+      {"urgent flood of 600 connections", Kind::kFlood, attacking(crowd(kFlood.source))},
+      {"urgent flood of 600 connections from the holders' address", Kind::kFlood,
+       attacking(crowd(kHoldersAddress)), false},
+      {"urgent flood from 32 addresses", Kind::kFlood, attacking(many_addresses)}};
 }
 
 std::vector<Steady::Fault> Steady::outages() {

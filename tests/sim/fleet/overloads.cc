@@ -33,8 +33,11 @@ void overload_for_long(FleetRun& run) {
 
 // The group then executes two thirds of the peak, which is far more than the renewals that are due.
 void starve_the_replicas(FleetRun& run) {
+  constexpr Duration kLength = 8s;
+  // A tiny group's few unanswered slots then take so long to execute that lease time slows down.
+  if (run.cluster().world().plan.fleet->scale() < kScaleOfTests) run.allow().passing_on += kLength;
   for (ReplicaHost& replica : run.cluster().replicas()) replica.starve(0.2);
-  run.cluster().run_for(8s);
+  run.cluster().run_for(kLength);
   run.cluster().calm();
   drain_a_lasting_backlog(run);
 }
@@ -85,9 +88,9 @@ void flood(FleetRun& run) {
   const Flooder flooder(run.cluster(), flood);
   const TrueTime began = run.now();
   run.expect_normal_within(kAfterAFault, 4s);
-  // Each frontend also answers the flooder's share once a round trip. Only a small flood feels
-  // that.
-  const std::uint64_t shares = flood.targets.size() * ((run.now() - began) / run.calm_p50());
+  // Each frontend also answers the flooder's share of new calls, once for each round of stamps.
+  const std::uint64_t rounds = (run.now() - began) / run.cluster().world().plan.settings.linger;
+  const std::uint64_t shares = Kind == Flood::Kind::kCopies ? 0 : flood.targets.size() * rounds;
   run.expect(flooder.datagrams_received() <= 1.5 * flooder.datagrams_sent() + 2 * shares,
              "a flooder's datagram draws about one in reply", flooder.datagrams_received(),
              flooder.datagrams_sent());

@@ -83,7 +83,9 @@ void FleetRun::measure_calm() {
   cluster_.run_for(1s + 2 * kNormalLatency);
   calm_p50_ = fleet_.tally().latency(0.5, from, from + 1s);
   calm_p99_ = fleet_.tally().latency(0.99, from, from + 1s);
-  expect(calm_p99_ <= kCalmP99InP50s * calm_p50_, "a calm fleet's p99 is close to its p50",
+  // A small fleet repairs a lost stamp later than the real one.
+  const Duration later = cluster_.world().plan.settings.min_retry - nopaxos::Settings().min_retry;
+  expect(calm_p99_ <= kCalmP99InP50s * calm_p50_ + later, "a calm fleet's p99 is close to its p50",
          calm_p99_, calm_p50_);
   const auto [sent, received] = fleet_.tally().datagrams_per_call(from, from + 1s);
   expect(std::max(sent, received) <= kNormalDatagramsPerCall,

@@ -1,5 +1,7 @@
 # Testing the frontend
 
+This is about the first frontend. [simulated-fleet.md](simulated-fleet.md) describes the present fleet.
+
 The old test of overload had a hundred clients and an imitation of the service, and passed only on its own
 seed. Now the simulator runs [a fleet](../docs/simulator.md#a-fleet) against the real frontends, on machines
 with a budget of datagrams, and must pass on every seed.

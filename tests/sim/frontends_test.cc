@@ -220,6 +220,24 @@ TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
   EXPECT_EQ(holders.frontends(), before);
 }
 
+// A frontend with no other call cannot know yet that this call will be late.
+TEST(Frontends, ASearchEndsAtTheFirstLiveFrontendThoughTheReplicasAreDown) {
+  Cluster cluster({.proxies = 4});
+  cluster.run_for(1s);
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.read(leases::Get{"printer"}));
+  cluster.run_for(1s);
+  for (ProxyHost& proxy : cluster.proxies()) {
+    if (proxy.address() == ada.frontend()) cluster.trap(touching(ada) && touching(proxy));
+  }
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  ada.read(leases::Get{"printer"});
+  cluster.run_for(1s);
+
+  const auto has_the_call = [](const ProxyHost& proxy) { return proxy.stats().in_flight > 0; };
+  EXPECT_EQ(std::ranges::count_if(cluster.proxies(), has_the_call), 1);
+}
+
 // The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});

@@ -70,6 +70,16 @@ TEST(Window, ABatchThatIsBeingResolvedIsStillOut) {
   EXPECT_EQ(world.await(later).outcome, Outcome::kNotExecuted);
 }
 
+TEST(Window, AWriteThatWaitedForTheBatchStillHasTimeToBeAnswered) {
+  World world;
+  auto& ada = world.user({.retry_for = 5s});
+  world.ordinary_calls_wait = 4800ms;
+  ada.get("x");
+  world.run_for(10ms);
+  world.ordinary_calls_wait = 1s;
+  EXPECT_NE(world.await(ada.write(take("printer"))).as<leases::Granted>(), nullptr);
+}
+
 TEST(Window, ConfirmationsDoNotWaitForTheBatchButReleasesDo) {
   World world;
   auto& ada = world.user();

@@ -231,5 +231,18 @@ TEST_F(Queueing, TheHeartbeatCountsTheConnectionsThatHaveCallsOrHadLately) {
   EXPECT_EQ(heartbeat.connections, 0);
 }
 
+TEST(Flows, AFloodOfNewConnectionsTakesBoundedMemory) {
+  Account account(1);
+  FlowTable flows([count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; });
+  std::uint64_t last = 0;
+  const auto next_flow = [&] {
+    ++last;
+    return &flows.of(account, Host{1}, {last, last});
+  };
+  EXPECT_NE(next_flow(), next_flow());
+  while (last < 600'000) next_flow();
+  EXPECT_EQ(next_flow(), next_flow());
+}
+
 }  // namespace
 }  // namespace tidelock::frontend

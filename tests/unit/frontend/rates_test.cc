@@ -97,6 +97,17 @@ TEST_F(Rates, ABusyFrontendListsThePrincipalsFourTimesASecondAndAnIdleOneNever) 
   EXPECT_EQ(lists, 0);
 }
 
+TEST_F(Rates, ThousandsOfPrincipalsCostTheGroupAtMostFiftyPagesASecond) {
+  constexpr int kPages = 200;
+  for (std::uint64_t id = 10; principals.size() < 10 * kPages; ++id) {
+    principals.push_back({.credential = {id}});
+  }
+  lists = 0;
+  for (int i = 0; i < 2000; ++i, run_for(10ms), serve()) call(ada);
+  EXPECT_GT(lists, 1);
+  EXPECT_LE(lists * kPages, 20 * 50);
+}
+
 TEST_F(Rates, DemandIsAveragedOverSeveralHeartbeats) {
   principals[1].policy.quota = {.rate = 10'000};
   learn_principals();

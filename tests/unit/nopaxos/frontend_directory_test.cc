@@ -88,6 +88,15 @@ TEST_F(Directory, TheFirstFrontendToRecoverFromAnOutageIsNotSentAllTheClients) {
   EXPECT_THAT(ports(), ElementsAre(0, 1));
 }
 
+TEST_F(Directory, AProxyThatHasLeftServiceIsNotListedThoughAnotherKeepsTheListChanging) {
+  alive[proxy(0)].in_service = false;
+  for (int i = 0; i < 100; ++i) {
+    alive[proxy(1)].in_service = i % 2 == 0;
+    run_for(settings.heartbeat_interval);
+    ASSERT_THAT(ports(), testing::Not(testing::Contains(0)));
+  }
+}
+
 TEST_F(Directory, TheDigestChangesAfterAnOutageAndNotBefore) {
   const RouteDigest before = directory.in_service().digest;
   run_for(kSettled);

@@ -99,6 +99,13 @@ TEST_F(Links, AnEmptyForwardIsAnsweredOnceAllBeforeItAreFinished) {
   EXPECT_THAT(flush(10), ElementsAre("p0: finished 2"));
 }
 
+TEST_F(Links, AnOutageLeavesABoundedNumberOfReceiptsAndTheNextForwardMakesUpForTheRest) {
+  for (std::uint64_t number = 1; number <= 100'000; ++number) receive(number, 1);
+  EXPECT_THAT(flush(1), ElementsAre("p0: finished 65536"));
+  receive(100'001, 1);
+  EXPECT_THAT(flush(1), ElementsAre("p0: finished 100001"));
+}
+
 TEST_F(Links, AnAnswerGoesToItsFrontendAndANoticeToAll) {
   links.add_frontend({0});
   links.add_frontend({1});

@@ -74,6 +74,34 @@ TEST_F(WithFrontends, AnUrgentRequestIsStampedBeforeOrdinaryOnesThatCameEarlier)
   EXPECT_EQ(network.requests, urgent + ordinary);
 }
 
+// An urgent request cannot overtake what is stamped.
+TEST_F(WithFrontends, ABurstWaitsInTheQueueOnceTheUnansweredSlotsAreAtTheirLimit) {
+  take_over();
+  const Bytes request = wire::encode(Request{{}, {1}, Bytes(1000, 'o')});
+  for (std::uint64_t number = 1; number <= 1000; ++number, now += 100us) {
+    sequencer.receive(proxy_node(0), Upstream{0, Forward{{1}, {number}, {request}}}, now);
+    sequencer.advance();
+  }
+  EXPECT_EQ(network.requests.size() / request.size(), Settings().max_unanswered_slots);
+}
+
+TEST_F(WithFrontends, AForwardThatArrivesTwiceIsStampedOnce) {
+  take_over();
+  const Bytes request = wire::encode(Request{{}, {1}, "acquire"});
+  for (int copy = 0; copy < 2; ++copy) {
+    sequencer.receive(proxy_node(0), Upstream{0, Forward{{1}, {1}, {request}}}, now);
+  }
+  sequencer.advance();
+  EXPECT_EQ(network.requests, request);
+}
+
+TEST_F(WithFrontends, LeaseTimeStopsWhileNoStampIsAnswered) {
+  take_over();
+  for (int i = 0; i < 40; ++i, now += 10ms) beat();
+  EXPECT_LE(network.last_header.clock, ServiceClock::kRunsAfterSave);
+  EXPECT_GT(network.last_header.clock, 0ms);
+}
+
 TEST_F(WithFrontends, LeaseTimeIsSlowWhileTheyAreLateWithUrgentCalls) {
   take_over();
   for (const bool late : {true, false}) {

@@ -106,8 +106,7 @@ TEST(Window, ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor)
   World world({.max_results = 1, .result_reserve_bytes = 0});
   auto& ada = world.user();
   const auto lease = ada.hold("printer", 1min);
-  world.user().write(take("fills the table"));
-  world.run_for(10ms);
+  world.user().hold("fills-the-table", 1min);
   world.ordinary_calls_wait = 4s;
   ada.write(take("scanner"));
   world.run_for(10ms);

@@ -88,6 +88,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): a fleet in the simulator, and what it found in the frontend.
+- [flow-control-tests](flow-control-tests.md): the test that fails without each mechanism of flow control, and what became of the old tests.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.

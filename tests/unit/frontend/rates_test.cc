@@ -150,7 +150,7 @@ TEST_F(Rates, KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing) {
   EXPECT_EQ(served(leases::kOperator), 5000);
 
   int hellos = 0;
-  while (frontend->admit_hello(kOldRunners, now)) ++hellos;
+  while (hellos < 1000 && frontend->admit_hello(kOldRunners, now)) ++hellos;
   EXPECT_EQ(hellos, 20);
   EXPECT_TRUE(frontend->admit_hello(kRunners, now));
 }

@@ -195,9 +195,8 @@ TEST_F(Replying, DeferralsGrowWithTheWaitUpToALimit) {
     retry(ada, 1);
     heard(ada);
     ASSERT_LE(deferred_for[ada.caller.connection], nopaxos::kMaxDeferral);
-    ++copies;
+    ASSERT_LE(++copies, 8);
   }
-  EXPECT_LE(copies, 8);
 }
 
 TEST_F(Replying, ACallThatHasWaitedLongIsDeferredLongThoughOthersAreAnsweredQuickly) {

@@ -13,7 +13,8 @@ namespace {
 constexpr int kWritesPerViewChange = 6;
 // Disks or CPUs that are equally slow still differ from one moment to the next.
 constexpr int kSlowerThanMajority = 3;
-// A replica that is kept from running for this much of the time makes a poor leader.
+// A leader that is kept from running for this much of the time steps down. A replica that is half
+// way there makes a poor successor.
 constexpr int kStarvedPercent = 33;
 // A leader that is this many slots behind must execute them all before it can answer a request.
 constexpr std::uint64_t kFarBehind = 1024;
@@ -122,13 +123,13 @@ class Evaluation {
     for (std::uint8_t index = 0; index < kMaxSequencers; ++index) {
       reaches_sequencer = reaches_sequencer || is_usable(index);
     }
-    return {seen_.write_time, reaches_sequencer, seen_.sequencer.clock_disagrees,
-            seen_.starved_percent, seen_.own.executed};
+    return {seen_.write_time,      reaches_sequencer,  seen_.sequencer.clock_disagrees,
+            seen_.starved_percent, seen_.own.executed, seen_.own.awaits_snapshot};
   }
 
   // Counts this replica and the peers that it hears.
-  [[nodiscard]] std::size_t count_replicas(bool Health::*condition) const {
-    return (own_health().*condition ? 1 : 0) + count_peers(condition);
+  [[nodiscard]] std::size_t count_replicas(auto condition) const {
+    return (std::invoke(condition, own_health()) ? 1 : 0) + count_peers(condition);
   }
 
  private:
@@ -139,11 +140,12 @@ class Evaluation {
     });
   }
 
+  // The average alone would blame this replica for a past that restarted followers have forgotten.
   [[nodiscard]] bool is_starved_unlike_followers() const {
     const auto runs_freely = [&](const Health& peer) {
       return kSlowerThanMajority * peer.starved_percent < seen_.starved_percent;
     };
-    return seen_.starved_percent >= kStarvedPercent &&
+    return std::min(seen_.starved_percent, seen_.starved_percent_now) >= kStarvedPercent &&
            count_peers(runs_freely) >= seen_.group.majority();
   }
 
@@ -235,7 +237,7 @@ Duration election_delay(const Observations& seen, const Timing& timing, Instant 
   const int place_after_leader = (seen.self + size - seen.own.leader - 1) % size;
   const bool poor_leader = !own_health(seen, timing, now).reaches_sequencer ||
                            seen.write_time > timing.disk_timeout ||
-                           seen.starved_percent >= kStarvedPercent ||
+                           seen.starved_percent >= kStarvedPercent / 2 ||
                            lead(seen.answers.answered(), seen.own.executed) > kFarBehind;
   const bool failed_recently = seen.failed_at && now - *seen.failed_at < timing.probation;
   const Duration turn = place_after_leader * timing.stagger;
@@ -250,8 +252,12 @@ Health own_health(const Observations& seen, const Timing& timing, Instant now) {
   return Evaluation(seen, timing, now).own_health();
 }
 
-bool any_replica_reaches_sequencer(const Observations& seen, const Timing& timing, Instant now) {
-  return Evaluation(seen, timing, now).count_replicas(&Health::reaches_sequencer) > 0;
+bool failover_could_help(const Observations& seen, const Timing& timing, Instant now) {
+  const Evaluation evaluation(seen, timing, now);
+  const std::size_t full = evaluation.count_replicas(&Health::awaits_snapshot);
+  const std::size_t with_room = evaluation.count_replicas(std::not_fn(&Health::awaits_snapshot));
+  return evaluation.count_replicas(&Health::reaches_sequencer) > 0 &&
+         (full == 0 || with_room >= seen.group.majority());
 }
 
 }  // namespace tidelock::nopaxos

@@ -40,6 +40,11 @@ class Holders {
     return *clients_.at(std::ranges::find(clients_, server.address(), &ClientHost::frontend) -
                         clients_.begin());
   }
+  [[nodiscard]] std::uint64_t calls_begun() const {
+    std::uint64_t calls = 0;
+    for (const ClientHost* client : clients_) calls += client->calls_begun();
+    return calls;
+  }
   [[nodiscard]] std::uint64_t extra_datagrams() const {
     std::uint64_t extra = 0;
     for (const ClientHost* client : clients_) {
@@ -130,15 +135,20 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
 TEST(Frontends, ClientsStayAndSendFewCopiesDuringAFailover) {
   for (const bool of_the_leader : {false, true}) {
     Cluster cluster({.proxies = 2});
-    const Holders holders(cluster, 200, 1s);
+    const Holders holders(cluster, 600, 1s);  // With fewer, chance would decide.
     const std::uint64_t before = holders.extra_datagrams();
     const std::vector<Address> frontends = holders.frontends();
+    const std::uint64_t earlier_calls = holders.calls_begun();
+    const View view = cluster.world().invariants.newest_view();
     of_the_leader ? cluster.leader().pause() : cluster.sequencer().pause();
+    cluster.run_until("a view begins",
+                      [&] { return cluster.world().invariants.newest_view() > view; });
+    const std::uint64_t delayed_calls = holders.calls_begun() - earlier_calls;
     cluster.run_for(2s);
 
     EXPECT_GT(cluster.proxies()[0].stats().deferrals, 0);
-    // About 40 renewals meet the failover. Only those that come before it is plain are sent again.
-    EXPECT_LE(holders.extra_datagrams(), before + 15);
+    // Only the calls that come before the delay is plain are sent again: about one in three.
+    EXPECT_LT(holders.extra_datagrams() - before, delayed_calls * 3 / 4);
     EXPECT_EQ(holders.frontends(), frontends);
     EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
   }
@@ -206,6 +216,19 @@ TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
   cluster.trap(carrying<Downstream>());
   cluster.run_for(2s);
   ASSERT_GT(holders.at(cluster.sequencer()), 0);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.frontends(), before);
+}
+
+// The list of frontends is the same before and after, so only its digest tells that clients strayed.
+TEST(Frontends, ClientsReturnToTheirOwnProxiesSoonAfterAllSequencersWerePaused) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 100);
+  const std::vector<Address> before = holders.frontends();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.pause();
+  cluster.run_for(2s);
+  ASSERT_NE(holders.frontends(), before);
   cluster.calm();
   cluster.run_for(2s);
   EXPECT_EQ(holders.frontends(), before);

@@ -50,7 +50,8 @@ TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
   lost_stamp.lift();
   EXPECT_TRUE(cluster.await(ada.call)->granted());
   EXPECT_EQ(cluster.count(Event::kNoOpDecided), 1);
-  EXPECT_EQ(cluster.sequencer().stats().resent, 1);
+  // The client's first frontend is either sequencer's.
+  EXPECT_EQ(cluster.sequencer().stats().resent + cluster.standby().stats().resent, 1);
 }
 
 TEST(Gaps, ARequestThatNeverGetsThroughIsNotStampedForEver) {

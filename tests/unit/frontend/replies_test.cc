@@ -288,6 +288,15 @@ TEST_F(Replying, TheAdviceHasBounds) {
   }
 }
 
+TEST_F(Replying, TheAdviceIsShortAgainSoonAfterALongOutage) {
+  call(ada, 2000);
+  run_for(10s);
+  serve();
+  call(ada, 500);
+  serve();
+  EXPECT_LT(advice[ada.caller.connection].wait, nopaxos::kMaxWait / 2);
+}
+
 TEST_F(Replying, OneHostsBacklogDoesNotLengthenTheAdvice) {
   restart({.window = {20, 20}});
   call(ada, 10'000);

@@ -131,6 +131,15 @@ TEST_F(WithFrontends, TheyAreToldWhetherAMajorityOfTheReplicasIsHeard) {
   }
 }
 
+TEST_F(WithFrontends, TheyAreToldHowManyHostsTheBusiestOfThemHas) {
+  take_over();
+  heartbeat.busy_hosts = 10;
+  beat(proxy_node(0));
+  heartbeat.busy_hosts = 1;
+  beat(proxy_node(1));
+  EXPECT_EQ(network.replies.at(proxy_node(1)).busy_hosts, 10);
+}
+
 TEST_F(WithFrontends, AHeartbeatThatCouldNotBeRepeatedIsDropped) {
   heartbeat.demands.resize(kMaxDemands + 1);
   beat();

@@ -8,25 +8,27 @@ each mechanism have a test that fails without it? And what became of each test t
 - **A client whose reads exceeded its `--connection-rate` lost its lease.** Urgent and ordinary calls drew on one token bucket, and
   the frontend refused whichever call found the bucket empty. Now urgent calls have the first claim on that rate.
 - **A leader with a fifth of its CPU was not replaced.** Its starvation meter read about 20% where 80% was true. The meter and
-  the new flow control had been written side by side, and `SlowLeader.IsReplacedOnceIfItIsStarvedOfCpu` failed once they met.
+  the new flow control had been written side by side, and `SlowLeader.IsReplacedOnceIfItIsStarvedOfCpu` failed once they met. The meter was rebuilt (a312371).
+- **Two stories passed only on some seeds.** `Frontends.ClientsStayAndSendFewCopiesDuringAFailover` failed on 2 of 12, and
+  `Gaps.ARequestThatBecameANoOpIsStampedAgainWithoutItsClient` on 4. Both tests were wrong, and the tables below have their changes.
 - **One new test could not fail.** It filled the result table under a name that the service rejects. Only the ablation showed that.
 
 ## Ablation
 
-Each of 158 mechanisms was removed in turn, by an edit of a line or two. Then the unit tests of that component ran, with the
+Each mechanism was removed in turn, by an edit of a line or two: 158 at 46338fa, and the later ones as they came. Then the unit tests of that component ran, with the
 simulator's stories in `Frontends`, `Flooded`, `Fairness`, `SlowGroup`, `Linger` and `Failover`. The seeded fleets did not run. Nor did the
 [scenarios](../tests/clients/scenarios.txt), which pin the client's exact outputs and so cannot show why a rule is needed.
 
-At first 29 removals failed none of those tests. Two of them failed a story in another suite. Now 26 of the 29 have a test that was written or
+At first 28 removals failed none of those tests. Two of them failed a story in another suite. Now 25 of the 28 have a test that was written or
 mended for them. For the other three no behaviour was found that needs them:
 
-| mechanism | why no test can tell |
-|---|---|
-| Stamping stops when a stamp has waited 500 ms | The limit of 128 unanswered slots bounds the log already. |
-| A long queue at the sequencer does not linger | The linger limits only a rate of over 32 stamps a linger, which is at least a million renewals a second. |
-| At most 256 callers share one renewal | With the client's queue, that bounds the callers at four million. They end at their request's deadline anyway. |
+| mechanism | why no test can tell | outcome |
+|---|---|---|
+| Stamping stops when a stamp has waited 500 ms | The limit on unanswered slots bounds the log already. | removed |
+| A long queue at the sequencer does not linger | The linger limits only a rate of over 32 stamps a linger, which is at least a million renewals a second. | removed |
+| At most 256 callers share one renewal | With the client's queue, that bounds the callers at four million. | kept without a test, as a bound on memory |
 
-A unit test shows that a mechanism does what it claims. A story shows that a whole cluster needs the mechanism, and only 46 removals fail a story.
+A unit test shows that a mechanism does what it claims. A story shows that a whole cluster needs the mechanism, and only 52 of the 168 removals below fail a story.
 `tests/mutants` keeps at least one removal for each rule:
 
 | rule | mutants |
@@ -43,9 +45,9 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | mechanism | unit test that fails without it | story that fails without it |
 |---|---|---|
 | An automatic renewal is urgent | `Window.ReadsThatWaitAtTheFrontendDoNotHoldBackARenewal` | `Fairness.AClientWhoseReadsAreBeyondItsRateKeepsItsLease` |
-| A manual renewal is urgent once it is due | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 3 more |  |
+| A manual renewal is urgent once it is due | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 5 more |  |
 | A renewal that is not due is ordinary | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 1 more |  |
-| Only one manual renewal of a lease becomes urgent | `SlowService.AskingOftenMakesNoMoreUrgentCalls` |  |
+| A second manual renewal is not due at once | `SlowService.AskingOftenMakesNoMoreUrgentCalls` |  |
 | A confirmation is urgent | `Window.ConfirmationsDoNotWaitForTheBatchButReleasesDo` |  |
 | Renewals that wait are merged | `SlowService.RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer` and 2 more |  |
 | Only an unsent renewal is merged | `SlowService.ARenewalDoesNotShareARequestThatHasBeenSent` |  |
@@ -63,6 +65,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | A registration that a renewal waits for is urgent | `Window.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
 | A keepalive is urgent | `Window.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
 | A renewal that fails at once is not repeated at once | `Upkeep.ARenewalThatFailsAtOnceIsNotRepeatedAtOnce` |  |
+| A second manual renewal falls due later | `SlowService.ARenewalThatIsAskedForWhileAnotherIsOutFallsDueToo` |  |
 
 ### The client: when and where a call is sent
 
@@ -112,7 +115,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | A copy that crossed the reply is ignored | `Replying.AFrontendThatIsBehindIgnoresACopyThatMayHaveCrossedItsReply` |  |
 | Only a frontend that is behind ignores copies | `Replying.ADatagramOfCopiesDrawsAboutOneDatagramOfAnswers` and 3 more |  |
 | Copies are ignored for at most 20 ms | `Replying.AFrontendThatIsBehindIgnoresACopyThatMayHaveCrossedItsReply` |  |
-| A copy of an open call is deferred | `frontend_test` | `Failover.ASequencerWhoseLargeAnswersToFrontendsAreLostIsReplaced` and 1 more |
+| A copy of an open call is deferred | `Replying.ACopyOfAnOpenCallIsDeferredAndNotForwarded` and 4 more | `Frontends.ClientsStayAndSendFewCopiesDuringAFailover` and 3 more |
 | Copies draw about one datagram of answers | `Replying.ADatagramOfCopiesDrawsAboutOneDatagramOfAnswers` |  |
 | Answers are remembered | `Replying.OnlyTheLatestAnswersAreRemembered` and 4 more |  |
 | A frontend that is out of service does not defer | `Forwarding.AFrontendThatIsCutOffIsSilentUntilItHearsTheSequencerAgain` | `Frontends.ClientsLeaveADeposedSequencerThatDoesNotKnowIt` and 4 more |
@@ -122,7 +125,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | Calls that were held back do not lengthen the advice | `Replying.OneHostsBacklogDoesNotLengthenTheAdvice` |  |
 | Only the current session finishes calls | `Forwarding.AnOldSessionsAnswersCountButItFinishesNothing` |  |
 | Only the current session reports missing Forwards | `Forwarding.AnOlderSessionCountsOnlyOnceThePresentOneIsSilent` |  |
-| Only the current session gives allowances | `Rates.AStandbysReplyDoesNotCancelAnAllowance` and 1 more | `Fairness.APrincipalsRateHoldsAcrossAllFrontends` |
+| Only the current session gives allowances | `Rates.AStandbysReplyDoesNotCancelAnAllowance` and 3 more | `Fairness.APrincipalsRateHoldsAcrossAllFrontends` |
 | Heartbeats fill a datagram | `Forwarding.AHeartbeatIsAsLargeAsAnyForward` | `Frontends.AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong` |
 | A frontend can be drained | `Forwarding.ADrainingFrontendServesOnAndAsksToLeaveService` | `Frontends.ADrainedProxyIsLeftWithoutAnyRetry` |
 | The frontend's own call is never abandoned | `Forwarding.TheFrontendsOwnCallIsNeverDropped` |  |
@@ -135,6 +138,8 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | A client with an old list is sent a route | `Replying.OnlyAClientWithAnotherDigestIsSentARoute` | `Frontends.ClientsLeaveADeposedSequencerThatDoesNotKnowIt` and 4 more |
 | Routes use rendezvous hashing |  | `Frontends.ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers` |
 | The echo leaves out the time at the frontend | `Replying.TheEchoLeavesOutTheTimeThatTheCallWasHeld` |  |
+| The advice forgets an outage quickly | `Replying.TheAdviceIsShortAgainSoonAfterALongOutage` |  |
+| A frontend that is behind with its socket is late | `Forwarding.UrgentCallsAreLateWhileTheFrontendIsBehindWithItsSocket` |  |
 
 ### The frontend: queues and rates
 
@@ -145,9 +150,9 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | Windows | `Queueing.TheUrgentWindowHoldsHoweverManyHostsCall` and 13 more | `SlowGroup.ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull` and 3 more |
 | The window holds however many hosts there are | `Queueing.TheUrgentWindowHoldsHoweverManyHostsCall` and 2 more |  |
 | A host has a cap on urgent calls | `Queueing.AHostThatIsAloneStillLeavesMostOfTheUrgentWindow` and 1 more |  |
-| A host has a share of the ordinary window | `Queueing.AFloodLeavesRoomInTheWindowForOtherHosts` and 1 more |  |
-| A host that is alone has the whole ordinary window | `Queueing.AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered` and 4 more |  |
-| A share is at least 64 units | `Queueing.AHostsShareHoldsAUsualBatchHoweverManyHostsCall` and 1 more |  |
+| A host has a share of the ordinary window | `Queueing.AHostGainsNoShareByGoingToAFrontendThatNobodyElseUses` and 3 more |  |
+| A host that is alone has the whole ordinary window | `Queueing.AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered` and 5 more |  |
+| A share is at least 64 units | `Queueing.AHostGainsNoShareByGoingToAFrontendThatNobodyElseUses` and 3 more |  |
 | Senders take turns | `Queueing.AHostsConnectionsTakeTurnsByCost` and 3 more |  |
 | A turn holds a usual batch | `Queueing.BatchesThatFitATurnAreServedFirstComeFirstServed` and 2 more |  |
 | Urgent calls have the first claim on a principal's rate | `Rates.UrgentCallsHaveTheFirstClaimOnARateThatIsUsedUp` | `Fairness.AClientWhoseReadsAreBeyondItsRateKeepsItsLease` |
@@ -159,9 +164,10 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | An idle frontend does not list the principals | `Rates.ABusyFrontendListsThePrincipalsFourTimesASecondAndAnIdleOneNever` and 4 more | `Fairness.APrincipalsRateHoldsAcrossAllFrontends` |
 | A long list of principals is read less often | `Rates.ThousandsOfPrincipalsCostTheGroupAtMostFiftyPagesASecond` |  |
 | The principals nearest their rates are reported | `Rates.OfManyPrincipalsThoseNearestTheirRatesAreReported` |  |
-| Handshakes have a rate | `frontend_test` |  |
+| Handshakes have a rate | `Rates.KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing` |  |
 | Idle flows are freed | `Queueing.TheHeartbeatCountsTheConnectionsThatHaveCallsOrHadLately` |  |
 | The table of flows is bounded | `Flows.AFloodOfNewConnectionsTakesBoundedMemory` |  |
+| Shares are counted at the frontend with the most busy hosts | `Forwarding.AHostGetsNoLargerShareAtAFrontendThatOtherHostsDoNotUse` |  |
 
 ### The frontend: its link to the sequencer
 
@@ -177,14 +183,15 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | Without a majority, a frontend that hears every sequencer stays in service | `Forwarding.ASequencerWithoutAMajorityIsTrustedOnlyWhileNoOtherCouldHaveTakenOver` | `Frontends.ClientsStayWhereTheyAreWhileTheReplicasAreDown` |
 | A slow group takes no frontend out of service | `Forwarding.AFrontendStaysInServiceHoweverSlowTheGroupIs` | `SlowGroup.ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull` and 1 more |
 | The clients of a frontend that is out of service are unserved | `Forwarding.AFrontendThatIsCutOffIsSilentUntilItHearsTheSequencerAgain` |  |
-| Urgent calls that wait for the window are late | `Forwarding.UrgentCallsAreLateIfManyHostsKeepTheWindowFullButNotIfOneFloods` |  |
-| Urgent calls that stay in flight are late | `Forwarding.UrgentCallsAreLateWhileOneHasBeenInFlightForTheTimeout` |  |
+| Urgent calls that wait for the window are late | `Forwarding.UrgentCallsAreLateOnlyIfHostsWaitLongForTheirTurns` |  |
+| Urgent calls that stay in flight are late | `Forwarding.UrgentCallsAreLateWhileOneHasBeenInFlightForHalfTheTimeout` |  |
 | Calls linger to share a Forward | `Forwarding.CallsWaitOutTheLingerAndShareAForward` |  |
 | A lost call does not linger | `Forwarding.ALostCallDoesNotLingerAndNoCallLingersLongerThanAHeartbeat` |  |
 | The frontend wakes when a rate refills | `Rates.TheFrontendWakesWhenARateAllowsTheNextCall` |  |
 | Empty Forwards probe for a loss | `Forwarding.EmptyForwardsAskAfterCallsInFlightAndStopOnceAllAreAnswered` and 1 more |  |
 | Probes back off | `Forwarding.EmptyForwardsBeginQuicklyAndBackOffToOneForEachHeartbeat` |  |
 | A lost call is dropped once its client stops asking | `Forwarding.ALostCallIsDroppedIfItsClientHasStoppedAskingForIt` |  |
+| A full window is late only if hosts wait long for their turns | `Forwarding.UrgentCallsAreLateOnlyIfHostsWaitLongForTheirTurns` |  |
 
 ### The sequencer
 
@@ -193,7 +200,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | Urgent requests are stamped first | `Requests.UrgentOnesOvertakeAndOrdinaryOnesFillTheRestOfTheStamp` and 2 more |  |
 | One batch in eight takes ordinary requests first | `Requests.AFloodOfUrgentOnesLeavesOneStampInEightToTheOthers` |  |
 | The sequencer's queue is bounded | `Requests.TheQueueIsBoundedAndOrdinaryOnesLeaveRoomForUrgentOnes` |  |
-| At most 128 slots are unanswered | `WithFrontends.ABurstWaitsInTheQueueOnceTheUnansweredSlotsAreAtTheirLimit` | `Retries.DoNotMultiplyTheWorkOfASequencerThatIsBehind` |
+| The unanswered slots are bounded | `WithFrontends.ABurstWaitsInTheQueueOnceTheUnansweredSlotsAreAtTheirLimit` | `Retries.DoNotMultiplyTheWorkOfASequencerThatIsBehind` |
 | The linger grows with the distance |  | `Linger.StampsAreFullerWhereTheReplicasAreFarAway` |
 | Lease time stops while nothing is saved | `WithFrontends.LeaseTimeStopsWhileNoStampIsAnswered` | `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` |
 | Lease time slows while most clients are unserved | `WithFrontends.LeaseTimeIsSlowWhileTheyAreLateWithUrgentCalls` | `Frontends.NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls` |
@@ -209,7 +216,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | Only a Forward that is awaited draws a message | `Links.AGapIsReportedOnceAndItsLateForwardsAreRefused` and 1 more | `Frontends.ClientsStayAndSendFewCopiesDuringAFailover` |
 | Receipts are bounded | `Links.AnOutageLeavesABoundedNumberOfReceiptsAndTheNextForwardMakesUpForTheRest` |  |
 | A list is published once it is stable | `Directory.TheFirstFrontendToRecoverFromAnOutageIsNotSentAllTheClients` |  |
-| The digest changes after an outage | `Directory.TheDigestChangesAfterAnOutageAndNotBefore` |  |
+| The digest changes after an outage | `Directory.TheDigestChangesAfterAnOutageAndNotBefore` | `Frontends.ClientsReturnToTheirOwnProxiesSoonAfterAllSequencersWerePaused` |
 | No list is published while it changes | `Directory.AProxyThatHasLeftServiceIsNotListedThoughAnotherKeepsTheListChanging` |  |
 | A slow proxy is not listed | `Directory.OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed` |  |
 | Round trips of heartbeats are smoothed | `Directory.OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed` |  |
@@ -222,20 +229,30 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | One process cannot have the sequencer replaced | `Directory.FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo` |  |
 | Nor can a minority | `Directory.FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo` |  |
 | Allowances are max-min fair | `Directory.APrincipalOverItsRateIsSharedOutMaxMinFairly` |  |
+| Only a frontend that hears the sequencer is sent the list |  | `Frontends.AProxyThatReturnsDoesNotSendItsClientsToTheSequencers` |
+| A new sequencer does not list its predecessor's frontends |  | `Frontends.ANewSequencerSendsNoClientBackToTheDeadOne` |
+| The sequencer tells each frontend the most busy hosts | `WithFrontends.TheyAreToldHowManyHostsTheBusiestOfThemHas` |  |
+| Any full batch ends a run of lost batches | `LostBatches.ARunOfLossesEndsWithAFullBatchThoughThatIsAFewBytesSmaller` |  |
+| A proxy that returns is not given the list from its absence |  | `Frontends.AProxyThatReturnsDoesNotSendItsClientsToTheSequencers` |
+| A sequencer that starts before the proxies slows lease time | `Directory.ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinuteAtMost` | `Frontends.NoLeaseExpiresIfTheSequencersRestartLongBeforeTheProxies` |
+| Unserved proxies count only if they are most of the proxies | `Directory.OneSilentProxyOfTwoDoesNotSlowLeaseTimeHoweverManyConnectionsItHad` |  |
+| A complaint about the sequencer must last |  | `Frontends.ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody` |
 
 ## Tests that were removed or changed since 02c6d6f
 
-The list comes from comparing the body of every C++ test at 02c6d6f and after the rewrite. To check a row, use `git diff 02c6d6f -- tests`.
+The list comes from comparing the body of every C++ test at 02c6d6f and at 49bbed6, and adds the later changes to tests of flow control. To check a row, use `git diff 02c6d6f -- tests`.
 
 ### The behaviour is weaker than it was
 
+These losses were accepted, as the price of fewer mechanisms.
+
 | test at 02c6d6f | successor | what was given up, and why |
 |---|---|---|
-| `Frontends.ClientsSendNothingExtraDuringAFailover` | `Frontends.ClientsStayAndSendFewCopiesDuringAFailover` | 200 holders may send 15 copies, where they sent none. A frontend now defers only in reply to a datagram. The successor also checks that no client moves. |
+| `Frontends.ClientsSendNothingExtraDuringAFailover` | `Frontends.ClientsStayAndSendFewCopiesDuringAFailover` | About one in three of the calls that meet a failover is sent again, where none was. The limit is three in four, with 600 holders and not 200. A frontend now defers only in reply to a datagram. The successor also checks that no client moves. |
 | `Connection.EveryCallFollowsWhenOneDatagramFindsALiveFrontend` | the same | The limit rose from 35 to 50 ms. Rule 6 gives a frontend three copies and 40 ms. |
 | `Failover.FrontendsDoNotWaitOutTheirTimeoutWhileTheSameCallKeepsBeingLost` | `Failover.ASequencerWhoseLargeAnswersToFrontendsAreLostIsReplaced` | A frontend no longer counts a call's losses (cf4e5ce), so it leaves service after 300 ms and not within 200. The fault is the same, and the call must end within 2 s, where it had 2.2. |
 | `Queueing.TheOperatorIsForwardedThoughTheWindowIsFullAndTheFrontendStalled`, `Queueing.TheOperatorsCallInFlightTakesNoRoomFromOthers` | `Queueing.TheOperatorWaitsOneTurnThoughItsHostFloods` | The operator has no tier of its own. It is a principal, and waits for one turn. `Flooded.TheOperatorGetsThroughFromTheFloodingHost` keeps its limit of 10 ms. |
-| `Directory.AListIsNotPublishedWhileOneOfItsFrontendsIsSilent` | `Directory.AProxyThatHasLeftServiceIsNotListedThoughAnotherKeepsTheListChanging` | A dead proxy stays in the routes until it has been silent for 300 ms. A client that is sent there leaves by rule 6. |
+| `Directory.AListIsNotPublishedWhileOneOfItsFrontendsIsSilent` | `Directory.AProxyThatHasLeftServiceIsNotListedThoughAnotherKeepsTheListChanging` | A dead proxy stays in the routes until it has been silent for 300 ms. A client that is sent there leaves by rule 6. A new sequencer does not list its predecessor's frontends. |
 | `Queueing.AHostWithNoCallHereMayAddOneToAFullBacklog`, `Forwarding.AStalledFrontendTakesOneCallEachFromAsManyHostsAsItsWindowHolds` | `Queueing.FloodsAreRefusedAndLeaveRoomInTheBacklogForOtherHosts` | No room is reserved for a host's first call. The rule of an eighth leaves room, and urgent calls have a backlog of their own. |
 | `Queueing.ALongQueueThatIsSecondsOldTakesNoMoreButAShortOneDoes` | `Queueing.AQuietConnectionIsServedThoughAnotherOnItsHostIsRefused` | A queue is limited by its length, and no longer by its age. The successor lost its case of a queue that is 2.1 s old. |
 
@@ -266,16 +283,18 @@ The list comes from comparing the body of every C++ test at 02c6d6f and after th
 |---|---|---|
 | `Fairness.APrincipalsRateHoldsAcrossAllFrontends` | A request counts as 1.5 units, and not 8/7. | The test counts requests and infers their cost. The flood's renewals are not urgent, so as many Gets pass as renewals. With the old factor a true 3,000 reads as 2,300. |
 | `Frontends.AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong` | The fault ends after each round. Every client of the proxy makes a large call, and none may return while the fault lasts. | The old test needed clients to return to the broken proxy. Each call still has 1 s. |
-| `Frontends.ClientsReturnToTheProxiesSoonAfterAnOutage` | The outage cuts the frontends off, where it paused the replicas. | Paused replicas no longer move clients, which `Frontends.ClientsStayWhereTheyAreWhileTheReplicasAreDown` checks. |
+| `Frontends.ClientsReturnToTheProxiesSoonAfterAnOutage` | The outage cuts the frontends off, where it paused the replicas. | Paused replicas no longer move clients, which `Frontends.ClientsStayWhereTheyAreWhileTheReplicasAreDown` checks. The mutant `route-survives-an-outage` passed the changed story, and now names `Frontends.ClientsReturnToTheirOwnProxiesSoonAfterAllSequencersWerePaused`. |
+| `Gaps.ARequestThatBecameANoOpIsStampedAgainWithoutItsClient` | It counts the resent call at both sequencers' frontends. | The seed decides which frontend a new client tries first. |
 | `SlowGroup.ANewcomerIsServedThoughAnotherHostKeepsEveryWindowFull` | The frontends must stay in service, where they had to leave it. | Rule 6. |
 | `Linger.StampsAreFullerWhereTheReplicasAreFarAway` | 500 clients make the calls, and not one. | One client's calls would wait for its batch (rule 2). |
 | `OneLog.AStampOfAnEndedSessionFillsNoSlotOfTheNext` | The calls are confirmations, and not reads. | The same. |
 | `FullWindow.RenewalsThatAreAlikeShareARequestButOnlyUntilItIsSent` | It no longer asserts that a shared request's `first_sent` follows the second caller. | A request can be shared after it has begun, until its first datagram leaves. An earlier `first_sent` only shortens the belief. |
-| `Flooded.*`, `SlowGroup.*`, `Progress.ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull`, `SessionChange.TwentyThousandRequestsInFlightEachEndExactlyOnce`, and two settings in `tests/audit` | They set a window, where they set a capacity. | The ordinary window is the one that the capacity gave. |
+| `Flooded.*`, `SlowGroup.*`, `Progress.ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull`, `SessionChange.TwentyThousandRequestsInFlightEachEndExactlyOnce`, and two settings in `tests/audit` | They set a window, where they set a capacity. | The ordinary window is the one that the capacity gave at rest. |
 | `Queueing.*` | The backlog is 60,000 and not 6,000. `AHostWithManyConnections…` and `PrincipalsTakeTurns…` make ten times the calls. Most tests use turns of 4. | A turn is now 64 units, so proportions need more calls or shorter turns. |
 | `Replying.OnlyTheLatestAnswersAreRemembered` | 10,000 calls, and not 20,000. | A frontend remembers 8,192 answers. |
 | `Replying.OneConnectionsBacklogLengthensNoAdviceOrDeferralOfAnotherOnItsHost` | The other connection is deferred without a copy, and is served within 100 calls and not 10. | A turn is 64 units. |
 | `Replying.AStallLengthensTheAdviceOnlyALittle` | It has no lower limit. | A stall lengthens deferrals, and not the advice. |
+| `Forwarding.UrgentCallsAreLateIfManyHosts…`, and four tests of the count of each call's losses | Replaced by `Forwarding.UrgentCallsAreLateOnlyIfHostsWaitLongForTheirTurns` and `Forwarding.AHeartbeatIsAsLargeAsAnyForward`. | These tests were written during the rewrite, for mechanisms that then changed. |
 | `Replying.ADatagramWithOneBadPartIsDroppedWhole`, `Protocol.Messages` | One more bad case; a call has a priority. | The format changed. |
 
 ### Only names and interfaces changed

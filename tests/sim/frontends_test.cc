@@ -221,7 +221,8 @@ TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
   EXPECT_EQ(holders.frontends(), before);
 }
 
-// The list of frontends is the same before and after, so only its digest tells that clients strayed.
+// The list of frontends is the same before and after, so only its digest tells that clients
+// strayed.
 TEST(Frontends, ClientsReturnToTheirOwnProxiesSoonAfterAllSequencersWerePaused) {
   Cluster cluster({.proxies = 2});
   const Holders holders(cluster, 100);
@@ -315,7 +316,8 @@ TEST(Frontends, ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody) {
   const NoFailover no_failover(cluster);
   for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
   cluster.run_for(2s);
-  Trap& late = cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
+  Trap& late =
+      cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
   cluster.run_for(35ms);
   late.lift();

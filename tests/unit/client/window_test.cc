@@ -221,14 +221,6 @@ TEST_F(SlowService, AskingOftenMakesNoMoreUrgentCalls) {
   EXPECT_EQ(ada.calls.urgent.size(), 1);
 }
 
-TEST_F(SlowService, ARenewalThatIsAskedWhileAnotherIsOutFallsDueToo) {
-  renew();
-  world.run_for(900ms);
-  const auto second = renew();
-  world.run_for(1100ms);
-  EXPECT_TRUE(*second);
-}
-
 // A write's number must be near that of the oldest write that is unanswered.
 TEST_F(SlowService, UrgentWritesThatRunOutOfNumbersPromoteTheWriteThatHoldsThemBack) {
   ada.write(take("scanner"));

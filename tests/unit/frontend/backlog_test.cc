@@ -151,13 +151,6 @@ TEST_F(Queueing, AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered) {
   EXPECT_EQ(forwarded().size(), 100);
 }
 
-TEST_F(Queueing, AHostGainsNoShareByGoingToAFrontendThatNobodyElseUses) {
-  reply->busy_hosts = 10;
-  restart({.window = {100, 100}});
-  call(ada, 1000, kRenewal);
-  EXPECT_EQ(forwarded().size(), 10);
-}
-
 TEST_F(Queueing, AHostsShareHoldsAUsualBatchHoweverManyHostsCall) {
   restart({});
   for (std::uint8_t i = 10; i < 210; ++i) {

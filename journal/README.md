@@ -9,6 +9,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
+- [needless-failovers](needless-failovers.md): starved and replaying leaders, the order of standing, and the special cases that stayed.
 - [survey](survey.md): finding a leader that can serve under a partial partition (since replaced).
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
@@ -98,4 +99,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
-- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, and when a lapse fails a run.
+- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.

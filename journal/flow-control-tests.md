@@ -28,7 +28,7 @@ mended for them. For the other three no behaviour was found that needs them:
 | A long queue at the sequencer does not linger | The linger limits only a rate of over 32 stamps a linger, which is at least a million renewals a second. | removed |
 | At most 256 callers share one renewal | With the client's queue, that bounds the callers at four million. | kept without a test, as a bound on memory |
 
-A unit test shows that a mechanism does what it claims. A story shows that a whole cluster needs the mechanism, and only 52 of the 168 removals below fail a story.
+A unit test shows that a mechanism does what it claims. A story shows that a whole cluster needs the mechanism, and only 52 of the 169 removals below fail a story.
 `tests/mutants` keeps at least one removal for each rule:
 
 | rule | mutants |
@@ -48,6 +48,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | A manual renewal is urgent once it is due | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 5 more |  |
 | A renewal that is not due is ordinary | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 1 more |  |
 | A second manual renewal is not due at once | `SlowService.AskingOftenMakesNoMoreUrgentCalls` |  |
+| A renewal is not promoted while an urgent renewal of its lease is out | `SlowService.AnOutageDrawsOneUrgentRenewalOfALeaseHoweverOftenItsHolderAsks` | (not run) |
 | A confirmation is urgent | `Window.ConfirmationsDoNotWaitForTheBatchButReleasesDo` |  |
 | Renewals that wait are merged | `SlowService.RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer` and 2 more |  |
 | Only an unsent renewal is merged | `SlowService.ARenewalDoesNotShareARequestThatHasBeenSent` |  |

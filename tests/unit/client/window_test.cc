@@ -221,6 +221,13 @@ TEST_F(SlowService, AskingOftenMakesNoMoreUrgentCalls) {
   EXPECT_EQ(ada.calls.urgent.size(), 1);
 }
 
+TEST_F(SlowService, AnOutageDrawsOneUrgentRenewalOfALeaseHoweverOftenItsHolderAsks) {
+  world.run_for(1s);
+  world.sequencers = {Mode::kStandby, Mode::kStandby};
+  for (int i = 0; i < 40; ++i, world.run_for(100ms)) renew();
+  EXPECT_EQ(ada.calls.urgent.size(), 1);
+}
+
 // A write's number must be near that of the oldest write that is unanswered.
 TEST_F(SlowService, UrgentWritesThatRunOutOfNumbersPromoteTheWriteThatHoldsThemBack) {
   ada.write(take("scanner"));

@@ -70,6 +70,16 @@ TEST(Window, ABatchThatIsBeingResolvedIsStillOut) {
   EXPECT_EQ(world.await(later).outcome, Outcome::kNotExecuted);
 }
 
+TEST(Window, AWriteThatWaitedForTheBatchStillHasTimeToBeAnswered) {
+  World world;
+  auto& ada = world.user({.retry_for = 5s});
+  world.ordinary_calls_wait = 4800ms;
+  ada.get("x");
+  world.run_for(10ms);
+  world.ordinary_calls_wait = 1s;
+  EXPECT_NE(world.await(ada.write(take("printer"))).as<leases::Granted>(), nullptr);
+}
+
 TEST(Window, ConfirmationsDoNotWaitForTheBatchButReleasesDo) {
   World world;
   auto& ada = world.user();
@@ -96,8 +106,7 @@ TEST(Window, ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor)
   World world({.max_results = 1, .result_reserve_bytes = 0});
   auto& ada = world.user();
   const auto lease = ada.hold("printer", 1min);
-  world.user().write(take("fills the table"));
-  world.run_for(10ms);
+  world.user().hold("fills-the-table", 1min);
   world.ordinary_calls_wait = 4s;
   ada.write(take("scanner"));
   world.run_for(10ms);
@@ -209,6 +218,13 @@ TEST_F(SlowService, AskingOftenMakesNoMoreUrgentCalls) {
   world.run_for(1s);
   for (int i = 0; i < 100; ++i) renew(6s + i * 1ms);
   world.run_for(500ms);
+  EXPECT_EQ(ada.calls.urgent.size(), 1);
+}
+
+TEST_F(SlowService, AnOutageDrawsOneUrgentRenewalOfALeaseHoweverOftenItsHolderAsks) {
+  world.run_for(1s);
+  world.sequencers = {Mode::kStandby, Mode::kStandby};
+  for (int i = 0; i < 40; ++i, world.run_for(100ms)) renew();
   EXPECT_EQ(ada.calls.urgent.size(), 1);
 }
 

@@ -18,13 +18,15 @@ type renewal struct {
 func (s *session) renew(ctx context.Context, op renew, dueAt Instant) (r result, firstSent Instant, err error) {
 	waiting, cancel := context.WithTimeout(ctx, s.config.RetryFor)
 	defer cancel()
-	for mine := (&renewal{task: newTask(false), ended: make(chan struct{})}); ; {
+	mine := &renewal{task: newTask(false), ended: make(chan struct{})}
+	mine.task.renews = &op.Lease
+	for {
 		found, _ := s.renewals.LoadOrStore(op, mine)
 		twin := found.(*renewal)
 		if dueAt <= Now() {
 			s.window.promote(twin.task)
 		} else if dueAt != never {
-			defer time.AfterFunc(dueAt.Sub(Now()), func() { s.window.promote(twin.task) }).Stop()
+			defer s.promoteAt(dueAt, twin.task)()
 		}
 		if twin == mine {
 			defer close(mine.ended)
@@ -40,4 +42,14 @@ func (s *session) renew(ctx context.Context, op renew, dueAt Instant) (r result,
 			return nil, 0, s.silence(ctx, ErrNotExecuted)
 		}
 	}
+}
+
+// promoteAt promotes a renewal at dueAt, or later if an urgent renewal of its lease is out then.
+func (s *session) promoteAt(dueAt Instant, t *task) (stop func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(dueAt.Sub(Now()), func() {
+		for !s.window.promoteRenewal(t) && nap(maxDeferral, nil, stopped) {
+		}
+	})
+	return func() { timer.Stop(); close(stopped) }
 }

@@ -41,7 +41,7 @@ type numbered struct {
 }
 
 func newSession(c *connection) *session {
-	return &session{connection: c, numbering: make(chan struct{}, 1)}
+	return &session{connection: c, window: window{renewals: map[*task]bool{}}, numbering: make(chan struct{}, 1)}
 }
 
 // takeTurn waits for a place in the window. Then the request is to be retried until the deadline: for

@@ -16,9 +16,10 @@ const (
 // is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/protocol.md.
 type window struct {
 	mu               sync.Mutex
-	urgent, ordinary linked.List // The tasks that wait.
-	batch            linked.List // The ordinary tasks that are out.
-	taken            int         // Places.
+	urgent, ordinary linked.List    // The tasks that wait.
+	batch            linked.List    // The ordinary tasks that are out.
+	taken            int            // Places.
+	renewals         map[*task]bool // The renewals that are out.
 }
 
 // A task is one request on its way through a window.
@@ -26,6 +27,7 @@ type task struct {
 	out, urgent chan struct{} // Each is closed when the task becomes so.
 	list        *linked.List  // The one that it is in, if any.
 	element     *linked.Element
+	renews      *Handle // Nil unless it is a renewal.
 }
 
 func newTask(urgent bool) *task {
@@ -72,6 +74,7 @@ func (w *window) leave(t *task) {
 	w.change(func() {
 		if t.moveTo(nil); isClosed(t.out) {
 			w.taken--
+			delete(w.renewals, t)
 		}
 	})
 }
@@ -81,17 +84,32 @@ func (w *window) leave(t *task) {
 func (w *window) hold(places int) { w.change(func() { w.taken += places }) }
 
 // promote makes a task urgent, wherever it is.
-func (w *window) promote(t *task) {
+func (w *window) promote(t *task) { w.change(func() { w.makeUrgent(t) }) }
+
+// promoteRenewal is promote, but does nothing and is false while an urgent renewal of the same lease
+// is out. That one keeps the lease. In an outage, more would only pile up at the frontend.
+func (w *window) promoteRenewal(t *task) (promoted bool) {
 	w.change(func() {
-		if isClosed(t.urgent) {
-			return
+		for other := range w.renewals {
+			if isClosed(other.urgent) && *other.renews == *t.renews {
+				return
+			}
 		}
-		if close(t.urgent); t.list == &w.ordinary {
-			t.moveTo(&w.urgent)
-		} else {
-			t.moveTo(nil)
-		}
+		w.makeUrgent(t)
+		promoted = true
 	})
+	return promoted
+}
+
+func (w *window) makeUrgent(t *task) {
+	if isClosed(t.urgent) {
+		return
+	}
+	if close(t.urgent); t.list == &w.ordinary {
+		t.moveTo(&w.urgent)
+	} else {
+		t.moveTo(nil)
+	}
 }
 
 // promoteBatch is priority inheritance, for an urgent write that has to wait for older writes.
@@ -119,6 +137,9 @@ func (w *window) letOut(from, to *linked.List, limit int) {
 	for ; from.Len() > 0 && w.taken < limit; w.taken++ {
 		t := from.Front().Value.(*task)
 		t.moveTo(to)
+		if t.renews != nil {
+			w.renewals[t] = true
+		}
 		close(t.out)
 	}
 }

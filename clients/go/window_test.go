@@ -149,6 +149,26 @@ func TestOneRenewalOfALeaseIsPromotedWhenItFallsDue(t *testing.T) {
 	c.awaitQueues(0, 1)
 }
 
+func TestALaterRenewalFallsDueOnlyWhenNoUrgentOneOfItsLeaseIsOut(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	c.renewDetached(1) // Of another lease, and never answered.
+	c.next()
+	lease := c.newLease(Handle{}, 600*time.Millisecond, Now(), false)
+	renewLater(lease, 0)
+	urgent := c.next()
+	renewLater(lease, time.Minute)
+	renewLater(lease, 2*time.Minute)
+	for waiting := 2; waiting > 0; waiting-- {
+		time.Sleep(500 * time.Millisecond)
+		c.awaitQueues(0, waiting)
+		c.answer(urgent, renewed{})
+		urgent = c.next()
+		equal(t, urgent.urgent, true)
+	}
+}
+
 func TestADueRenewalPromotesTheRequestThatItShares(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()

@@ -141,6 +141,22 @@ async def test_one_renewal_of_a_lease_is_promoted_when_it_falls_due(client: ByHa
 
 
 @by_hand
+async def test_a_later_renewal_falls_due_only_when_no_urgent_one_is_out(client: ByHand) -> None:
+    client.start(client.revoke("a"), client.renew(handle(1)))  # Neither is ever answered.
+    await client.sent()
+    lease = AsyncLease(client._session, handle(0), 0.6, now(), auto_renew=False)
+    client.start(lease.renew())
+    urgent = await client.next()
+    client.start(lease.renew(60), lease.renew(120))
+    for _ in range(2):
+        await asyncio.sleep(0.5)
+        assert not await client.sent()
+        client.answer(urgent, m.Renewed(0))
+        urgent = await client.next()
+        assert urgent.urgent
+
+
+@by_hand
 async def test_a_due_renewal_promotes_the_request_that_it_shares(client: ByHand) -> None:
     client.start(client.revoke("a"))
     await client.next()

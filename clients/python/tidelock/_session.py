@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 _REGISTER_BACKOFF = 1
 _CLOSING_TIME = 1
+_PROMOTION_BACKOFF = 0.2
 # The service gives an identity 10 s to write under a new key, once the old key is out of force.
 _LONGEST_KEEPALIVE_SLEEP = 1
 
@@ -91,7 +92,7 @@ class _Numbered:
 
 @dataclasses.dataclass
 class _Renewal:
-    job: Job = dataclasses.field(default_factory=Job)
+    job: Job
     ended: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     answer: tuple[m.Result, float] | None = None
 
@@ -175,7 +176,7 @@ class Session:
                     return twin.answer
         if twin:
             raise self.connection.silence(may_have_effect=False)
-        mine = self._renewals[operation] = _Renewal()
+        mine = self._renewals[operation] = _Renewal(Job(renews=operation.lease))
         try:
             with self._falling_due(mine.job, due_at):
                 mine.answer = await self.timed_write(operation, mine.job)
@@ -239,7 +240,18 @@ class Session:
             self._window.promote(job)
             yield
             return
-        timer = asyncio.get_running_loop().call_later(left, self._window.promote, job)
+
+        timer: asyncio.TimerHandle
+
+        def fall_due() -> None:
+            nonlocal timer
+            # One urgent renewal keeps the lease. In an outage, more would only pile up.
+            if self._window.has_urgent_twin(job):
+                timer = asyncio.get_running_loop().call_later(_PROMOTION_BACKOFF, fall_due)
+            else:
+                self._window.promote(job)
+
+        timer = asyncio.get_running_loop().call_later(left, fall_due)
         try:
             yield
         finally:

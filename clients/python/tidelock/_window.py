@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 MAX_IN_FLIGHT = 256
@@ -17,6 +17,7 @@ class Job:
     urgent: bool = False
     on_promoted: Callable[[], None] | None = None
     out: asyncio.Event = field(default_factory=asyncio.Event)
+    renews: Hashable = None  # The lease, if it is a renewal.
 
 
 class Window:
@@ -25,6 +26,7 @@ class Window:
     def __init__(self) -> None:
         self._urgent, self._ordinary = OrderedDict[Job, None](), OrderedDict[Job, None]()
         self._batch: dict[Job, None] = {}  # The ordinary jobs that are out.
+        self._renewals: dict[Hashable, set[Job]] = {}  # Of each lease, waiting or out.
         self._taken = 0  # Places.
         self._letting_out = False
 
@@ -34,6 +36,8 @@ class Window:
         if len(queue) >= MAX_QUEUED:
             return False
         queue[job] = None
+        if job.renews is not None:
+            self._renewals.setdefault(job.renews, set()).add(job)
         self._let_out_soon()
         try:
             return await job.out.wait()
@@ -44,6 +48,10 @@ class Window:
     def leave(self, job: Job) -> None:
         for jobs in self._urgent, self._ordinary, self._batch:
             jobs.pop(job, None)
+        if twins := self._renewals.get(job.renews):
+            twins.discard(job)
+            if not twins:
+                del self._renewals[job.renews]
         self.hold(-job.out.is_set())
 
     def hold(self, places: int) -> None:
@@ -54,6 +62,10 @@ class Window:
         """
         self._taken += places
         self._let_out_soon()
+
+    def has_urgent_twin(self, job: Job) -> bool:
+        """Whether an urgent renewal of the same lease is out, or about to leave."""
+        return any(twin.urgent for twin in self._renewals.get(job.renews, ()))
 
     def promote(self, job: Job) -> None:
         """Makes a job urgent, wherever it is."""

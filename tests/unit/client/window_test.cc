@@ -158,6 +158,19 @@ TEST_F(SlowService, ARenewalThatIsAskedForWhileAnotherIsOutFallsDueToo) {
   EXPECT_TRUE(*second);
 }
 
+TEST_F(SlowService, ALaterRenewalFallsDueOnlyWhenNoUrgentOneOfItsLeaseIsOut) {
+  world.run_for(1s);
+  ada.mute = true;
+  renew();
+  const auto second = renew(1min);
+  const auto third = renew(2min);
+  world.run_for(1500ms);
+  EXPECT_EQ(ada.calls.urgent.size(), 1);
+  ada.mute = false;
+  world.run_for(1s);
+  EXPECT_TRUE(*second && *third);
+}
+
 TEST_F(SlowService, ARenewalThatIsDueAlreadyLeavesAsUrgent) {
   world.run_for(1s);
   world.await(renew());

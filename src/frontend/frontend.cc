@@ -213,8 +213,8 @@ void Frontend::on_output(const nopaxos::Output& output, Instant now) {
     accounts_.on_listed(output.body, now);
   } else {
     counts_.latencies.add(now - call->began_at);
-    // A flooding host's wait says nothing of what the other hosts should expect.
-    if (!call->held_back) advisor_.record(now - call->began_at);
+    // A flooding host's wait in the backlog says nothing of what the other hosts should expect.
+    advisor_.record(now - (call->held_back ? call->forwarded_at : call->began_at));
     call->replied_at = now;
     replies_.answer(*call, output.body);
   }

@@ -8,6 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr std::size_t kStampsPerRound = 32;
+constexpr std::size_t kMaxSlotsBeforeATick = 16;
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
 
@@ -115,8 +116,12 @@ Duration Stamper::linger() const {
   return std::max(settings_.linger, std::min(journey / 2, kLongestLinger));
 }
 
-// Ticks count too, so no log runs far beyond its sync point.
-bool Stamper::may_stamp() const { return relay_.open_slots() < settings_.max_unanswered_slots; }
+// Ticks count too, so no log runs far beyond its sync point. Ticks alone do not fill the window,
+// since a request would then wait for slow disks to save them all.
+bool Stamper::may_stamp() const {
+  if (queue_.empty() && relay_.open_slots() >= kMaxSlotsBeforeATick) return false;
+  return relay_.open_slots() < settings_.max_unanswered_slots;
+}
 
 // With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.
 Duration Stamper::heartbeat_interval() const {

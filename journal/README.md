@@ -9,6 +9,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
+- [needless-failovers](needless-failovers.md): starved and replaying leaders, the order of standing, and the special cases that stayed.
 - [survey](survey.md): finding a leader that can serve under a partial partition (since replaced).
 - [restart](restart.md): how a replica that may have forgotten gets its vote back.
 - [admission-entry](admission-entry.md): why one log entry does not replace the roster.
@@ -88,7 +89,10 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
+- [frontend-testing](frontend-testing.md): the first fleet in the simulator, and what it found in the first frontend.
+- [simulated-fleet](simulated-fleet.md): the whole fleet in the simulator, with the old flow control against the new.
 - [frontend-testing](frontend-testing.md): a fleet in the simulator, and what it found in the frontend.
+- [flow-control-tests](flow-control-tests.md): the test that fails without each mechanism of flow control, and what became of the old tests.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.
@@ -97,4 +101,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
-- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, and when a lapse fails a run.
+- [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.

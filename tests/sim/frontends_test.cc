@@ -40,6 +40,11 @@ class Holders {
     return *clients_.at(std::ranges::find(clients_, server.address(), &ClientHost::frontend) -
                         clients_.begin());
   }
+  [[nodiscard]] std::uint64_t calls_begun() const {
+    std::uint64_t calls = 0;
+    for (const ClientHost* client : clients_) calls += client->calls_begun();
+    return calls;
+  }
   [[nodiscard]] std::uint64_t extra_datagrams() const {
     std::uint64_t extra = 0;
     for (const ClientHost* client : clients_) {
@@ -56,6 +61,7 @@ class Holders {
 TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
   for (const std::uint8_t hosts : {1, 2}) {
     Cluster cluster({.settings = {.sequencer_hosts = hosts}});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 20);
     cluster.trap(touching(cluster.sequencer()) && kWithClients);
     cluster.run_for(30s);
@@ -67,6 +73,7 @@ TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
 
 TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 20);
   for (const ProxyHost& proxy : cluster.proxies()) cluster.trap(touching(proxy) && kWithClients);
   cluster.run_for(30s);
@@ -76,6 +83,7 @@ TEST(Frontends, ClientsThatCannotReachAnyProxyKeepTheirLeases) {
 TEST(Frontends, ClientsLeaveAProxyThatIsCutOffFromTheSequencers) {
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     ASSERT_GT(holders.at(proxy), 0);
@@ -105,6 +113,7 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
   const Filter large{[](const Packet& packet) { return packet.bytes->size() > 400; }};
   for (const auto direction : {to<ProxyHost>, from<ProxyHost>}) {
     Cluster cluster({.proxies = 2});
+    const NoFailover no_failover(cluster);
     const Holders holders(cluster, 40);
     const ProxyHost& proxy = cluster.proxies()[0];
     const Bytes name(200, 'n');
@@ -130,15 +139,20 @@ TEST(Frontends, AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong) {
 TEST(Frontends, ClientsStayAndSendFewCopiesDuringAFailover) {
   for (const bool of_the_leader : {false, true}) {
     Cluster cluster({.proxies = 2});
-    const Holders holders(cluster, 200, 1s);
+    const Holders holders(cluster, 600, 1s);  // With fewer, chance would decide.
     const std::uint64_t before = holders.extra_datagrams();
     const std::vector<Address> frontends = holders.frontends();
+    const std::uint64_t earlier_calls = holders.calls_begun();
+    const View view = cluster.world().invariants.newest_view();
     of_the_leader ? cluster.leader().pause() : cluster.sequencer().pause();
+    cluster.run_until("a view begins",
+                      [&] { return cluster.world().invariants.newest_view() > view; });
+    const std::uint64_t delayed_calls = holders.calls_begun() - earlier_calls;
     cluster.run_for(2s);
 
     EXPECT_GT(cluster.proxies()[0].stats().deferrals, 0);
-    // About 40 renewals meet the failover. Only those that come before it is plain are sent again.
-    EXPECT_LE(holders.extra_datagrams(), before + 15);
+    // Only the calls that come before the delay is plain are sent again: about one in three.
+    EXPECT_LT(holders.extra_datagrams() - before, delayed_calls * 3 / 4);
     EXPECT_EQ(holders.frontends(), frontends);
     EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
   }
@@ -167,6 +181,7 @@ TEST(Frontends, AWaiterHearsOfItsTurnThroughAnyFrontend) {
 
 TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
   Cluster cluster({.proxies = 4});
+  const NoFailover no_failover(cluster);
   ProxyHost& newcomer = cluster.proxies()[3];
   newcomer.crash();
   cluster.run_for(1s);
@@ -184,6 +199,7 @@ TEST(Frontends, ANewProxyTakesItsShareOfTheClientsAndMovesNoOthers) {
 
 TEST(Frontends, ADrainedProxyIsLeftWithoutAnyRetry) {
   Cluster cluster({.proxies = 3});
+  const NoFailover no_failover(cluster);
   const Holders holders(cluster, 100);
   ProxyHost& proxy = cluster.proxies()[0];
   ASSERT_GT(holders.at(proxy), 0);
@@ -211,6 +227,20 @@ TEST(Frontends, ClientsReturnToTheProxiesSoonAfterAnOutage) {
   EXPECT_EQ(holders.frontends(), before);
 }
 
+// The list of frontends is the same before and after, so only its digest tells that clients
+// strayed.
+TEST(Frontends, ClientsReturnToTheirOwnProxiesSoonAfterAllSequencersWerePaused) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 100);
+  const std::vector<Address> before = holders.frontends();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.pause();
+  cluster.run_for(2s);
+  ASSERT_NE(holders.frontends(), before);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_EQ(holders.frontends(), before);
+}
+
 TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
   Cluster cluster({.proxies = 2});
   const Holders holders(cluster, 100);
@@ -220,9 +250,28 @@ TEST(Frontends, ClientsStayWhereTheyAreWhileTheReplicasAreDown) {
   EXPECT_EQ(holders.frontends(), before);
 }
 
+// A frontend with no other call cannot know yet that this call will be late.
+TEST(Frontends, ASearchEndsAtTheFirstLiveFrontendThoughTheReplicasAreDown) {
+  Cluster cluster({.proxies = 4});
+  cluster.run_for(1s);
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.read(leases::Get{"printer"}));
+  cluster.run_for(1s);
+  for (ProxyHost& proxy : cluster.proxies()) {
+    if (proxy.address() == ada.frontend()) cluster.trap(touching(ada) && touching(proxy));
+  }
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  ada.read(leases::Get{"printer"});
+  cluster.run_for(1s);
+
+  const auto has_the_call = [](const ProxyHost& proxy) { return proxy.stats().in_flight > 0; };
+  EXPECT_EQ(std::ranges::count_if(cluster.proxies(), has_the_call), 1);
+}
+
 // The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});
+  const NoFailover no_failover(cluster);
   for (const SequencerHost& each : cluster.sequencers())
     cluster.trap(touching(each) && kWithClients);
   const Holders holders(cluster, 20);
@@ -231,6 +280,71 @@ TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
   cluster.run_for(3s);
   EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+// Meanwhile the sequencer lists its own frontends, which these clients cannot reach.
+TEST(Frontends, AProxyThatReturnsDoesNotSendItsClientsToTheSequencers) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  const Trap& sent_away = cluster.trap(
+      to(cluster.proxies()[0], cluster.proxies()[1]) &&
+      carrying<Downstream>([&](const Downstream& message) {
+        const auto* list = std::get_if<InService>(&message.body);
+        return list != nullptr &&
+               std::ranges::count(list->frontends, cluster.sequencer().address().endpoint()) > 0;
+      }));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(2s);
+  EXPECT_FALSE(sent_away.sprung());
+}
+
+// This is the order in which a cluster may return from a power cut.
+TEST(Frontends, NoLeaseExpiresIfTheSequencersRestartLongBeforeTheProxies) {
+  Cluster cluster({.proxies = 2});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && kWithClients);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.run_for(9s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+TEST(Frontends, ProxiesThatHearTheStandbyFirstAfterAPauseDeposeNobody) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 20);
+  const NoFailover no_failover(cluster);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(2s);
+  Trap& late =
+      cluster.trap(from(cluster.sequencer()) && to(cluster.proxies()[0], cluster.proxies()[1]));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(35ms);
+  late.lift();
+  cluster.run_for(1s);
+}
+
+TEST(Frontends, ANewSequencerSendsNoClientBackToTheDeadOne) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const Holders holders(cluster, 200, 1s);
+  SequencerHost& dead = cluster.sequencer();
+  std::vector<bool> has_left(holders.frontends().size());
+  dead.crash();
+  for (int step = 0; step < 1000; ++step, cluster.run_for(1ms)) {
+    const std::vector<Address> now = holders.frontends();
+    for (std::size_t i = 0; i < now.size(); ++i) {
+      ASSERT_FALSE(has_left[i] && now[i] == dead.address()) << "after " << step << " ms";
+      has_left[i] = now[i] != dead.address();
+    }
+  }
+  EXPECT_EQ(holders.at(dead), 0);
 }
 
 // An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.

@@ -195,9 +195,8 @@ TEST_F(Replying, DeferralsGrowWithTheWaitUpToALimit) {
     retry(ada, 1);
     heard(ada);
     ASSERT_LE(deferred_for[ada.caller.connection], nopaxos::kMaxDeferral);
-    ++copies;
+    ASSERT_LE(++copies, 8);
   }
-  EXPECT_LE(copies, 8);
 }
 
 TEST_F(Replying, ACallThatHasWaitedLongIsDeferredLongThoughOthersAreAnsweredQuickly) {
@@ -287,6 +286,15 @@ TEST_F(Replying, TheAdviceHasBounds) {
     }
     EXPECT_EQ(advice[ada.caller.connection].wait, latency == 0ms ? 200us : nopaxos::kMaxWait);
   }
+}
+
+TEST_F(Replying, TheAdviceIsShortAgainSoonAfterALongOutage) {
+  call(ada, 2000);
+  run_for(10s);
+  serve();
+  call(ada, 500);
+  serve();
+  EXPECT_LT(advice[ada.caller.connection].wait, nopaxos::kMaxWait / 2);
 }
 
 TEST_F(Replying, OneHostsBacklogDoesNotLengthenTheAdvice) {

@@ -66,6 +66,8 @@ A second reader tried these on real processes at `312d0f0`. Two broke something.
 | accepted a loss while the leader and a follower were paused, and then went back to them | They finished their old view on waking, which passed for recent service. Token 2 followed a token of 15 digits, and a later restart ended that lease with no wait. | `Resumption.TokensMoveUpToTheDateAfterALongPauseToo` |
 | deleted the files in each running replica's directory | All five stayed `verified`, and saved a grant on no disk. | `RealDisk.FailsWhenItsFilesAreDeletedOrReplaced` |
 
+One cost remains. A stand-in on the same machine overwrites the marker, so the real disk returned as `lost` after an accepted loss, and the old group waited.
+
 These did no harm: a directory that was renamed, replaced, unmounted or mounted over; an old copy written over live files; a second `restore --replica`
 of all five disks; `init` of three disks, or on a restored configuration; `--tokens-above` ahead of the date; and a `shorten-wait` that was abandoned during an outage.
 

@@ -1,0 +1,73 @@
+# Flow control, rebuilt on six rules
+
+**Problem.** At `02c6d6f` running holders lost leases: 1,156 to 3,093 after an outage of 5 s, 622 to 2,013 behind a leader that was short
+of CPU, and 708 to 1,589 in each burst of three times the peak. On one machine p99 was 9 to 14 ms, where `8b8e83c` had 2.0 to 2.6.
+
+Flow control had grown by one mechanism for each bad run, to about 80 numbers and nine latency estimators. The mechanisms fed each other.
+Every renewal was urgent, so 84% of a burst was. A frontend's window followed the measured latency, so it learned its own queue. A
+frontend that got no answers sent its clients away, and they queued the same calls at every other frontend.
+
+**Decision.** Delete those, and keep [six rules](../docs/frontends.md#the-six-rules) from which a due renewal's wait can be worked out.
+What went: the measured window, the client's retry budget, jitter and connection window, the frontend's deferral timers, the operator's tier,
+the count of each call's losses, and the `capacity` setting. [flow-control-tests](flow-control-tests.md) has the test of each mechanism that stays,
+[simulated-fleet](simulated-fleet.md) the old code against the new, and [targets](targets.md) the results on real processes.
+
+## The rules' rivals
+
+RIVALS
+
+Three more were rejected by reasoning, and not built.
+
+- **Write numbers of their own for urgent calls.** A second identity would double a client's quotas, and a second sequence would change the
+  state machine. Instead ordinary writes may use only half of the numbers, and writes that block an urgent one become urgent too.
+- **A debt for each sender,** with its datagrams dropped unparsed. It needs state and a rate. Instead one datagram of copies draws about one
+  datagram of answers, and a datagram has at most 64 calls.
+- **Stopping lease time altogether in an overload.** It would need a limit, after which every lease expires at once. A clock that runs
+  32 times more slowly needs none, and dead holders' leases still pass on.
+
+## Wrong guesses
+
+The first four were seen in the simulator, with 1,000 runners.
+
+| guess | what happened | now |
+|---|---|---|
+| A frontend that gets no answers should leave service. | Clients wandered, and queued each call at several frontends. After an outage of 5 s they had sent 3.24 datagrams a call, and were normal after 4.5 s. | It stays in service: 2.52 datagrams, and 1.8 s. |
+| Each deferred call can have its own timer. | A minute's outage cost 6.06 datagrams a call. | A client's deferred calls share a datagram: 1.04. |
+| A search need try the sequencers only once in each lap. | With all proxies paused, 1 or 2 leases expired. | Every second try is at a sequencer, and 1.3 s of belief is left. |
+| Counting each call's losses finds a link that drops large datagrams. | The proxy left service and returned every 1.3 s, and the count also fired on overflow. | Heartbeats fill a datagram. |
+| 128 unanswered slots are enough. | On separate machines a backlog drained at only 260,000 to 350,000 a second, and a burst took 4.9 s to clear. | 512 slots: 1.5 s, with the same belief left. One run each. |
+| A host's share can follow the hosts at its own frontend. | A flood took the whole window of the idle standby, and the others' p50 was 25 ms. | Shares are counted at the busiest frontend: 1.7 ms. |
+| One manual renewal of a lease need fall due. | A second, asked for while the first was out, waited 15 s as an ordinary call, and the lease expired. | The second falls due too. |
+| So every manual renewal may fall due. | In a minute's outage urgent calls piled up, and 22 of 30 fleets failed. | It waits while an urgent one is out: 0 of 30. |
+| Nothing needs the limit on a stamp's age. | No story did, but two rare seeds did: ticks filled the window on slow disks, and a deposed sequencer was never told. | Ticks stop at 16 slots, and an old stamp draws a reply. |
+
+## Rule 5 took five corrections
+
+Rule 5 is the only rule that trades one promise against another. A signal that is too deaf expires live leases (P7). A signal that
+one runner can raise delays every handover (P8). The [audit](audit.md) attacked both sides on real processes.
+
+| the first version | what broke | correction |
+|---|---|---|
+| Late meant that the urgent queue had not been empty for 300 ms. | A runner with 32 addresses delayed a handover by 5.6 s, while every holder was served at once. | Hosts must also wait 150 ms for a turn. |
+| Each proxy counted by its connections. | One runner opened 200 at a proxy that then died, and a handover was 9.5 s late. | Proxies count only while most of them are unserved. |
+| A new sequencer knew of no clients. | Sequencers restarted 10 s before the proxies, and all 3,616 leases expired. | It counts the clients as unserved until it hears a proxy. |
+| A call was late after 300 ms in flight. | With hops of 78 ms, large holders at one address were held at their cap, and 519 to 646 leases expired. | 150 ms, and the bound is stated. |
+| Only calls that had been read could be late. | Under a flood, on a machine with three times more work than cores, 5,197 leases expired. | A frontend that stays behind with its socket is late. |
+
+Three attacks still work, and [guarantees.md](../docs/guarantees.md#what-p7-and-p8-assume) states them as limits.
+
+- A runner with the holders' own key and source address, and 600 connections of false urgent calls, expired 3,000 leases. A frontend
+  cannot tell its connections from the holders'.
+- If every client is cut off from frontends that are themselves well, lease time runs on. The servers cannot tell that from an idle cluster.
+- Without proxies, a runner that floods a sequencer's socket faster than it is read delays handovers for as long as it floods. This is the
+  price of the last correction. We chose the holders' leases over the waiters' time.
+
+Counting hosts in place of connections looked like a remedy for the last. We rejected it on paper: where many clients share an address, the dead proxies
+would outweigh the sequencers that had taken over all their clients.
+
+## What is left
+
+- **Recovery is limited by throughput.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
+- **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.
+- **A queue in a network interface is invisible** to the frontend. See [simulated-fleet](simulated-fleet.md).
+- **A starved sequencer is not replaced.** No belief lapses, but other calls wait for seconds.

@@ -13,7 +13,6 @@ using leases::Write;
 
 // The other half of the write numbers is kept for urgent requests.
 constexpr std::size_t kMaxBatch = leases::kMaxInFlight / 2;
-constexpr std::size_t kMaxRiders = 256;
 
 bool failed_as(const leases::Result& result, Failed::Reason reason) {
   const auto* failed = std::get_if<Failed>(&result);
@@ -63,7 +62,7 @@ void Client::renew(leases::Renew renewal, Instant urgent_at, Instant now, ReplyH
       found != waiting_renewals_.end()) {
     Task& twin = *found->second;
     const bool unsent = twin.stage == Stage::kQueued || !connection_.may_have_sent(twin.call);
-    if (unsent && *renewal_in(twin.request) == renewal && twin.riders.size() < kMaxRiders) {
+    if (unsent && *renewal_in(twin.request) == renewal) {
       twin.riders.push_back(std::move(on_reply));
       if (twin.priority == Priority::kOrdinary)
         twin.urgent_at = std::min(twin.urgent_at, urgent_at);

@@ -26,8 +26,7 @@
 
 namespace tidelock::client {
 
-// A health check ignores the service's Routes, since it must try the very address that it was
-// given.
+// A health check ignores Routes, since it must try the very address that it was given.
 enum class Routes : std::uint8_t { kFollow, kIgnore };
 
 struct Topology {

@@ -10,8 +10,6 @@ namespace tidelock::frontend {
 namespace {
 
 constexpr Duration kListIntervalPerPage = 20ms;
-constexpr Duration kRankingPeriod = 1s;
-
 constexpr std::uint32_t kCallsPerHello = 50;
 constexpr std::uint32_t kLeastHellos = 10;
 
@@ -100,15 +98,10 @@ void Accounts::measure_demands(Instant now) {
   demands_.resize(nopaxos::kMaxDemands);
 }
 
-void Accounts::rank_busiest(Instant now) {
-  if (!ranked_at_) ranked_at_ = now;
-  const Duration period = now - *ranked_at_;
-  if (period < kRankingPeriod) return;
-  ranked_at_ = now;
-
+void Accounts::rank_busiest() {
   busiest_.clear();
   for (auto& [id, account] : accounts_) {
-    const std::uint64_t rate = std::exchange(account.asked, 0) * 1000 / (period / 1ms);
+    const std::uint64_t rate = std::exchange(account.asked, 0);
     if (!is_operator(account)) rank(busiest_, {.principal = id, .rate = rate});
   }
 }

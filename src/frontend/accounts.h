@@ -36,7 +36,7 @@ class Accounts {
   [[nodiscard]] const std::vector<nopaxos::Demand>& demands() const { return demands_; }
   void allow(const std::vector<nopaxos::Allowance>& allowances);
 
-  void rank_busiest(Instant now);  // Once in a second.
+  void rank_busiest();  // Once in a second.
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
 
  private:
@@ -54,7 +54,6 @@ class Accounts {
 
   std::optional<Instant> measured_at_;
   std::vector<nopaxos::Demand> demands_;
-  std::optional<Instant> ranked_at_;
   std::vector<Usage> busiest_;
 };
 

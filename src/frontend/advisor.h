@@ -16,8 +16,10 @@ class Advisor {
   explicit Advisor(std::uint32_t samples) : samples_(samples) {}
 
   // A single stalled call moves the estimate little, and a standing queue moves it quickly.
+  // An estimate beyond the longest advice would only take longer to forget.
   void record(Duration latency) {
-    const Duration error = std::min({latency, 2 * usual_latency(), kLongest}) - mean_;
+    const Duration error =
+        std::min<Duration>({latency, 2 * usual_latency(), nopaxos::kMaxWait}) - mean_;
     mean_ += error / samples_;
     deviation_ += (std::chrono::abs(error) - deviation_) / samples_;
   }
@@ -29,8 +31,6 @@ class Advisor {
 
  private:
   static constexpr Duration kShortest = 200us;
-  // No client is advised to wait longer, and a larger estimate would only take longer to forget.
-  static constexpr Duration kLongest = nopaxos::kMaxWait;
 
   std::uint32_t samples_;
   Duration mean_ = 10 * kShortest;

@@ -46,15 +46,16 @@ Flow& FlowTable::find_or_add(Account& account, const Key& key) {
   return flow;
 }
 
-void FlowTable::scan(Instant now) {
+bool FlowTable::scan(Instant now) {
   if (!scan_began_at_) scan_began_at_ = now;
   const Duration elapsed = std::min(now - *scan_began_at_, kScanPeriod);
   const std::size_t due = flows_.size() * (elapsed / 1ms) / (kScanPeriod / 1ms);
   for (; scanned_ < due; ++scanned_) visit(flows_[scanned_]);
-  if (elapsed < kScanPeriod) return;
+  if (elapsed < kScanPeriod) return false;
   busiest_ = std::exchange(ranking_, {});
   scan_began_at_ = now;
   scanned_ = 0;
+  return true;
 }
 
 void FlowTable::visit(Flow& flow) {

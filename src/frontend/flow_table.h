@@ -18,7 +18,7 @@ class FlowTable {
   explicit FlowTable(const Entropy& entropy) : index_(0, Hash{KeyedHash(entropy)}) {}
 
   [[nodiscard]] Flow& of(Account& account, const Host& host, nopaxos::ConnectionId connection);
-  void scan(Instant now);
+  [[nodiscard]] bool scan(Instant now);  // True if it has just completed a scan.
 
   [[nodiscard]] std::uint32_t connections() const { return connections_; }  // Clients' only.
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }

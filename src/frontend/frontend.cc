@@ -246,8 +246,7 @@ void Frontend::list_principals(Instant now) {
 
 void Frontend::send_heartbeat(Instant now) {
   accounts_.measure_demands(now);
-  accounts_.rank_busiest(now);
-  flows_.scan(now);
+  if (flows_.scan(now)) accounts_.rank_busiest();
   // Renewals that wait in the socket, or overflow it, are late too.
   const bool behind = caught_up_at_ < now - settings_.frontend_timeout();
   nopaxos::FrontendHeartbeat heartbeat{.endpoint = endpoint_,

@@ -4,8 +4,7 @@
 
 namespace tidelock::frontend {
 
-// Carries a frontend's messages, unreliably. It copies them before it returns, and never calls
-// back.
+// Carries messages, unreliably. It copies them before it returns, and never calls back.
 class Outlet {
  public:
   virtual ~Outlet() = default;

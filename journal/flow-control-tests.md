@@ -26,7 +26,7 @@ mended for them. For the other three no behaviour was found that needs them:
 |---|---|---|
 | Stamping stops when a stamp has waited 500 ms | The limit on unanswered slots bounds the log already. | removed |
 | A long queue at the sequencer does not linger | The linger limits only a rate of over 32 stamps a linger, which is at least a million renewals a second. | removed |
-| At most 256 callers share one renewal | With the client's queue, that bounds the callers at four million. | kept without a test, as a bound on memory |
+| At most 256 callers share one renewal | With the client's queue, that bounds the callers at four million. | removed |
 
 A unit test shows that a mechanism does what it claims. A story shows that a whole cluster needs the mechanism, and only 52 of the 169 removals below fail a story.
 `tests/mutants` keeps at least one removal for each rule:

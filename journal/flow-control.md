@@ -39,7 +39,7 @@ The first four were seen in the simulator, with 1,000 runners.
 | A host's share can follow the hosts at its own frontend. | A flood took the whole window of the idle standby, and the others' p50 was 25 ms. | Shares are counted at the busiest frontend: 1.7 ms. |
 | One manual renewal of a lease need fall due. | A second, asked for while the first was out, waited 15 s as an ordinary call, and the lease expired. | The second falls due too. |
 | So every manual renewal may fall due. | In a minute's outage urgent calls piled up, and 22 of 30 fleets failed. | It waits while an urgent one is out: 0 of 30. |
-| Nothing needs the limit on a stamp's age. | No story did, but two rare seeds did: ticks filled the window on slow disks, and a deposed sequencer was never told. | Ticks stop at 16 slots, and an old stamp draws a reply. |
+| Nothing needs the limit on a stamp's age. | No story did, but two rare seeds did: ticks filled the window on slow disks, and a deposed sequencer was never told. | Ticks fill only a sixteenth of the slots, and an old stamp draws a reply. |
 
 ## Rule 5 took five corrections
 

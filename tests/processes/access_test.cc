@@ -103,7 +103,7 @@ TEST_F(Access, ARightInUseIsDroppedOnlyOnPurpose) {
 }
 
 TEST_F(Access, PrincipalsOutliveARestartOfEveryReplica) {
-  no_failover.emplace(*cluster, std::initializer_list{Reason::kLeaderExited});
+  no_failover.emplace(*cluster, std::initializer_list{Reason::kLeaderExited, Reason::kStartup});
   add_runners("--hold jobs/");
   for (std::uint8_t i = 0; i < 5; ++i) cluster->kill(replica_member(i));
   for (std::uint8_t i = 0; i < 5; ++i) cluster->start(replica_member(i));

@@ -57,7 +57,7 @@ TEST_F(FullJournals, AllReplicasRestartOverTheDefaultBoundAndServeAgain) {
   config = usual;
   config.layout.max_segments *= 16;
   config.protocol.snapshot_after_bytes = 4 * bound;
-  start_without_failovers({Reason::kLeaderExited});
+  start_without_failovers({Reason::kLeaderExited, Reason::kStartup});
   ASSERT_THAT(tidelock("set-principal default --rate unlimited --connection-rate unlimited "
                        "--timeout 60s"),
               Exits(0, ""));

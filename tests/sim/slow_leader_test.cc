@@ -61,12 +61,23 @@ TEST(SlowLeader, StaysInABurstOfSixTimesWhatTheGroupCanDo) {
   offer_reads(cluster, 24'000, 500ms);
 }
 
+void pause_every_replica(Cluster& cluster, Duration length) {
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.world().timeline.after(length, [&] { cluster.calm(); });
+  offer_reads(cluster, 10'000 / (length / 1s), length + 1s);
+}
+
 TEST(SlowLeader, StaysAfterEveryReplicaWasPaused) {
   Cluster cluster({.costs = kCosts});
   const NoFailover no_failover(cluster);
-  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
-  cluster.world().timeline.after(5s, [&] { cluster.calm(); });
-  offer_reads(cluster, 2000, 6s);
+  pause_every_replica(cluster, 2s);
+}
+
+// After 3 s the group must raise its tokens, which takes one view and one session.
+TEST(SlowLeader, ALongPauseOfEveryReplicaCostsOnlyTheResumption) {
+  Cluster cluster({.costs = kCosts});
+  const NoFailover no_failover(cluster, {nopaxos::Reason::kStartup});
+  pause_every_replica(cluster, 5s);
 }
 
 // It takes a replica 1.5 s to execute these again.

@@ -109,7 +109,7 @@ void Replica::leave_view() {
 void Replica::note_pause(Duration length) {
   if (length <= kOutage) return;
   saves_count_from_ = context_.real_time + kOutage;
-  if (!follower_) resign(Reason::kLeaderSilent);
+  if (!follower_) resign(Reason::kStartup);
 }
 
 bool Replica::saved_lately() const {

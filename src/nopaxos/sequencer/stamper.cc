@@ -8,7 +8,7 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr std::size_t kStampsPerRound = 32;
-constexpr std::size_t kMaxSlotsBeforeATick = 16;
+constexpr std::size_t kTicksShare = 16;  // Ticks may fill 1/N of the unanswered slots.
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
 
@@ -119,8 +119,8 @@ Duration Stamper::linger() const {
 // Ticks count too, so no log runs far beyond its sync point. Ticks alone do not fill the window,
 // since a request would then wait for slow disks to save them all.
 bool Stamper::may_stamp() const {
-  if (queue_.empty() && relay_.open_slots() >= kMaxSlotsBeforeATick) return false;
-  return relay_.open_slots() < settings_.max_unanswered_slots;
+  const std::size_t most = settings_.max_unanswered_slots;
+  return relay_.open_slots() < (queue_.empty() ? std::max(most / kTicksShare, std::min(most, kTicksShare)) : most);
 }
 
 // With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.

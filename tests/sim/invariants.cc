@@ -242,13 +242,7 @@ void Invariants::on_call(ConnectionId connection, CallId call) {
 
 void Invariants::on_answer(ConnectionId connection, CallId call, const leases::Result& result,
                            Slot slot) {
-  if (history_excused()) {
-    for (const leases::Token token : tokens_granted(result)) {
-      require(slot <= logs_.saved().end() || token > highest_token_,
-              "tokens grow through an accepted loss", token, highest_token_);
-    }
-    return;
-  }
+  if (history_excused()) return;
   require(slot <= logs_.saved().end(), "a client accepts only what is saved", slot, result);
   const Bytes accepted = wire::encode(result);
   const auto gave_it = [&](const Reference::Execution& execution) {
@@ -289,9 +283,15 @@ void Invariants::check_execution(const Reference::Execution& execution) {
 }
 
 void Invariants::on_reply(const client::Reply& reply) {
+  const auto first = first_results_.find({reply.client, reply.number});
   if (reply.result) {
+    // A write that was executed before the loss may get its result only afterwards.
+    const bool as_saved =
+        first != first_results_.end() && first->second == wire::encode(*reply.result);
     for (const leases::Token token : tokens_granted(*reply.result)) {
       require(tokens_received_.insert(token).second, "no token is issued twice", token);
+      require(!history_excused() || as_saved || token > highest_token_,
+              "tokens grow through an accepted loss", token, highest_token_);
     }
   }
   if (history_excused()) return;
@@ -300,7 +300,6 @@ void Invariants::on_reply(const client::Reply& reply) {
 
   const bool done = reply.outcome == client::Outcome::kDone;
   if (!done) probes_.hit("write not executed");
-  const auto first = first_results_.find({reply.client, reply.number});
   require(first != first_results_.end() &&
               first->second == wire::encode(done ? *reply.result : leases::NotExecuted{}),
           "a write's outcome is the one in the saved log", reply.client, reply.number);

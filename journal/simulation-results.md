@@ -1,7 +1,7 @@
 # What the simulator has shown
 
-**Six runs of a million seeds broke no safety rule. In the last, 64 seeds recovered too slowly or made too little
-progress.**
+**Seven runs of a million seeds broke no safety rule. In [the last](#a-million-seeds-with-the-new-flow-control), 16 seeds failed:
+9 recovered too slowly, and 7 showed mistakes in the tests.**
 One core runs about 24 seeds a second, each about four
 simulated seconds, so a million take an hour on twelve idle cores:
 `build/tidelock-sim --count 1000000`. The first two runs were on a busy machine, with mimalloc preloaded.
@@ -22,6 +22,19 @@ simulated seconds, so a million take an hour on twelve idle cores:
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.
+
+## A million seeds with the new flow control
+
+At 898043f, all 1,000,000 seeds from 73,100,000,000 to 73,100,999,999 ran: 54 simulated days, at 9 seeds a second on each of 320 cores.
+Sixteen failed. Only the first class is fixed, and the million has not been run again since.
+
+| failure | seeds | cause |
+|---|---|---|
+| "tokens grow through an accepted loss" | 73100086989, 73100226382, 73100582803, 73100855701, 73100925950 | **A mistake in the checker, fixed in d39f960.** An acquire was saved before the attempt to accept a loss, and a `Resolve` fetched its result afterwards. The checker took that for a new grant. |
+| "equally starved replicas cause no failover" | 73100200912, 73100427489 | **A mistake in the trial.** The storm had slowed the sequencer's clock. The replicas rightly replaced that sequencer, but 0.8 s after the storm, when the trial had begun. |
+| No progress in 5 s, while a sequencer loses large datagrams | 73100993881 | **A replaced sequencer's frontend stays in service for one more timeout,** 1.44 s here and 300 ms by default. It ignores its sequencer's reply that it no longer stamps, and goes on deferring a client's call. It fell silent just as the bound ran out. |
+| No progress in 10 s, with a very slow disk in a bare majority | 73100546270, 73100690250 | **A frontend forwards queued calls that no client waits for.** The storm had left many lists in its queue. A small window passed one in each round of 1.1 s, and the new client had to take turns with them. |
+| A fleet was not normal in time | A flood: 73100127936, 73100249888, 73100620480, 73100658368. A pause: 73100489248. All 16 proxies die: 73100360864 | **Not traced.** No belief lapsed, and every call completed. The floods and the last show brief relapses, with a p99 of at most 153 ms; the pause was 0.3 s late. All but the last size their frontends for 70% or 80% of their datagram budget, above the [advised 60%](../docs/frontends.md#how-long-a-due-renewal-waits). |
 
 ## Deliberate bugs
 

@@ -1,8 +1,9 @@
 // A change of session on real processes, with a great many requests in flight.
 #include <atomic>
-#include <list>
 
+#include "api/calls.h"
 #include "processes/running.h"
+#include "seal/key_file.h"
 #include "server/admin/init.h"
 #include "storage/storage.h"
 #include "support/admin_right.h"
@@ -18,7 +19,7 @@ constexpr std::uint8_t kReplicas = 5;
 struct Call {
   std::atomic<int> endings = 0;
   std::optional<Token> token;
-  Failure::Code failure = Failure::Code::kUnknown;
+  tidelock::client::Outcome outcome = tidelock::client::Outcome::kUnknown;
 };
 
 class Failover : public Running {
@@ -30,7 +31,11 @@ class Failover : public Running {
     config.protocol.flow.window = {1 << 20, 1 << 20};
     config.protocol.frontend_timeouts = 10'000;
   }
-  ~Failover() override { clients.clear(); }
+  ~Failover() override { disconnect(); }
+
+  void disconnect() {
+    for (const auto& engine : std::exchange(clients, {})) engine->close();
+  }
 
   static std::string name_of(std::size_t call) { return fmt::format("job/{:05}", call); }
 
@@ -38,24 +43,35 @@ class Failover : public Running {
   void connect() {
     support::give_admin_right(config);
     for (std::size_t i = 0; i < kClients; ++i) {
-      Client& one = clients.emplace_back(ClientOptions{
-          .config_file = file, .retry_for = i % 2 == 0 ? 10min : 100ms, .resolve_for = 10min});
-      while (!one.revoke("nothing").wait()) continue;  // Its first write registers it.
+      const tidelock::client::Settings settings{.retry_for = i % 2 == 0 ? 10min : 100ms,
+                                                .resolve_for = 10min};
+      api::Engine& engine = *clients.emplace_back(std::make_shared<api::Engine>(
+          cluster->config(), settings, seal::read_principal_key(cluster->config().client_key)));
+      const leases::Operation revoke = leases::Revoke{"nothing"};  // The first write registers it.
+      while (!api::plain_call<leases::Revoked>(engine, revoke).wait()) continue;
     }
   }
 
-  // Each name has room for two holders, so a call that was executed twice would show.
+  // Each name has room for two holders, so a call that was executed twice would show. A client has
+  // only one batch out, so all its calls must begin in one turn of its thread.
   void send_until(std::size_t end) {
-    for (; sent < end; ++sent) {
-      Client& one = *std::next(clients.begin(), static_cast<int>(sent / kCallsEach));
-      one.acquire(name_of(sent), {.ttl = 1h, .limit = 2, .auto_renew = false})
-          .then([this, &call = calls[sent]](Result<Lease> lease) {
-            if (lease) call.token = lease->detach().token;
-            if (!lease) call.failure = lease.failure().code;
-            ++call.endings;
-            ++ended;
-          });
+    for (; sent < end; sent += kCallsEach) {
+      api::Engine& engine = *clients[sent / kCallsEach];
+      engine.post([this, &engine, first = sent](Instant now) {
+        for (std::size_t i = first; i < first + kCallsEach; ++i) {
+          engine.client().write(
+              leases::Acquire{name_of(i), {i}, {.ttl = 1h, .limit = 2}}, now,
+              [this, i](const tidelock::client::Reply& reply) { note(calls[i], reply); });
+        }
+      });
     }
+  }
+
+  void note(Call& call, const tidelock::client::Reply& reply) {
+    if (const auto* granted = reply.as<leases::Granted>()) call.token = granted->token.value;
+    call.outcome = reply.outcome;
+    ++call.endings;
+    ++ended;
   }
 
   void expect_one_outcome_each() {
@@ -72,7 +88,7 @@ class Failover : public Running {
       if (calls[i].token) {
         ASSERT_EQ(info.holders[0].token, calls[i].token) << name_of(i);
       } else {
-        ASSERT_EQ(calls[i].failure, Failure::Code::kNotExecuted) << name_of(i);
+        ASSERT_EQ(calls[i].outcome, tidelock::client::Outcome::kNotExecuted) << name_of(i);
       }
     }
   }
@@ -95,7 +111,7 @@ class Failover : public Running {
   std::vector<Call> calls{kClients * kCallsEach};
   std::size_t sent = 0;
   std::atomic<std::size_t> ended = 0;
-  std::list<Client> clients;
+  std::vector<std::shared_ptr<api::Engine>> clients;
 };
 
 TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
@@ -149,7 +165,7 @@ TEST_F(Failover, WithTwentyThousandRequestsInFlightEachEndsExactlyOnce) {
 
   ASSERT_TRUE(eventually([&] { return ended == sent; }));
   expect_one_outcome_each();
-  clients.clear();
+  disconnect();
 
   const nopaxos::Session session = after.replicas[0]->status.session;
   cluster->await(all_replicas([&](auto& it) { return it.durable > session.opened_at; }), 60s);

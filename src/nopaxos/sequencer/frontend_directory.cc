@@ -47,14 +47,15 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
   entry = {heartbeat, now, entry.round_trip,
            complains ? std::min(entry.complains_since, now) : kNever};
   heard_a_proxy_ |= frontend.node().role == Role::kProxy;
+  if (heartbeat.echo) {
+    const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
+    entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
+  }
   // A proxy that returns must not be given the list from its absence, which sends its clients away.
   if (entry.usable() && !was_usable) {
     update_at_ = now;
     update(now);
   }
-  if (!heartbeat.echo) return;
-  const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
-  entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
 }
 
 void FrontendDirectory::forget(Node sequencer, Instant now) {

@@ -134,7 +134,8 @@ Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
   // The calls that timed out during a long outage are all answered at its end.
-  expect(!received_too_much || allowed_.timeouts, "the fleet is sent little more than it offers");
+  const bool long_outage = allowed_.timeouts && allowed_.lapses;
+  expect(!received_too_much || long_outage, "the fleet is sent little more than it offers");
   return worst;
 }
 

@@ -1,0 +1,39 @@
+# The tests that changed after 02c6d6f, checked by someone else
+
+A fault test's limits, timing and workload may change only if the test was wrong. A reviewer who wrote none of these changes read them at 898043f.
+A "new" test did not exist at 02c6d6f, and is compared with its first version. Where a row says "undone", the reviewer ran drawn fleets without the allowance.
+
+| change | verdict | does it hide a defect? |
+|---|---|---|
+| bench: `live_leases_lost` goes by the call of release | **weaker** | **It can miss a lost lease.** A lease of 1 s expires in an outage. Its holder calls release during the outage, and hears "gone" 10 ms after the outage ends. A test of that history counted 0, because the wait in the outage excuses the loss. Holders that keep renewing still show such a bug. |
+| bench: `late_expiry` excuses time while due renewals are late | **weaker** | **It can miss a lease that lasts too long.** In a test, about 70 renewals waited 5 s each while 900 took 5 ms, and a lease of 1 s was held at 8.5 s with no violation. Rule 5 would not slow lease time there. `expiry_lag_p99_ms` excuses nothing, but fails no run. |
+| `frontend-half-cut-off` is at most 60% busy, and not 80% | **weaker**, though its bounds went from 2 s and 2 datagrams to 1 s and 1.5 | **Yes:** [a busy frontend has two states](simulated-fleet.md#a-busy-frontend-has-two-states), and beliefs lapsed at 80%. The docs state the limit, and no test covers it. |
+| call floods are 3/5 as large | **weaker** than its first version; 1.6 times the flood of 02c6d6f | Perhaps the same defect. Undone, 2 of 226 fleets took 2.65 and 3.1 s to be normal. Both were 80% busy. No belief lapsed. |
+| `brief-outage` is normal 2 s after its length, and not 1 s | **weaker** | Undone, 2 of 80 miss by under 0.1 s. Replicas now take time to replay, so the old bound does not carry over. |
+| 3 more datagrams for each runner in `proxies-paused` and `brief-outage` | **weaker** than 1.5 a call | The bound of 1.5 is not met: undone, 10 of 24 `proxies-paused` fleets fail, at up to 2.02. An outage had a bound of 2 at 02c6d6f. |
+| a client that changes frontend is excused 40 ms and 3 datagrams | **weaker**, beside a bound that went from 1 s to 0.5 s | No: that is the cost of rule 6. Undone, 1 of 60 lost frontends or sequencers takes 0.6 s. |
+| `starved-replicas` may hand over 8 s late, under 1,000 runners | new; **weaker** | The check can hardly fail in any drawn fleet, and 134 of 300 take over 1 s, and up to 7.4 s. Only the fleet of 1,000 checks this, at 0.23 s. |
+| `starved-replicas` is normal in 5 s, and not 1 s | new; **weaker** | The bound of 1 s is not met: 1.05 to 1.25 s in at least four of six fleets of 1,000, and at worst 1.9 s in 325 drawn ones. |
+| a flooder may draw two more datagrams for each round of stamps | new; **weaker** | Loose for floods of calls in a small fleet. A flood of copies is held to 1.5. |
+| received datagrams: 1.5, then one more than were sent, and no bound if calls may time out | new; **weaker** | The exemption was needless in the three overloads, and is **now removed** there: over 450 fleets pass. |
+| "proxies die" is normal in 1.5 s, and not 1 s | new; **weaker** | No. The worst of 128 took 0.9 s, but an idle runner may notice only after 1 s, so the allowance stays. |
+| `hiccups-on-loopback` is 10% busy | new; **weaker** | Little. Undone, 3 of 340 miss the p99, at 28 to 36 ms. `hiccups` keeps the busy machines. |
+| calm p99 at 4 times p50, plus a small fleet's longer repair | new; **weaker** than its first 3 | No. At 02c6d6f the only bound was 50 ms. "Normal" now also accepts twice the calm p99. |
+| the fleets' other bounds: 0.5 s, 1 s, 1.5 datagrams, no needless view | stricter | `burst-3` takes 1.1 s with 28,000 runners, which no test runs. |
+| `ClientsStayAndSendFewCopiesDuringAFailover` | **weaker** | No, but it records a regression: no copies then, and one call in three now. The limit is three in four. |
+| `ASequencerWhoseLargeAnswersToFrontendsAreLostIsReplaced` | **weaker** in one check, stricter in three | No. The proxy need not leave service in 200 ms. The call must succeed in 2 s, after exactly one replacement. |
+| the other five rows of [weaker behaviour](flow-control-tests.md#the-behaviour-is-weaker-than-it-was) | **weaker** | Each follows a mechanism that was removed. Of these the reviewer read only the change to `Connection`. |
+| "equally slow disks" begins when no follower is ahead | **weaker**, slightly | It omits one needless failover in 1,000 trials, which no replica could tell from a right one. |
+| "slow majority" has 80 writes, and not 10 s | **weaker** at four timeouts (up to 19.2 s), stricter at five (down to 4 s) | No. The bound is derived, and a wait for ever still fails. |
+| 28 tests of real processes have `failure_timeout = 1s` and `NoFailover` | **weaker** in timing, stricter in checks | They no longer run at the shipped 50 ms. So only the simulator shows that maintenance causes no failover at that timeout. |
+| the storms' smallest backlog is 256, and not 32 | as strict | A host may fill as little as an eighth. Lists go at once again, and `lasting_fault` no longer waits, which are both stricter. |
+| `Gaps.ARequestThatBecameANoOp…`, `APrincipalsRateHoldsAcrossAllFrontends`, `rig.h` | as strict | The first still wants exactly one resend. The second's flood is half Gets. The rig reports an empty socket as the server does. |
+| `Forwarding.UrgentCallsAreLate…` | new; as strict | They follow changes of rule 5. The one of a frontend that is behind accepted 150 to 450 ms, and **now accepts 280 to 320**. |
+| `AProxyWhoseLargeDatagramsAreLost…` | stricter | Every client must leave, and none may return. |
+| audit: an inflicted outage counts in full for P8 | new; **weaker** | Perhaps. A handover may be 10 s late while the proxies are down and the sequencers serve. The 728 ms that led to it were not traced. The older faults get no such excuse. |
+| audit: three faults run only by name | new; **weaker** | They are known failures: two expire leases, and one delays handovers. The guarantees exclude them, so P7 and P8 promise less than "whatever another runner sends". |
+| `make audit` has one steady round, and not two | **weaker** in samples | No. Each older fault strikes half as often, and a round has about twice as many faults. |
+| audit: the scaled cluster, bursts of six times, 3,616 leases, an urgent probe | stricter | A flood must now be refused in part, and excuses no delay. The urgent window has its full size, and 512 slots in flight are not audited. |
+
+**To mend first:** `live_leases_lost` should not count the time in which nothing at all was answered as a release's wait, and `late_expiry` should weigh
+the holders that wait against all holders. The tests of `vouch` went with that command; their [successors](remedies.md) were not compared with them.

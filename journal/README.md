@@ -92,7 +92,6 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): the first fleet in the simulator, and what it found in the first frontend.
 - [simulated-fleet](simulated-fleet.md): the whole fleet in the simulator, with the old flow control against the new.
-- [frontend-testing](frontend-testing.md): a fleet in the simulator, and what it found in the frontend.
 - [flow-control-tests](flow-control-tests.md): the test that fails without each mechanism of flow control, and what became of the old tests.
 - [changed-tests](changed-tests.md): which changed tests are weaker, and what they could hide, by a reviewer who wrote none.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.

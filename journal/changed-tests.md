@@ -35,5 +35,5 @@ A "new" test did not exist at 02c6d6f, and is compared with its first version. W
 | `make audit` has one steady round, and not two | **weaker** in samples | No. Each older fault strikes half as often, and a round has about twice as many faults. |
 | audit: the scaled cluster, bursts of six times, 3,616 leases, an urgent probe | stricter | A flood must now be refused in part, and excuses no delay. The urgent window has its full size, and 512 slots in flight are not audited. |
 
-**To mend first:** `live_leases_lost` should not count the time in which nothing at all was answered as a release's wait, and `late_expiry` should weigh
+Since this check, `live_leases_lost` no longer counts an outage as a release's wait, and that history is a test. **To mend first:** `late_expiry` should weigh
 the holders that wait against all holders. The tests of `vouch` went with that command; their [successors](remedies.md) were not compared with them.

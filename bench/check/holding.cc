@@ -44,7 +44,8 @@ Violation blame(const Tenure& tenure, Clocks clocks) {
 // Whether a lease that expired did so only after its holder had called release. A stall may have
 // kept the lease alive past its deadline, and the progress clock tells how long it had left at
 // most. That clock also stops while lease time runs, so the release must have waited for at least
-// half of that time. A release that promptly finds the lease gone shows that it was gone already.
+// half of that time, after the stall. A release that promptly finds the lease gone shows that it
+// was gone already.
 bool outlived_its_holder(const Story& story, const Tenure& tenure, const ProgressClock& progress) {
   const Instant called = tenure.release_called();
   if (tenure.gone.time < called) return false;
@@ -55,7 +56,7 @@ bool outlived_its_holder(const Story& story, const Tenure& tenure, const Progres
     latest = std::max<Duration>(latest, progress.at(each->answered) + each->ttl);
   }
   const Duration left = latest - progress.at(called);
-  return left > 0ns && tenure.gone.time - called >= left / 2;
+  return left > 0ns && tenure.gone.time - progress.next_running(called) >= left / 2;
 }
 
 }  // namespace

@@ -62,6 +62,11 @@ ProgressClock::ProgressClock(const Archive& archive) {
   }
 }
 
+Instant ProgressClock::next_running(Instant time) const {
+  const auto after = std::ranges::upper_bound(served_before_, at(time) / kTick);
+  return std::max(time, Instant(kTick * (first_tick_ + (after - served_before_.begin()) - 1)));
+}
+
 Duration ProgressClock::at(Instant time) const {
   const std::int64_t last = std::ssize(served_before_) - 1;
   return kTick * served_before_[std::clamp<std::int64_t>(tick_of(time) - first_tick_, 0, last)];

@@ -26,6 +26,8 @@ class ProgressClock {
   explicit ProgressClock(const Archive& archive);
 
   [[nodiscard]] Duration at(Instant time) const;
+  // `time` if the clock runs then, or else the end of that stop.
+  [[nodiscard]] Instant next_running(Instant time) const;
 
  private:
   std::int64_t first_tick_ = 0;

@@ -97,9 +97,12 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   Call& added = enqueue(flow, {sender.caller, call.id, body}, call.priority, cost, arrival.at);
   added.latest = arrival;
   added.held_back = held_back;
-  // If the client would time out, a deferral now spares both sides a copy.
-  if (held_back || expected_latency(arrival.at) > 2 * arrival.preamble.wait)
+  // A deferral now spares both sides the copies. A client that is searching waits for nothing.
+  const Duration patience =
+      std::max<Duration>(2 * arrival.preamble.wait, settings_.flow.least_deferred);
+  if (held_back || arrival.preamble.wait == 0us || expected_latency(arrival.at) > patience) {
     defer(added, arrival.at);
+  }
 }
 
 // A frontend that is behind reads copies that crossed its last reply. Sending costs several times
@@ -111,7 +114,7 @@ void Frontend::on_copy(Call& call, const Arrival& arrival) {
       call.replied_at > std::max(caught_up_at_, now - settings_.flow.longest_crossing);
   if (crossed || call.stage != Call::Stage::kAnswered) {
     ++counts_.copies_absorbed;
-    if (!crossed) defer(call, now);
+    if (!crossed && now - call.began_at >= settings_.flow.least_deferred / 2) defer(call, now);
   } else if (repeated_bytes_ < nopaxos::kMaxOutputBody) {
     ++counts_.copies_answered;
     call.replied_at = now;

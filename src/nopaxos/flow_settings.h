@@ -30,7 +30,9 @@ struct FlowSettings {
 
   std::uint32_t advice_samples = 128;  // The advised timeout follows about this many calls.
   std::uint32_t deferral_factor = 4;   // A late call is deferred for this many times its delay.
-  Duration longest_crossing = 20ms;    // See Frontend::on_copy.
+  // A client's second copy comes about this late, so a deferral saves nothing on a shorter delay.
+  Duration least_deferred = 10ms;
+  Duration longest_crossing = 20ms;  // See Frontend::on_copy.
   std::size_t remembered_answers = 1 << 13;
 
   // ---- The link to the sequencer

@@ -29,6 +29,7 @@ nopaxos::FlowSettings draw_flow(Random& random) {
           .slow_turn = random.one_of<Duration>({50ms, 150ms}),
           .advice_samples = random.one_of({8U, 128U}),
           .deferral_factor = random.one_of({1U, 4U, 16U}),
+          .least_deferred = random.one_of<Duration>({0ms, 10ms}),
           .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
           .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
           .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),

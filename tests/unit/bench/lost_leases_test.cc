@@ -55,6 +55,12 @@ TEST_F(LostLease, CountsIfTheReleaseFindsItGoneAtOnce) {
   EXPECT_EQ(lost_if_release_was_called_at(5100), 1);
 }
 
+TEST_F(LostLease, CountsIfAReleaseFromDuringTheOutageFindsItGoneAsServiceReturns) {
+  outage();
+  release_finds_it_gone({3000, 5010});
+  EXPECT_EQ(lost_if_release_was_called_at(3000), 1);
+}
+
 TEST_F(LostLease, CountsIfItWasSeenGoneBeforeTheCall) {
   outage();
   notes.saw_free({5010, 5020});

@@ -79,7 +79,7 @@ TEST_F(Replying, AFrontendThatIsBehindIgnoresACopyThatMayHaveCrossedItsReply) {
   call(ada, 2);
   forwarded();
   behind = true;
-  run_for(1ms);
+  run_for(5ms);
   answer(ada, 1);
   retry(ada, 2);
   ASSERT_THAT(heard(ada), ElementsAre("slot 1, answer 1, wait 2"));
@@ -169,8 +169,20 @@ TEST_F(Replying, ACallThatWillBeLateIsDeferredAtOnceAndNeverUnasked) {
 TEST_F(Replying, ACopyOfAnOpenCallIsDeferredAndNotForwarded) {
   call(ada);
   forwarded();
+  run_for(5ms);
   retry(ada, 1);
   EXPECT_THAT(heard(ada), ElementsAre("wait 1"));
+  EXPECT_THAT(forwarded(), IsEmpty());
+}
+
+// Its answer will probably come before the client's next copy.
+TEST_F(Replying, ACopyOfACallThatIsOnlyALittleLateDrawsNothing) {
+  ada.preamble.wait = 1ms;
+  call(ada);
+  forwarded();
+  run_for(2ms);
+  retry(ada, 1);
+  EXPECT_THAT(heard(ada), IsEmpty());
   EXPECT_THAT(forwarded(), IsEmpty());
 }
 
@@ -190,6 +202,7 @@ TEST_F(Replying, ACallThatMustWaitForItsShareOrTheWindowIsDeferredAtOnce) {
 TEST_F(Replying, DeferralsGrowWithTheWaitUpToALimit) {
   call(ada);
   forwarded();
+  run_for(5ms);
   int copies = 0;
   for (const Instant end = now + 1s; now < end; run_for(deferred_for[ada.caller.connection])) {
     retry(ada, 1);

@@ -152,8 +152,7 @@ void Client::start_queued(Instant now) {
   const auto batch = std::ranges::find(in_flight_, Priority::kOrdinary, &Task::priority);
   const bool batch_is_out = batch != in_flight_.end() && (batch->stage != Stage::kRetrying ||
                                                           connection_.may_have_sent(batch->call));
-  static const int batches = rival("BATCHES", 1);
-  if (batch_is_out && batches == 1) return;
+  if (batch_is_out) return;
   while (start_first(Priority::kOrdinary, now)) continue;
 }
 

@@ -160,7 +160,7 @@ bool Connection::on_advice(const nopaxos::Advice& advice, const nopaxos::Endpoin
 // Rule 5. A replayed deferral has run out, so it cannot keep us at a dead frontend either.
 void Connection::on_deferral(const nopaxos::Deferral& deferral, Instant echo, Instant now) {
   const auto found = calls_.find(deferral.call);
-  const Instant until = echo + std::min<Micros>(deferral.delay, 1s) + margin();
+  const Instant until = echo + std::min(deferral.delay, nopaxos::kMaxDeferral) + margin();
   if (found == calls_.end() || deferral.call > last_sent_ || until < now) return;
   found->second.due_at = until;
   found->second.unacknowledged = 0;

@@ -18,7 +18,6 @@
 #include <optional>
 
 #include "base/entropy.h"
-#include "base/rivals.h"
 #include "client/frontend_list.h"
 #include "client/observer.h"
 #include "client/timer.h"
@@ -104,10 +103,7 @@ class Connection {
   void on_answer(const nopaxos::Answer& answer, const nopaxos::Certificate& proof, Instant now);
   void on_notice(ByteView body, Instant now);
 
-  [[nodiscard]] Duration margin() const {
-    static const int percent = rival("MARGIN", 200);
-    return std::min(round_trips_[0], round_trips_[1]) * percent / 100;
-  }
+  [[nodiscard]] Duration margin() const { return 2 * std::min(round_trips_[0], round_trips_[1]); }
   [[nodiscard]] Duration timeout() const { return wait_ + margin(); }
   [[nodiscard]] Instant next_send() const;
   void send_due(Instant now);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "base/rivals.h"
 #include "base/time.h"
 #include "nopaxos/client_messages.h"
 
@@ -25,7 +24,7 @@ class Advisor {
 
   // About 19 calls in 20 take no longer. As in TCP, it is the mean plus some mean deviations.
   [[nodiscard]] Duration usual_latency() const {
-    return std::max(mean_ + deviations_ * deviation_, kShortest);
+    return std::max(mean_ + 3 * deviation_, kShortest);
   }
 
  private:
@@ -34,7 +33,6 @@ class Advisor {
   static constexpr Duration kLongest = nopaxos::kMaxWait;
 
   std::uint32_t samples_;
-  int deviations_ = rival("DEVIATIONS", 3);
   Duration mean_ = 10 * kShortest;
   Duration deviation_{};
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/rivals.h"
 
 namespace tidelock::frontend {
 namespace {
@@ -36,9 +35,7 @@ std::uint32_t Backlog::host_share(Priority priority) const {
                                    ? settings_.urgent_shares
                                    : std::clamp(std::max(busy_hosts(), busy_hosts_elsewhere_), 1U,
                                                 settings_.ordinary_shares);
-  static const std::uint32_t divisor = rival("SHARE_DIVISOR", 1);
-  return std::max(
-      settings_.window[priority] / shares / (priority == Priority::kUrgent ? 1 : divisor), 1U);
+  return std::max(settings_.window[priority] / shares, 1U);
 }
 
 void Backlog::push(Flow& flow, Call& call) {

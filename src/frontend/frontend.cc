@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "base/rivals.h"
 #include "leases/cost.h"
 #include "leases/secrets.h"
 #include "wire/codec.h"
@@ -29,8 +28,6 @@ std::optional<nopaxos::Preamble> parse(ByteView messages, std::vector<nopaxos::C
         valid &= preamble && call.id != nopaxos::CallId{} && call.id <= nopaxos::kMaxCallId &&
                  call.body.size() <= nopaxos::kMaxRequestBody;
         calls.push_back(call);
-        static const int urgency = rival("URGENCY", 1);
-        if (urgency == 0) calls.back().priority = Priority::kOrdinary;
       }};
   const bool decoded = wire::decode_each<nopaxos::ToFrontend>(
       messages, [&](const nopaxos::ToFrontend& message) { std::visit(note, message); });
@@ -101,10 +98,7 @@ void Frontend::on_call(const Sender& sender, Flow& flow, const nopaxos::Call& ca
   added.latest = arrival;
   added.held_back = held_back;
   // If the client would time out, a deferral now spares both sides a copy.
-  static const Duration least_late = rival("LEAST_LATE_MS", 0) * 1ms;
-  if (held_back || expected_latency(arrival.at) >
-                       std::max<Duration>(2 * arrival.preamble.wait,
-                                          arrival.preamble.wait > 0us ? least_late : 0ns))
+  if (held_back || expected_latency(arrival.at) > 2 * arrival.preamble.wait)
     defer(added, arrival.at);
 }
 
@@ -117,8 +111,7 @@ void Frontend::on_copy(Call& call, const Arrival& arrival) {
       call.replied_at > std::max(caught_up_at_, now - settings_.flow.longest_crossing);
   if (crossed || call.stage != Call::Stage::kAnswered) {
     ++counts_.copies_absorbed;
-    static const Duration least_age = rival("LEAST_AGE_MS", 0) * 1ms;
-    if (!crossed && now - call.began_at >= least_age) defer(call, now);
+    if (!crossed) defer(call, now);
   } else if (repeated_bytes_ < nopaxos::kMaxOutputBody) {
     ++counts_.copies_answered;
     call.replied_at = now;
@@ -140,12 +133,10 @@ void Frontend::defer(Call& call, Instant now) {
   ++counts_.deferrals;
   call.replied_at = now;
   const bool over_rate = call.stage == Call::Stage::kQueued && call.flow->account->over_rate;
-  static const Duration longest = rival("LONGEST_DEFERRAL_MS", 200) * 1ms;
   const Duration late = std::max(now - call.began_at, expected_latency(now));
   replies_.defer(call.key, call.latest,
                  over_rate ? Deferral::Reason::kOverRate : Deferral::Reason::kInProgress,
-                 std::min<Duration>(settings_.flow.deferral_factor * late,
-                                    std::clamp<Duration>(late, nopaxos::kMaxDeferral, longest)));
+                 std::min<Duration>(settings_.flow.deferral_factor * late, nopaxos::kMaxDeferral));
 }
 
 void Frontend::refuse(const CallKey& key, const Arrival& arrival, bool over_rate) {

@@ -81,12 +81,6 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency,
       (backlog.queued() > 0 && agenda.reached(forwarded_at_ + session_->linger))) {
     resend_lost(backlog, calls, now);
     while (Call* call = backlog.pop(now)) {
-      static const int drops = rival("DROP_ABANDONED", 0);
-      if (drops == 1 && now - call->latest.at > settings_.flow.abandon_after) {
-        backlog.finish(*call);
-        calls.forget(*call);
-        continue;
-      }
       call->forwarded_at = now;
       pack(*call);
     }

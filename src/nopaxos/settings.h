@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/rivals.h"
 #include "base/time.h"
 #include "nopaxos/flow_settings.h"
 #include "nopaxos/group.h"
@@ -27,7 +26,7 @@ struct Settings {
   Duration tick_interval = 20ms;  // How often time moves when there is no traffic.
   Duration linger = 120us;        // Between rounds of stamps, at least; it grows with distance.
   // An urgent request cannot overtake what is stamped, so it waits for at most this many slots.
-  std::size_t max_unanswered_slots = rival("SLOTS", 512);
+  std::size_t max_unanswered_slots = 512;
   std::size_t repair_window_slots = 8192;  // Recent stamps that the sequencer can send again.
 
   FlowSettings flow;

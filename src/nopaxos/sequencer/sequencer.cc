@@ -93,8 +93,7 @@ Instant Sequencer::advance() {
   if (stamper_) {
     links_->flush(stamper_->relay().answered_requests());
     stamper_->set_clock_slowdown(
-        directory_.renewals_unserved() ? rival("SLOWDOWN", settings_.flow.lease_time_slowdown) : 1,
-        now);
+        directory_.renewals_unserved() ? settings_.flow.lease_time_slowdown : 1, now);
     stamper_->advance(agenda_, events_, pinged_within(timing_.fresh_for));
   }
   if (stamper_ && retiring_) ask_to_be_replaced();

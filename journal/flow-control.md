@@ -14,7 +14,23 @@ the count of each call's losses, and the `capacity` setting. [flow-control-tests
 
 ## The rules' rivals
 
-RIVALS
+`85b41b8` has these behind environment variables. The runs are on one machine of 32 cores, with one figure for each run. No run lost a lease.
+
+| rival | workload | the rival | the rules | verdict |
+|---|---|---|---|---|
+| No rule 2: a client sends every call at once (`BATCHES=0`) | `narrow-burst` | never recovers; 856,000 calls incomplete; 3.58 datagrams a call at worst | normal 1.2 s after the burst; 1.42 | rule 2 stays |
+| No rule 1 beyond the client (`URGENCY=0`) | `narrow-burst` | 242 ms of belief left | 1,781 and 1,678 ms | rule 1 stays |
+| 128 or 256 unanswered slots (`SLOTS`) | `narrow-burst` | p99 669 and 633 ms; 1,785 and 1,697 ms left | 695 ms; 1,678 ms | alike here; 512 won on separate machines |
+| Earlier retries (`DEVIATIONS=2 MARGIN=125`), on an earlier commit | `peak-loss` | p99 2.99 ms; 1.18 datagrams a call | 2.77 ms; 1.08 | lost |
+| No deferral of a call that is a few ms late (`LEAST_LATE_MS=10 LEAST_AGE_MS=5`) | `pauses` | p99 17.8 and 16.6 ms; 1.03 replies a call | 19.1 and 20.4 ms; 1.11 | **adopted** |
+| | `crashes`, `peak-loss`, `narrow-peak`, `flood` | p99 8.8, 2.66, 10.4 and 10.8 ms | 15.6, 2.72, 10.1 and 10.0 ms | |
+| Drop queued calls that no client waits for (`DROP_ABANDONED=1`) | `narrow-outage` | slow until 6.0 s after the outage | 6.1 s | no gain |
+| That, and deferrals of up to 600 ms (`LONGEST_DEFERRAL_MS`) | `narrow-outage` | 6.4 s; 1.30 datagrams a call at worst | 6.1 s; 1.54 | no faster |
+
+The last two were a wrong guess. A trace of a recovery showed five copies for each new call, so we blamed the copies. But fewer copies
+drained the backlog no faster, and nor did 16 load processes in place of 10. We have not found what limits it.
+
+A build without rule 5 is caught by the [audit](audit.md), since leases expire in its outages.
 
 Three more were rejected by reasoning, and not built.
 
@@ -67,7 +83,7 @@ would outweigh the sequencers that had taken over all their clients.
 
 ## What is left
 
-- **Recovery is limited by throughput.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
+- **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
 - **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.
 - **A queue in a network interface is invisible** to the frontend. See [simulated-fleet](simulated-fleet.md).
 - **A starved sequencer is not replaced.** No belief lapses, but other calls wait for seconds.

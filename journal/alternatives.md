@@ -15,6 +15,7 @@ them all: check out `bedb57d`, `make`, and run for instance
 
 | elsewhere | commit | verdict |
 |---|---|---|
+| flow control without batches or urgency; other deferrals, retries and windows | `85b41b8` | [flow-control](flow-control.md) |
 | admitting a replica by one log entry (models only) | `e4998e5` | [admission-entry](admission-entry.md) |
 | fixed windows, clients' own estimates, refusing late work | `e542b02` | [frontends](frontends.md) |
 | deputies, with the model of narrow networks | `46f4f27` | [retry-storm](retry-storm.md) |

@@ -44,7 +44,8 @@ class NoFailover {
     for (std::size_t i = 0; i < views_allowed_.size(); ++i) views_allowed_[i] = count_views(i);
     for (const nopaxos::Reason reason : planned) {
       ++views_allowed_[static_cast<std::size_t>(reason)];
-      if (reason == kSequencerStopping || reason == kFailover || reason == kStartup) ++sessions_allowed_;
+      if (reason == kSequencerStopping || reason == kFailover || reason == kStartup)
+        ++sessions_allowed_;
     }
   }
   NoFailover(const NoFailover&) = delete;

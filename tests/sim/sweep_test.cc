@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "sim/fleet/scenario.h"
+
 namespace tidelock::sim {
 namespace {
 
@@ -18,7 +20,14 @@ std::uint64_t seeds_for(unsigned cores) {
 
 TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
-  const Sweep result = sweep(1, seeds_for(cores), cores);
+  Sweep result = sweep(1, seeds_for(cores), cores);
+  // Fleet seeds take the scenarios in turn, so a short sweep must go on with those alone.
+  if (const std::uint64_t done = seeds_for(cores) / Plan::kFleetSeeds; done < scenarios().size()) {
+    Sweep rest =
+        sweep((done + 1) * Plan::kFleetSeeds, scenarios().size() - done, cores, Plan::kFleetSeeds);
+    result.violations.merge(rest.violations);
+    result.probes.add(rest.probes);
+  }
 
   for (const auto& [seed, violation] : result.violations) {
     ADD_FAILURE() << "tidelock-sim --seed " << seed << " --trace\n" << violation;

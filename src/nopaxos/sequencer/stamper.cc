@@ -120,7 +120,8 @@ Duration Stamper::linger() const {
 // since a request would then wait for slow disks to save them all.
 bool Stamper::may_stamp() const {
   const std::size_t most = settings_.max_unanswered_slots;
-  return relay_.open_slots() < (queue_.empty() ? std::max(most / kTicksShare, std::min(most, kTicksShare)) : most);
+  return relay_.open_slots() <
+         (queue_.empty() ? std::max(most / kTicksShare, std::min(most, kTicksShare)) : most);
 }
 
 // With no later stamp to expose it, only a heartbeat shows that the last stamp or vote was lost.

@@ -222,3 +222,19 @@ ignore urgency lost all in the floods, but only with the bursts beside them.
 - A frontend window of 128 was the first way to scale the cluster down. It left each host 2 units, and never loaded the sequencer's queue. Fewer slots in flight make the group itself the bottleneck.
 - P8's probe was a read. Reads wait in a burst, so up to 3 s of a handover counted as an outage. The probe is now a renewal.
 - With all proxies paused, a handover was 728 ms late although the probe had moved after 130 ms. Lease time is slow until most clients have moved, which is the likely cause. An inflicted outage now counts in full.
+
+## The repetition at 9399a9c
+
+Its auditor wrote none of the system. Up to five runs shared one machine of 32 cores and one disk with other work, at a load of 12 to 68. No run was repeated.
+
+| | seeds | faults | recorded | verdict |
+|---|---|---|---|---|
+| P1 to P6 | 73833, 997909, 478796, 865930; with the background load 164947, 389028 | 1,272 | 5,120,076 calls | passed; all 694 demands met, the slowest in 588 ms; 22 forgeries rejected in each |
+| P7 and P8, with bursts | 388403 | 21 | 886,661 renewals | passed; 19 forgeries rejected |
+| the same, with proxies | 285832 | 31 | 1,230,608 renewals | P7 passed, with its 13 forgeries rejected; **P8 failed** |
+
+**In the urgent flood from 32 addresses, a handover was 845 ms late,** where 100 ms are allowed. No lease was lost, and no belief lapsed outside an outage.
+From 0.1 s before the deadline, the waiter's probe got no answer for 947 ms. All seven holders' renewals were slow then too, and their answers came with gaps of up to 313 ms.
+No view or session changed. Each proxy had waited 0.65 to 0.95 s for a CPU in the 3 s before, but no wait was recorded during the delay.
+A second earlier, another run had deleted its files and a new cluster had begun on the same disk. So slow fsyncs are a likely cause, but the audit does not record them,
+and **the cause is not known**. The flood has not been ruled out.

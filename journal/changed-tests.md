@@ -37,3 +37,19 @@ A "new" test did not exist at 02c6d6f, and is compared with its first version. W
 
 Since this check, `live_leases_lost` no longer counts an outage as a release's wait, and that history is a test. **To mend first:** `late_expiry` should weigh
 the holders that wait against all holders. The tests of `vouch` went with that command; their [successors](remedies.md) were not compared with them.
+
+## The changes from 53b1f20 to 9399a9c, and d39f960
+
+Another reviewer, who wrote none of these, read them at 9399a9c and did not run them.
+
+| change | verdict | does it hide a defect? |
+|---|---|---|
+| `Failover.WithTwentyThousand…` begins each client's calls in one turn of its thread | as strict | No. The counts, faults and checks are the same. It now calls the client below the public `acquire`, so it no longer covers that layer. |
+| `Bench.FindsNoViolation…` accepts lost leases | **weaker** | **It could.** Its TTLs of at most 1.5 s are outside P7, so the old check asked for more than is promised. But now any number may be lost. TTLs of 3 s, with none lost, would be as strict. |
+| `Access.PrincipalsOutlive…` and `FullJournals.AllReplicasRestart…` allow the reason `startup` | **weaker**, slightly | No. A restart of all replicas begins a session on purpose, to raise the tokens. These tests do not count how many begin. |
+| `SlowLeader.StaysAfterEveryReplicaWasPaused` pauses for 2 s, and a new test for 5 s | **weaker** at 5 s | No, but it records a cost: since bc4dd0b a pause of over 3 s takes one view and one session, where it took none. Any other still fails. Both tests offer 10,000 reads during the pause. |
+| the simulator's `NoFailover` allows one session for a planned `startup` | as strict | No. Only that new test plans one. |
+| a short sweep goes on until it has run every fleet scenario | as strict | No. It only adds seeds, whose violations count, and every probe must still fire. |
+| three `Replying.*` tests send their copy after 5 ms | as strict, for a new rule | No. They expect the same, and a new test wants no reply at 2 ms. None pins the 10 ms of `least_deferred` more closely than from 4 to 10 ms. |
+| bench: a release's wait begins when the outage ends | stricter | No. It can only count more lost leases. `late_expiry` is still to mend. |
+| d39f960: a write from before an accepted loss may report its old token | as strict for the tokens that callers get | No. The excuse is now the write's exact saved result, and not any early slot. A grant that the library returns unused while it waits on is no longer checked after a loss. |

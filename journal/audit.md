@@ -238,3 +238,5 @@ From 0.1 s before the deadline, the waiter's probe got no answer for 947 ms. All
 No view or session changed. Each proxy had waited 0.65 to 0.95 s for a CPU in the 3 s before, but no wait was recorded during the delay.
 A second earlier, another run had deleted its files and a new cluster had begun on the same disk. So slow fsyncs are a likely cause, but the audit does not record them,
 and **the cause is not known**. The flood has not been ruled out.
+
+Twelve more runs of that fault alone, with other seeds on a quiet machine, four of them with the bursts, all kept P8.

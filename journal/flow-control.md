@@ -83,7 +83,7 @@ would outweigh the sequencers that had taken over all their clients.
 
 ## What is left
 
-- **A known bug: when all proxies die at the peak, a few leases can expire.** In `proxies-killed`, 3 of 14 runs lost 1 or 2 of 29,000 leases, which
+- **A known bug: when all proxies die at the peak, a few leases can expire.** In `proxies-killed`, 3 of 13 runs lost 1 or 2 of 29,000 leases, which
   breaks P7. In one, a client's due renewals got no answer for 4.5 s. We think that the sequencers' frontends, which then have one thread each, drop
   its datagrams, while lease time already runs at full speed because half of the clients have moved. In another, a manual renewal timed out
   unsent. The third was not recorded. The first thing to try is to keep lease time slow until nearly all of a silent proxy's clients have moved.

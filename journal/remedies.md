@@ -73,3 +73,15 @@ of all five disks; `init` of three disks, or on a restored configuration; `--tok
 
 Nor did 15 random runs, with 1,664 steps in all: stops, reboots, pauses, empty disks, old copies, and 92 runs of `accept-loss`, some of them killed.
 Each of 591 grants had a higher token than the last, and the advice of `status` alone made each cluster healthy again. These runs did not check beliefs.
+
+## A second reader, at 9399a9c
+
+The earlier reproductions behaved rightly, and 29 rounds of two `accept-loss` at once did no harm. But both fixes above have variants that
+still break. **None of these is fixed.**
+
+| the operator | what happened | cause, and the likely fix |
+|---|---|---|
+| ran `mv * ../aside/; cp -a ../aside/* .` in each running replica's directory, and then the power failed | All stayed `verified`. A saved grant was lost, and two clients believed in one lease. | `require_files_in_place` checks only the link count. It should compare the inode at the path with the open file's. Truncation also goes unnoticed. |
+| paused the leader and a follower for 2.6 s and then cut them off; accepted a loss on the others; and went back after 5.2 s | Token 2 followed a token of 15 digits, in 3 of 3 runs. | By reading: messages that waited through a pause of under 3 s count as recent saves. |
+| did the same within 2.3 s | The same. | The threshold of 3 s assumes a human operator. Raising tokens in every view would need no threshold. |
+| had a `shorten-wait` still retrying when `accept-loss` finished | It applied to the new loss. | The request does not name the loss. |

@@ -1,7 +1,67 @@
 # Targets: met and missed
 
-**These figures are from before the frontends.** The later ones are in [frontends](frontends.md#results-on-one-machine)
-for one machine, and in [frontends-on-separate-machines](frontends-on-separate-machines.md).
+## With the six rules of flow control
+
+The code is that of `a1eaea2`, which `9399a9c` only reformats. Seeds are fresh, every answer is checked, and times are in ms. Each list has all the runs.
+
+### On one machine of 32 virtual cores
+
+No run in this table had a violation or lost a lease, and beliefs lapsed only in the outages. A star marks a run in which the host took over 1% of the CPU.
+
+| workload | target | runs | |
+|---|---|---|---|
+| `peak-loss` | p99 within 1.5 times the floor's | 2.83, 2.78, 3.11: 1.27, 1.44, 1.60 times | met twice |
+| | no worse than `8b8e83c`, alternated | 2.63, 6.29, 19.3 against 2.85, 2.56, 2.10 | **missed** twice; not traced |
+| | 1.1 datagrams an operation | 1.09, 1.08, 1.10; 1.08, 1.08, 1.12 | met in five of six |
+| `pauses` | p99 20 | 16.4, 17.2, 16.1 | met |
+| `narrow-peak` | p99 within 3 times p50 | 2.54, 2.38, 2.40 times | met |
+| `crashes` | stall 50; recovery 250 | 15, 14, 15; 100, 200, 200 | met |
+| `freezes` | stall 70; recovery 500 | 60, 55, 57; 2,100, 500, 500 | recovery met twice |
+| `narrow-faults` | recovery 500; 1.5 datagrams at worst | 400, 400, 4,200; 1.53, 1.25, 1.42 | each met twice |
+| `bare-majority` | p99 20 | 107, 6.3, 6.9 | met twice |
+| `catch-up` | p99 5 | 2.4, 2.7, 2.5 | met |
+| `outage` | recovery 5,000 | 5,000, 5,900, 5,600 | **missed** twice |
+| `narrow-outage` | recovery 10,000 | 15,800, 12,600, 13,100 | **missed** |
+| `narrow-burst` | 1.5 datagrams at worst | 1.32\*, 1.40\*, 1.55 | met twice |
+| `overload` | the same, and all completed | 1.52\*, 1.78, 1.90; 2,219, 1,089 and 0 not completed | **missed** |
+| `flood` | p99 within 3 times the floor's | 56\*, 8.9, 4.6: 32, 3.1, 3.3 times | **missed** |
+
+These ran once each, unless a count is given.
+
+| workload | target | result |
+|---|---|---|
+| `starved-leader`, `starved-sequencer`, `starved-proxy` | no lapse | met, with 1,846, 1,686 and 1,726 left. Behind the starved sequencer, 51,000 calls did not complete. |
+| `shared-sockets` at 1,250,000 a second | no lease lost | met; 1.3 million calls did not complete |
+| `proxies-paused` | no lease lost | met |
+| `proxies-killed` | no lease lost | **missed in 3 of 13 runs,** by 1, 1 and 2 leases: [a known bug](flow-control.md#what-is-left) |
+
+### On separate machines
+
+Twelve servers and twelve load machines of 4 virtual cores, MTU 1500, 1% loss, three runs. **No lease was lost, there was no violation, and beliefs lapsed only in
+the two outages.** The hosts were busy: the worst load machine of a run lost 9 to 33% of its CPU. Traffic passed through tunnels that use those cores.
+
+Even without faults, p99 was often over 50 ms, which is the usual limit for "normal", and by that limit most of these runs were never normal again. So the times below are
+until p99 is within twice what it was before the fault, or within 50 ms.
+
+| | target | runs | |
+|---|---|---|---|
+| the peak for 5 minutes | p99 within 5 times the three round trips | all completed; 74, 50, 57: 7.3, 6.3, 6.2 times | **missed** |
+| loss of the sequencer's machine | 500 | 190, 140, 270 | met only by the looser measure |
+| loss of the leader's | 500 | 1,240, 100, 270 | twice, by the looser measure |
+| loss of a proxy's | 500 | 1,020, 80, 580 | **missed** |
+| three times the load for 5 s | 1,000 | 3,200, 1,800, 2,200 | **missed** |
+| 80% of the leader's CPU taken | all completed | all completed; the leader was replaced within 400 | met |
+| all replicas pause for 5 s | 5,000 | 7,600, 8,800, 11,100 | **missed** |
+| a power cut to all five | 5,000; no failover for overload | over 20,000, 15,600, 18,300; one leader was replaced as slow | **missed** |
+| the leader's site is cut off | 1,000 | 8,630, 3,210, 780 | met once |
+
+A backlog drained there at 260,000 to 420,000 requests a second, against 255,000 offered, which explains the slow recoveries. After the power cut the new leader
+also answered nothing for 3 s, apparently while it replayed its log. Four sequencers were replaced as silent with no injected fault; those were not traced.
+
+## Before the frontends
+
+The figures for the first frontends are in [frontends](frontends.md#results-on-one-machine) and
+[frontends-on-separate-machines](frontends-on-separate-machines.md). The rest of this file is older still.
 
 One machine of 32 virtual cores and one disk, default settings, fresh seeds, every answer checked:
 `build/tidelock bench bench/workloads/NAME.toml --json`. No run below had a violation, and on one machine

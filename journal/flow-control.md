@@ -87,6 +87,8 @@ would outweigh the sequencers that had taken over all their clients.
   breaks P7. In one, a client's due renewals got no answer for 4.5 s. We think that the sequencers' frontends, which then have one thread each, drop
   its datagrams, while lease time already runs at full speed because half of the clients have moved. In another, a manual renewal timed out
   unsent. The third was not recorded. The first thing to try is to keep lease time slow until nearly all of a silent proxy's clients have moved.
+- **Servers that are starved of CPU lost leases** in five runs of `flood` on earlier commits, after the last correction of rule 5 or around it: 1, 2, 24, 562
+  and 875. Several had many view changes, and two predate the checker's fix for releases. None was traced, or repeated on the final code.
 - **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
 - **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.
 - **A queue in a network interface is invisible** to the frontend. See [simulated-fleet](simulated-fleet.md).

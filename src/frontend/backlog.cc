@@ -28,8 +28,8 @@ bool Backlog::would_hold_back(const Flow& flow, Priority priority) const {
          (lane.in_flight >= settings_.window[priority] && has_ready(priority));
 }
 
-// The urgent share is fixed, so that no single host can fill the urgent window. That would make the
-// frontend report late urgent calls, which slows lease time.
+// The urgent share is fixed, so that no single host can fill the urgent window, even at an idle
+// frontend. Its calls would otherwise lengthen the queue in front of every other due renewal.
 std::uint32_t Backlog::host_share(Priority priority) const {
   const std::uint32_t shares = priority == Priority::kUrgent
                                    ? settings_.urgent_shares

@@ -26,9 +26,8 @@ class FrontendDirectory {
   // The frontends that clients should use. The list is empty while it is changing.
   [[nodiscard]] const InService& in_service() const { return in_service_; }
   [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
-  [[nodiscard]] std::uint32_t busy_hosts() const {
-    return busy_hosts_;
-  }  // The most at one frontend.
+  // The most hosts that have ordinary calls open at any one frontend.
+  [[nodiscard]] std::uint32_t busy_hosts() const { return busy_hosts_; }
   // Whether most clients depend on frontends that are silent, or are late with urgent calls.
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
   // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.

@@ -60,6 +60,7 @@ void FrontendHost::read_client_socket(Instant now) {
 }
 
 void FrontendHost::spend(Duration work) {
+  if (address().kind == Address::Kind::kSequencer) work *= world_.plan.costs.beside_a_sequencer;
   busy_until_ = cpu().finish(std::max(busy_until_, world_.now()), work);
 }
 

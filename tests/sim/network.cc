@@ -21,7 +21,14 @@ void Network::attach(Process& process) {
 }
 
 void Network::set_budget(Address machine, double datagrams_per_second) {
-  std::unique_ptr<NetworkQueue>& queue = machine_at(machine).queue;
+  add_queue(machine_at(machine).queue, datagrams_per_second);
+}
+
+void Network::set_budget_for_clients(Address machine, double datagrams_per_second) {
+  add_queue(machine_at(machine).clients_queue, datagrams_per_second);
+}
+
+void Network::add_queue(std::unique_ptr<NetworkQueue>& queue, double datagrams_per_second) {
   check(queue == nullptr, "a machine's budget is set once");
   queue = std::make_unique<NetworkQueue>(
       world_.timeline, datagrams_per_second, [this](NetworkQueue::Direction way, Packet packet) {
@@ -31,6 +38,7 @@ void Network::set_budget(Address machine, double datagrams_per_second) {
 
 void Network::set_paused(Address machine, bool paused) {
   if (const auto& queue = machine_at(machine).queue) queue->set_paused(paused);
+  if (const auto& queue = machine_at(machine).clients_queue) queue->set_paused(paused);
 }
 
 void Network::reset_loads() {
@@ -58,7 +66,9 @@ void Network::pass(NetworkQueue::Direction direction, Packet packet) {
   Machine& machine = machine_at(direction == NetworkQueue::kSent ? packet.from : packet.to);
   (packet.between_servers() ? machine.load.with_servers : machine.load.with_clients) +=
       NetworkQueue::cost_of(packet);
-  if (machine.queue) return machine.queue->push(direction, std::move(packet));
+  const auto& queue =
+      machine.clients_queue && !packet.between_servers() ? machine.clients_queue : machine.queue;
+  if (queue) return queue->push(direction, std::move(packet));
   direction == NetworkQueue::kSent ? depart(std::move(packet)) : arrive(packet);
 }
 

@@ -57,6 +57,8 @@ class Network {
 
   // A machine passes any number of datagrams until it has a budget. See NetworkQueue.
   void set_budget(Address machine, double datagrams_per_second);
+  // Gives the machine a second interface, with a budget of its own, for the clients' datagrams.
+  void set_budget_for_clients(Address machine, double datagrams_per_second);
   void set_paused(Address machine, bool paused);
   [[nodiscard]] Load load(Address machine) { return machine_at(machine).load; }
   void reset_loads();
@@ -77,9 +79,11 @@ class Network {
   struct Machine {
     Process* process;
     std::unique_ptr<NetworkQueue> queue;
+    std::unique_ptr<NetworkQueue> clients_queue;
     Load load;
   };
 
+  void add_queue(std::unique_ptr<NetworkQueue>& queue, double datagrams_per_second);
   void pass(NetworkQueue::Direction direction, Packet packet);
   void depart(Packet packet);
   void carry(Packet packet, Duration extra_delay);

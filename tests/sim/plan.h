@@ -26,9 +26,10 @@ struct Weather {
 
 // The CPU time that work takes. By default it takes none.
 struct Costs {
-  Duration execute{};  // For a replica to execute one request.
-  Duration receive{};  // For a frontend to read one datagram from a client,
-  Duration send{};     // and to send one to a client.
+  Duration execute{};               // For a replica to execute one request.
+  Duration receive{};               // For a frontend to read one datagram from a client,
+  Duration send{};                  // and to send one to a client.
+  unsigned beside_a_sequencer = 1;  // A sequencer's frontend takes this many times as long.
 };
 
 struct Scenario;
@@ -47,6 +48,8 @@ struct FleetPlan {
   // Of the machines' budgets of datagrams, once one frontend is lost.
   double frontend_utilization = 0.3;
   double server_utilization = 0.7;
+  // If it is set, the sequencers together can pass only this share of the clients' datagrams.
+  std::optional<double> room_at_sequencers;
 
   // The machines' speed, as a share of the real ones'. They can always take 3.3 times the load.
   [[nodiscard]] double scale() const {

@@ -12,10 +12,15 @@ namespace tidelock::sim {
 namespace {
 
 std::string describe_world(const Plan& plan) {
-  return fmt::format("runners={} calls={} proxies={} sequencers={} replicas={} busy={} delay={}us",
-                     plan.fleet->runners, plan.fleet->calls_per_runner, plan.proxies,
-                     plan.sequencers, plan.settings.group.replicas,
-                     plan.fleet->frontend_utilization, plan.weather.delay / 1us);
+  std::string text = fmt::format(
+      "runners={} calls={} proxies={} sequencers={} replicas={} busy={} delay={}us",
+      plan.fleet->runners, plan.fleet->calls_per_runner, plan.proxies, plan.sequencers,
+      plan.settings.group.replicas, plan.fleet->frontend_utilization, plan.weather.delay / 1us);
+  if (const auto room = plan.fleet->room_at_sequencers) text += fmt::format(" room={}", *room);
+  if (const unsigned cost = plan.costs.beside_a_sequencer; cost > 1) {
+    text += fmt::format(" slower={}", cost);
+  }
+  return text;
 }
 
 // Returns whether it met every bound.

@@ -88,6 +88,58 @@ void kill_proxies(FleetRun& run) {
   run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
 }
 
+// As in bench/workloads/proxies-killed.toml. The peak takes a fifth of each proxy's thread, so it
+// would take four fifths of each of two sequencers' threads, if no call were sent twice.
+void eight_proxies_at_the_peak(Plan& plan) {
+  plan.proxies = 8;
+  plan.fleet->calls_per_runner =
+      std::max(plan.fleet->calls_per_runner, FleetPlan::kRealCallsPerRunner);
+}
+
+// The sequencers' frontends cannot read what the fleet sends, and their sockets overflow.
+void slow_fallback(Plan& plan) {
+  eight_proxies_at_the_peak(plan);
+  plan.costs.beside_a_sequencer = Random(plan.seed).one_of({1U, 2U, 3U, 4U});
+}
+
+// The excess waits in the sequencers' network queues, where no frontend can see it.
+void narrow_fallback(Plan& plan) {
+  eight_proxies_at_the_peak(plan);
+  plan.fleet->room_at_sequencers = Random(plan.seed).one_of({0.3, 0.5, 0.7, 0.9});
+}
+
+void kill_proxies_for_a_while(FleetRun& run, std::size_t count) {
+  constexpr Duration kLength = 10s;
+  Cluster& cluster = run.cluster();
+  allow_an_outage(run, kLength);
+  run.allow().frontends_tried = cluster.proxies().size();
+  for (std::size_t i = 0; i < count; ++i) cluster.proxies()[i].crash();
+  cluster.run_for(kLength);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+  run.expect_normal_within(kAfterAnOutage);
+}
+
+void kill_all_proxies(FleetRun& run) {
+  kill_proxies_for_a_while(run, run.cluster().proxies().size());
+}
+
+// Every client is routed to the survivors, which cannot carry them all.
+void kill_most_proxies(FleetRun& run) {
+  kill_proxies_for_a_while(run, run.cluster().proxies().size() - run.random().one_of({1, 2, 3}));
+}
+
+// Some clients are served as usual, and the others cannot reach the sequencers.
+void kill_all_proxies_and_strand_clients(FleetRun& run) {
+  const unsigned tenths_served = run.random().one_of({3, 5, 7});
+  const Filter stranded{[=](const Packet& packet) {
+    return packet.from.kind == Address::Kind::kClient && packet.from.index % 10 >= tenths_served;
+  }};
+  for (const SequencerHost& sequencer : run.cluster().sequencers()) {
+    run.cluster().trap(stranded && to(sequencer));
+  }
+  kill_all_proxies(run);
+}
+
 }  // namespace
 
 std::span<const Scenario> outages() {
@@ -100,6 +152,11 @@ std::span<const Scenario> outages() {
       {"proxies-paused-no-fallback", pause_the_proxies<true>, some_proxies},
       {"16-of-16-proxies-die", kill_proxies<16>, many_idle_proxies<16>},
       {"32-of-64-proxies-die", kill_proxies<32>, many_idle_proxies<64>},
+      {"proxies-killed-slow-fallback", kill_all_proxies, slow_fallback},
+      {"proxies-killed-narrow-fallback", kill_all_proxies, narrow_fallback},
+      {"proxies-killed-partial-fallback", kill_all_proxies_and_strand_clients,
+       eight_proxies_at_the_peak},
+      {"most-proxies-killed", kill_most_proxies, eight_proxies_at_the_peak},
   });
   return kScenarios;
 }

@@ -74,6 +74,12 @@ void FleetRun::size_machines() {
     const bool is_proxy = server->address().kind == Address::Kind::kProxy;
     network.set_budget(server->address(), is_proxy ? frontend : other);
   }
+  if (plan.room_at_sequencers) {
+    const double room = *plan.room_at_sequencers * clients / cluster_.sequencers().size();
+    for (const SequencerHost& sequencer : cluster_.sequencers()) {
+      network.set_budget_for_clients(sequencer.address(), (1s / kMeasurement) * room);
+    }
+  }
   spare_datagrams_ = frontend * (1 - plan.frontend_utilization);
   cluster_.world().trace("budgets", static_cast<unsigned>(frontend), static_cast<unsigned>(other));
 }

@@ -33,9 +33,9 @@ void scale_to_the_fleet(Plan& plan) {
   const double scale = plan.fleet->scale();
   const double threads =
       plan.proxies == 0 ? kThreadsOfASequencer : std::max(1.0, 1.0 * kRealProxies / plan.proxies);
-  plan.costs = {.execute = times(kRealCosts.execute, 1 / scale),
-                .receive = times(kRealCosts.receive, 1 / scale / threads),
-                .send = times(kRealCosts.send, 1 / scale / threads)};
+  plan.costs.execute = times(kRealCosts.execute, 1 / scale);
+  plan.costs.receive = times(kRealCosts.receive, 1 / scale / threads);
+  plan.costs.send = times(kRealCosts.send, 1 / scale / threads);
 
   nopaxos::Settings& settings = plan.settings;
   const Duration linger = std::min(times(settings.linger, 1 / scale), kLongestLinger);

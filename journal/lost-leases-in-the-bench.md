@@ -55,14 +55,15 @@ while due renewals are late. A renewal is due if it is automatic, or if it is a 
 | the latency of all calls | a burst would excuse late expiry, although due renewals overtake it |
 | the late share of the due renewals that are outstanding | a prompt one is outstanding for a millisecond, so a few lost datagrams would be the majority |
 | the late share of those that begin | a holder that waits begins no other, so a long failure of most frontends would look healthy |
-| **those that have waited over 150 ms, against those served sooner in the last 200 ms** | it holds if two thirds take 320 ms, and not if a sixth take 600 ms |
+| those that have waited over 150 ms, against those served sooner in the last 200 ms | our first choice, but it also held if a sixth of the holders got no answer, and so hid a lease that lasted 8 s too long |
+| **the holders that wait over 150 ms, against the holders that are served sooner** | a renewal of the last 200 ms stands for five holders, and an older one that still waits for one. It holds if two thirds take 320 ms or 5 s, and not if a third take 5 s |
 
-We reasoned about the rejected options in both tables and did not build them. The rule is more generous than the sequencer's: it also holds
-if a sixth of the holders of 3 s leases get no answer at all. Their beliefs then lapse, which the bench reports. The clock stays stopped for 300 ms more,
+We reasoned about the other rejected options in both tables and did not build them. The rule holds once 36 to 55% of the holders are late,
+depending on how long they wait. The clock stays stopped for 300 ms more,
 because a frontend reports a slow turn for that long. A killed client's renewal is no evidence, but a paused client's is.
 
-We checked eight runs of a smaller `flood` by both rules, with the sequencers held to one or two cores of a busy machine. Only the last three had dead holders.
-One of those gave 7 `late_expiry` by the old rule and none by the new. The others gave none by either.
+We checked eight runs of a smaller `flood` with no excuse for late renewals and with our first choice, with the sequencers held to one or two cores of a busy machine. Only the last three had dead holders.
+One of those gave 7 `late_expiry` without the excuse and none with it. The others gave none either way.
 
 **Not excused.** Lease time also runs slowly for up to 30 s while a restarted sequencer has heard no proxy, or while all proxies are silent and fewer than
 half of their clients have moved. If clients are unserved meanwhile, the clock stops. If all that call are served, no client has

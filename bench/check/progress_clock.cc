@@ -10,18 +10,22 @@ namespace {
 
 std::int64_t tick_of(Instant time) { return time.time_since_epoch() / ProgressClock::kTick; }
 
-// For each tick: the due renewals that are late, less those that were lately served in time.
+// A holder that is served renews about once a second, so each renewal of the last kLookBack stands
+// for this many holders. A holder that waits begins no other renewal, and stands only for itself.
+constexpr std::int64_t kHoldersPerRenewal = 1s / ProgressClock::kLookBack;
+
+// For each tick: the holders whose due renewals are late, less those that are served in time.
 class LateRenewals {
  public:
   void add(const Offer& offer) {
     // A running client reports a failure in the end, so one that got no reply was killed.
     if (!offer.urgent_wait || *offer.urgent_wait == Duration::max()) return;
     if (*offer.urgent_wait > ProgressClock::kLate) {
-      ++changes_[tick_of(offer.began + ProgressClock::kLate)];
-      --changes_[tick_of(offer.began + *offer.urgent_wait) + 1];
+      const Instant late = offer.began + ProgressClock::kLate;
+      count(1, late, offer.began + *offer.urgent_wait + ProgressClock::kTick);
+      count(kHoldersPerRenewal - 1, late, late + ProgressClock::kLookBack);
     } else if (offer.completed != kNever) {
-      --changes_[tick_of(offer.completed)];
-      ++changes_[tick_of(offer.completed + ProgressClock::kLookBack)];
+      count(-kHoldersPerRenewal, offer.completed, offer.completed + ProgressClock::kLookBack);
     }
   }
 
@@ -39,6 +43,11 @@ class LateRenewals {
   }
 
  private:
+  void count(std::int64_t holders, Instant from, Instant to) {
+    changes_[tick_of(from)] += holders;
+    changes_[tick_of(to)] -= holders;
+  }
+
   absl::flat_hash_map<std::int64_t, std::int64_t> changes_;  // From the tick before.
 };
 

@@ -16,8 +16,8 @@ class ProgressClock {
   // answer may have left the service before a stall, so it proves nothing.
   static constexpr Duration kTick = 20ms;
   static constexpr Duration kPrompt = 250ms;
-  // But it stops if more due renewals have been waiting for over kLate than were served within
-  // kLate during the last kLookBack. It stays stopped for kTail, as long as a frontend goes on
+  // But it stops if more holders wait over kLate for their due renewals than are served sooner,
+  // judging by the last kLookBack. It stays stopped for kTail, as long as a frontend goes on
   // reporting a slow turn.
   static constexpr Duration kLate = 150ms;
   static constexpr Duration kLookBack = 200ms;

@@ -69,6 +69,25 @@ TEST_F(Expiry, IsExcusedWhileMostHoldersWaitForOneRenewalEach) {
   EXPECT_THAT(notes.breaches(), IsEmpty());
 }
 
+// At any time 100 holders are served each second, and 50 wait.
+TEST_F(Expiry, IsNotExcusedWhileAThirdOfTheHoldersWaitForLong) {
+  notes.serving({0, 9000});
+  notes.due_renewals({-5000, 9000}, 10ms, 5ms);
+  notes.due_renewals({-5000, 9000}, 100ms, 5s);
+  notes.saw_held({2050, 2051}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
+TEST_F(Expiry, IsExcusedByManyBriefSpellsOfLateRenewals) {
+  notes.serving({0, 9000});
+  for (int ms = 0; ms < 9000; ms += 1000) {
+    notes.due_renewals({ms, ms + 400}, 5ms, 200ms);
+    notes.due_renewals({ms + 400, ms + 1000}, 5ms, 5ms);
+  }
+  notes.saw_held({4000, 4001}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+}
+
 TEST_F(Expiry, IsNotExcusedByABurstInWhichDueRenewalsAreServed) {
   notes.ordinary_calls({0, 5000}, 1ms, 3s);
   notes.due_renewals({0, 5000}, 10ms, 100ms);

@@ -43,10 +43,8 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
                                        path("history"), path("timeline.svg")));
   const json result = json::parse(ran.output.substr(ran.output.rfind("\n{")));
   SCOPED_TRACE(result.dump());
-  // These TTLs are far below the 3 s that P7 needs, so a slow machine may lose a lease.
-  const bool lost = result.at("live_leases_lost") > 0;
-  EXPECT_THAT(ran, Exits(lost ? 1 : 0, ""));
-  EXPECT_EQ(result.at("failures").size(), lost ? 1 : 0);
+  EXPECT_THAT(ran, Exits(0, ""));
+  EXPECT_EQ(result.at("live_leases_lost"), 0);
   EXPECT_EQ(result.at("violations"), 0);
   EXPECT_EQ(result.at("preloads_seen_held"), 2000);
   EXPECT_EQ(result.at("faults").size(), 13);

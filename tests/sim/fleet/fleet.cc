@@ -50,6 +50,12 @@ void Fleet::start(Duration spread) {
   }
 }
 
+void Fleet::wake_jobs(Duration spread) {
+  for (ClientHost* host : jobs_.hosts) {
+    world_.timeline.after(world_.random.between(0s, spread), [this, host] { act_as_job(*host); });
+  }
+}
+
 // Leases begin at different times, as real jobs do. Otherwise their renewals would make a burst in
 // every second for ever.
 void Fleet::restart(const Group& group, ClientHost& host) {

@@ -35,6 +35,8 @@ class Fleet {
 
   // Each client starts as a new process, at a random time within `spread`.
   void start(Duration spread);
+  // Each job makes a call within `spread`. A job that holds nothing may otherwise be idle for long.
+  void wake_jobs(Duration spread);
   void set_load(double factor) { runners_.load = factor; }  // Of the runners. 1 is the plan's rate.
   void stop() { stopped_ = true; }                          // Leases are still kept.
 

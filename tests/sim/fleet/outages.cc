@@ -84,7 +84,8 @@ void many_idle_proxies(Plan& plan) {
 template <std::size_t Count>
 void kill_proxies(FleetRun& run) {
   for (std::size_t i = 0; i < Count; ++i) run.cluster().proxies()[i].crash();
-  // The idlest runners notice only at their next automatic renewal.
+  // A client notices only at its next call. For the idlest runners that is their automatic renewal.
+  run.fleet().wake_jobs(Fleet::kTtl / 3);
   run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
 }
 

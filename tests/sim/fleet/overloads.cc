@@ -73,18 +73,31 @@ void hold_snapshots_up(FleetRun& run) {
 // With a real host's share of each window, a flooder would get more than a small group can execute.
 void hosts_to_scale(Plan& plan) { plan.fleet->hosts_to_scale = true; }
 
-// Nothing can help a machine whose own network queue is flooded. So the flood must fit what the
-// fleet leaves of one machine's budget, with its deferrals, its answers and its Forwards.
+// Nothing can help a machine whose own network queue is flooded. A flood's deferrals, answers and
+// Forwards use the budget too, so brief trials lower its rate until no machine uses over 95%.
+void fit_to_the_machines(Flood& flood, FleetRun& run) {
+  constexpr Duration kTrial = 300ms;
+  for (int trial = 0; trial < 20; ++trial) {
+    std::optional<Flooder> flooder(std::in_place, run.cluster(), flood);
+    const double utilization = run.measure_utilization(kTrial);
+    flooder.reset();
+    run.cluster().run_for(kTrial);
+    if (utilization <= 0.95) return;
+    flood.datagrams_per_second *= 0.8;
+  }
+  run.expect(false, "some flood fits the machines");
+}
+
 template <Flood::Kind Kind>
 void flood(FleetRun& run) {
-  const double budget_per_datagram = Kind == Flood::Kind::kCopies ? 4 : 5;
-  Flood flood{.datagrams_per_second = run.spare_datagrams() / budget_per_datagram,
+  Flood flood{.datagrams_per_second = run.spare_datagrams() / 3,
               .targets = {run.fleet().keeper().frontend()},
               .kind = Kind};
   if (run.random().chance(0.5)) {
     flood.targets.clear();
     for (const Server* frontend : run.frontends()) flood.targets.push_back(frontend->address());
   }
+  fit_to_the_machines(flood, run);
   const Flooder flooder(run.cluster(), flood);
   const TrueTime began = run.now();
   run.expect_normal_within(kAfterAFault, 4s);

@@ -72,7 +72,8 @@ void FleetRun::size_machines() {
       std::max(frontend, (1s / kMeasurement) / plan.server_utilization * busiest_other);
   for (const Server* server : cluster_.servers()) {
     const bool is_proxy = server->address().kind == Address::Kind::kProxy;
-    network.set_budget(server->address(), is_proxy ? frontend : other);
+    budgets_[server->address()] = is_proxy ? frontend : other;
+    network.set_budget(server->address(), budgets_[server->address()]);
   }
   if (plan.room_at_sequencers) {
     const double room = *plan.room_at_sequencers * clients / cluster_.sequencers().size();
@@ -82,6 +83,18 @@ void FleetRun::size_machines() {
   }
   spare_datagrams_ = frontend * (1 - plan.frontend_utilization);
   cluster_.world().trace("budgets", static_cast<unsigned>(frontend), static_cast<unsigned>(other));
+}
+
+double FleetRun::measure_utilization(Duration time) {
+  Network& network = cluster_.world().network;
+  network.reset_loads();
+  cluster_.run_for(time);
+  double most = 0;
+  for (const auto& [machine, budget] : budgets_) {
+    const Network::Load load = network.load(machine);
+    most = std::max(most, (load.with_clients + load.with_servers) / seconds(time) / budget);
+  }
+  return most;
 }
 
 void FleetRun::measure_calm() {

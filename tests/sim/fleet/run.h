@@ -2,6 +2,7 @@
 // is judged by what the clients see, and by the views that begin. docs/simulator.md has the rules.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,8 @@ class FleetRun {
   [[nodiscard]] std::vector<FrontendHost*> frontends();
   // The part of each frontend machine's budget that the fleet does not need, in datagrams a second.
   [[nodiscard]] double spare_datagrams() const { return spare_datagrams_; }
+  // Runs for `time`, and returns the share of its budget that the busiest machine used meanwhile.
+  [[nodiscard]] double measure_utilization(Duration time);
   [[nodiscard]] Duration calm_p50() const { return calm_p50_; }
   [[nodiscard]] Duration calm_p99() const { return calm_p99_; }
 
@@ -68,6 +71,7 @@ class FleetRun {
   Fleet fleet_;
   DeadHolders dead_holders_;
   Allowance allowed_;
+  std::map<Address, double> budgets_;
   double spare_datagrams_ = 0;
   TrueTime began_at_{};
   Probes probes_before_;

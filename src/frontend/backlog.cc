@@ -66,7 +66,7 @@ Call* Backlog::pop(Instant now) {
   for (const Priority priority : kUrgentFirst) {
     if (!has_ready(priority) || lanes_[priority].in_flight >= settings_.window[priority]) continue;
     Call& call = take(priority, now);
-    charge_rate(*call.flow->account, call.cost, now);
+    if (!is_abandoned(call, now)) charge_rate(*call.flow->account, call.cost, now);
     return &call;
   }
   return nullptr;

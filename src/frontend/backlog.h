@@ -25,6 +25,10 @@ class Backlog {
   // The next call to forward, if the windows and the rates allow any. It then counts as in flight.
   [[nodiscard]] Call* pop(Instant now);
   void finish(Call& call);  // A call in flight has been answered or abandoned.
+  // A client sends copies of a call for as long as it waits for the answer.
+  [[nodiscard]] bool is_abandoned(const Call& call, Instant now) const {
+    return now - call.latest.at > settings_.abandon_after;
+  }
 
   // All frontends share one group. So a host must not get a larger share by going to a frontend
   // that the other hosts do not use.

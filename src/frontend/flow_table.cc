@@ -41,9 +41,13 @@ Flow& FlowTable::find_or_add(Account& account, const Key& key) {
     flow.queues[priority].set_parent(is_host ? account.turns[priority] : parent->queues[priority]);
   }
   if (!is_host) ++parent->connections;
-  if (!is_host && key.host != Host{}) ++connections_;
   index_.emplace(key, &flow);
   return flow;
+}
+
+void FlowTable::set_settled(Flow& connection, bool settled) {
+  if (std::exchange(connection.settled, settled)) --settled_;
+  if (settled) ++settled_;
 }
 
 bool FlowTable::scan(Instant now) {
@@ -69,7 +73,7 @@ void FlowTable::visit(Flow& flow) {
 
   index_.erase(Key{flow.account->id, flow.host, flow.connection});
   if (flow.parent != nullptr) --flow.parent->connections;
-  if (flow.parent != nullptr && flow.host != Host{}) --connections_;
+  set_settled(flow, false);
   flow.account = nullptr;
   free_.push_back(&flow);
 }

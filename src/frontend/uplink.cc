@@ -6,6 +6,19 @@ namespace tidelock::frontend {
 
 using namespace nopaxos;
 
+namespace {
+
+// A call that nobody waits for would only delay the others. And if it can never reach the replicas,
+// it would be stamped for ever.
+bool drop_if_abandoned(Call& call, Backlog& backlog, CallTable& calls, Instant now) {
+  if (!backlog.is_abandoned(call, now)) return false;
+  backlog.finish(call);
+  calls.forget(call);
+  return true;
+}
+
+}  // namespace
+
 bool Uplink::is_current(std::uint8_t from, SessionNumber session) const {
   return session_ && session_->sequencer == from && session_->number == session;
 }
@@ -15,7 +28,11 @@ void Uplink::on_reply(std::uint8_t from, SessionNumber session, const HeartbeatR
                       Instant now) {
   if (from >= heard_.size()) return;
   heard_[from] = {reply.sent_at, now};
-  if (!reply.stamping) return;
+  if (!reply.stamping) {
+    // The sequencer has been replaced or restarted, so it has lost the replicas for good.
+    if (session_ && session_->sequencer == from) session_->hears_majority = false;
+    return;
+  }
   if (!is_current(from, session)) {
     if (session_ && session <= session_->number && !timed_out(session_heard_at_, now)) return;
     on_finished({last_forward_, last_forward_});
@@ -81,6 +98,7 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency,
       (backlog.queued() > 0 && agenda.reached(forwarded_at_ + session_->linger))) {
     resend_lost(backlog, calls, now);
     while (Call* call = backlog.pop(now)) {
+      if (drop_if_abandoned(*call, backlog, calls, now)) continue;
       call->forwarded_at = now;
       pack(*call);
     }
@@ -107,18 +125,11 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency,
   }
 }
 
-// A request that can never reach the replicas would otherwise be stamped for ever.
 void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
   for (const Sent& lost : lost_) {
-    if (!lost.current()) continue;
-    Call& call = *lost.call;
-    if (now - call.latest.at > settings_.flow.abandon_after) {
-      backlog.finish(call);
-      calls.forget(call);
-      continue;
-    }
+    if (!lost.current() || drop_if_abandoned(*lost.call, backlog, calls, now)) continue;
     ++resent_;
-    pack(call);
+    pack(*lost.call);
   }
   lost_.clear();
 }

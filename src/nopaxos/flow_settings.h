@@ -37,7 +37,7 @@ struct FlowSettings {
 
   // ---- The link to the sequencer
 
-  // A frontend stops resending a lost call when its client has sent no copy for this long.
+  // A frontend drops a queued or lost call when its client has sent no copy for this long.
   Duration abandon_after = 800ms;
 
   // ---- Principals' rates

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxAllowances = 128;  // So that a HeartbeatReply fits a 
 constexpr int kRoundTripSamples = 16;
 // The clients of a proxy that has been silent for this long are taken to have left.
 constexpr Duration kForgetSilentProxy = 30s;
+// Longer than a client's search, and than a frontend goes on counting a client that has left it.
+constexpr Duration kSettleTime = 3s;
 
 // Four bytes on the wire, and never zero. A list that returns after an outage has a new digest, so
 // the clients that strayed meanwhile are sent their routes again.
@@ -76,10 +78,14 @@ void FrontendDirectory::update(Instant now) {
   started_at_ = std::min(started_at_, now);
   const bool awaits_proxies =
       settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kForgetSilentProxy;
-  renewals_unserved_ = awaits_proxies || most_clients_unserved();
+  const Census census = take_census();
+  if (census.outage) outage_at_ = now;
+  renewals_unserved_ = awaits_proxies || (outage_at_ > now - kSettleTime && !census.all_served);
+  if (renewals_unserved_) unserved_at_ = now;
   absl::erase_if(entries_, [&](const auto& each) {
-    const Entry& entry = each.second;
-    return entry.silent && (!renewals_unserved_ || now - entry.heard_at > kForgetSilentProxy);
+    const Instant heard_at = each.second.heard_at;
+    return now - std::max(heard_at, unserved_at_) > kSettleTime ||
+           now - heard_at > kForgetSilentProxy;
   });
   allowances_ = share_rates();
 
@@ -93,25 +99,33 @@ void FrontendDirectory::update(Instant now) {
   }
 }
 
-// A client that has moved counts at both frontends, so the condition ends once half of the clients
-// have found a frontend that works. A silent sequencer's frontends do not count: every client that
-// knows one sequencer knows the others.
+// No single runner or proxy may slow lease time, so an outage takes most of the proxies, however
+// many connections each has, or two thirds of the clients. But the outage has not ended for a
+// holder until that holder is served, so lease time then waits for nearly all of the clients.
 //
-// One runner can open any number of connections to one proxy. So unserved proxies count only if
-// they are most of the proxies, which also means that their clients may have nowhere to go.
-bool FrontendDirectory::most_clients_unserved() const {
+// A silent proxy's clients are expected at the other frontends. A silent sequencer's are not
+// counted, since every client that knows one sequencer knows the others.
+FrontendDirectory::Census FrontendDirectory::take_census() const {
   int proxies_balance = 0;
-  for (const auto& [frontend, entry] : entries_) {
-    if (frontend.node().role == Role::kProxy) proxies_balance += entry.unserved() ? 1 : -1;
-  }
   std::uint64_t served = 0;
-  std::uint64_t unserved = 0;
+  std::uint64_t late = 0;
+  std::uint64_t late_at_sequencers = 0;
+  std::uint64_t expected = 0;
   for (const auto& [frontend, entry] : entries_) {
-    const bool counts = frontend.node().role == Role::kProxy ? proxies_balance > 0 : !entry.silent;
-    if (!entry.unserved()) served += entry.heartbeat.connections;
-    if (entry.unserved() && counts) unserved += entry.heartbeat.connections;
+    const bool proxy = frontend.node().role == Role::kProxy;
+    const std::uint32_t clients = entry.heartbeat.connections;
+    if (proxy) proxies_balance += entry.silent || entry.heartbeat.urgent_late ? 1 : -1;
+    if (entry.silent) {
+      if (proxy) expected += clients;
+    } else if (entry.heartbeat.urgent_late) {
+      late += clients;
+      if (!proxy) late_at_sequencers += clients;
+    } else {
+      served += clients;
+    }
   }
-  return unserved > 2 * served;
+  return {.outage = proxies_balance > 0 || late_at_sequencers > 2 * served,
+          .all_served = 10 * served >= 9 * std::max(expected, served + late)};
 }
 
 // One process's complaint may be its own fault, and so may a minority's. A complaint must last,

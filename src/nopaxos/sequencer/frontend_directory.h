@@ -28,7 +28,7 @@ class FrontendDirectory {
   [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
   // The most hosts that have ordinary calls open at any one frontend.
   [[nodiscard]] std::uint32_t busy_hosts() const { return busy_hosts_; }
-  // Whether most clients depend on frontends that are silent, or are late with urgent calls.
+  // Whether some clients have yet to be served after an outage of most frontends (rule 5).
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
   // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.
   // Their calls never reach a slot, so no replica can notice that fault.
@@ -44,10 +44,13 @@ class FrontendDirectory {
 
     [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
     [[nodiscard]] bool usable() const { return linked() && heartbeat.in_service; }
-    [[nodiscard]] bool unserved() const { return silent || heartbeat.urgent_late; }
+  };
+  struct Census {
+    bool outage = false;
+    bool all_served = false;  // Or nearly all, since the counts of clients are not exact.
   };
 
-  [[nodiscard]] bool most_clients_unserved() const;
+  [[nodiscard]] Census take_census() const;
   [[nodiscard]] Duration longest_tolerable_round_trip() const;
   [[nodiscard]] std::vector<Endpoint> choose_frontends() const;
   [[nodiscard]] std::vector<Allowance> share_rates() const;
@@ -65,6 +68,8 @@ class FrontendDirectory {
   std::vector<Allowance> allowances_;
   std::uint32_t busy_hosts_ = 0;
   bool renewals_unserved_ = false;
+  Instant outage_at_ = Instant::min();  // These two are when the condition last held.
+  Instant unserved_at_ = Instant::min();
 };
 
 }  // namespace tidelock::nopaxos

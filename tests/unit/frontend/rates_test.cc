@@ -189,6 +189,8 @@ TEST_F(Rates, OfManyPrincipalsThoseNearestTheirRatesAreReported) {
 }
 
 TEST_F(Rates, WhatIsQueuedIsReportedAsDemandAndTheAllowanceReplacesTheRate) {
+  restart({.abandon_after = 1h});  // These clients send no copies.
+  learn_principals();
   for (int i = 0; i < 5; ++i) served(kRunners);
   reply->allowances = {{leases::principal_of(kRunners), 20}};
   run_for(250ms);

@@ -51,7 +51,6 @@ struct Flow {
   Host host{};
   nopaxos::ConnectionId connection;  // Zero for a host.
   std::uint32_t connections = 0;     // A host's.
-  bool settled = false;              // A connection's last datagram was not part of a search.
 };
 
 }  // namespace tidelock::frontend

@@ -45,11 +45,6 @@ Flow& FlowTable::find_or_add(Account& account, const Key& key) {
   return flow;
 }
 
-void FlowTable::set_settled(Flow& connection, bool settled) {
-  if (std::exchange(connection.settled, settled)) --settled_;
-  if (settled) ++settled_;
-}
-
 bool FlowTable::scan(Instant now) {
   if (!scan_began_at_) scan_began_at_ = now;
   const Duration elapsed = std::min(now - *scan_began_at_, kScanPeriod);
@@ -73,7 +68,6 @@ void FlowTable::visit(Flow& flow) {
 
   index_.erase(Key{flow.account->id, flow.host, flow.connection});
   if (flow.parent != nullptr) --flow.parent->connections;
-  set_settled(flow, false);
   flow.account = nullptr;
   free_.push_back(&flow);
 }

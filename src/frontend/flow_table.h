@@ -20,8 +20,6 @@ class FlowTable {
   [[nodiscard]] Flow& of(Account& account, const Host& host, nopaxos::ConnectionId connection);
   [[nodiscard]] bool scan(Instant now);  // True if it has just completed a scan.
 
-  void set_settled(Flow& connection, bool settled);
-  [[nodiscard]] std::uint32_t settled() const { return settled_; }  // How many connections are.
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
 
  private:
@@ -45,7 +43,6 @@ class FlowTable {
   std::deque<Flow> flows_;
   std::vector<Flow*> free_;
   absl::flat_hash_map<Key, Flow*, Hash> index_;
-  std::uint32_t settled_ = 0;
 
   std::optional<Instant> scan_began_at_;
   std::size_t scanned_ = 0;

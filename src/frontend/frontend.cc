@@ -60,7 +60,6 @@ bool Frontend::from_client(const Sender& sender, ByteView messages, Instant now)
   replies_.set_advice(advisor_.usual_latency(), now);
   Flow& flow =
       flows_.of(accounts_.of(sender.caller.credential), sender.host, sender.caller.connection);
-  flows_.set_settled(flow, preamble->wait > 0us);
   for (const nopaxos::Call& call : decoded_) on_call(sender, flow, call, {*preamble, now});
   return true;
 }
@@ -257,7 +256,6 @@ void Frontend::send_heartbeat(Instant now) {
                                        .in_service = uplink_.in_service(now) && !draining_,
                                        .cut_off = uplink_.cut_off(now),
                                        .urgent_late = behind || uplink_.urgent_late(backlog_, now),
-                                       .connections = flows_.settled(),
                                        .busy_hosts = backlog_.busy_hosts(),
                                        .route = replies_.route_digest(),
                                        .demands = accounts_.demands()};

@@ -41,9 +41,6 @@ struct FrontendHeartbeat {
   bool in_service = false;   // No other frontend would do better, and it is not stopping.
   bool cut_off = false;      // The sequencer that stamps has not replied for the frontend_timeout.
   bool urgent_late = false;  // Due renewals are not being served (rule 5).
-  // That have called within the last second or two, except those that are searching for a frontend.
-  // A client whose calls or answers are delayed on their way, where no server can see it, searches.
-  std::uint32_t connections = 0;
   std::uint32_t busy_hosts = 0;  // That have ordinary calls open.
   RouteDigest route;             // Of the last InService that it received.
   std::vector<Demand> demands;
@@ -51,6 +48,8 @@ struct FrontendHeartbeat {
   // Nothing if no reply has come lately.
   std::optional<Instant> echo;
   Bytes padding;
+
+  [[nodiscard]] bool draining() const { return !in_service && !urgent_late; }
 };
 
 struct Upstream {

@@ -13,10 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxAllowances = 128;  // So that a HeartbeatReply fits a datagram.
 constexpr int kRoundTripSamples = 16;
-// The clients of a proxy that has been silent for this long are taken to have left.
-constexpr Duration kForgetSilentProxy = 30s;
-// Longer than a client's search, and than a frontend goes on counting a client that has left it.
-constexpr Duration kSettleTime = 3s;
+// The clients of a proxy that has been out of service for this long are taken to have left.
+constexpr Duration kLongestOutage = 30s;
 
 // Four bytes on the wire, and never zero. A list that returns after an outage has a new digest, so
 // the clients that strayed meanwhile are sent their routes again.
@@ -47,7 +45,9 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
   const bool was_usable = entry.usable();
   const bool complains = heartbeat.cut_off && heartbeat.echo;
   entry = {heartbeat, now, entry.round_trip,
-           complains ? std::min(entry.complains_since, now) : kNever};
+           complains ? std::min(entry.complains_since, now) : kNever, entry.needed_until};
+  if (heartbeat.in_service) entry.needed_until = now + kLongestOutage;
+  if (heartbeat.draining()) entry.needed_until = now;
   heard_a_proxy_ |= frontend.node().role == Role::kProxy;
   if (heartbeat.echo) {
     const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
@@ -77,17 +77,12 @@ void FrontendDirectory::update(Instant now) {
   // After a power cut the proxies may start last, and their clients may know no other address.
   started_at_ = std::min(started_at_, now);
   const bool awaits_proxies =
-      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kForgetSilentProxy;
-  const Census census = take_census();
-  if (census.outage) outage_at_ = now;
-  renewals_unserved_ = awaits_proxies || (outage_at_ > now - kSettleTime && !census.all_served);
-  if (renewals_unserved_) unserved_at_ = now;
+      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kLongestOutage;
+    renewals_unserved_ = awaits_proxies || most_proxies_fail(now) || sequencers_frontends_fail();
   absl::erase_if(entries_, [&](const auto& each) {
-    const Instant heard_at = each.second.heard_at;
-    return now - std::max(heard_at, unserved_at_) > kSettleTime ||
-           now - heard_at > kForgetSilentProxy;
+    return each.second.silent && now >= each.second.needed_until;
   });
-  allowances_ = share_rates();
+allowances_ = share_rates();
 
   // After an outage the frontends return one by one. The first must not be sent all the clients.
   if (std::vector<Endpoint> chosen = choose_frontends(); chosen != chosen_) {
@@ -99,33 +94,30 @@ void FrontendDirectory::update(Instant now) {
   }
 }
 
-// No single runner or proxy may slow lease time, so an outage takes most of the proxies, however
-// many connections each has, or two thirds of the clients. But the outage has not ended for a
-// holder until that holder is served, so lease time then waits for nearly all of the clients.
-//
-// A silent proxy's clients are expected at the other frontends. A silent sequencer's are not
-// counted, since every client that knows one sequencer knows the others.
-FrontendDirectory::Census FrontendDirectory::take_census() const {
-  int proxies_balance = 0;
-  std::uint64_t served = 0;
-  std::uint64_t late = 0;
-  std::uint64_t late_at_sequencers = 0;
-  std::uint64_t expected = 0;
+// It makes no difference whether the clients seem to have moved to other frontends. No server can
+// see a client that cannot reach those, or whose datagrams wait in the network. But one proxy of
+// several cannot slow lease time, and nor can a runner that floods it.
+bool FrontendDirectory::most_proxies_fail(Instant now) const {
+  int balance = 0;
   for (const auto& [frontend, entry] : entries_) {
-    const bool proxy = frontend.node().role == Role::kProxy;
-    const std::uint32_t clients = entry.heartbeat.connections;
-    if (proxy) proxies_balance += entry.silent || entry.heartbeat.urgent_late ? 1 : -1;
-    if (entry.silent) {
-      if (proxy) expected += clients;
-    } else if (entry.heartbeat.urgent_late) {
-      late += clients;
-      if (!proxy) late_at_sequencers += clients;
-    } else {
-      served += clients;
-    }
+    if (frontend.node().role != Role::kProxy || now >= entry.needed_until) continue;
+    balance += entry.silent || entry.heartbeat.urgent_late ? 1 : -1;
   }
-  return {.outage = proxies_balance > 0 || late_at_sequencers > 2 * served,
-          .all_served = 10 * served >= 9 * std::max(expected, served + late)};
+  return balance > 0;
+}
+
+// Half is enough here, since the clients that leave one sequencer's frontends soon overload the
+// other's, and the two are then late in turn.
+bool FrontendDirectory::sequencers_frontends_fail() const {
+  int listed = 0;
+  int late = 0;
+  for (const auto& [frontend, entry] : entries_) {
+    if (frontend.node().role == Role::kProxy || !entry.usable()) continue;
+    if (std::ranges::count(chosen_, entry.heartbeat.endpoint) == 0) continue;
+    ++listed;
+    if (entry.heartbeat.urgent_late) ++late;
+  }
+  return late > 0 && 2 * late >= listed;
 }
 
 // One process's complaint may be its own fault, and so may a minority's. A complaint must last,

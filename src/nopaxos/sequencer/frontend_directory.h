@@ -28,7 +28,7 @@ class FrontendDirectory {
   [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
   // The most hosts that have ordinary calls open at any one frontend.
   [[nodiscard]] std::uint32_t busy_hosts() const { return busy_hosts_; }
-  // Whether some clients have yet to be served after an outage of most frontends (rule 5).
+  // Whether the frontends that clients depend on are silent, or are late with urgent calls (rule 5).
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
   // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.
   // Their calls never reach a slot, so no replica can notice that fault.
@@ -40,17 +40,15 @@ class FrontendDirectory {
     Instant heard_at;
     Duration round_trip{};             // Of heartbeats, smoothed.
     Instant complains_since = kNever;  // That it hears us, but not the sequencer that stamps.
+    Instant needed_until = Instant::min();  // Some clients may depend on it until then.
     bool silent = false;
 
     [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
     [[nodiscard]] bool usable() const { return linked() && heartbeat.in_service; }
   };
-  struct Census {
-    bool outage = false;
-    bool all_served = false;  // Or nearly all, since the counts of clients are not exact.
-  };
 
-  [[nodiscard]] Census take_census() const;
+  [[nodiscard]] bool most_proxies_fail(Instant now) const;
+  [[nodiscard]] bool sequencers_frontends_fail() const;
   [[nodiscard]] Duration longest_tolerable_round_trip() const;
   [[nodiscard]] std::vector<Endpoint> choose_frontends() const;
   [[nodiscard]] std::vector<Allowance> share_rates() const;
@@ -68,8 +66,6 @@ class FrontendDirectory {
   std::vector<Allowance> allowances_;
   std::uint32_t busy_hosts_ = 0;
   bool renewals_unserved_ = false;
-  Instant outage_at_ = Instant::min();  // These two are when the condition last held.
-  Instant unserved_at_ = Instant::min();
 };
 
 }  // namespace tidelock::nopaxos

@@ -217,20 +217,6 @@ TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
   EXPECT_EQ(busiest[0].rate, 2 * kMaxBacklog);
 }
 
-TEST_F(Queueing, TheHeartbeatCountsTheConnectionsThatHaveCallsOrHadLately) {
-  bob.host = ada.host;
-  call(ada);
-  serve();
-  call(bob);
-  run_for(500ms);
-  EXPECT_EQ(heartbeat.connections, 2);
-  run_for(3s);
-  EXPECT_EQ(heartbeat.connections, 1);
-  serve();
-  run_for(3s);
-  EXPECT_EQ(heartbeat.connections, 0);
-}
-
 TEST(Flows, AFloodOfNewConnectionsTakesBoundedMemory) {
   Account account(1);
   FlowTable flows([count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; });

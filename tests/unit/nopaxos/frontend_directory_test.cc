@@ -147,29 +147,26 @@ TEST_F(Directory, OnlyAProxyThatStaysMuchSlowerThanMostIsNotListed) {
   EXPECT_THAT(ports(), ElementsAre(0, 1, 2));
 }
 
-TEST_F(Directory, RenewalsAreUnservedOnlyWhileMostClientsAreAtFrontendsThatAreLate) {
+TEST_F(Directory, RenewalsAreUnservedOnlyWhileMostProxiesAreLate) {
   EXPECT_FALSE(directory.renewals_unserved());
-  alive[proxy(0)].connections = alive[proxy(1)].connections = 100;
   alive[proxy(0)].urgent_late = true;
   run_for(kSettled);
   EXPECT_FALSE(directory.renewals_unserved());
 
   alive[proxy(1)].urgent_late = true;
-  alive[sequencer(0)].connections = 90;
-  run_for(kSettled);
+  run_for(1min);
   EXPECT_TRUE(directory.renewals_unserved());
-  alive[sequencer(0)].connections = 100;
-  run_for(kSettled);
+  alive[proxy(0)].urgent_late = false;
+  run_for(settings.heartbeat_interval);
   EXPECT_FALSE(directory.renewals_unserved());
 }
 
-TEST_F(Directory, OneSilentProxyOfTwoDoesNotSlowLeaseTimeHoweverManyConnectionsItHad) {
-  alive[proxy(0)].connections = 10'000;
-  alive[proxy(1)].connections = 10;
-  run_for(kSettled);
+TEST_F(Directory, OneSilentProxyOfTwoDoesNotSlowLeaseTime) {
   alive.erase(proxy(0));
-  run_for(1s);
-  EXPECT_FALSE(directory.renewals_unserved());
+  for (int i = 0; i < 35; ++i) {
+    run_for(1s);
+    EXPECT_FALSE(directory.renewals_unserved());
+  }
 }
 
 TEST_F(Directory, ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinuteAtMost) {
@@ -188,7 +185,6 @@ TEST_F(Directory, ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinute
 }
 
 TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {
-  alive[proxy(0)].connections = alive[proxy(1)].connections = 100;
   alive[proxy(0)].demands = alive[proxy(1)].demands = {{7, 100, 100}};
   run_for(kSettled);
   alive.erase(proxy(0));
@@ -201,23 +197,46 @@ TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {
   EXPECT_FALSE(directory.renewals_unserved());
 }
 
-TEST_F(Directory, ASilentProxyIsForgottenOnceItsClientsHaveMoved) {
-  alive[proxy(0)].connections = 100;
-  run_for(kSettled);
-  alive.erase(proxy(0));
-  for (const std::uint32_t connections : {100, 0}) {
-    alive[proxy(1)].connections = connections;
-    run_for(kSettled);
-    EXPECT_FALSE(directory.renewals_unserved());
+TEST_F(Directory, TheClientsOfProxiesThatAreOutOfServiceAreUnservedForHalfAMinuteAtMost) {
+  for (const FrontendId each : {proxy(0), proxy(1)}) {
+    alive[each].in_service = false;
+    alive[each].urgent_late = true;
   }
+  run_for(29s);
+  EXPECT_TRUE(directory.renewals_unserved());
+  run_for(2s);
+  EXPECT_FALSE(directory.renewals_unserved());
 }
 
-TEST_F(Directory, ASilentSequencersClientsDoNotCountAsUnserved) {
-  alive[sequencer(1)].connections = 100;
-  run_for(kSettled);
-  alive.erase(sequencer(1));
+TEST_F(Directory, ProxiesThatDrainedLeaveNoClientsUnserved) {
+  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;
+  run_for(settings.heartbeat_interval);
+  alive.erase(proxy(0));
+  alive.erase(proxy(1));
   run_for(kSettled);
   EXPECT_FALSE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, TheSequencersFrontendsCountOnlyWhileClientsAreSentToThem) {
+  alive[sequencer(0)].urgent_late = alive[sequencer(0, 1)].urgent_late = true;
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved());
+  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;  // They drain.
+  run_for(kSettled);
+  EXPECT_TRUE(directory.renewals_unserved());
+}
+
+TEST_F(Directory, HalfOfTheSequencersFrontendsAreEnoughToSlowLeaseTime) {
+  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;
+  alive[sequencer(1)].urgent_late = true;
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved()) << "one of three";
+  alive.erase(sequencer(0, 1));
+  run_for(kSettled);
+  EXPECT_TRUE(directory.renewals_unserved()) << "one of two";
+  alive.erase(sequencer(1));
+  run_for(kSettled);
+  EXPECT_FALSE(directory.renewals_unserved()) << "its clients know the other sequencer";
 }
 
 TEST_F(Directory, FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo) {

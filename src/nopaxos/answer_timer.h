@@ -21,7 +21,7 @@ class AnswerTimer {
     if (answered > answered_ || answered == stamped) restart(now);
     answered_ = std::max(answered_, answered);
   }
-  void restart(Instant now) { waiting_since_ = now; }
+  void restart(Instant since) { waiting_since_ = since; }
 
   [[nodiscard]] Slot answered() const { return answered_; }
   // Nothing has been answered since then.

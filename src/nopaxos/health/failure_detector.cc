@@ -45,6 +45,10 @@ void FailureDetector::heard_sequencer(std::uint8_t index, const Heartbeat& heart
   sequencer.clock_disagrees = clock_.disagrees();
 }
 
+void FailureDetector::heard_repair(SessionNumber session) {
+  if (session == seen_.sequencer.session.number) seen_.sequencer.heard_at = now();
+}
+
 void FailureDetector::heard_standby(std::uint8_t index, const SessionRequest& offer) {
   seen_.links[index] = {now(), offer.reaches, offer};
 }
@@ -119,8 +123,11 @@ void FailureDetector::began_to_lead(Reason reason) {
 Verdict FailureDetector::decide(const OwnState& own) {
   seen_.own = own;
   timeouts_.advance(now());
+  const Duration passed = now() - std::exchange(decided_at_, now());
+  // The stall timer pauses. If it restarted, a link that flaps could hide a stall for ever.
   if (own.office == Office::kLeader && !failover_could_help(seen_, timing(), now())) {
-    seen_.answers.restart(now());
+    seen_.answers.restart(std::min(seen_.answers.waiting_since() + passed, now()));
+    seen_.replayed_at += passed;
   }
   const Verdict verdict = judge(seen_, timing(), now());
 

@@ -28,6 +28,8 @@ class FailureDetector {
   void heard_peer(ReplicaIndex peer, const std::optional<Health>& health);
   // `real_time` differs from the agenda's time, which stands still while the process is paused.
   void heard_sequencer(std::uint8_t index, const Heartbeat& heartbeat, Instant real_time);
+  // The sequencer repeats a stamp, or asks for results. That says only that it is not silent.
+  void heard_repair(SessionNumber session);
   void heard_standby(std::uint8_t index, const SessionRequest& offer);
   void sequencer_stopping(SessionNumber session);
   void end_session(Reason reason) { seen_.sequencer.must_go = reason; }
@@ -73,6 +75,7 @@ class FailureDetector {
   DiskTimer disk_;
   ClockCheck clock_;
   StarvationMeter starvation_;
+  Instant decided_at_;
   bool timed_out_ = false;  // The last verdict came from a timeout.
 };
 

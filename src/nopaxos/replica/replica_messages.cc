@@ -40,12 +40,12 @@ void Replica::from_sequencer(Node from, const Message& message) {
           announce_session(from.index, stamp.session);
         }
         gaps_.add(from, stamp);
-        if (stamp.saved != Slot{}) {
-          context_.detector.heard_sequencer(from.index, heartbeat_in(stamp), context_.real_time);
-        }
+        if (stamp.saved == Slot{}) return context_.detector.heard_repair(stamp.session);
+        context_.detector.heard_sequencer(from.index, heartbeat_in(stamp), context_.real_time);
       },
       [&](const Heartbeat& heartbeat) { on_heartbeat(from, heartbeat); },
       [&](const ResultsRequest& request) {
+        context_.detector.heard_repair(request.session);
         if (leader_) executor_.answer(request);
       },
       [&](const SessionRequest& request) {

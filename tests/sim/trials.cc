@@ -166,6 +166,9 @@ void starved_leader(Cluster& cluster) {
 
 void starved_replicas(Cluster& cluster) {
   World& world = cluster.world();
+  // The replicas may yet replace a sequencer whose clock the storm had slowed.
+  cluster.run_for(world.plan.settings.clock_check_interval);
+  cluster.settle();
   const nopaxos::View view = world.invariants.newest_view();
   const TrueTime end = world.now() + 20 * world.plan.settings.failure_timeout;
   starve_until(cluster, shuffled_replicas(cluster), "time passes",

@@ -67,4 +67,26 @@ At 02c6d6f, 8 of 3,126 loaded trials changed the leader, mostly because a large 
 - *A bound in seconds on a wait in writes* (4 of 10,424 loaded trials of a slow disk in a bare majority). The newcomer got its fair turns, which take up to 54 writes with the smallest
   windows. The bound of 10 s allowed 200 writes at the shortest timeout, and 42 at the longest. It is now 80 writes at each.
 
+## Found in a million seeds
+
+Both were fixed in 6868a4a.
+
+**A stall that a flapping link hid for ever** (74200318872 at a1eaea2). The leader *restarted* its stall timer whenever no replica reached a sequencer.
+With that seed's timings, acknowledgements were 80 ms apart and counted for less, so this was true for a moment in every 80 ms. A leader that was itself cut off
+from the sequencers never stepped down. The shipped timings need lost acknowledgements for the same effect, which the story supplies.
+
+| option | verdict |
+|---|---|
+| Let acknowledgements count for longer, or smooth the signal. | Not tried. A link that flaps more slowly would still hide the stall. |
+| Remove the exception. | Leaders would take turns through every outage of the sequencers (`Progress.ALeaderKeepsItsOffice…`). |
+| **Pause the timer.** | Chosen. The moments in which a failover could help add up, however the link flaps. |
+
+Of 15,500 forced partial partitions with such timings (heartbeats of 30 ms, ticks of 80 ms, `offer_interval` and `fresh_for` both 72 ms), 33 stood still for 10 s before, and none after.
+The story is `Failover.ALeaderThatReachesNoSequencerStepsDown…`.
+
+**A sequencer that was "silent" while the leader heard it** (74200052800). After an outage, the sequencer's machine served the clients too, and its send queue overflowed.
+For 50 ms the leader got no live stamp and no heartbeat, but it did get repeated stamps and requests for results. Those now count as signs of life. If the loss lasts,
+the rule for unanswered requests replaces the sequencer after 150 ms. Of 600 fleets with an outage of 5 s, 13 replaced a sequencer as silent before, and 1 after.
+The story is `Failover.ASequencerThatStillRepairsStampsIsNotSilent`.
+
 **Not covered.** The tests of the bench run at the default timeout on a machine of any speed, so they do not assert that no view began. The simulated fleet does, for the same scenarios.

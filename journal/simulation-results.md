@@ -36,14 +36,14 @@ Sixteen failed. Only the first class is fixed.
 | No progress in 10 s, with a very slow disk in a bare majority | 73100546270, 73100690250 | **A frontend forwards queued calls that no client waits for.** The storm had left many lists in its queue. A small window passed one in each round of 1.1 s, and the new client had to take turns with them. |
 | A fleet was not normal in time | A flood: 73100127936, 73100249888, 73100620480, 73100658368. A pause: 73100489248. All 16 proxies die: 73100360864 | **Not traced.** No belief lapsed, and every call completed. The floods and the last show brief relapses, with a p99 of at most 153 ms; the pause was 0.3 s late. All but the last size their frontends for 70% or 80% of their datagram budget, above the [advised 60%](../docs/frontends.md#how-long-a-due-renewal-waits). |
 
-At a1eaea2 another million ran, from 74,200,000,000. **Twelve failed.** None broke a safety rule or lost a lease. None is fixed.
+At a1eaea2 another million ran, from 74,200,000,000. **Twelve failed.** None broke a safety rule or lost a lease.
 
 | failure | seeds | cause |
 |---|---|---|
-| **No progress in a partial partition** | 74200318872 | The leader reaches a majority but no sequencer, and never steps down. The followers' pings are 80 ms apart, so their `reaches_sequencer` flaps. By reading, each flap restarts the stall timer in `FailureDetector::decide`. This may mean "never". |
-| Two needless view changes after a pause of 5 s | 74200052800 | Not traced. |
-| A very slow disk in a bare majority | 74200361960, 74200986898 | The message is as above; the cause was not checked. |
-| "equally starved replicas cause no failover" | 74200621273, 74200798474 | The mistake in the trial, as above. |
+| **No progress in a partial partition** | 74200318872 | The leader reaches a majority but no sequencer, and never steps down. The followers' pings are 80 ms apart, so their `reaches_sequencer` flaps. Each flap restarted the stall timer. [Fixed](needless-failovers.md#found-in-a-million-seeds) in 6868a4a. |
+| Two needless view changes after a pause of 5 s | 74200052800 | The leader took the sequencer for silent while it heard its repairs. [Fixed](needless-failovers.md#found-in-a-million-seeds) in 6868a4a. |
+| A very slow disk in a bare majority | 74200361960, 74200986898 | As above: both traces show queued calls that no client waits for. 4 of 23,250 forced trials fail so. |
+| "equally starved replicas cause no failover" | 74200621273, 74200798474 | The mistake in the trial, as above: both views began for `sequencer_clock`. Since 2270528 the trial first waits for one `clock_check_interval`, and still allows no view. |
 | A fleet was not normal in time | A flood: 74200020128, 74200342176, 74200944832, 74200972064, 74200987456. All 16 proxies die: 74200675744 | Not traced. The floods took 2.3 to 8.8 s. |
 
 ## Deliberate bugs

@@ -56,7 +56,9 @@ until p99 is within twice what it was before the fault, or within 50 ms.
 | the leader's site is cut off | 1,000 | 8,630, 3,210, 780 | met once |
 
 A backlog drained there at 260,000 to 420,000 requests a second, against 255,000 offered, which explains the slow recoveries. After the power cut the new leader
-also answered nothing for 3 s, apparently while it replayed its log. Four sequencers were replaced as silent with no injected fault; those were not traced.
+also answered nothing for 3 s, apparently while it replayed its log. Four sequencers were replaced as silent with no injected fault.
+In each case the network had stalled for longer than the timeout of 50 ms: in that second, bare pings from the sequencer's machine took up to 94, 107, 92 and 161 ms, where 3 to 9 ms was usual.
+Three of these were on one machine, before the measured part of the run, and delayed all its links. The fourth delayed one link. Such a network needs a longer `failure_timeout`.
 
 ## Before the frontends
 

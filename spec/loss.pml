@@ -4,7 +4,8 @@
  *
  * There are three places and four disks: D is an empty stand-in for C, and only one of those two
  * runs at a time. The other models show that the disks of one history agree, so here a majority of
- * them starts a view, or saves a write, in one step. There is one lease.
+ * them starts a view, or saves a write, in one step. There is one lease. Nothing depends on how
+ * long a step takes, but the sequencers hear of every new session, or restart.
  *
  * Bounds: ATTEMPTS runs of the command, GRANTS grants, RESTARTS restarts or changes of disk, and
  * OLD_COPIES rollbacks. With old copies only tokens are judged, since the stand-in may be a second
@@ -12,8 +13,8 @@
 
 mtype = { None };
 mtype = { /* Flaws */
-  NoFloorAfterOutage, NoFloorForUnproven, NoWait, MinorityInvites, LaterHistoryAlwaysWins,
-  OrderOutlivesItsTime, JoinerKeepsItsVote
+  NoFloorInNewSession, OldSequencerStampsOn, NoFloorForUnproven, NoWait, MinorityInvites,
+  LaterHistoryAlwaysWins, OrderOutlivesItsTime, JoinerKeepsItsVote
 };
 mtype = { /* Goals */
   NewHistoryGrants, AbandonedAttemptIsIgnored, OldDiskJoinsAndVotes, SecondAttemptGrants
@@ -32,7 +33,7 @@ mtype = { /* Goals */
 
 typedef Disk {
   byte origin;      /* Its history, named by the date on which that began. */
-  byte resumed;     /* The date of that, or of its last view after an outage. */
+  byte resumed;     /* The date of that, or of its last session. */
   byte token;       /* The highest that it knows. */
   byte last_grant;  /* The number of the last grant that it helped to save. */
   byte outlasts;    /* It grants nothing until the grants up to this number have expired. */
@@ -42,7 +43,7 @@ typedef Disk {
   bool established; /* It has been in a view of its history. */
 
   /* In memory. */
-  bool serving;     /* It has saved something lately. */
+  bool serving;     /* It has been in a view since it started. */
   byte order;       /* The origin that it has been told to take, */
   bool overdue      /* by an order whose time is over. Only for the flaw that keeps it. */
 };
@@ -50,6 +51,7 @@ typedef Disk {
 Disk disk[DISKS];
 byte absent = STAND_IN;
 byte date, attempts, grants, restarts, old_copies;
+byte session;              /* The date of the one that a sequencer stamps for. */
 byte attempt;              /* The origin that the running command has drawn, */
 byte addressed;            /* and the set of disks that answered it. */
 byte with_stand_in;        /* The set of attempts that gave C's place to D. */
@@ -80,7 +82,11 @@ hidden byte dormant_attempt_acted;
 #define counts(i)     (disk[i].votes && ((i) != STAND_IN || disk[i].origin != 0))
 #define majority      (pair && takes_part(I) && takes_part(J) && me.origin == peer.origin && \
                        counts(I) && counts(J))
-#define in_view       (majority && me.serving && peer.serving && me.resumed == peer.resumed)
+#define has_sequencer (me.resumed == session || FLAW == OldSequencerStampsOn)
+#define in_view       (majority && me.serving && peer.serving && me.resumed == peer.resumed && \
+                       has_sequencer)
+#define must_open_session \
+  ((!me.serving && !peer.serving) || ((me.unproven || peer.unproven) && FLAW != NoFloorForUnproven))
 #define holds_place(i, origin) \
   ((i) < REAL || ((i) == STAND_IN) == has(with_stand_in, number_of[origin]))
 
@@ -88,8 +94,6 @@ inline probe(goal, condition) {
   goal_reached = GOAL == goal && (condition);
   assert(!goal_reached)
 }
-
-inline outage() { for (d : 0 .. DISKS - 1) { disk[d].serving = false }; skip }
 
 /* ---- Service */
 
@@ -111,10 +115,11 @@ inline start_view() {
   printf("%c and %c start a view of history %d\n", NAME(I), NAME(J), me.origin);
   agree();
   if
-  :: !me.serving || ((me.unproven || peer.unproven) && FLAW != NoFloorForUnproven) ->
+  :: must_open_session || !has_sequencer ->
      date++;
+     session = date;
      me.resumed = date;
-     me.token = max(me.token, (!me.serving && FLAW == NoFloorAfterOutage -> 0 : date * TICK))
+     me.token = max(me.token, (must_open_session || FLAW != NoFloorInNewSession -> date * TICK : 0))
   :: else
   fi;
   if
@@ -238,14 +243,13 @@ inline restart() {
   forget_order(I)
 }
 
-/* This takes longer than the outage after which a view raises the tokens. */
 inline change_disk() {
   printf("The operator stops %c, and starts %c in its place\n", NAME(I), NAME(absent));
   restarts++;
   forget_order(I);
   put_back = put_back || (I == STAND_IN && me.origin != 0 && me.votes);
   absent = I;
-  outage()
+  me.serving = false
 }
 
 inline roll_back() {

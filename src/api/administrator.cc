@@ -24,8 +24,8 @@ Result<std::vector<leases::Principal>> Administrator::list() {
   return all;
 }
 
-Result<Millis> Administrator::shorten_wait(Millis longest_ttl) {
-  const leases::Operation shorten = leases::ShortenWait{longest_ttl};
+Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl) {
+  const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl};
   return plain_call<leases::WaitLeft>(*engine_, shorten).wait();
 }
 

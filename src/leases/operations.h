@@ -133,6 +133,7 @@ struct Administer {
 
 // WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.
 struct ShortenWait {
+  Token loss;  // The token above which that loss went on. The word is refused for any other.
   Millis longest_ttl{};
 };
 

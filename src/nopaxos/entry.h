@@ -1,6 +1,7 @@
 // What a log holds, and how a place in a log is named.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <variant>
 
@@ -20,6 +21,7 @@ using Digest = Opaque<struct DigestTag>;            // Of a whole log up to some
 // a date is above all that were used before it. It stays below 2^53, which any JSON reader can
 // hold, until 2053.
 using Date = Ordinal<struct DateTag>;
+using DateTick = std::chrono::duration<std::int64_t, std::ratio<1, 10'000'000>>;
 
 // The right of one sequencer to stamp the slots after `opened_at`. As an entry, it ends the
 // session before it.
@@ -28,8 +30,8 @@ struct Session {
   Slot opened_at;
   SequencerId sequencer;
   std::uint8_t sequencer_index = 0;
-  // When the group last resumed from a log that may lack saved writes, if ever. From this session
-  // on, tokens are above that date.
+  // When it was opened, or zero in a new cluster. It never falls from one session to the next. From
+  // this session on, tokens are above that date.
   Date resumed{};
 
   friend bool operator==(const Session&, const Session&) = default;

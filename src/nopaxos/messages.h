@@ -174,8 +174,8 @@ struct DoViewChange {
   Prefix log;
   Slot trimmed;
   Generations generations{};
-  Date date{};                // By the sender's clock.
-  bool saved_lately = false;  // The sender has seen no outage since its sync point last moved.
+  Date date{};              // By the sender's clock.
+  bool has_served = false;  // The sender has been in a view since its process started.
 };
 
 // For each replica, an incarnation that was running before the view's deciding round began.

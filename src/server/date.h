@@ -7,7 +7,7 @@
 
 namespace tidelock::server {
 
-using DateTick = std::chrono::duration<std::int64_t, std::ratio<1, 10'000'000>>;
+using nopaxos::DateTick;
 
 inline nopaxos::Date date_now() {
   constexpr std::chrono::sys_days kFirstTick = std::chrono::year(2025) / 1 / 1;

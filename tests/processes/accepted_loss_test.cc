@@ -1,4 +1,6 @@
 // `accept-loss` and empty replicas, in the hands of an operator who changes their mind.
+#include <future>
+
 #include "processes/losing.h"
 
 namespace tidelock::server {
@@ -72,6 +74,26 @@ TEST_F(AcceptLoss, SaysWhatItWillDoAndActsOnlyWhenConfirmedAndNeeded) {
   EXPECT_THAT(client->acquire("printer").wait().failure().message, HasSubstr("grants nothing"));
   ASSERT_THAT(tidelock("shorten-wait --longest-ttl 1s"), Exits(0, "leases are granted in"));
   await_grant("printer", 1s);
+}
+
+TEST_F(AcceptLoss, IsNotShortenedByACommandThatBeganBeforeIt) {
+  config.limits.max_ttl = 10min;
+  start();
+  lose_the_quorum();
+  auto early =
+      std::async(std::launch::async, [&] { return tidelock("shorten-wait --longest-ttl 100ms"); });
+  ASSERT_EQ(early.wait_for(2s), std::future_status::timeout);
+  ASSERT_EQ(accept_loss().exit, 0);
+  EXPECT_NE(early.get().exit, 0);
+  EXPECT_THAT(tidelock("shorten-wait --longest-ttl 5m30s"), Exits(0, "leases are granted in 5m"));
+}
+
+TEST_F(AcceptLoss, NamesASequencerThatMayGoOnInTheOldSession) {
+  start();
+  lose_the_quorum();
+  cluster->pause(sequencer_member(1));
+  EXPECT_THAT(tidelock("accept-loss"), Exits(1, "Be sure that sequencer 1 cannot serve"));
+  EXPECT_THAT(accept_loss(), Exits(0, "TOKENS CAN GO DOWN"));
 }
 
 TEST_F(AcceptLoss, RefusesWhenEveryDiskIsEmpty) {

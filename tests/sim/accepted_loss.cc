@@ -143,7 +143,7 @@ LossAttempt::LossAttempt(Cluster& cluster, leases::Millis wait)
   limits_.grants_from = wait;
   Slot most_saved;
   for (const ReplicaHost& replica : cluster.replicas()) {
-    if (!replica.up()) continue;
+    if (!replica.up() || replica.paused()) continue;
     const ReplicaStatus status = replica.status();
     present_[replica.index()] = status.incarnation;
     if (status.standing.sync_point < most_saved) continue;

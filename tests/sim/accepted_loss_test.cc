@@ -223,8 +223,61 @@ TEST_F(AcceptedLoss, TokensGrowWhicheverHistoryServesAndNeitherWipesTheOther) {
   EXPECT_TRUE(still_held(cluster, bob));
 }
 
-// The old majority's processes never stop, so only the length of their outage can tell them.
-TEST(Resumption, TokensMoveUpToTheDateAfterALongOutageButNotAfterAFailover) {
+// Within two seconds a script accepts a loss, takes a lease, and goes back to the old disks. The
+// leader and a follower were only paused, so they have noticed nothing.
+TEST(Resumption, TokensGrowHoweverSoonTheOldMajorityIsBack) {
+  Cluster cluster;
+  cluster.await(cluster.add_client().acquire("printer"));
+  const std::array paused{&cluster.leader(), &cluster.follower(0)};
+  ReplicaHost& stand_in = cluster.follower(1);
+  const std::array others{&cluster.follower(2), &cluster.follower(3)};
+  for (ReplicaHost* replica : paused) replica->pause();
+  Trap& cut = cluster.trap(to(*paused[0], *paused[1]));
+  stand_in.crash();
+  stand_in.change_machine();
+  stand_in.start();
+  cluster.run_for(300ms);
+  LossAttempt(cluster, 0ms).finish();
+  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+
+  for (ReplicaHost* replica : {&stand_in, others[0], others[1]}) replica->crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  cluster.world().network.drop_stragglers();
+  cut.lift();
+  stand_in.change_machine();
+  stand_in.start();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  for (ReplicaHost* replica : paused) replica->resume();
+  const CallPtr plotter = cluster.await(cluster.add_client().acquire("plotter"));
+  EXPECT_GT(plotter->holding().belief().token, scanner->holding().belief().token);
+}
+
+// The dates in the promises that waited for the candidate are as old as its pause.
+TEST(Resumption, ACandidateThatWasPausedUsesNoStaleDate) {
+  Cluster cluster;
+  cluster.await(cluster.add_client().acquire("printer"));
+  ReplicaHost& candidate = cluster.follower(0);
+  const std::array voters{&cluster.follower(1), &cluster.follower(2)};
+  cluster.follower(3).crash();
+  cluster.trap(carrying<Suspicion>() && !to(candidate));
+  const Trap& last_round = cluster.trap(
+      carrying<StartViewChange>([](const auto& question) { return question.round > Round{1}; }) &&
+      to(cluster.leader()));
+  cluster.leader().crash();
+  cluster.sequencer().crash();
+  run_until_sprung(cluster, last_round);
+  candidate.pause();
+  cluster.run_for(5ms);
+  for (ReplicaHost* voter : voters) voter->pause();
+  cluster.run_for(1s);
+
+  const Date woke = cluster.world().date();
+  for (ReplicaHost* replica : {&candidate, voters[0], voters[1]}) replica->resume();
+  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+  EXPECT_GT(scanner->holding().belief().token.value, woke.value);
+}
+
+TEST(Resumption, TokensMoveUpToTheDateWithANewSequencerButNotWithANewLeader) {
   Cluster cluster;
   const auto next_token = [&](const Bytes& name) {
     return cluster.await(cluster.add_client().acquire(name))->holding().belief().token.value;
@@ -234,36 +287,21 @@ TEST(Resumption, TokensMoveUpToTheDateAfterALongOutageButNotAfterAFailover) {
   run_until_deposed(cluster, leader);
   EXPECT_EQ(next_token("printer"), 1U);
 
-  Trap& partition = cluster.trap(touching(cluster.follower(0), cluster.follower(1)));
-  cluster.run_for(4s);
-  const Date healed = cluster.world().date();
-  partition.lift();
-  EXPECT_GT(next_token("scanner"), healed.value);
+  cluster.sequencer().crash();
+  const Date crashed = cluster.world().date();
+  EXPECT_GT(next_token("scanner"), crashed.value);
 }
 
-// While they were paused, an operator may have accepted a loss and then gone back to them. What
-// they save on waking was under way before the pause, and does not show that the group has been
-// serving.
-TEST(Resumption, TokensMoveUpToTheDateAfterALongPauseToo) {
-  for (const bool leader_restarts : {false, true}) {
-    Cluster cluster;
-    cluster.await(cluster.add_client().acquire("printer"));
-    ReplicaHost& leader = cluster.leader();
-    const std::array followers{&cluster.follower(0), &cluster.follower(1), &cluster.follower(2),
-                               &cluster.follower(3)};
-    for (ReplicaHost* follower : {followers[0], followers[1]}) follower->pause();
-    cluster.await(cluster.add_client().acquire("plotter"));
-    cluster.run_for(20ms);
-    for (ReplicaHost* follower : {followers[2], followers[3]}) follower->crash();
-    leader_restarts ? leader.crash() : leader.pause();
-    cluster.run_for(4s);
-
-    const Date woke = cluster.world().date();
-    leader_restarts ? leader.start() : leader.resume();
-    for (ReplicaHost* follower : {followers[0], followers[1]}) follower->resume();
-    const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
-    EXPECT_GT(scanner->holding().belief().token.value, woke.value) << leader_restarts;
-  }
+// The sequencer goes on running, and an operator may have changed the disks behind its back.
+TEST(Resumption, TokensMoveUpToTheDateAfterARestartOfEveryReplica) {
+  Cluster cluster;
+  cluster.await(cluster.add_client().acquire("printer"));
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  const Date stopped = cluster.world().date();
+  cluster.heal();
+  cluster.settle();
+  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+  EXPECT_GT(scanner->holding().belief().token.value, stopped.value);
 }
 
 // Three disks have forgotten Ada, which is one too many, and the other two have just been serving.

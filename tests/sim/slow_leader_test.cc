@@ -73,10 +73,9 @@ TEST(SlowLeader, StaysAfterEveryReplicaWasPaused) {
   pause_every_replica(cluster, 2s);
 }
 
-// After 3 s the group must raise its tokens, which takes one view and one session.
-TEST(SlowLeader, ALongPauseOfEveryReplicaCostsOnlyTheResumption) {
+TEST(SlowLeader, StaysAfterEveryReplicaWasPausedForLong) {
   Cluster cluster({.costs = kCosts});
-  const NoFailover no_failover(cluster, {nopaxos::Reason::kStartup});
+  const NoFailover no_failover(cluster);
   pause_every_replica(cluster, 5s);
 }
 

@@ -19,6 +19,24 @@ using nopaxos::ReplicaStatus;
 using server::ClusterStatus;
 using Indexes = std::vector<std::uint8_t>;
 
+// Those that are silent, or have not heard of the history that begins at `origin`.
+Indexes sequencers_before(const ClusterStatus& status, nopaxos::Slot origin) {
+  Indexes unaware;
+  for (std::size_t index = 0; index < status.sequencers.size(); ++index) {
+    const auto& report = status.sequencers[index];
+    if (!report || report->status.session.number.value < origin.value) unaware.push_back(index);
+  }
+  return unaware;
+}
+
+// Such a sequencer would let the old disks go on in their old session, with their old tokens.
+std::string beware_of(const Indexes& sequencers) {
+  return fmt::format(
+      "Be sure that {} cannot serve: down, and not merely paused or cut off. Otherwise TOKENS CAN "
+      "GO DOWN if the old disks ever serve again",
+      server::names_of(server::Member::Role::kSequencer, sequencers));
+}
+
 // One run of the command, for the replicas that answered its first survey.
 class Attempt {
  public:
@@ -69,20 +87,21 @@ class Attempt {
   }
 
   [[nodiscard]] std::string warning(const leases::Limits& limits) const {
+    const Indexes silent_sequencers = sequencers_before(before_, {});
     return fmt::format(
         "nothing was changed. If you go ahead:\n"
         "- EVERY LEASE ENDS, even if missing disks return later.\n"
         "- Nothing is granted until the cluster has served for {}. `tidelock shorten-wait` can "
         "cut that.\n"
         "- The principals and their keys are those that replica {} knows.\n"
-        "{}"
+        "{}{}"
         "To go ahead, add: --confirm {}",
         config::duration_text(limits.grants_from), source(),
         silent_.empty()
             ? ""
             : fmt::format("- Be sure that {} cannot serve: down, and not merely cut off.\n",
                           server::names_of(server::Member::Role::kReplica, silent_)),
-        code());
+        silent_sequencers.empty() ? "" : "- " + beware_of(silent_sequencers) + ".\n", code());
   }
 
   // Only memory changes until all are ready, and from then on the replicas finish by themselves.
@@ -121,7 +140,12 @@ class Attempt {
     if (!led(admin.await(begin, kOrderPatience))) {
       return fail(options, Exit::kUnknown, "the group has no leader yet; see `tidelock status`");
     }
-    return answer_succession(options, {{"replicas", present_}},
+    const auto all_know = [&](const ClusterStatus& now) {
+      return sequencers_before(now, origin) == sequencers_before(now, {});
+    };
+    const Indexes unaware = sequencers_before(admin.await(all_know, kSurveyPatience), origin);
+    if (!unaware.empty()) fmt::print(stderr, "{}\n", beware_of(unaware));
+    return answer_succession(options, {{"replicas", present_}, {"unaware_sequencers", unaware}},
                              "every lease has ended; repeat any recent change to a principal",
                              limits);
   }
@@ -194,9 +218,15 @@ struct ShortenWait {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_config();
+    // The word is for the loss that is known now, and not for one that is accepted while it waits.
+    const ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
+    if (std::ranges::none_of(status.replicas, [](auto& report) { return report.has_value(); })) {
+      return fail_unserved(options, status, config);
+    }
+    const Token loss = std::max(status.history().value, config.limits.counts_from);
     api::Administrator admin(config, seal::read_keyring(config.cluster_key),
                              std::chrono::ceil<Millis>(kOrderPatience));
-    Result<Millis> left = admin.shorten_wait(longest_ttl);
+    Result<Millis> left = admin.shorten_wait(loss, longest_ttl);
     if (!left) return report(options, left.failure());
     return answer(options, {{"grants_after_ms", left->count()}},
                   "leases are granted in " + config::duration_text(left.value()));

@@ -46,6 +46,7 @@ struct SnapshotHeader {
   Revision forgotten;  // The changes kept are those after this, and up to the newest.
   Revision newest;
   LeaseTime grants_from;
+  Token loss;
 };
 
 }  // namespace tidelock::leases

@@ -168,6 +168,11 @@ Result Registrar::clear_line(const ClearLine& request) {
 
 // Lease time began at zero with the loss, so what has been waited already counts.
 Result Registrar::shorten_wait(const ShortenWait& request) {
+  if (request.loss != loss_) {
+    return Failed{
+        Failed::Reason::kInvalid,
+        "nothing was changed: the cluster has accepted another loss since this was asked"};
+  }
   grants_from_ = std::min(grants_from_, LeaseTime(outlasting(request.longest_ttl)));
   return WaitLeft{std::chrono::ceil<Millis>(std::max(grants_from_, now_) - now_)};
 }

@@ -39,6 +39,9 @@ class Registrar {
   // Nothing is granted before this time, since a holder from a lost history may still believe.
   [[nodiscard]] LeaseTime grants_from() const { return grants_from_; }
   void restore_grants_from(LeaseTime time) { grants_from_ = time; }
+  // The token above which this history began, which names the loss that it waits out.
+  [[nodiscard]] Token loss() const { return loss_; }
+  void restore_loss(Token loss) { loss_ = loss; }
 
  private:
   Result acquire(const Applicant& who, const Acquire& request);
@@ -65,6 +68,7 @@ class Registrar {
   const Limits& limits_;
   Token revision_;
   LeaseTime grants_from_;
+  Token loss_;
 };
 
 }  // namespace tidelock::leases

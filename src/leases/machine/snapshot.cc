@@ -30,7 +30,8 @@ void save(Bytes& out, State& state) {
                                 .principals = state.principals.rows().shape(),
                                 .forgotten = state.history.forgotten(),
                                 .newest = state.history.newest(),
-                                .grants_from = state.registrar.grants_from()});
+                                .grants_from = state.registrar.grants_from(),
+                                .loss = state.registrar.loss()});
 }
 
 void save(Bytes& out, const History& history, Revision revision) {
@@ -157,6 +158,7 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.clock = header.clock;
   state_.registrar.restore_revision(header.revision);
   state_.registrar.restore_grants_from(header.grants_from);
+  state_.registrar.restore_loss(header.loss);
   state_.history.start_after(header.forgotten);
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);

@@ -17,6 +17,7 @@ struct State {
   explicit State(const Limits& limits) : limits(limits) {
     registrar.restore_revision({limits.counts_from});
     registrar.restore_grants_from(LeaseTime(limits.grants_from));
+    registrar.restore_loss({limits.counts_from});
     clients.restore_last_id({limits.counts_from});
     history.start_after({limits.counts_from});
   }

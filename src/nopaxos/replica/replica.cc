@@ -42,7 +42,6 @@ Replica::Replica(ReplicaIndex self, const Settings& settings, Surroundings surro
   } else if (ledger_.view().leader == self) {
     context_.detector.leader_resigned(Reason::kLeaderExited);
   }
-  seen_saved_ = ledger_.sync_point();
   advance_history();
 }
 
@@ -102,7 +101,6 @@ void Replica::set_time(Instant now) {
   const Duration awake = std::clamp(passed, Duration::zero(), 2 * context_.timing().heartbeat);
   context_.agenda.set_time(context_.now() + awake);
   context_.real_time = now;
-  note_pause(passed);
 }
 
 // A replica that led its view and then resigned or restarted has no further part in it.

@@ -87,9 +87,8 @@ class Replica {
   void prepare_to_enter(const Invitation& history, std::optional<ReplicaIndex> source);
   void advance_history();
   void leave_view();
-  void note_pause(Duration length);
-  [[nodiscard]] bool saved_lately() const;
-  [[nodiscard]] bool must_raise_tokens() const;
+  [[nodiscard]] bool is_new_cluster() const;
+  [[nodiscard]] bool must_open_session() const;
 
   // replica_views.cc: from one view to the next.
   void on_suspicion(ReplicaIndex from, const Suspicion& suspicion);
@@ -149,9 +148,7 @@ class Replica {
   SnapshotFetch::Lesson lesson_;
 
   std::optional<Entering> entering_;
-  Slot seen_saved_;
-  std::optional<Instant> saved_at_;  // When its sync point last moved in an installed view.
-  Instant saves_count_from_;         // Later than now, just after a long pause.
+  bool has_served_ = false;  // This process has been in a view of its present history.
 };
 
 }  // namespace tidelock::nopaxos

@@ -13,8 +13,6 @@ namespace tidelock::nopaxos {
 namespace {
 
 constexpr Duration kOrderLasts = 10s;
-// Longer than a failover, and shorter than an operator takes to accept a loss and change disks.
-constexpr Duration kOutage = 3s;
 
 // Only the messages that can draw a replica into a view name their history.
 std::optional<Slot> history_of(const Message& message) {
@@ -72,17 +70,13 @@ void Replica::begin_history(Slot origin, ByteView state) {
 }
 
 void Replica::advance_history() {
-  if (std::exchange(seen_saved_, ledger_.sync_point()) != seen_saved_ && ledger_.installed() &&
-      context_.real_time >= saves_count_from_) {
-    saved_at_ = context_.real_time;
-  }
   if (ledger_.standing().origin != origin()) {
     // A restart may have come between the snapshot and this write. The disk is then lost.
     const bool prepared = entering_ && entering_->history.origin == origin();
     ledger_.enter_history(prepared ? entering_->history.generations : Generations{}, context_.self);
     if (prepared && entering_->source) ledger_.admit(context_.self);
     if (prepared) entering_.reset();
-    saved_at_.reset();
+    has_served_ = false;
     leave_view();
   }
   if (executor_.halted() && (!follower_ || ledger_.view().leader != context_.self)) leave_view();
@@ -104,27 +98,21 @@ void Replica::leave_view() {
   resign(Reason::kReplicaRejoined);
 }
 
-// A long pause may hide an outage, since the messages that waited for this process look new. So
-// they must neither keep its view going, nor count as recent saves.
-void Replica::note_pause(Duration length) {
-  if (length <= kOutage) return;
-  saves_count_from_ = context_.real_time + kOutage;
-  if (!follower_) resign(Reason::kStartup);
-}
-
-bool Replica::saved_lately() const {
-  return saved_at_ && context_.real_time - *saved_at_ <= kOutage;
-}
-
-// An operator may have changed disks during an outage, and unproven disks may be old copies. Either
-// way the view's log may lack tokens that were issued. A new cluster, whose log has only sessions,
-// counts from the start, unless an empty disk has taken the place of one that may have known more.
-bool Replica::must_raise_tokens() const {
+// The log of any view may lack tokens that were issued: another history may have served meanwhile,
+// or the disks may be old copies. So every session moves the tokens up to the date. A new cluster,
+// whose log has only sessions, counts from the start, unless an empty disk has taken the place of
+// one that may have known more.
+bool Replica::is_new_cluster() const {
   const Log& log = ledger_.log();
-  const bool unused = origin() == Slot{} && log.end().value == log.session().number.value;
-  const TrustCount& quorum = candidacy_->quorum();
-  if (unused && !quorum.has_lost()) return false;
-  return candidacy_->follows_outage() || quorum.needs_unproven(context_.settings.group);
+  return origin() == Slot{} && log.end().value == log.session().number.value &&
+         !candidacy_->quorum().has_lost();
+}
+
+// A sequencer ends its session when it hears of a later history, or restarts. But it knows nothing
+// of what is done to the disks of replicas that are stopped.
+bool Replica::must_open_session() const {
+  return !is_new_cluster() && (candidacy_->follows_restart() ||
+                               candidacy_->quorum().needs_unproven(context_.settings.group));
 }
 
 }  // namespace tidelock::nopaxos

@@ -137,6 +137,7 @@ void Replica::on_sync(ReplicaIndex from, const Sync& sync) {
     context_.events.count(Event::kVerified);
   }
 
+  if (ledger_.installed()) has_served_ = true;
   context_.detector.heard_leader();
   follower_->receive(sync);
   if (adoption_) adoption_->keep_up_with(sync.end);

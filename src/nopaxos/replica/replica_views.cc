@@ -94,23 +94,23 @@ void Replica::advance_as_candidate() {
 void Replica::start_view() {
   StartView start = candidacy_->start();
   start.reasons.view = standing_because_;
-  const bool raises_tokens = must_raise_tokens();
-  const Date date = candidacy_->median_date();
+  const bool opens_session = must_open_session();
+  const Date date = is_new_cluster() ? Date{} : candidacy_->agreed_date(date_());
   candidacy_.reset();
   observe_session();  // The adopted log may end in another session.
-  if (raises_tokens) context_.detector.end_session(Reason::kStartup);
+  if (opens_session) context_.detector.end_session(Reason::kStartup);
   const Session last = ledger_.log().session();
   const Slot slot = ledger_.log().end().next();
   const auto next = context_.detector.next_session(slot);
-  if (next || raises_tokens) {
+  if (next || opens_session) {
     // With no sequencer at hand it is nobody's session, and the next view opens another.
     Session session = next ? next->first : Session{last.number.next(), slot};
-    session.resumed = std::max(last.resumed, raises_tokens ? date : Date{});
+    session.resumed = std::max(last.resumed, date);
     ledger_.append(session);
     if (next) start.reasons.session = next->second;
     context_.events.count(Event::kSessionOpened);
   }
-  if (raises_tokens) context_.events.count(Event::kResumed);
+  if (opens_session) context_.events.count(Event::kResumed);
   install(start);
   check(ledger_.standing().counts_as() == Trust::kVerified, "a leader is on its own roster");
   leader_.emplace(context_, ledger_, gaps_, start);
@@ -205,6 +205,7 @@ void Replica::install(const StartView& start) {
     context_.events.count(Event::kVerified);
   }
   installed_ = start;
+  has_served_ = true;
   context_.detector.installed(start.reasons);
   const bool led = start.view.leader == context_.self;
   view_changes_.record(start.reasons.view, led);
@@ -222,7 +223,7 @@ DoViewChange Replica::describe_log(Round round) const {
           .trimmed = ledger_.log().trimmed(),
           .generations = ledger_.standing().generations,
           .date = date_(),
-          .saved_lately = saved_lately()};
+          .has_served = has_served_};
 }
 
 }  // namespace tidelock::nopaxos

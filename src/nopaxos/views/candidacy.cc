@@ -47,19 +47,22 @@ std::size_t Candidacy::promises() const {
                                [](const auto& promiser) { return promiser.has_value(); });
 }
 
-bool Candidacy::follows_outage() const {
+bool Candidacy::follows_restart() const {
   return std::ranges::none_of(promisers_, [&](const std::optional<Promiser>& promiser) {
-    return promiser && confirmed(*promiser) && promiser->promise.saved_lately;
+    return promiser && confirmed(*promiser) && promiser->promise.has_served;
   });
 }
 
-Date Candidacy::median_date() const {
+// The promises are as old as their round at most, which is long if this process has been paused.
+Date Candidacy::agreed_date(Date own) const {
   std::vector<Date> dates;
   for (const std::optional<Promiser>& promiser : promisers_) {
     if (promiser && confirmed(*promiser)) dates.push_back(promiser->promise.date);
   }
   std::ranges::sort(dates);
-  return dates.at(dates.size() / 2);
+  const Date median = dates.at(dates.size() / 2);
+  const auto age = std::chrono::floor<DateTick>(context_.real_time - round_began_at_);
+  return std::clamp(own, median, median + age.count());
 }
 
 bool Candidacy::confirmed(const Promiser& promiser) const {
@@ -103,6 +106,7 @@ std::optional<Candidacy::Choice> Candidacy::advance(const DoViewChange& own_log)
   bool ask = context_.agenda.every(context_.timing().resend_interval, ask_at_);
   if (!start_ && !sure.is_quorum(group) && needs_new_round(own_log, ask)) {
     ++round_;
+    round_began_at_ = context_.real_time;
     roster_ = heard_;
     ask = true;
     context_.agenda.continue_at_once();  // To answer the new round ourselves.

@@ -41,9 +41,10 @@ class Candidacy {
   // Once the best log is known.
   [[nodiscard]] const StartView& start() const { return *start_; }
   [[nodiscard]] const TrustCount& quorum() const { return quorum_; }
-  [[nodiscard]] bool follows_outage() const;
-  // Of the replicas in that quorum, so a minority of wrong clocks among them has no effect.
-  [[nodiscard]] Date median_date() const;
+  [[nodiscard]] bool follows_restart() const;  // Of every replica in that quorum.
+  // The date now, by the median of that quorum's clocks, so that a minority of wrong ones has no
+  // effect. `own` is the date by this replica's clock.
+  [[nodiscard]] Date agreed_date(Date own) const;
   [[nodiscard]] std::size_t promises() const;
   [[nodiscard]] Instant began_at() const { return began_at_; }
 
@@ -65,6 +66,7 @@ class Candidacy {
   const Roster& heard_;
   Instant began_at_;
   Round round_{1};
+  Instant round_began_at_;  // In real time. The first round never decides.
   Roster roster_{};
   Roster invited_;
   Roster newcomers_{};  // Those of the invited that have shown up.

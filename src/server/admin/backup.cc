@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFormat = "tidelock backup 5\n";
+constexpr std::string_view kFormat = "tidelock backup 6\n";
 constexpr std::size_t kPiece = 1 << 20;
 
 // The replica whose copy is the most complete; but a follower, if one can do.

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <system_error>
 #include <thread>
+#include <utility>
 
 #include "base/error.h"
 #include "net/clock.h"
@@ -32,6 +33,10 @@ net::Descriptor opened(int result, const fs::path& path) {
         path.string(), net::last_error());
   }
   return {result, "open " + path.string()};
+}
+
+bool is_same_file(const struct stat& one, const struct stat& other) {
+  return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
 }
 
 }  // namespace
@@ -61,7 +66,7 @@ void Directory::require_in_place() const {
   struct stat locked {};
   struct stat named {};
   if (::fstat(descriptor_.get(), &locked) == 0 && ::stat(path_.c_str(), &named) == 0 &&
-      locked.st_dev == named.st_dev && locked.st_ino == named.st_ino) {
+      is_same_file(locked, named)) {
     return;
   }
   throw Error(
@@ -69,6 +74,41 @@ void Directory::require_in_place() const {
       "there, or it was moved. What is there now was not touched; see that it is the right "
       "directory, and start again",
       path_.string());
+}
+
+// The writers must not wait for this, so the lock is not held while the files are examined.
+void Directory::require_files_in_place() const {
+  std::unique_lock lock(mutex_);
+  const auto files = written_;
+  lock.unlock();
+  for (const auto& [file, written] : files) {
+    struct stat ours {};
+    struct stat named {};
+    const bool in_place = ::fstat(written->descriptor.get(), &ours) == 0 &&
+                          ::fstatat(descriptor_.get(), file.c_str(), &named, 0) == 0 &&
+                          is_same_file(ours, named);
+    if (in_place && named.st_size >= std::exchange(written->size, named.st_size)) continue;
+    const std::lock_guard again(mutex_);
+    if (const auto now = written_.find(file); now == written_.end() || now->second != written) {
+      continue;
+    }
+    fail_as_changed(file, in_place ? "truncated" : "deleted, moved or replaced");
+  }
+}
+
+// A file that is known already keeps its first inode, so that a replacement is noticed.
+void Directory::remember(const std::string& file, int descriptor) const {
+  struct stat status {};
+  net::require(::fstat(descriptor, &status), "examine " + file);
+  auto written = std::make_shared<Written>(
+      Written{{::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "open " + file}, status.st_size});
+  const std::lock_guard lock(mutex_);
+  written_.try_emplace(file, std::move(written));
+}
+
+void Directory::forget(const std::string& file) const {
+  const std::lock_guard lock(mutex_);
+  written_.erase(file);
 }
 
 std::vector<std::string> Directory::files() const {
@@ -95,7 +135,9 @@ bool Directory::has(const std::string& file) const {
 }
 
 int Directory::try_open(const std::string& file, int flags) const {
-  return ::openat(descriptor_.get(), file.c_str(), flags | O_CLOEXEC, 0600);
+  const int opened = ::openat(descriptor_.get(), file.c_str(), flags | O_CLOEXEC, 0600);
+  if (opened >= 0 && (flags & O_ACCMODE) != O_RDONLY) remember(file, opened);
+  return opened;
 }
 
 net::Descriptor Directory::open(const std::string& file, int flags) const {
@@ -104,6 +146,7 @@ net::Descriptor Directory::open(const std::string& file, int flags) const {
 }
 
 void Directory::rename(const std::string& file, const std::string& to) const {
+  forget(file);
   if (::renameat(descriptor_.get(), file.c_str(), descriptor_.get(), to.c_str()) != 0) {
     fail_to_write(file, errno);
   }
@@ -111,6 +154,7 @@ void Directory::rename(const std::string& file, const std::string& to) const {
 }
 
 void Directory::remove(const std::string& file) const {
+  forget(file);
   if (::unlinkat(descriptor_.get(), file.c_str(), 0) != 0) fail_to_write(file, errno);
   sync();
 }
@@ -125,6 +169,11 @@ void Directory::fail_to_write(const std::string& file, int error_number) const {
       "cannot write {}: {}; a replica cannot vote without its disk, so make room on it or replace "
       "it, and start the replica again",
       (path_ / file).string(), std::system_category().message(error_number));
+}
+
+void Directory::fail_as_changed(const std::string& file, std::string_view how) const {
+  throw Error("{} was {} while in use; leave the files alone, and start the replica again",
+              (path_ / file).string(), how);
 }
 
 void sync_directory(const fs::path& directory) {

@@ -1,7 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "net/descriptor.h"
@@ -21,6 +25,9 @@ class Directory {
 
   // Throws an Error if the path now names another directory, or none.
   void require_in_place() const;
+  // Likewise if a file that was opened for writing has lost its name or has shrunk, other than by
+  // rename() or remove(). Only one thread may call this.
+  void require_files_in_place() const;
 
   [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
   [[nodiscard]] bool has(const std::string& file) const;
@@ -35,10 +42,21 @@ class Directory {
 
   // Throws the Error that says what to do.
   [[noreturn]] void fail_to_write(const std::string& file, int error_number) const;
+  [[noreturn]] void fail_as_changed(const std::string& file, std::string_view how) const;
 
  private:
+  struct Written {
+    net::Descriptor descriptor;  // It keeps the inode's number from being reused.
+    off_t size = 0;              // When it was last seen.
+  };
+
+  void remember(const std::string& file, int descriptor) const;
+  void forget(const std::string& file) const;
+
   std::filesystem::path path_;
   net::Descriptor descriptor_;
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, std::shared_ptr<Written>> written_;  // Guarded by mutex_.
 };
 
 void sync_directory(const std::filesystem::path& directory);

@@ -16,6 +16,7 @@ class JournalLane {
 
   Ticket submit(DiskWrite write, bool needs_thread);
   [[nodiscard]] Ticket finished();
+  [[nodiscard]] Ticket next_ticket() const { return finished_ + (queue_.size() + 1); }
 
  private:
   struct Queued {

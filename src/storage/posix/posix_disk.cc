@@ -1,7 +1,6 @@
 #include "storage/posix/posix_disk.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -11,6 +10,7 @@
 #include "net/clock.h"
 #include "storage/posix/journal_lane.h"
 #include "storage/posix/marker_file.h"
+#include "storage/posix/tamper_check.h"
 
 namespace tidelock::storage {
 namespace {
@@ -19,7 +19,6 @@ namespace {
 constexpr std::uint64_t kBackgroundBytesPerSecond = 64 << 20;
 constexpr Duration kJournalIdleAfter = 2ms;
 constexpr off_t kReadAheadFactor = 4;
-constexpr Duration kPathCheckInterval = 100ms;
 
 }  // namespace
 
@@ -38,30 +37,11 @@ struct PosixDisk::Parts {
     return {name, directory, pause, progress};
   }
 
-  // The file may not exist until its first write is under way.
-  void watch(const std::string& file) {
-    if (file == watched_name) return;
-    const int opened = directory.try_open(file, O_PATH);
-    if (opened < 0) return;
-    watched = net::Descriptor(opened, "open " + file);
-    watched_name = file;
-  }
-
-  void require_files_in_place() const {
-    directory.require_in_place();
-    struct stat status {};
-    if (::fstat(watched.get(), &status) != 0 || status.st_nlink > 0) return;
-    throw Error("{} was deleted or replaced while in use; start the replica again",
-                (options.directory / watched_name).string());
-  }
-
   WriteThread& background(Lane lane) { return lane == Lane::kSnapshot ? snapshot : preparation; }
 
   Options options;
   Directory directory{options.directory};
-  Instant next_path_check;
-  std::string watched_name;  // The journal's latest file.
-  net::Descriptor watched;
+  TamperCheck tamper_check{directory};
   MarkerFile marker{options.marker_directory, options.owner};
   net::Waker progress;
   std::atomic<Duration> sync_delay{};
@@ -131,18 +111,18 @@ void PosixDisk::remove(const std::string& file) { parts_->directory.remove(file)
 Ticket PosixDisk::submit(Lane lane, DiskWrite write) {
   if (lane != Lane::kJournal) return parts_->background(lane).submit(std::move(write));
   parts_->last_journal_write = net::now();
-  parts_->watch(write.file);
+  parts_->tamper_check.note_write(write, parts_->journal.next_ticket());
   return parts_->journal.submit(std::move(write), parts_->sync_delay.load() > 0ns);
 }
 
-// Writes to a directory or a file that its path no longer names would be missing after a restart,
-// so that counts as a failure of the disk.
+// Writes to files that another program has changed would be missing after a restart, so that counts
+// as a failure of the disk.
 Ticket PosixDisk::finished(Lane lane) {
-  if (const Instant now = net::now(); now >= parts_->next_path_check) {
-    parts_->require_files_in_place();
-    parts_->next_path_check = now + kPathCheckInterval;
-  }
-  return lane == Lane::kJournal ? parts_->journal.finished() : parts_->background(lane).finished();
+  parts_->tamper_check.require_intact();
+  if (lane != Lane::kJournal) return parts_->background(lane).finished();
+  const Ticket finished = parts_->journal.finished();
+  parts_->tamper_check.note_finished(finished);
+  return finished;
 }
 
 void PosixDisk::hurry_snapshots(bool on) { parts_->hurrying.store(on, std::memory_order_relaxed); }

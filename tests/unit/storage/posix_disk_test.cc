@@ -9,6 +9,7 @@
 #include <map>
 #include <thread>
 
+#include "net/clock.h"
 #include "storage/file_header.h"
 #include "unit/storage/machine.h"
 #include "wire/codec.h"
@@ -151,21 +152,80 @@ TEST_F(RealDisk, TouchesNothingInADirectoryThatTookItsPath) {
   EXPECT_TRUE(fs::is_empty(options.directory));
 }
 
-TEST_F(RealDisk, FailsWhenItsFilesAreDeletedOrReplaced) {
-  for (const bool replaced : {false, true}) {
+// The journal writes to "log", and "idle" is like a snapshot or an earlier segment.
+class Tampering : public RealDisk {
+ protected:
+  void begin() {
     restart();
-    const Ticket written = disk->submit(Lane::kJournal, {"log", 0, "bytes", Sync::kThisWrite});
+    for (const char* file : {"log", "idle"}) {
+      disk->write_now({file, 0, Bytes(kPages * kPage, '\0'), Sync::kWholeFile});
+    }
+    write_page();
+  }
+  void write_page() {
+    const std::uint64_t offset = pages % kPages * kPage;
+    const Ticket written =
+        disk->submit(Lane::kJournal, {"log", offset, noise(kPage, ++pages), Sync::kThisWrite});
     while (disk->finished(Lane::kJournal) < written) std::this_thread::yield();
-    disk->submit(Lane::kJournal, {"log", kPage, "bytes", Sync::kThisWrite});
-    fs::remove(options.directory / "log");
-    if (replaced) std::ofstream(options.directory / "log") << "a copy";
+  }
+  void write_for(Duration time, Duration pause = 20ms) {
+    for (const Instant end = net::now() + time; net::now() < end;) {
+      write_page();
+      std::this_thread::sleep_for(pause);
+    }
+  }
+  void shell(const std::string& command) {
+    const std::string line =
+        fmt::format("cd {} && mkdir -p ../aside && {}", options.directory.string(), command);
+    ASSERT_EQ(std::system(line.c_str()), 0);  // NOLINT(cert-env33-c, concurrency-mt-unsafe)
+  }
+  void expect_failure(const std::string& message) {
+    EXPECT_THAT([&] { write_for(5s); }, fails_saying(message));
+  }
 
-    const auto poll = [&] {
-      for (int turn = 0; turn < 1000; ++turn, std::this_thread::sleep_for(1ms)) {
-        std::ignore = disk->finished(Lane::kJournal);
-      }
-    };
-    EXPECT_THAT(poll, fails_saying("was deleted or replaced"));
+  static constexpr std::uint64_t kPages = 512;
+  std::uint64_t pages = 0;
+};
+
+TEST_F(Tampering, AFileThatIsDeletedMovedOrReplacedFailsTheDisk) {
+  for (const char* file : {"log", "idle"}) {
+    for (const char* command :
+         {"rm $F", "cp $F ../aside; rm $F; cp ../aside/$F .", "mv $F ../aside",
+          "mv $F ../aside; cp -a ../aside/$F .", "ln -f $F ../aside; rm $F"}) {
+      SCOPED_TRACE(fmt::format("{}: {}", file, command));
+      begin();
+      shell(fmt::format("F={}; {}", file, command));
+      expect_failure(fmt::format("{} was deleted, moved or replaced", file));
+    }
+  }
+}
+
+TEST_F(Tampering, AFileThatIsTruncatedFailsTheDisk) {
+  for (const char* file : {"log", "idle"}) {
+    begin();
+    shell(fmt::format("truncate -s -4096 {}", file));
+    expect_failure(fmt::format("{} was truncated", file));
+  }
+}
+
+TEST_F(Tampering, AnOlderCopyWrittenOverTheJournalFailsTheDisk) {
+  begin();
+  shell("cp log ../aside");
+  write_for(1500ms);
+  shell("dd if=../aside/log of=log conv=notrunc bs=1M status=none");
+  expect_failure("log was overwritten");
+}
+
+TEST_F(Tampering, CopyingFilesAndRemovingOthersIsHarmlessAndSoIsReuse) {
+  begin();
+  disk->write_now({"corrupt", 0, "bytes", Sync::kWholeFile});
+  disk->rename("corrupt", "damaged");
+  shell("cp -a * ../aside; ln log ../link; touch notes; rm damaged");
+  write_for(200ms);
+  shell("rm notes");
+  for (int reuse = 0; reuse < 30; ++reuse) {
+    pages += kPages - pages % kPages;
+    write_for(50ms, 1ms);
   }
 }
 

@@ -38,7 +38,8 @@ its default fell from 24 hours to 10 minutes. `shorten-wait` is a logged operati
 ## Tokens
 
 No server can tell that an operator has put back three old disks, or that an unproven disk is an old copy. So tokens cannot rely on a command:
-**any view that follows an outage, or needs unproven disks, moves them up to the date.** A failover does not, so tokens stay small in a cluster that never stops.
+**every session moves them up to the date,** and a view that follows a restart of all, or needs unproven disks, opens one. At first only those views and
+an outage of 3 s moved them, [which was not enough](#tokens-without-a-threshold).
 
 | | |
 |---|---|
@@ -63,10 +64,12 @@ A second reader tried these on real processes at `312d0f0`. Two broke something.
 
 | the operator | what followed | the test now |
 |---|---|---|
-| accepted a loss while the leader and a follower were paused, and then went back to them | They finished their old view on waking, which passed for recent service. Token 2 followed a token of 15 digits, and a later restart ended that lease with no wait. | `Resumption.TokensMoveUpToTheDateAfterALongPauseToo` |
-| deleted the files in each running replica's directory | All five stayed `verified`, and saved a grant on no disk. | `RealDisk.FailsWhenItsFilesAreDeletedOrReplaced` |
+| accepted a loss while the leader and a follower were paused, and then went back to them | They finished their old view on waking, which passed for recent service. Token 2 followed a token of 15 digits, and a later restart ended that lease with no wait. | `Resumption.TokensGrowHoweverSoon…` |
+| deleted the files in each running replica's directory | All five stayed `verified`, and saved a grant on no disk. | `Tampering.*` |
 
 One cost remains. A stand-in on the same machine overwrites the marker, so the real disk returned as `lost` after an accepted loss, and the old group waited.
+That stays. The stand-in did sync writes in that place which the real disk lacks, so the verdict is true, and it can only cause a wait.
+A marker for each disk would let an old copy, or a wrong directory, pass for current.
 
 These did no harm: a directory that was renamed, replaced, unmounted or mounted over; an old copy written over live files; a second `restore --replica`
 of all five disks; `init` of three disks, or on a restored configuration; `--tokens-above` ahead of the date; and a `shorten-wait` that was abandoned during an outage.
@@ -77,11 +80,38 @@ Each of 591 grants had a higher token than the last, and the advice of `status` 
 ## A second reader, at 9399a9c
 
 The earlier reproductions behaved rightly, and 29 rounds of two `accept-loss` at once did no harm. But both fixes above have variants that
-still break. **None of these is fixed.**
+broke again. All four are now fixed.
 
-| the operator | what happened | cause, and the likely fix |
+| the operator | what happened | cause |
 |---|---|---|
-| ran `mv * ../aside/; cp -a ../aside/* .` in each running replica's directory, and then the power failed | All stayed `verified`. A saved grant was lost, and two clients believed in one lease. | `require_files_in_place` checks only the link count. It should compare the inode at the path with the open file's. Truncation also goes unnoticed. |
+| ran `mv * ../aside/; cp -a ../aside/* .` in each running replica's directory, and then the power failed | All stayed `verified`. A saved grant was lost, and two clients believed in one lease. | `require_files_in_place` checked only the link count, of one file. Truncation also went unnoticed. |
 | paused the leader and a follower for 2.6 s and then cut them off; accepted a loss on the others; and went back after 5.2 s | Token 2 followed a token of 15 digits, in 3 of 3 runs. | By reading: messages that waited through a pause of under 3 s count as recent saves. |
-| did the same within 2.3 s | The same. | The threshold of 3 s assumes a human operator. Raising tokens in every view would need no threshold. |
-| had a `shorten-wait` still retrying when `accept-loss` finished | It applied to the new loss. | The request does not name the loss. |
+| did the same within 2.3 s | The same. | The threshold of 3 s assumed a human operator. |
+| had a `shorten-wait` still retrying when `accept-loss` finished | It applied to the new loss. | The request did not name the loss. Now it does, by the token above which the loss went on. |
+
+### Tokens without a threshold
+
+The old majority can go on in its old view, with no election: the leader and a follower were only paused, and the third replica restarts. What it
+cannot do without is a sequencer, and a sequencer that has heard of the new history never returns to the old one. Only the first option below was run.
+
+| | |
+|---|---|
+| **Every session moves the tokens up.** | Chosen. The entry that opens a session already had a date. The threshold, the detection of pauses and the time of the last save are gone. |
+| Every view does. | The date needs an entry in the log, so every change of leader would change the sequencer too. And the case above has no new view. |
+| A restarted replica votes only once a majority has vouched that no loss was accepted. | More mechanism, and the same gap: see below. |
+| `accept-loss` waits out the threshold. | The old side must then notice every outage of that length, and a series of short pauses hides one. |
+
+**The gap** is an old sequencer that is paused or cut off throughout. The old leader logs what it stamps, and a later view cannot tell whether a
+replica that is now silent helped to save that. So the request must keep its low token. The threshold had this gap too, though after an outage of 3 s it
+confined the harm to calls stamped before the next view. Now it lasts until the session ends. `accept-loss` names such sequencers, and
+`OldSequencerStampsOn` is the model's counterexample.
+
+**The price** is that tokens have 15 digits from the first change of sequencer on, and that a majority of wrong clocks can move them at any such change.
+
+A sibling turned up by reading: a candidate that is paused while promises wait for it used their old dates. It now takes its own date,
+but no less than their median, and no more than that plus the age of the round.
+
+### Files
+
+A thread now checks every written file's inode and size, and reads back recent pages, since an overwrite in place changes neither.
+The thread that waits for syncs makes three system calls fewer every 100 ms, and takes one more uncontended lock for each write.

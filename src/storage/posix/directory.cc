@@ -12,7 +12,6 @@
 #include <cstdlib>
 #include <system_error>
 #include <thread>
-#include <utility>
 
 #include "base/error.h"
 #include "net/clock.h"
@@ -84,14 +83,13 @@ void Directory::require_files_in_place() const {
   for (const auto& [file, written] : files) {
     struct stat ours {};
     struct stat named {};
-    const bool in_place = ::fstat(written->descriptor.get(), &ours) == 0 &&
+    const bool in_place = ::fstat(written.descriptor->get(), &ours) == 0 &&
                           ::fstatat(descriptor_.get(), file.c_str(), &named, 0) == 0 &&
                           is_same_file(ours, named);
-    if (in_place && named.st_size >= std::exchange(written->size, named.st_size)) continue;
+    if (in_place && named.st_size >= written.size) continue;
     const std::lock_guard again(mutex_);
-    if (const auto now = written_.find(file); now == written_.end() || now->second != written) {
-      continue;
-    }
+    const auto now = written_.find(file);  // We may just have renamed or removed it ourselves.
+    if (now == written_.end() || now->second.descriptor != written.descriptor) continue;
     fail_as_changed(file, in_place ? "truncated" : "deleted, moved or replaced");
   }
 }
@@ -100,10 +98,16 @@ void Directory::require_files_in_place() const {
 void Directory::remember(const std::string& file, int descriptor) const {
   struct stat status {};
   net::require(::fstat(descriptor, &status), "examine " + file);
-  auto written = std::make_shared<Written>(
-      Written{{::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "open " + file}, status.st_size});
+  const auto copy =
+      std::make_shared<net::Descriptor>(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "open " + file);
   const std::lock_guard lock(mutex_);
-  written_.try_emplace(file, std::move(written));
+  written_.try_emplace(file, Written{copy, status.st_size});
+}
+
+void Directory::note_size(const std::string& file, off_t at_least) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = written_.find(file);
+  if (found != written_.end()) found->second.size = std::max(found->second.size, at_least);
 }
 
 void Directory::forget(const std::string& file) const {

@@ -26,8 +26,9 @@ class Directory {
   // Throws an Error if the path now names another directory, or none.
   void require_in_place() const;
   // Likewise if a file that was opened for writing has lost its name or has shrunk, other than by
-  // rename() or remove(). Only one thread may call this.
+  // rename() or remove().
   void require_files_in_place() const;
+  void note_size(const std::string& file, off_t at_least) const;  // After a write.
 
   [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
   [[nodiscard]] bool has(const std::string& file) const;
@@ -46,8 +47,8 @@ class Directory {
 
  private:
   struct Written {
-    net::Descriptor descriptor;  // It keeps the inode's number from being reused.
-    off_t size = 0;              // When it was last seen.
+    std::shared_ptr<net::Descriptor> descriptor;  // It keeps the inode's number from being reused.
+    off_t size = 0;
   };
 
   void remember(const std::string& file, int descriptor) const;
@@ -56,7 +57,7 @@ class Directory {
   std::filesystem::path path_;
   net::Descriptor descriptor_;
   mutable std::mutex mutex_;
-  mutable std::map<std::string, std::shared_ptr<Written>> written_;  // Guarded by mutex_.
+  mutable std::map<std::string, Written> written_;  // Guarded by mutex_.
 };
 
 void sync_directory(const std::filesystem::path& directory);

@@ -26,6 +26,7 @@ void FileWriter::write(const DiskWrite& write) {
       directory_.fail_to_write(file_, errno);
     }
   }
+  if (!write.bytes.empty()) directory_.note_size(file_, offset);
   if (write.sync == Sync::kWholeFile) {
     if (::fdatasync(fd) != 0) directory_.fail_to_write(file_, errno);
     // After an earlier process's failed sync, the cache may hold pages that the disk does not.

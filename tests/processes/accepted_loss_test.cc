@@ -91,6 +91,7 @@ TEST_F(AcceptLoss, IsNotShortenedByACommandThatBeganBeforeIt) {
 TEST_F(AcceptLoss, NamesASequencerThatMayGoOnInTheOldSession) {
   start();
   lose_the_quorum();
+  for (const std::uint8_t index : {0, 1}) cluster->pause(controller_member(index));
   cluster->pause(sequencer_member(1));
   EXPECT_THAT(tidelock("accept-loss"), Exits(1, "Be sure that sequencer 1 cannot serve"));
   EXPECT_THAT(accept_loss(), Exits(0, "TOKENS CAN GO DOWN"));

@@ -61,7 +61,10 @@ TEST_F(Attacks, AClientsLifeReplayedToNewSequencersTakesNoLease) {
     return std::any_of(all.begin() + heard, all.end(),
                        [](auto& each) { return kind_of(each) == Kind::kToClient; });
   }));
-  EXPECT_EQ(client->acquire("printer").wait()->token(), prize->token() + 2);
+  // It is the first token of the new session.
+  const ClusterStatus status = await_health();
+  const nopaxos::Date opened = status.replicas[*status.leader()]->status.session.resumed;
+  EXPECT_EQ(client->acquire("printer").wait()->token(), opened.value + 1);
 }
 
 TEST_F(Attacks, AReplayFromElsewhereDrawsNoMoreBytesThanItSends) {

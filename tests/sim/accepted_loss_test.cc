@@ -306,27 +306,32 @@ TEST(Resumption, TokensMoveUpToTheDateAfterARestartOfEveryReplica) {
 
 // Three disks have forgotten Ada, which is one too many, and the other two have just been serving.
 TEST(Resumption, AViewThatReliesOnOldCopiesRepeatsNoToken) {
-  Cluster cluster;
-  const std::array knowing{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};
-  ReplicaHost& ignorant = cluster.follower(2);
-  const ReplicaHost& as_ignorant = cluster.follower(3);
-  std::vector<ReplicaHost::DiskImage> copies;
-  for (const ReplicaHost* replica : knowing) copies.push_back(replica->copy_disk());
-  ClientHost& ada = cluster.add_client();
-  cluster.trap(stamp_of("printer") && to(ignorant, as_ignorant));
-  const CallPtr printer = cluster.await(ada.acquire("printer"));
+  for (const bool sequencers_restart : {true, false}) {
+    Cluster cluster;
+    const std::array knowing{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};
+    ReplicaHost& ignorant = cluster.follower(2);
+    const ReplicaHost& as_ignorant = cluster.follower(3);
+    std::vector<ReplicaHost::DiskImage> copies;
+    for (const ReplicaHost* replica : knowing) copies.push_back(replica->copy_disk());
+    ClientHost& ada = cluster.add_client();
+    cluster.trap(stamp_of("printer") && to(ignorant, as_ignorant));
+    const CallPtr printer = cluster.await(ada.acquire("printer"));
 
-  cluster.world().invariants.excuse_history();
-  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
-  for (std::size_t i = 0; i < knowing.size(); ++i) {
-    knowing[i]->cut_power();
-    knowing[i]->roll_back(copies[i]);
+    cluster.world().invariants.excuse_history();
+    cluster.trap(stamp_of("printer"));
+    for (SequencerHost& sequencer : cluster.sequencers()) {
+      if (sequencers_restart) sequencer.crash();
+    }
+    for (std::size_t i = 0; i < knowing.size(); ++i) {
+      knowing[i]->cut_power();
+      knowing[i]->roll_back(copies[i]);
+    }
+    cluster.trap(carrying<Suspicion>() && !to(ignorant));
+    cluster.world().network.drop_stragglers();
+    for (Server* server : cluster.servers()) server->start();
+    const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
+    EXPECT_GT(scanner->holding().belief().token, printer->holding().belief().token);
   }
-  cluster.trap(carrying<Suspicion>() && !to(ignorant));
-  cluster.world().network.drop_stragglers();
-  for (Server* server : cluster.servers()) server->start();
-  const CallPtr scanner = cluster.await(cluster.add_client().acquire("scanner"));
-  EXPECT_GT(scanner->holding().belief().token, printer->holding().belief().token);
 }
 
 // The candidate's own clock is wrong, as after a power cut with a flat battery.

@@ -256,7 +256,6 @@ void Frontend::send_heartbeat(Instant now) {
                                        .in_service = uplink_.in_service(now) && !draining_,
                                        .cut_off = uplink_.cut_off(now),
                                        .urgent_late = behind || uplink_.urgent_late(backlog_, now),
-                                       .connections = flows_.connections(),
                                        .busy_hosts = backlog_.busy_hosts(),
                                        .route = replies_.route_digest(),
                                        .demands = accounts_.demands()};

@@ -13,8 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxAllowances = 128;  // So that a HeartbeatReply fits a datagram.
 constexpr int kRoundTripSamples = 16;
-// The clients of a proxy that has been silent for this long are taken to have left.
-constexpr Duration kForgetSilentProxy = 30s;
+// The clients of a proxy that has been out of service for this long are taken to have left.
+constexpr Duration kLongestOutage = 30s;
 
 // Four bytes on the wire, and never zero. A list that returns after an outage has a new digest, so
 // the clients that strayed meanwhile are sent their routes again.
@@ -45,7 +45,9 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
   const bool was_usable = entry.usable();
   const bool complains = heartbeat.cut_off && heartbeat.echo;
   entry = {heartbeat, now, entry.round_trip,
-           complains ? std::min(entry.complains_since, now) : kNever};
+           complains ? std::min(entry.complains_since, now) : kNever, entry.needed_until};
+  if (heartbeat.in_service) entry.needed_until = now + kLongestOutage;
+  if (heartbeat.draining()) entry.needed_until = now;
   heard_a_proxy_ |= frontend.node().role == Role::kProxy;
   if (heartbeat.echo) {
     const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
@@ -75,13 +77,12 @@ void FrontendDirectory::update(Instant now) {
   // After a power cut the proxies may start last, and their clients may know no other address.
   started_at_ = std::min(started_at_, now);
   const bool awaits_proxies =
-      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kForgetSilentProxy;
-  renewals_unserved_ = awaits_proxies || most_clients_unserved();
+      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kLongestOutage;
+    renewals_unserved_ = awaits_proxies || most_proxies_fail(now) || sequencers_frontends_fail();
   absl::erase_if(entries_, [&](const auto& each) {
-    const Entry& entry = each.second;
-    return entry.silent && (!renewals_unserved_ || now - entry.heard_at > kForgetSilentProxy);
+    return each.second.silent && now >= each.second.needed_until;
   });
-  allowances_ = share_rates();
+allowances_ = share_rates();
 
   // After an outage the frontends return one by one. The first must not be sent all the clients.
   if (std::vector<Endpoint> chosen = choose_frontends(); chosen != chosen_) {
@@ -93,25 +94,30 @@ void FrontendDirectory::update(Instant now) {
   }
 }
 
-// A client that has moved counts at both frontends, so the condition ends once half of the clients
-// have found a frontend that works. A silent sequencer's frontends do not count: every client that
-// knows one sequencer knows the others.
-//
-// One runner can open any number of connections to one proxy. So unserved proxies count only if
-// they are most of the proxies, which also means that their clients may have nowhere to go.
-bool FrontendDirectory::most_clients_unserved() const {
-  int proxies_balance = 0;
+// It makes no difference whether the clients seem to have moved to other frontends. No server can
+// see a client that cannot reach those, or whose datagrams wait in the network. But one proxy of
+// several cannot slow lease time, and nor can a runner that floods it.
+bool FrontendDirectory::most_proxies_fail(Instant now) const {
+  int balance = 0;
   for (const auto& [frontend, entry] : entries_) {
-    if (frontend.node().role == Role::kProxy) proxies_balance += entry.unserved() ? 1 : -1;
+    if (frontend.node().role != Role::kProxy || now >= entry.needed_until) continue;
+    balance += entry.silent || entry.heartbeat.urgent_late ? 1 : -1;
   }
-  std::uint64_t served = 0;
-  std::uint64_t unserved = 0;
+  return balance > 0;
+}
+
+// Half is enough here, since the clients that leave one sequencer's frontends soon overload the
+// other's, and the two are then late in turn.
+bool FrontendDirectory::sequencers_frontends_fail() const {
+  int listed = 0;
+  int late = 0;
   for (const auto& [frontend, entry] : entries_) {
-    const bool counts = frontend.node().role == Role::kProxy ? proxies_balance > 0 : !entry.silent;
-    if (!entry.unserved()) served += entry.heartbeat.connections;
-    if (entry.unserved() && counts) unserved += entry.heartbeat.connections;
+    if (frontend.node().role == Role::kProxy || !entry.usable()) continue;
+    if (std::ranges::count(chosen_, entry.heartbeat.endpoint) == 0) continue;
+    ++listed;
+    if (entry.heartbeat.urgent_late) ++late;
   }
-  return unserved > 2 * served;
+  return late > 0 && 2 * late >= listed;
 }
 
 // One process's complaint may be its own fault, and so may a minority's. A complaint must last,

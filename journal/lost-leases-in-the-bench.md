@@ -65,7 +65,7 @@ because a frontend reports a slow turn for that long. A killed client's renewal 
 We checked eight runs of a smaller `flood` with no excuse for late renewals and with our first choice, with the sequencers held to one or two cores of a busy machine. Only the last three had dead holders.
 One of those gave 7 `late_expiry` without the excuse and none with it. The others gave none either way.
 
-**Not excused.** Lease time also runs slowly for up to 30 s while a restarted sequencer has heard no proxy, or while all proxies are silent and fewer than
-half of their clients have moved. If clients are unserved meanwhile, the clock stops. If all that call are served, no client has
+**Not excused.** Lease time also runs slowly for up to 30 s while a restarted sequencer has heard no proxy, or while most proxies are
+silent. The bench excuses the second only if its own faults are the cause. Otherwise, if clients are unserved meanwhile, the clock stops. If all that call are served, no client has
 evidence, and waiters really are kept waiting, so the bench reports it. The same goes for a frontend that is behind with its socket and yet
 serves due renewals within 150 ms.

@@ -86,11 +86,12 @@ void Findings::add(const Findings& more) {
 
 std::uint64_t Findings::violations() const { return std::reduce(counts.begin(), counts.end()); }
 
-Findings check_history(const Archive& archive, Clocks clocks) {
+Findings check_history(const Archive& archive, Clocks clocks,
+                       const ProgressClock::ProxiesDown& proxies_down) {
   constexpr unsigned kMaxThreads = 8;
 
   auto tokens = std::async(std::launch::async, check_tokens, std::cref(archive), clocks);
-  const ProgressClock progress(archive);
+  const ProgressClock progress(archive, proxies_down);
   const std::vector<Shelf> shelves = archive.shelves(Shelf::Section::kNames);
   std::atomic<std::size_t> next = 0;
   const auto check_shelves = [&] {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bench/check/progress_clock.h"
 #include "bench/history/archive.h"
 
 namespace tidelock::bench {
@@ -77,6 +78,8 @@ struct Clocks {
 };
 
 // Reads one shelf at a time on each of a few threads.
-[[nodiscard]] Findings check_history(const Archive& archive, Clocks clocks = {});
+[[nodiscard]] Findings check_history(
+    const Archive& archive, Clocks clocks = {},
+    const ProgressClock::ProxiesDown& proxies_down = [](Instant) { return false; });
 
 }  // namespace tidelock::bench

@@ -53,7 +53,7 @@ class LateRenewals {
 
 }  // namespace
 
-ProgressClock::ProgressClock(const Archive& archive) {
+ProgressClock::ProgressClock(const Archive& archive, const ProxiesDown& proxies_down) {
   absl::flat_hash_set<std::int64_t> served;
   LateRenewals late;
   for (const Shelf shelf : archive.shelves(Shelf::Section::kOffers)) {
@@ -67,7 +67,9 @@ ProgressClock::ProgressClock(const Archive& archive) {
   late.erase_from(served, last);
   first_tick_ = first;
   for (std::int64_t tick = first; tick <= last; ++tick) {
-    served_before_.push_back(served_before_.back() + served.count(tick));
+    const Instant time(kTick * tick);
+    const bool runs = served.contains(tick) && !proxies_down(time) && !proxies_down(time - kTail);
+    served_before_.push_back(served_before_.back() + (runs ? 1 : 0));
   }
 }
 

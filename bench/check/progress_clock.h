@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "bench/history/archive.h"
@@ -9,7 +10,7 @@ namespace tidelock::bench {
 
 // A clock that stands still whenever lease time may have stopped or run slowly, by rule 5 of
 // docs/frontends.md. Only time on this clock can show that a lease has lasted too long. It is
-// built from what the clients saw, and takes no server's word.
+// built from what the clients saw and the bench did, and takes no server's word.
 class ProgressClock {
  public:
   // The clock runs through each tick in which an offered operation completed promptly. A late
@@ -22,8 +23,11 @@ class ProgressClock {
   static constexpr Duration kLate = 150ms;
   static constexpr Duration kLookBack = 200ms;
   static constexpr Duration kTail = 300ms;
+  // It also stops while the run's own faults keep most proxies down, each for up to this long.
+  static constexpr Duration kLongestOutage = 30s;
+  using ProxiesDown = std::function<bool(Instant)>;
 
-  explicit ProgressClock(const Archive& archive);
+  ProgressClock(const Archive& archive, const ProxiesDown& proxies_down);
 
   [[nodiscard]] Duration at(Instant time) const;
   // `time` if the clock runs then, or else the end of that stop.

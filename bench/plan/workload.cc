@@ -72,4 +72,17 @@ bool Workload::has_outage() const {
   });
 }
 
+bool Workload::most_proxies_down(Duration time, Duration limit) const {
+  std::uint32_t down = 0;
+  std::uint32_t forgotten = 0;
+  for (const Fault& fault : faults) {
+    const bool over = fault.length && time >= fault.at + *fault.length;
+    if (fault.action == Action::kStarve || time < fault.at || over) continue;
+    std::uint32_t& count = time < fault.at + limit ? down : forgotten;
+    if (fault.target.kind == Target::Kind::kAllProxies) count += proxies;
+    if (fault.target.kind == Target::Kind::kProxy) ++count;
+  }
+  return down > 0 && 2 * down + forgotten > proxies;
+}
+
 }  // namespace tidelock::bench

@@ -141,6 +141,9 @@ struct Workload {
   // Whether its faults strike all proxies, or a majority of the replicas at once. Only then may a
   // running holder's belief lapse.
   [[nodiscard]] bool has_outage() const;
+  // Whether the faults keep most proxies out of service at `time`. A proxy that has been out for
+  // `limit` no longer counts as one.
+  [[nodiscard]] bool most_proxies_down(Duration time, Duration limit) const;
 };
 
 // Throws an Error that names any key that is unknown, missing or out of range.

@@ -185,7 +185,10 @@ Report::Report(const Plan& plan, const Recording& recording, Clocks clocks,
       servers(std::move(servers)) {
   auto measuring = std::async(
       std::launch::async, [&] { return measure_load(recording, plan.workload.length, strikes); });
-  findings = check_history(recording.archive, clocks);
+  findings = check_history(recording.archive, clocks, [&](Instant time) {
+    return plan.workload.most_proxies_down(time - recording.facts.start,
+                                           ProgressClock::kLongestOutage);
+  });
   findings.counts[static_cast<std::size_t>(Breach::kPreloadMissing)] =
       recording.facts.counts.preloads_missing;
   load = measuring.get();

@@ -88,6 +88,15 @@ TEST_F(Expiry, IsExcusedByManyBriefSpellsOfLateRenewals) {
   EXPECT_THAT(notes.breaches(), IsEmpty());
 }
 
+TEST_F(Expiry, IsExcusedWhileTheRunKeepsMostProxiesDownThoughCallsAreServed) {
+  notes.serving({0, 9000});
+  notes.proxies_down({500, 4500});
+  notes.saw_held({6200, 6201}, 7);
+  EXPECT_THAT(notes.breaches(), IsEmpty());
+  notes.saw_held({6400, 6401}, 7);
+  EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
+}
+
 TEST_F(Expiry, IsNotExcusedByABurstInWhichDueRenewalsAreServed) {
   notes.ordinary_calls({0, 5000}, 1ms, 3s);
   notes.due_renewals({0, 5000}, 10ms, 100ms);

@@ -96,13 +96,17 @@ class Notebook {
     return offers_.back();
   }
 
+  void proxies_down(During when) { proxies_down_ = when; }
+
   [[nodiscard]] Findings check(Duration uncertainty = {}) const {
     Archivist archivist(records_.size());
     for (const Operation& record : records_) archivist.add(record);
     for (const Offer& offer : offers_) archivist.add(offer, at(0));
     Archive archive;
     archive.add(archivist.finish());
-    return check_history(archive, {uncertainty});
+    return check_history(archive, {uncertainty}, [this](Instant time) {
+      return at(proxies_down_.sent) <= time && time < at(proxies_down_.answered);
+    });
   }
   [[nodiscard]] std::vector<std::string_view> breaches(Duration uncertainty = {}) const {
     const Findings findings = check(uncertainty);
@@ -136,6 +140,7 @@ class Notebook {
 
   std::vector<Operation> records_;
   std::vector<Offer> offers_;
+  During proxies_down_;
 };
 
 }  // namespace tidelock::bench

@@ -58,6 +58,22 @@ TEST(Workload, HasAnOutageOnlyIfAllProxiesOrAMajorityAreStruckAtOnce) {
   EXPECT_THAT(complaint_about(kSmallest + fault("all-proxies", "0")), HasSubstr("has proxies"));
 }
 
+TEST(Workload, KeepsMostProxiesDownOnlyWhileOverHalfAreStruckAndWithinTheLimit) {
+  const auto down = [](const std::string& faults, Duration time) {
+    return parse_workload(kSmallest + "[cluster]\nproxies = 2\n" + faults, "test")
+        .most_proxies_down(time, 500ms);
+  };
+  const std::string one = "[[faults]]\ndo = 'kill'\ntarget = 'proxy'\nat_s = 0.1\n";
+  const std::string all = "[[faults]]\ntarget = 'all-proxies'\nat_s = 0.1\n";
+  EXPECT_FALSE(down(one, 200ms));
+  EXPECT_TRUE(down(one + one, 200ms));
+  EXPECT_FALSE(down(all + "do = 'kill'", 50ms));
+  EXPECT_TRUE(down(all + "do = 'kill'", 550ms));
+  EXPECT_FALSE(down(all + "do = 'kill'", 650ms));
+  EXPECT_FALSE(down(all + "do = 'pause'\nfor_s = 0.2", 350ms));
+  EXPECT_FALSE(down(all + "do = 'starve'", 200ms));
+}
+
 TEST(Workload, AnUnknownKeyIsNamedWhereverItIs) {
   EXPECT_THAT(complaint_about("secnds = 3"), HasSubstr("secnds is not a known key"));
   EXPECT_THAT(complaint_about(kSmallest + "colour = 1"), HasSubstr("clients[0].colour"));

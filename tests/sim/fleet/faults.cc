@@ -167,14 +167,14 @@ void drop_large_datagrams(FleetRun& run) {
   const Filter large{[](const Packet& packet) { return packet.bytes->size() > 300; }};
   const Filter links = run.random().chance(0.5) ? with_clients() : !with_clients();
   run.cluster().trap(large && links && touching(proxy));
-  run.expect_normal_within(kAfterOverload, kLasting);
+  run.expect_normal_within(kAfterAFault, kLasting);
 }
 
 // It takes a while to tell a slow proxy from a passing queue.
 void slow_down_a_proxy(FleetRun& run) {
   const Duration delay = run.random().one_of<Duration>({50ms, 200ms});
   run.cluster().world().network.delay(from(keepers_frontend(run)) && !with_clients(), delay);
-  run.expect_normal_within(2s, 2 * kLasting);
+  run.expect_normal_within(kAfterOverload, 2 * kLasting);
 }
 
 // The sites are 5 ms apart, there and back.

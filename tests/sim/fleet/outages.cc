@@ -10,7 +10,7 @@ constexpr std::uint64_t kFrontendsOfARoute = 3;
 
 // Beliefs run out, and calls time out. A dead holder's lease is late by the outage's length.
 void allow_an_outage(FleetRun& run, Duration length) {
-  run.allow() = {.lapses = true, .timeouts = true, .passing_on = length + kAfterAnOutage};
+  run.allow() = {.lapses = true, .timeouts = true, .passing_on = length + 2s};
 }
 
 void patient_clients(Plan& plan) { plan.fleet->retry_for = 1h; }
@@ -30,7 +30,7 @@ void crash_briefly(FleetRun& run) {
   cluster.run_for(length);
   cluster.heal();
   // The replicas execute their logs again, and then the calls that piled up.
-  run.expect_normal_within(1s + kAfterOverload + length);
+  run.expect_normal_within(kAfterAFault + kAfterOverload + length);
 }
 
 template <int Seconds>
@@ -69,7 +69,7 @@ void pause_the_proxies(FleetRun& run) {
   for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
   cluster.run_for(kLength);
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
-  run.expect_normal_within(kAfterAnOutage);
+  run.expect_normal_within(Hidden ? kAfterAnOutage : kAfterAFault);
 }
 
 // The load is light, so that the survivors can take it all. What counts is how soon they are found.
@@ -87,6 +87,11 @@ void kill_proxies(FleetRun& run) {
   // A client notices only at its next call. For the idlest runners that is their automatic renewal.
   run.fleet().wake_jobs(Fleet::kTtl / 3);
   run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
+  if (2 * Count <= run.cluster().proxies().size()) return;
+  // Lease time is slow until the sequencer gives the proxies up, and no longer.
+  constexpr Duration kLongestOutage = 30s;
+  run.allow().passing_on = kLongestOutage;
+  run.cluster().run_for(kLongestOutage - 5s);
 }
 
 // As in bench/workloads/proxies-killed.toml. The peak takes a fifth of each proxy's thread, so it

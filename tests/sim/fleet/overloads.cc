@@ -6,6 +6,8 @@
 namespace tidelock::sim {
 namespace {
 
+constexpr Duration kAfterLastingOverload = 2s;
+
 void thin_frontends(Plan& plan) { plan.fleet->frontend_utilization = 0.8; }
 
 void raise_load(FleetRun& run, double factor, Duration length) {
@@ -20,15 +22,9 @@ void burst(FleetRun& run) {
   run.expect_normal_within(kAfterOverload);
 }
 
-// Calls may time out, and then as many have piled up as the timeout allows.
-void drain_a_lasting_backlog(FleetRun& run) {
-  run.allow().timeouts = true;
-  run.expect_normal_within(5s);
-}
-
 void overload_for_long(FleetRun& run) {
   raise_load(run, 6, 12s);
-  drain_a_lasting_backlog(run);
+  run.expect_normal_within(kAfterLastingOverload);
 }
 
 // The group then executes two thirds of the peak, which is far more than the renewals that are due.
@@ -39,7 +35,9 @@ void starve_the_replicas(FleetRun& run) {
   for (ReplicaHost& replica : run.cluster().replicas()) replica.starve(0.2);
   run.cluster().run_for(kLength);
   run.cluster().calm();
-  drain_a_lasting_backlog(run);
+  // Calls may time out, and then as many have piled up as the timeout allows.
+  run.allow().timeouts = true;
+  run.expect_normal_within(5s);
 }
 
 void cold_start(FleetRun& run) {
@@ -67,7 +65,7 @@ void hold_snapshots_up(FleetRun& run) {
       30s);
   raise_load(run, 2, 5s);
   cluster.calm();
-  drain_a_lasting_backlog(run);
+  run.expect_normal_within(kAfterLastingOverload);
 }
 
 // With a real host's share of each window, a flooder would get more than a small group can execute.

@@ -152,9 +152,7 @@ Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
     received_too_much |= ratios.received > std::max(ratios.sent, kMostSentPerCall) + 1;
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
-  // The calls that timed out during a long outage are all answered at its end.
-  const bool long_outage = allowed_.timeouts && allowed_.lapses;
-  expect(!received_too_much || long_outage, "the fleet is sent little more than it offers");
+  expect(!received_too_much, "the fleet is sent little more than it offers");
   return worst;
 }
 

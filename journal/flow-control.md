@@ -28,7 +28,7 @@ the count of each call's losses, and the `capacity` setting. [flow-control-tests
 | That, and deferrals of up to 600 ms (`LONGEST_DEFERRAL_MS`) | `narrow-outage` | 6.4 s; 1.30 datagrams a call at worst | 6.1 s; 1.54 | no faster |
 
 The last two were a wrong guess. A trace of a recovery showed five copies for each new call, so we blamed the copies. But fewer copies
-drained the backlog no faster, and nor did 16 load processes in place of 10. We have not found what limits it.
+drained the backlog no faster, and nor did 16 load processes in place of 10. The leader's one thread does: with half of a core it drains 150,000 calls a second.
 
 A build without rule 5 is caught by the [audit](audit.md), since leases expire in its outages.
 
@@ -78,15 +78,31 @@ Three attacks still work, and [guarantees.md](../docs/guarantees.md#what-p7-and-
 - Without proxies, a runner that floods a sequencer's socket faster than it is read delays handovers for as long as it floods. This is the
   price of the last correction. We chose the holders' leases over the waiters' time.
 
-Counting hosts in place of connections looked like a remedy for the last. We rejected it on paper: where many clients share an address, the dead proxies
-would outweigh the sequencers that had taken over all their clients.
+## Rule 5 counts frontends, not clients
+
+Those five corrections left a rule that weighed each frontend by its connections, and slowed lease time while two thirds of them were unserved. It
+broke P7: `proxies-killed` lost 1 or 2 live leases in 4 of 15 runs. A trace showed why. Within 0.4 s most clients had reached the two sequencers,
+whose frontends were then late in turn. With half of the clients unserved, lease time ran at full speed.
+
+Three new fleets in the simulator show the general fault: a count of clients at the frontends cannot see the clients that do not get there. The table has the
+fleets, of 60, in which a running holder's lease expired after 8 proxies died for 10 s.
+
+| lease time is slow while | the link to the sequencers is too narrow | 30 to 70% of the clients cannot reach them |
+|---|---|---|
+| two thirds of the clients are unserved (`914fe5b`) | 30 | 59 |
+| after an outage, until nine tenths are served | 30 | 5 |
+| that, and a client that is searching does not count as served (`986ef64`) | 30 | 3 |
+| **most proxies are silent, for up to 30 s** | 0 | 0 |
+
+The last rule is the shortest. It removes the count of connections from the frontend and from the heartbeat. It has a price: if most proxies
+die and the sequencers serve every client, a dead holder's lease now waits for up to 30 s, where it used to wait for under 1 s. No rule can avoid that
+and keep P7, since a holder that died with the proxies looks just like one that cannot reach the sequencers.
+
+Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
+no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.
 
 ## What is left
 
-- **A known bug: when all proxies die at the peak, a few leases can expire.** In `proxies-killed`, 3 of 13 runs lost 1 or 2 of 29,000 leases, which
-  breaks P7. In one, a client's due renewals got no answer for 4.5 s. We think that the sequencers' frontends, which then have one thread each, drop
-  its datagrams, while lease time already runs at full speed because half of the clients have moved. In another, a manual renewal timed out
-  unsent. The third was not recorded. The first thing to try is to keep lease time slow until nearly all of a silent proxy's clients have moved.
 - **Servers that are starved of CPU lost leases** in five runs of `flood` on earlier commits, after the last correction of rule 5 or around it: 1, 2, 24, 562
   and 875. Several had many view changes, and two predate the checker's fix for releases. None was traced, or repeated on the final code.
 - **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.

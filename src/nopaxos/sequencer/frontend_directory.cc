@@ -78,11 +78,11 @@ void FrontendDirectory::update(Instant now) {
   started_at_ = std::min(started_at_, now);
   const bool awaits_proxies =
       settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kLongestOutage;
-    renewals_unserved_ = awaits_proxies || most_proxies_fail(now) || sequencers_frontends_fail();
+  renewals_unserved_ = awaits_proxies || most_proxies_fail(now) || sequencers_frontends_fail();
   absl::erase_if(entries_, [&](const auto& each) {
     return each.second.silent && now >= each.second.needed_until;
   });
-allowances_ = share_rates();
+  allowances_ = share_rates();
 
   // After an outage the frontends return one by one. The first must not be sent all the clients.
   if (std::vector<Endpoint> chosen = choose_frontends(); chosen != chosen_) {

@@ -28,7 +28,8 @@ class FrontendDirectory {
   [[nodiscard]] const std::vector<Allowance>& allowances() const { return allowances_; }
   // The most hosts that have ordinary calls open at any one frontend.
   [[nodiscard]] std::uint32_t busy_hosts() const { return busy_hosts_; }
-  // Whether the frontends that clients depend on are silent, or are late with urgent calls (rule 5).
+  // Whether the frontends that clients depend on are silent, or are late with urgent calls (rule
+  // 5).
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
   // For a standby: whether frontends that reach it cannot work with the sequencer that stamps.
   // Their calls never reach a slot, so no replica can notice that fault.
@@ -38,8 +39,8 @@ class FrontendDirectory {
   struct Entry {
     FrontendHeartbeat heartbeat;
     Instant heard_at;
-    Duration round_trip{};             // Of heartbeats, smoothed.
-    Instant complains_since = kNever;  // That it hears us, but not the sequencer that stamps.
+    Duration round_trip{};                  // Of heartbeats, smoothed.
+    Instant complains_since = kNever;       // That it hears us, but not the sequencer that stamps.
     Instant needed_until = Instant::min();  // Some clients may depend on it until then.
     bool silent = false;
 

@@ -115,3 +115,5 @@ but no less than their median, and no more than that plus the age of the round.
 
 A thread now checks every written file's inode and size, and reads back recent pages, since an overwrite in place changes neither.
 The thread that waits for syncs makes three system calls fewer every 100 ms, and takes one more uncontended lock for each write.
+In three runs of each, on a machine with other work, the median synced write of 6 KB took 135 to 156 µs before and 135 to 144 µs after. That machine was too
+busy to compare the p99 at the peak.

@@ -41,7 +41,7 @@ class CarelessOperator {
 
   void blunder() {
     ReplicaHost& replica = random_.pick(cluster_.replicas());
-    switch (random_.below(6)) {
+    switch (random_.below(7)) {
       case 0:
         return replica.start();
       case 1:
@@ -51,6 +51,12 @@ class CarelessOperator {
       case 3:
         if (!attempts_.empty()) try_to_accept(random_.pick(attempts_));
         return;
+      case 4: {
+        // The next session moves the date of its history past that of any earlier attempt.
+        SequencerHost& sequencer = random_.pick(cluster_.sequencers());
+        sequencer.crash();
+        return sequencer.start();
+      }
       default:
         return try_to_accept(attempts_.emplace_back(cluster_, kWait));
     }

@@ -41,7 +41,6 @@ Flow& FlowTable::find_or_add(Account& account, const Key& key) {
     flow.queues[priority].set_parent(is_host ? account.turns[priority] : parent->queues[priority]);
   }
   if (!is_host) ++parent->connections;
-  if (!is_host && key.host != Host{}) ++connections_;
   index_.emplace(key, &flow);
   return flow;
 }
@@ -69,7 +68,6 @@ void FlowTable::visit(Flow& flow) {
 
   index_.erase(Key{flow.account->id, flow.host, flow.connection});
   if (flow.parent != nullptr) --flow.parent->connections;
-  if (flow.parent != nullptr && flow.host != Host{}) --connections_;
   flow.account = nullptr;
   free_.push_back(&flow);
 }

@@ -72,7 +72,8 @@ void FleetRun::size_machines() {
       std::max(frontend, (1s / kMeasurement) / plan.server_utilization * busiest_other);
   for (const Server* server : cluster_.servers()) {
     const bool is_proxy = server->address().kind == Address::Kind::kProxy;
-    network.set_budget(server->address(), is_proxy ? frontend : other);
+    budgets_[server->address()] = is_proxy ? frontend : other;
+    network.set_budget(server->address(), budgets_[server->address()]);
   }
   if (plan.room_at_sequencers) {
     const double room = *plan.room_at_sequencers * clients / cluster_.sequencers().size();
@@ -82,6 +83,18 @@ void FleetRun::size_machines() {
   }
   spare_datagrams_ = frontend * (1 - plan.frontend_utilization);
   cluster_.world().trace("budgets", static_cast<unsigned>(frontend), static_cast<unsigned>(other));
+}
+
+double FleetRun::measure_utilization(Duration time) {
+  Network& network = cluster_.world().network;
+  network.reset_loads();
+  cluster_.run_for(time);
+  double most = 0;
+  for (const auto& [machine, budget] : budgets_) {
+    const Network::Load load = network.load(machine);
+    most = std::max(most, (load.with_clients + load.with_servers) / seconds(time) / budget);
+  }
+  return most;
 }
 
 void FleetRun::measure_calm() {
@@ -139,9 +152,7 @@ Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
     received_too_much |= ratios.received > std::max(ratios.sent, kMostSentPerCall) + 1;
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
-  // The calls that timed out during a long outage are all answered at its end.
-  const bool long_outage = allowed_.timeouts && allowed_.lapses;
-  expect(!received_too_much || long_outage, "the fleet is sent little more than it offers");
+  expect(!received_too_much, "the fleet is sent little more than it offers");
   return worst;
 }
 

@@ -9,14 +9,13 @@
 namespace tidelock::frontend {
 namespace {
 
-constexpr Duration kListIntervalPerPage = 20ms;
 constexpr std::uint32_t kCallsPerHello = 50;
 constexpr std::uint32_t kLeastHellos = 10;
 
 }  // namespace
 
 Accounts::Accounts(const nopaxos::FlowSettings& settings) : settings_(settings) {
-  by_id(kStrangers).rate = kStrangersRate;
+  by_id(kStrangers).rate = settings.strangers_rate;
 }
 
 Account& Accounts::by_id(leases::PrincipalId id) {
@@ -65,7 +64,7 @@ void Accounts::on_listed(ByteView result, Instant now) {
   }
   if (page->more && !page->principals.empty()) {
     after_ = page->principals.back().name;
-    pause_ += kListIntervalPerPage;
+    pause_ += settings_.list_interval_per_page;
     ask_at_ = now;
   } else {
     after_.clear();

@@ -18,9 +18,6 @@ namespace tidelock::frontend {
 // lag, and until the first list is complete every key counts as in force, with no limit.
 class Accounts {
  public:
-  // For all keys that are not in force, together: enough to tell their owners so.
-  static constexpr std::uint32_t kStrangersRate = 1000;
-
   explicit Accounts(const nopaxos::FlowSettings& settings);
 
   [[nodiscard]] Account& of(nopaxos::Credential credential);

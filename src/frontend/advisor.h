@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
-#include "base/time.h"
 #include "nopaxos/client_messages.h"
+#include "nopaxos/flow_settings.h"
 
 namespace tidelock::frontend {
 
@@ -13,27 +13,25 @@ namespace tidelock::frontend {
 // within milliseconds. The estimate sizes no window, so it cannot feed back into the latency.
 class Advisor {
  public:
-  explicit Advisor(std::uint32_t samples) : samples_(samples) {}
+  explicit Advisor(const nopaxos::FlowSettings& settings) : settings_(settings) {}
 
   // A single stalled call moves the estimate little, and a standing queue moves it quickly.
   // An estimate beyond the longest advice would only take longer to forget.
   void record(Duration latency) {
     const Duration error =
         std::min<Duration>({latency, 2 * usual_latency(), nopaxos::kMaxWait}) - mean_;
-    mean_ += error / samples_;
-    deviation_ += (std::chrono::abs(error) - deviation_) / samples_;
+    mean_ += error / settings_.advice_samples;
+    deviation_ += (std::chrono::abs(error) - deviation_) / settings_.advice_samples;
   }
 
   // About 19 calls in 20 take no longer. As in TCP, it is the mean plus some mean deviations.
   [[nodiscard]] Duration usual_latency() const {
-    return std::max(mean_ + 3 * deviation_, kShortest);
+    return std::max(mean_ + 3 * deviation_, settings_.shortest_advice);
   }
 
  private:
-  static constexpr Duration kShortest = 200us;
-
-  std::uint32_t samples_;
-  Duration mean_ = 10 * kShortest;
+  const nopaxos::FlowSettings& settings_;
+  Duration mean_ = 10 * settings_.shortest_advice;
   Duration deviation_{};
 };
 

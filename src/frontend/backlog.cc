@@ -79,6 +79,7 @@ Call& Backlog::take(Priority priority, Instant now) {
   Flow::Queue& host = call.flow->parent->queues[priority];
   queue.first = call.next;
   call.stage = Call::Stage::kForwarded;
+  call.forwarded_at = now;
   if (now - std::exchange(host.waiting_since, now) > settings_.slow_turn) lane.slow_turn_at = now;
 
   for (Flow::Queue* each : {&queue, &host}) {

@@ -21,7 +21,7 @@ std::size_t FlowTable::Hash::operator()(const Key& key) const {
 Flow& FlowTable::of(Account& account, const Host& host, nopaxos::ConnectionId connection) {
   const Key key{account.id, host, connection};
   const bool shared = connection == nopaxos::kFrontendsConnection ||
-                      (index_.size() >= kMaxFlows && !index_.contains(key));
+                      (index_.size() >= most_ && !index_.contains(key));
   return find_or_add(account, shared ? Key{account.id, Host{}, kNoConnection} : key);
 }
 

@@ -15,7 +15,8 @@ namespace tidelock::frontend {
 // a few at a time, to rank the busiest hosts and to free the idle flows.
 class FlowTable {
  public:
-  explicit FlowTable(const Entropy& entropy) : index_(0, Hash{KeyedHash(entropy)}) {}
+  FlowTable(std::size_t most, const Entropy& entropy)
+      : most_(most), index_(0, Hash{KeyedHash(entropy)}) {}
 
   [[nodiscard]] Flow& of(Account& account, const Host& host, nopaxos::ConnectionId connection);
   [[nodiscard]] bool scan(Instant now);  // True if it has just completed a scan.
@@ -23,9 +24,6 @@ class FlowTable {
   [[nodiscard]] const std::vector<Usage>& busiest() const { return busiest_; }
 
  private:
-  // Beyond this, a principal's new connections share one flow.
-  static constexpr std::size_t kMaxFlows = 1 << 19;
-
   struct Key {
     leases::PrincipalId principal = 0;
     Host host{};
@@ -40,6 +38,7 @@ class FlowTable {
   [[nodiscard]] Flow& find_or_add(Account& account, const Key& key);
   void visit(Flow& flow);
 
+  std::size_t most_;
   std::deque<Flow> flows_;
   std::vector<Flow*> free_;
   absl::flat_hash_map<Key, Flow*, Hash> index_;

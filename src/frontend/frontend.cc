@@ -46,9 +46,8 @@ Frontend::Frontend(const nopaxos::Settings& settings, nopaxos::FrontendId self,
       outlet_(outlet),
       hash_(std::move(hash)),
       calls_(settings.flow.remembered_answers, entropy),
-      flows_(entropy),
-      uplink_(settings_, self, {entropy()}, outlet),
-      replies_(outlet, endpoint_) {}
+      flows_(settings.flow.max_flows, entropy),
+      uplink_(settings_, self, {entropy()}, outlet) {}
 
 // ---- From clients
 

@@ -78,8 +78,8 @@ class Frontend {
   Accounts accounts_{settings_.flow};
   FlowTable flows_;
   Uplink uplink_;
-  Advisor advisor_{settings_.flow.advice_samples};
-  Replies replies_;
+  Advisor advisor_{settings_.flow};
+  Replies replies_{outlet_, endpoint_, settings_.flow.route_length};
 
   bool draining_ = false;
   Instant caught_up_at_ = kNever;

@@ -14,7 +14,6 @@ namespace {
 
 using namespace nopaxos;
 
-constexpr std::size_t kRouteLength = 3;
 constexpr std::size_t kMaxHeader = 104;  // An Advice and a Route.
 
 }  // namespace
@@ -105,7 +104,7 @@ Route Replies::route_for(ConnectionId connection) const {
                         &endpoint);
   }
   std::ranges::sort(ranked, std::greater{});
-  ranked.resize(std::min(ranked.size(), kRouteLength));
+  ranked.resize(std::min(ranked.size(), route_length_));
 
   Route route{.digest = in_service_.digest, .sender = self_};
   for (const auto& [score, endpoint] : ranked) route.frontends.push_back(*endpoint);

@@ -12,7 +12,8 @@ namespace tidelock::frontend {
 // and, if the client needs one, a Route. Messages wait for flush().
 class Replies {
  public:
-  Replies(Outlet& outlet, nopaxos::Endpoint self) : outlet_(outlet), self_(std::move(self)) {}
+  Replies(Outlet& outlet, nopaxos::Endpoint self, std::size_t route_length)
+      : outlet_(outlet), self_(std::move(self)), route_length_(route_length) {}
 
   void set_advice(Duration wait, Instant now);  // For the datagrams from now on.
   void set_in_service(const nopaxos::InService& in_service) { in_service_ = in_service; }
@@ -43,6 +44,7 @@ class Replies {
 
   Outlet& outlet_;
   nopaxos::Endpoint self_;
+  std::size_t route_length_;
   Instant now_;
   nopaxos::Micros wait_{};
   nopaxos::InService in_service_;

@@ -1,23 +1,11 @@
 #include "frontend/uplink.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::frontend {
 
 using namespace nopaxos;
-
-namespace {
-
-// A call that nobody waits for would only delay the others. And if it can never reach the replicas,
-// it would be stamped for ever.
-bool drop_if_abandoned(Call& call, Backlog& backlog, CallTable& calls, Instant now) {
-  if (!backlog.is_abandoned(call, now)) return false;
-  backlog.finish(call);
-  calls.forget(call);
-  return true;
-}
-
-}  // namespace
 
 bool Uplink::is_current(std::uint8_t from, SessionNumber session) const {
   return session_ && session_->sequencer == from && session_->number == session;
@@ -96,12 +84,10 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency,
   const ForwardNumber before = last_forward_;
   if (!lost_.empty() ||
       (backlog.queued() > 0 && agenda.reached(forwarded_at_ + session_->linger))) {
-    resend_lost(backlog, calls, now);
-    while (Call* call = backlog.pop(now)) {
-      if (drop_if_abandoned(*call, backlog, calls, now)) continue;
-      call->forwarded_at = now;
-      pack(*call);
+    for (const Sent& lost : std::exchange(lost_, {})) {
+      if (lost.current() && pack_or_drop(*lost.call, backlog, calls, now)) ++resent_;
     }
+    while (Call* call = backlog.pop(now)) pack_or_drop(*call, backlog, calls, now);
     if (!requests_.urgent.empty() || !requests_.ordinary.empty()) send_forward();
     if (backlog.queued() > 0) agenda.continue_by(backlog.next_refill());
   }
@@ -125,21 +111,20 @@ void Uplink::advance(Backlog& backlog, CallTable& calls, Duration usual_latency,
   }
 }
 
-void Uplink::resend_lost(Backlog& backlog, CallTable& calls, Instant now) {
-  for (const Sent& lost : lost_) {
-    if (!lost.current() || drop_if_abandoned(*lost.call, backlog, calls, now)) continue;
-    ++resent_;
-    pack(*lost.call);
+// A call that nobody waits for would only delay the others. And if it can never reach the replicas,
+// it would be stamped for ever.
+bool Uplink::pack_or_drop(Call& call, Backlog& backlog, CallTable& calls, Instant now) {
+  if (backlog.is_abandoned(call, now)) {
+    backlog.finish(call);
+    calls.forget(call);
+    return false;
   }
-  lost_.clear();
-}
-
-void Uplink::pack(Call& call) {
   const std::size_t packed = requests_.urgent.size() + requests_.ordinary.size();
   if (packed + call.encoded.size() > kMaxPackedRequests) send_forward();
   requests_[call.priority] += call.encoded;
   call.forward = last_forward_.next();
   sent_[call.priority].push_back({&call, call.forward});
+  return true;
 }
 
 void Uplink::send_forward() {

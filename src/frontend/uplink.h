@@ -71,8 +71,7 @@ class Uplink {
   [[nodiscard]] bool timed_out(Instant since, Instant now) const {
     return since < now - settings_.frontend_timeout();
   }
-  void resend_lost(Backlog& backlog, CallTable& calls, Instant now);
-  void pack(Call& call);
+  bool pack_or_drop(Call& call, Backlog& backlog, CallTable& calls, Instant now);
   void send_forward();
 
   const nopaxos::Settings& settings_;

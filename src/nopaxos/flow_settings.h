@@ -25,15 +25,18 @@ struct FlowSettings {
   std::uint32_t turn = 64;
   // A host that waits longer for each turn cannot renew 1,000 leases of 3 s before they expire.
   Duration slow_turn = 150ms;
+  std::size_t max_flows = 1 << 19;  // Beyond this, a principal's new connections share one queue.
 
   // ---- Replies to clients
 
   std::uint32_t advice_samples = 128;  // The advised timeout follows about this many calls.
-  std::uint32_t deferral_factor = 4;   // A late call is deferred for this many times its delay.
+  Duration shortest_advice = 200us;
+  std::uint32_t deferral_factor = 4;  // A late call is deferred for this many times its delay.
   // A client's second copy comes about this late, so a deferral saves nothing on a shorter delay.
   Duration least_deferred = 10ms;
   Duration longest_crossing = 20ms;  // See Frontend::on_copy.
   std::size_t remembered_answers = 1 << 13;
+  std::size_t route_length = 3;  // At most 3, so that a Route fits beside the largest answer.
 
   // ---- The link to the sequencer
 
@@ -42,9 +45,12 @@ struct FlowSettings {
 
   // ---- Principals' rates
 
-  Duration list_interval = 250ms;  // Between two lists of the principals.
+  Duration list_interval = 250ms;          // Between two lists of the principals.
+  Duration list_interval_per_page = 20ms;  // A longer list is read less often.
   Duration demand_period = 100ms;  // Over which a frontend measures what each principal asks for.
   Duration rate_burst = 1s;        // This much of a rate may be used at once, as after a stall.
+  // For all keys that are not in force, together: enough to tell their owners so.
+  std::uint32_t strangers_rate = 1000;
 
   // ---- At the sequencer
 

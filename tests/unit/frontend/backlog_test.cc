@@ -219,7 +219,8 @@ TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
 
 TEST(Flows, AFloodOfNewConnectionsTakesBoundedMemory) {
   Account account(1);
-  FlowTable flows([count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; });
+  FlowTable flows(nopaxos::FlowSettings().max_flows,
+                  [count = 0ULL]() mutable { return ++count * 0x9e3779b97f4a7c15; });
   std::uint64_t last = 0;
   const auto next_flow = [&] {
     ++last;

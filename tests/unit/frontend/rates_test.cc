@@ -144,7 +144,7 @@ TEST_F(Rates, APrincipalIsAsBusyAsAllThatItAskedInASecondRefusedOrNot) {
 }
 
 TEST_F(Rates, KeysThatAreNotInForceShareATrickleAndCostTheirPrincipalNothing) {
-  EXPECT_EQ(served(kOldRunners), Accounts::kStrangersRate + 1);
+  EXPECT_EQ(served(kOldRunners), nopaxos::FlowSettings().strangers_rate + 1);
   EXPECT_EQ(served(Credential{99}), 0);
   EXPECT_EQ(served(kRunners), 40);
   EXPECT_EQ(served(leases::kOperator), 5000);
@@ -164,7 +164,7 @@ TEST_F(Rates, TheKeyBeforeARotationCountsDuringItsGrace) {
 TEST_F(Rates, APrincipalThatAListLeavesOutIsAStranger) {
   principals.erase(principals.begin());
   learn_principals();
-  EXPECT_EQ(served(kDefault), Accounts::kStrangersRate + 1);
+  EXPECT_EQ(served(kDefault), nopaxos::FlowSettings().strangers_rate + 1);
 }
 
 // The list is old after an idle time, and a key that is newer than it gets only the trickle.

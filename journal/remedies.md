@@ -106,7 +106,7 @@ replica that is now silent helped to save that. So the request must keep its low
 confined the harm to calls stamped before the next view. Now it lasts until the session ends. `accept-loss` names such sequencers, and
 `OldSequencerStampsOn` is the model's counterexample.
 
-**The price** is that tokens have 15 digits from the first change of sequencer on, and that a majority of wrong clocks can move them at any such change.
+**The price** is that tokens have 15 digits from the first change of sequencer on, and that two wrong clocks among the three that elect a leader can move them at any such change.
 
 A sibling turned up by reading: a candidate that is paused while promises wait for it used their old dates. It now takes its own date,
 but no less than their median, and no more than that plus the age of the round.
@@ -117,3 +117,27 @@ A thread now checks every written file's inode and size, and reads back recent p
 The thread that waits for syncs makes three system calls fewer every 100 ms, and takes one more uncontended lock for each write.
 In three runs of each, on a machine with other work, the median synced write of 6 KB took 135 to 156 µs before and 135 to 144 µs after. That machine was too
 busy to compare the p99 at the peak.
+
+## A third reader, at c6d3026
+
+Eight findings, on real processes. Three came from the two fixes above.
+
+| the operator | what happened | now | test |
+|---|---|---|---|
+| upgraded as the runbook said, with `init --tokens-above` 10^12 above the last backup's token | A sequencer of the old cluster stopped first, which moved its tokens up to the date. The new cluster's were lower. | A cluster with a predecessor is not exempt, so its first session moves the tokens up. | `Commands.ANewClusterCanFollow…` |
+| gave `restore` or `accept-loss` a round number that was ahead of the date | No later move protected anything, and a token was issued twice. | One rule for all three commands refuses it, unless a known token is ahead already. | `Succession.TokensArePutAhead…`, `AcceptLoss.RefusesToPut…`, `Commands.InitRefusesAFile…` |
+| let three old replicas return, and elect a leader, after an accepted loss | `status` ranked leaders by view in one place and by date in another. It advised wiping the three that served, and two believers followed. | The history is that of the leader. No replica that votes, in any history, is to be wiped. | `Diagnosing.NoReplicaThatVotes…` |
+| restarted the sequencers, whose memory alone kept three forgetful disks from serving | Two believers. The runbook called every restart safe, `status` warned only while there was a leader, and `accept-loss` refused. | `status` warns between views too, and `accept-loss` acts unless that session is being served. | `Diagnosing.ASessionThat…BetweenViewsToo`, `AcceptLoss.GoesOnWhen…` |
+| ran `cp journal-000 journal-000.bak` on every replica | At the next restart of all, five intact disks were `lost`. | Only names that the replica could have given count. | `Trust.CopiesBeside…` |
+| raised `max_segments` above 1,000 | The check of files holds each one open, and four replicas hit the soft limit of 1,024. | A replica raises that limit, or refuses to start. | `Disks.AReplicaRaises…` |
+| ran a replica once with another marker, and then put back an older copy | The copy was `verified`. | Unchanged, and now among the limits in guarantees.md. | |
+| had two clocks of five a day ahead | Both were among three electors, so the tokens moved ahead. | Unchanged. The assumption said "most clocks", and now allows one wrong clock. | |
+
+The rejected options were only reasoned about.
+
+- **Write the date into the configuration at `init`.** A new cluster is often prepared while the old one still serves, so that date is too early.
+- **Keep inode numbers and no descriptors.** ext4 gives a deleted file's number to the next new one, so `rm` and `cp` would go unnoticed.
+- **Take the lowest date of three electors.** One clock that is behind would then disable the move.
+- **Leave the user out of the marker's name.** Any user could then take the name first, and another `marker_directory` would do the same harm.
+
+**The price** of the rule for `--tokens-above`: if a wrong clock moved the tokens ahead and every disk and backup that knew of it is lost, no command can follow those tokens.

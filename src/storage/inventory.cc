@@ -1,17 +1,34 @@
 #include "storage/inventory.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/error.h"
 
 namespace tidelock::storage {
 namespace {
 
+// Far more than a journal can have, and less than a date such as 270105.
+constexpr std::size_t kMaxFiles = 200'000;
+
+std::string file_name(std::string_view kind, std::size_t index) {
+  return fmt::format("{}{:03}", kind, index);
+}
+
+// Only a name that unused_name() could have given. A copy such as "journal-000.bak" or
+// "journal-20270105" is the operator's own.
+bool is_of_kind(const std::string& file, std::string_view kind) {
+  if (!file.starts_with(kind)) return false;
+  std::size_t index = 0;
+  std::from_chars(file.data() + kind.size(), file.data() + file.size(), index);
+  return index < kMaxFiles && file == file_name(kind, index);
+}
+
 template <class Header>
 Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) {
   Shelf<Header> shelf;
   for (const std::string& file : disk.files()) {
-    if (!file.starts_with(kind)) continue;
+    if (!is_of_kind(file, kind)) continue;
     shelf.files.push_back(file);
     const std::optional<Bytes> bytes = disk.read(file, 0, kHeaderBytes);
     if (bytes && bytes->find_first_not_of('\0') == Bytes::npos) continue;
@@ -44,7 +61,7 @@ Inventory take_inventory(Disk& disk, const Owner& owner) {
 
 std::string unused_name(std::string_view kind, const std::vector<std::string>& taken) {
   for (std::size_t index = taken.size();; ++index) {
-    std::string name = fmt::format("{}{:03}", kind, index);
+    std::string name = file_name(kind, index);
     if (std::ranges::find(taken, name) == taken.end()) return name;
   }
 }

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "processes/losing.h"
+#include "server/date.h"
 
 namespace tidelock::server {
 namespace {
@@ -104,15 +105,25 @@ TEST_F(AcceptLoss, RefusesWhenEveryDiskIsEmpty) {
   EXPECT_THAT(tidelock("accept-loss"), Exits(1, "mount their volumes"));
 }
 
+TEST_F(AcceptLoss, RefusesToPutTokensAheadOfTheDate) {
+  start();
+  lose_the_quorum();
+  EXPECT_THAT(tidelock("accept-loss --tokens-above 1000000000000000000"),
+              Exits(2, "less than the date"));
+}
+
 TEST_F(AcceptLoss, RefusesADateThatIsBehindAKnownToken) {
+  config.limits.counts_from = date_now().value + DateTick(24h).count();
   start();
   lose_the_quorum();
   const std::string far = "--tokens-above 1000000000000000000 ";
   ASSERT_TRUE(
-      eventually([&] { return tidelock("accept-loss " + far + confirmation()).exit == 0; }));
+      eventually([&] { return tidelock("accept-loss " + far + confirmation(far)).exit == 0; }));
   cluster->wipe(2);
   run({2});
   EXPECT_THAT(tidelock("accept-loss"), Exits(2, "clock is behind"));
+  EXPECT_THAT(tidelock("accept-loss --tokens-above 999999999999999999"),
+              Exits(2, "clock is behind"));
 }
 
 TEST_F(AcceptLoss, KeepsTheKeysAndRepeatsNoTokenAndNoBeliefThoughADiskIsAnOldCopy) {
@@ -145,6 +156,26 @@ TEST_F(AcceptLoss, EmptyReplicasBesideAnOldCopyRepeatNoToken) {
   for (const std::uint8_t replica : {3, 4}) cluster->wipe(replica);
   run({3, 4});
   EXPECT_GT(await_grant("scanner", 1s).token(), ada.token());
+}
+
+// The disks make a quorum, and only the sequencers know that they have forgotten something.
+TEST_F(AcceptLoss, GoesOnWhenTheSequencersRememberWhatTheDisksHaveLost) {
+  config.limits.max_ttl = 5s;
+  start();
+  await_grant("scanner", 1s);
+  stop({0, 1, 2});
+  cluster->back_up(2);
+  run({2});
+  const Lease ada = await_grant("printer", config.limits.max_ttl);
+  for (int failovers = 0; failovers < 4;) failovers += tidelock("failover").exit == 0;
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  cluster->roll_back(2);
+  for (const std::uint8_t replica : {3, 4}) cluster->wipe(replica);
+  run({0, 1, 2, 3, 4});
+
+  ASSERT_THAT(accept_loss(), Exits(0, "every lease has ended"));
+  EXPECT_GT(await_grant("printer", 1s).token(), ada.token());
+  EXPECT_FALSE(ada.safe());
 }
 
 // The missing replicas turn up, and the operator goes back to them.

@@ -4,6 +4,7 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
+#include "server/date.h"
 
 namespace tidelock::server {
 namespace {
@@ -96,8 +97,16 @@ TEST_F(Commands, ANewClusterCanFollowTheTokensOfAnother) {
   EXPECT_THAT(tidelock("init --tokens-above 1000000000000000000"), Exits(2, "less than the date"));
   ASSERT_THAT(tidelock("init --tokens-above 5000"), Exits(0, "created"));
   EXPECT_THAT(tidelock("init --tokens-above 6000"), Exits(2, "first `init`"));
+  // The old cluster serves on, and a change of sequencer moves its tokens up to the date.
+  const Token last_of_the_old = date_now().value;
   start();
-  EXPECT_GT(client->acquire("printer").wait()->token(), 5000U);
+  EXPECT_GT(client->acquire("printer").wait()->token(), last_of_the_old);
+}
+
+TEST_F(Commands, InitRefusesAFileThatPutsTokensAheadOfTheDate) {
+  config.limits.counts_from = 1'000'000'000'000'000'000;
+  write_config();
+  EXPECT_THAT(tidelock("init"), Exits(2, "less than the date"));
 }
 
 TEST_F(Commands, MistakesGetAnErrorThatSaysWhatToDo) {

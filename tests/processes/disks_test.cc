@@ -38,6 +38,22 @@ class Disks : public Running {
   Handle printer;
 };
 
+TEST_F(Disks, AReplicaRaisesItsLimitOfOpenFilesOrRefusesToStart) {
+  config.layout.spare_segments = 64;
+  config.layout.usual_segments = 64;
+  start();
+  cluster->wipe(0);
+  const auto replica_under = [&](std::string_view limit) {
+    return fmt::format("ulimit {}; exec '{}' replica 0 --config '{}' 2>&1", limit, TIDELOCK_PROGRAM,
+                       file.string());
+  };
+  EXPECT_THAT(Shell(replica_under("-n 64")).line(), HasSubstr("LimitNOFILE"));
+
+  const Shell replica(replica_under("-S -n 64"));
+  EXPECT_TRUE(eventually([&] { return files_in(config.replicas[0].data).size() > 64; }));
+  await_health();
+}
+
 TEST_F(Disks, ACopyDoesNotRunBesideItsOriginal) {
   start();
   hold_printer();

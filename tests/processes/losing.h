@@ -31,8 +31,8 @@ class Losing : public Running {
   }
 
   // The option that `accept-loss` asks for, or nothing if it does not offer to go ahead.
-  [[nodiscard]] std::string confirmation() const {
-    const std::string said = tidelock("accept-loss").output;
+  [[nodiscard]] std::string confirmation(const std::string& options = "") const {
+    const std::string said = tidelock("accept-loss " + options).output;
     std::smatch offer;
     return std::regex_search(said, offer, std::regex("--confirm \\w+")) ? offer.str() : "";
   }

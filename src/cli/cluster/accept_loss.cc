@@ -57,7 +57,7 @@ class Attempt {
       return fmt::format("replica {} runs with another configuration: {}", index,
                          server::kCharterRule);
     }
-    if (before_.has_quorum()) return "the replicas that answer can go on by themselves";
+    if (before_.can_go_on()) return "the group can go on by itself";
     if (replica(source()).standing.sync_point == nopaxos::Slot{}) {
       return "no replica that answers has any data; mount their volumes, or `tidelock restore`";
     }

@@ -16,7 +16,7 @@ inline constexpr Duration kProbeTimeout = 2s;
 inline constexpr Duration kOrderPatience = 10s;
 
 inline constexpr const char* kTokensAboveHelp =
-    "Only if a server's date was once in the future: go on above this token, and not the date";
+    "Only if a known token is ahead of the date: go on above this one, and not the date";
 
 // What an accepted loss does, whether by `accept-loss` or by `restore`.
 inline Exit answer_succession(const Options& options, Json fields, std::string_view done,

@@ -5,7 +5,7 @@
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "server/admin/init.h"
-#include "server/date.h"
+#include "server/admin/succession.h"
 #include "server/process/huge_pages.h"
 #include "server/setup.h"
 
@@ -35,12 +35,7 @@ struct Init {
       if (created) made.push_back(path);
     };
     const config::Path file = options.config_file;
-    // Tokens move up to the date after an outage, which protects them only if they are below it.
-    if (tokens_above != 0 && tokens_above >= server::date_now().value) {
-      throw Error(
-          "--tokens-above must be less than the date in 100 ns since 2025, which is {} here",
-          server::date_now().value);
-    }
+    server::require_behind_date(tokens_above);
     if (replicas.empty() && !exists(file)) {
       note(server::create_config(file, server::default_config(file)), file);
     }
@@ -49,6 +44,7 @@ struct Init {
     if (!config.restored_from.empty()) {
       throw Error("this cluster comes from a backup, so its disks are made by `tidelock restore`");
     }
+    server::require_behind_date(config.limits.counts_from);
     if (!replicas.empty()) server::require_ready_for(replicas, config);
     const std::vector<unsigned> chosen =
         replicas.empty() ? server::local_replicas(config) : replicas;

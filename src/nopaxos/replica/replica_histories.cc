@@ -100,12 +100,12 @@ void Replica::leave_view() {
 
 // The log of any view may lack tokens that were issued: another history may have served meanwhile,
 // or the disks may be old copies. So every session moves the tokens up to the date. A new cluster,
-// whose log has only sessions, counts from the start, unless an empty disk has taken the place of
-// one that may have known more.
+// whose log has only sessions, counts from the start, unless it follows another cluster, or an
+// empty disk has taken the place of one that may have known more.
 bool Replica::is_new_cluster() const {
   const Log& log = ledger_.log();
   return origin() == Slot{} && log.end().value == log.session().number.value &&
-         !candidacy_->quorum().has_lost();
+         !context_.settings.has_predecessor && !candidacy_->quorum().has_lost();
 }
 
 // A sequencer ends its session when it hears of a later history, or restarts. But it knows nothing

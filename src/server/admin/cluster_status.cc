@@ -1,7 +1,6 @@
 #include "server/admin/cluster_status.h"
 
 #include <algorithm>
-#include <map>
 
 #include "nopaxos/views/trust_count.h"
 #include "server/words.h"
@@ -59,11 +58,11 @@ bool ClusterStatus::votes(std::uint8_t replica) const {
 }
 
 nopaxos::Slot ClusterStatus::history() const {
+  if (const auto leading = leader()) return replicas[*leading]->status.standing.origin;
   const auto latest = highest(
       replicas, [](auto&) { return true; },
       [](auto& status) {
-        return std::tuple(status.phase == nopaxos::ReplicaStatus::Phase::kLeading,
-                          status.standing.last_normal != nopaxos::View{}, status.session.resumed);
+        return std::tuple(status.standing.last_normal != nopaxos::View{}, status.session.resumed);
       });
   return latest ? replicas[*latest]->status.standing.origin : nopaxos::Slot{};
 }
@@ -91,17 +90,38 @@ std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
   return replaced(replica) ? "replaced" : name(trust(replica));
 }
 
-bool ClusterStatus::has_quorum() const {
-  std::map<nopaxos::Slot, nopaxos::TrustCount> by_history;
+bool ClusterStatus::has_quorum(nopaxos::Slot origin) const {
+  nopaxos::TrustCount tally;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     if (!replicas[index] || replicas[index]->status.halted) continue;
     const nopaxos::Standing& disk = replicas[index]->status.standing;
-    nopaxos::TrustCount& tally = by_history[disk.origin];
+    if (disk.origin != origin) continue;
     replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal) : tally.add(disk.trust);
   }
-  return std::ranges::any_of(by_history, [&](const auto& history) {
-    return history.second.is_quorum({static_cast<std::uint8_t>(replicas.size())});
+  return tally.is_quorum({static_cast<std::uint8_t>(replicas.size())});
+}
+
+bool ClusterStatus::has_quorum() const {
+  return std::ranges::any_of(replicas, [&](const auto& report) {
+    return report && has_quorum(report->status.standing.origin);
   });
+}
+
+// A sequencer hears only of saved sessions, and some disk in any true quorum has each of those.
+bool ClusterStatus::quorum_lacks_a_saved_session() const {
+  const auto latest = highest(
+      replicas, [&](auto& status) { return has_quorum(status.standing.origin); },
+      [](auto& status) { return status.session.number; });
+  return latest && std::ranges::any_of(sequencers, [&](const auto& report) {
+           return report &&
+                  report->status.session.number > replicas[*latest]->status.session.number;
+         });
+}
+
+bool ClusterStatus::can_go_on() const {
+  if (!quorum_lacks_a_saved_session()) return has_quorum();
+  const auto stamping = active_sequencer();
+  return stamping && !sequencers[*stamping]->status.stalled;
 }
 
 bool ClusterStatus::empty_disks_would_make_a_quorum() const {

@@ -37,7 +37,7 @@ struct ClusterStatus {
   [[nodiscard]] bool could_lead(std::uint8_t replica) const;
   [[nodiscard]] std::size_t voters() const;
 
-  // The origin of the leader's history, or else of the one that has served last.
+  // The origin of leader()'s history. With no leader, that of the history with the newest session.
   [[nodiscard]] nopaxos::Slot history() const;
   // Of a replica that answered: its disk is from another history, and does not count in this one.
   [[nodiscard]] bool foreign(std::uint8_t replica) const;
@@ -48,8 +48,14 @@ struct ClusterStatus {
 
   // Whether the replicas that answered can be trusted to start a view.
   [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool has_quorum(nopaxos::Slot origin) const;  // Counting one history's only.
   // Whether they could be, with an empty disk for each replica that is silent, replaced or foreign.
   [[nodiscard]] bool empty_disks_would_make_a_quorum() const;
+  // Whether they have a quorum, but a sequencer remembers a later session than it does. The disks
+  // have then forgotten saved writes, and only that sequencer's memory keeps them from serving.
+  [[nodiscard]] bool quorum_lacks_a_saved_session() const;
+  // They have a quorum. If it lacks a saved session, other replicas must be serving that session.
+  [[nodiscard]] bool can_go_on() const;
 
   // Of a sequencer or a proxy that answered; otherwise null.
   [[nodiscard]] const FrontendReport* frontend(Member member) const;

@@ -74,15 +74,16 @@ class Diagnosis {
                       names_of(kReplica, down)),
           fmt::format("bring back {} of them; if their disks are gone for good, {}",
                       majority + down.size() - status_.replicas.size(), kRunbookAdvice));
+    } else if (status_.quorum_lacks_a_saved_session()) {
+      add("a sequencer remembers a saved session that the replicas' log lacks",
+          "if this lasts, these disks have forgotten saved writes, or are from before an accepted "
+          "loss. RESTART NO SEQUENCER, or a lease may have two holders. Stop these replicas and "
+          "start the latest disks, or else " +
+              std::string(kLossAdvice));
     } else if (status_.voters() < majority) {
       explain_lack_of_view(down);
     } else if (absent(kSequencer).size() == status_.sequencers.size()) {
       add("no sequencer answers", "start a controller, which runs them");
-    } else if (sequencer_knows_a_lost_session()) {
-      add("a sequencer remembers a saved session that the replicas' log lacks",
-          "if this lasts, these disks have forgotten saved writes, or are from before an accepted "
-          "loss; stop them and start the latest disks, or else take a backup and `tidelock "
-          "restore`");
     } else if (status_.answers_requests()) {
       add("the servers work, but no read through any client address was answered",
           "check that clients, and this machine, may reach each `client_address` over UDP");
@@ -136,14 +137,6 @@ class Diagnosis {
                     otherwise));
   }
 
-  [[nodiscard]] bool sequencer_knows_a_lost_session() const {
-    const nopaxos::SessionNumber logged =
-        status_.replicas[*status_.leader()]->status.session.number;
-    return std::ranges::any_of(status_.sequencers, [&](const auto& report) {
-      return report && report->status.session.number > logged;
-    });
-  }
-
   void note_absences() {
     for (const Member::Role role : {kReplica, kSequencer, kController}) {
       for (const std::uint8_t index : absent(role)) {
@@ -156,18 +149,31 @@ class Diagnosis {
     }
   }
 
-  // The others fetch the history by themselves.
   void note_foreign_disks() {
+    const auto is_foreign = [&](const nopaxos::ReplicaStatus& replica) {
+      return replica.standing.origin != status_.history();
+    };
+    const auto has_own_leader = [&](const nopaxos::ReplicaStatus& replica) {
+      return is_foreign(replica) && replica.voting;
+    };
+    // The other foreign replicas fetch the history by themselves.
     const Indexes apart = replicas_where([&](const nopaxos::ReplicaStatus& replica) {
-      return replica.standing.origin != status_.history() &&
-             replica.session.resumed.value >= status_.history().value;
+      return has_own_leader(replica) ||
+             (is_foreign(replica) && replica.session.resumed.value >= status_.history().value);
     });
     if (apart.empty()) return;
+    std::string advice(kRunbookAdvice);
+    if (!replicas_where(has_own_leader).empty()) {
+      advice =
+          "they have a leader of their own, so A LEASE MAY HAVE TWO HOLDERS; if this lasts, stop "
+          "them, and every replica that runs at an address that this configuration lacks";
+    } else if (status_.serving()) {
+      advice =
+          "stop all of those, move their directories aside, and start them with empty ones; "
+          "what only they have saved is then lost";
+    }
     add(fmt::format("an accepted loss has parted {} from the rest", names_of(kReplica, apart)),
-        status_.serving()
-            ? "stop all of those, move their directories aside, and start them with empty ones; "
-              "what only they have saved is then lost"
-            : std::string(kRunbookAdvice));
+        std::move(advice));
   }
 
   void note_unresolved_names() {

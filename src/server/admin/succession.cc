@@ -6,16 +6,26 @@
 
 namespace tidelock::server {
 
+void require_behind_date(std::uint64_t tokens_above, std::uint64_t highest_known,
+                         nopaxos::Date date) {
+  if (tokens_above <= date.value || highest_known >= date.value) return;
+  throw Error(
+      "--tokens-above must be less than the date in 100 ns since 2025, which is {}: tokens move "
+      "up to the date so that none is issued twice, which fails once they are ahead of it",
+      date.value);
+}
+
 leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
                                 std::uint64_t highest_known, std::uint64_t tokens_above,
                                 nopaxos::Date date) {
   next.counts_from = std::max(date.value, tokens_above);
   highest_known = std::max(highest_known, old.counts_from);
+  require_behind_date(tokens_above, highest_known, date);
   if (next.counts_from <= highest_known) {
     throw Error(
         "this machine's clock is behind the cluster's, and tokens depend on it; set it. If it is "
         "right, a server's was once ahead: give --tokens-above, with a number above all that "
-        "the cluster issued, which is at least {}",
+        "the cluster issued and all that you gave before, which is at least {}",
         highest_known);
   }
   // The old cluster may itself have been waiting out an older one. And a cluster may have run with

@@ -1,5 +1,8 @@
 // A replica's process: one thread for the network, the protocol and the leases. The disk has its
 // own.
+#include <algorithm>
+
+#include "base/error.h"
 #include "leases/machine/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"
@@ -10,6 +13,7 @@
 #include "server/peer_port.h"
 #include "server/process/change_log.h"
 #include "server/process/departure.h"
+#include "server/process/open_files.h"
 #include "server/process/warm_heap.h"
 #include "server/replica/crash_reporter.h"
 #include "server/words.h"
@@ -33,6 +37,19 @@ log::Fields describe(const nopaxos::ReplicaStatus& status) {
           {"history", status.standing.origin.value},
           {"journal", fullness(status.journal)},
           {"trust", status.standing.replaced ? "replaced" : name(status.standing.trust)}};
+}
+
+// The disk keeps every file that it has written open, and all replicas' journals grow together.
+void require_enough_open_files(const storage::Layout& layout) {
+  constexpr std::size_t kOtherFiles = 128;
+  const std::size_t needed =
+      std::max(layout.max_segments, layout.usual_segments) + layout.spare_segments + kOtherFiles;
+  const std::size_t limit = raise_open_file_limit();
+  if (limit >= needed) return;
+  throw Error(
+      "this replica may need {} open files, but its hard limit is {}; raise that (LimitNOFILE in "
+      "a systemd unit), or lower max_segments and raise segment_bytes",
+      needed, limit);
 }
 
 class ReplicaServer final : PeerPort::Listener {
@@ -176,6 +193,7 @@ class ReplicaServer final : PeerPort::Listener {
 }  // namespace
 
 void run_decorated_replica(const Setup& setup, const Decorator& decorate) {
+  require_enough_open_files(setup.config.layout);
   ReplicaServer(setup, decorate).run();
 }
 

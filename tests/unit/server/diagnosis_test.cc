@@ -149,6 +149,55 @@ TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {
   EXPECT_THAT(first().problem, HasSubstr("session that the replicas' log lacks"));
 }
 
+// The replicas change view again and again, since no sequencer answers them.
+TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamedBetweenViewsToo) {
+  restart_all(Trust::kVerified);
+  status.sequencers[0]->status.session.number = {9};
+  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SEQUENCER"));
+
+  status.replicas[4]->status.session.number = {9};
+  EXPECT_THAT(first().problem, HasSubstr("changing view"));
+
+  status.replicas[4]->status.standing.origin = {9};
+  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SEQUENCER"));
+}
+
+TEST_F(Diagnosing, ALaterSessionCallsForAnAcceptedLossOnlyIfNobodyServesIt) {
+  restart_all(Trust::kVerified);
+  status.sequencers[0]->status.session.number = {9};
+  EXPECT_TRUE(status.can_go_on());
+  status.sequencers[0]->status.stalled = true;
+  EXPECT_FALSE(status.can_go_on());
+}
+
+// Replicas 3 and 4 missed an accepted loss, and have a majority with the disk that replica 2
+// replaced, which runs at another address. Their last session is the more recent.
+TEST_F(Diagnosing, NoReplicaThatVotesIsToBeWiped) {
+  for (const int index : {0, 1, 2}) {
+    status.replicas[index]->status.standing.origin = {100};
+    status.replicas[index]->status.standing.last_normal.number = {101};
+    status.replicas[index]->status.session = {.number = {101}, .resumed = {110}};
+  }
+  for (auto& sequencer : status.sequencers)
+    sequencer->status.session = status.replicas[0]->status.session;
+  for (const int index : {3, 4}) {
+    status.replicas[index]->status.standing.last_normal.number = {20};
+    status.replicas[index]->status.session = {.number = {2}, .resumed = {120}};
+  }
+  status.replicas[3]->status.phase = Phase::kLeading;
+  ASSERT_TRUE(status.serving());
+  EXPECT_EQ(status.trust_word(0), "verified");
+  EXPECT_EQ(first().problem, "an accepted loss has parted replicas 3, 4 from the rest");
+  EXPECT_THAT(first().advice, Not(HasSubstr("empty")));
+
+  for (const int index : {3, 4}) {
+    status.replicas[index]->status.phase = Phase::kLeaderless;
+    status.replicas[index]->status.voting = false;
+  }
+  EXPECT_EQ(first().problem, "an accepted loss has parted replicas 3, 4 from the rest");
+  EXPECT_THAT(first().advice, HasSubstr("start them with empty ones"));
+}
+
 TEST_F(Diagnosing, AnElectionNamesThoseItCannotHear) {
   restart_all(Trust::kVerified);
   status.replicas[0]->status.waiting_for = {1, 2, 3, 4};

@@ -31,6 +31,13 @@ TEST(Succession, AClockThatIsBehindAKnownTokenIsRefused) {
   EXPECT_GT(successor_limits({}, {}, next_year, next_year + 1).counts_from, next_year);
 }
 
+TEST(Succession, TokensArePutAheadOfTheDateOnlyIfAKnownOneIsThere) {
+  const nopaxos::Date date{1000};
+  EXPECT_THROW(std::ignore = successor_limits({}, {}, 999, 2000, date), Error);
+  EXPECT_EQ(successor_limits({}, {}, 1001, 2000, date).counts_from, 2000U);
+  EXPECT_EQ(successor_limits({}, {.counts_from = 1001}, 0, 2000, date).counts_from, 2000U);
+}
+
 TEST(Succession, MostReplicasMustHaveTheOperatorsDate) {
   const nopaxos::Date right = date_now();
   const nopaxos::Date ahead{right.value + DateTick(1h).count()};

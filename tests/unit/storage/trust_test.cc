@@ -14,6 +14,24 @@ TEST(Trust, AFormattedDiskIsUnprovenEvenIfAnOldMarkerSaidVerified) {
   EXPECT_TRUE(machine.recovered.entries.empty());
 }
 
+TEST(Trust, CopiesBesideTheFilesAreNeitherReadNorReused) {
+  for (const char* suffix : {".bak", "~", "-old", "1", "20270105"}) {
+    SCOPED_TRACE(suffix);
+    Machine machine;
+    machine.append(30);
+    machine.snapshot({10}, "state");
+    machine.crash();
+    SimulatedDisk::Image copies;
+    for (const auto& [file, bytes] : machine.disk.copy()) copies[file + suffix] = bytes;
+    machine.tamper([&](auto& image) { image.insert(copies.begin(), copies.end()); });
+
+    ASSERT_EQ(machine.restart(), Trust::kVerified);
+    machine.append(60);
+    for (const auto& [file, bytes] : copies)
+      EXPECT_TRUE(machine.disk.copy()[file] == bytes) << file;
+  }
+}
+
 TEST(Trust, FormatRefusesADiskThatHoldsData) {
   Machine machine;
   machine.append(1);

@@ -35,8 +35,8 @@ A "new" test did not exist at 02c6d6f, and is compared with its first version. W
 | `make audit` has one steady round, and not two | **weaker** in samples | No. Each older fault strikes half as often, and a round has about twice as many faults. |
 | audit: the scaled cluster, bursts of six times, 3,616 leases, an urgent probe | stricter | A flood must now be refused in part, and excuses no delay. The urgent window has its full size, and 512 slots in flight are not audited. |
 
-Since this check, `live_leases_lost` no longer counts an outage as a release's wait, and that history is a test. **To mend first:** `late_expiry` should weigh
-the holders that wait against all holders. The tests of `vouch` went with that command; their [successors](remedies.md) were not compared with them.
+Since this check, `live_leases_lost` no longer counts an outage as a release's wait, and that history is a test. [More was made strict later](#made-strict-again).
+The tests of `vouch` went with that command; their [successors](remedies.md) were not compared with them.
 
 ## The changes from 53b1f20 to 9399a9c, and d39f960
 
@@ -53,3 +53,21 @@ Another reviewer, who wrote none of these, read them at 9399a9c and did not run 
 | three `Replying.*` tests send their copy after 5 ms | as strict, for a new rule | No. They expect the same, and a new test wants no reply at 2 ms. None pins the 10 ms of `least_deferred` more closely than from 4 to 10 ms. |
 | bench: a release's wait begins when the outage ends | stricter | No. It can only count more lost leases. `late_expiry` is still to mend. |
 | d39f960: a write from before an accepted loss may report its old token | as strict for the tokens that callers get | No. The excuse is now the write's exact saved result, and not any early slot. A grant that the library returns unused while it waits on is no longer checked after a loss. |
+
+## Made strict again
+
+Nobody else has checked these yet.
+
+| check | now | what it catches |
+|---|---|---|
+| bench: `late_expiry` | It excuses time only while about half of the holders wait. | A doctored history in which a third of the holders wait 5 s each. The old rule passed it. |
+| `Bench.FindsNoViolation…` | Whoever renews has a TTL of 3 s or more, and no lease may be lost. Clients that never renew keep leases expiring. | The planted bug `swallowed` loses 113 leases there, with no violation. The old test accepted that result. |
+| call floods | They begin at their first version's size, and shrink only if a machine cannot carry them. | |
+| received datagrams | The bound holds in every outage but `outage-60s`. | |
+| `lasting-overload`, `back-pressure` | Normal in 2 s, and not 5 s. No call may time out. | |
+| `slow-proxy` | Normal in 1 s, and not 2 s. | A sequencer that averages ten times as many round trips fails 9 of 12 fleets, at 1.15 to 1.3 s. |
+| `large-datagrams-lost`, `proxies-paused`, `brief-outage` | Normal in 0.5 s, 0.5 s, and 1.5 s more than the outage; they were 1, 5 and 2 s. | |
+| handovers after an outage | Late by its length and 2 s, and not 5 s. | |
+
+Two checks became weaker, because rule 5 now slows lease time whenever most proxies are down. `late_expiry` excuses that time if the bench itself struck them,
+and `16-of-16-proxies-die` lets a handover be 30 s late. [The fleets' other exceptions](simulated-fleet.md#why-some-bounds-have-exceptions) stay.

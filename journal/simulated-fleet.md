@@ -73,6 +73,48 @@ several datagrams, and the queue grows to 150 to 400 ms before clients send less
 A shorter `frontend_timeout` only halved the misses, and ending deferrals sooner made the burst worse. So the docs ask for
 60%, and `frontend-half-cut-off` is held to that. The other scenarios still draw 80%, which small fleets survive.
 
+## When the proxies die at the peak
+
+On real processes `proxies-killed` lost leases, and no fleet did: their sequencers could always carry every client. 127782e added four scenarios in which
+they cannot. These are the drawn fleets in which a running holder's lease expired:
+
+| scenario | while rule 5 counted clients (127782e) | since it counts frontends (0da092f) | why |
+|---|---|---|---|
+| `proxies-killed-slow-fallback` | 0 of 60 | 0 of 60 | A frontend sees that it is behind with its socket. |
+| `…-narrow-fallback` | 30 of 60 | 0 of 60 | Every client had moved and counted as served, but its datagrams waited up to 2 s in a network queue. |
+| `…-partial-fallback` | 59 of 60 | 0 of 60 | Lease time ran at full speed once enough of the other clients had moved. |
+| `most-proxies-killed` | 1 of 160 | 0 of 60 | One proxy was left, and its network queue grew to 0.7 s. The clients that it went on deferring stayed with it. |
+
+A planted bug that ignores silent proxies loses over 1,000 leases in `…-narrow-fallback`. One that waits 40 s for them fails `16-of-16-proxies-die`.
+
+## Two scenarios broke their own assumptions
+
+**The flood did not fit.** Five seeds of the last million, and 5 of 600 more fleets, were not normal during `flood-of-calls`. The scenario allowed five units of
+a machine's budget for each of the flood's datagrams, and a datagram took six or seven. In all ten the busiest machine used 99 to 102% of its budget, and with a
+tenth more budget all ten passed. Two changes to the frontend did not help: resuming a host only once its share had drained, and not deferring its new calls.
+Now a flood begins at a third of the spare budget, as its first version did, and brief trials lower it until no machine uses over 95%. Of 150 floods, 134 were 1.67 times as large as before, and 9 were smaller. None of 600 fleets failed.
+
+**Some clients were idle.** `16-of-16-proxies-die` assumed that every client calls within a second. A job that holds no lease does not, and its first call then
+spends 136 ms at three dead proxies. In seed 74200675744 enough such calls fell into one half second to set its p99. Now every job calls in the first second.
+
+## Why some bounds have exceptions
+
+The bounds are 0.5 s after a fault, 1 s after an overload, and 1.5 datagrams a call. "Worst" is over 50 to 110 drawn fleets, and two of 1,000 runners.
+
+| exception | worst | why it stays |
+|---|---|---|
+| a move is excused 40 ms and three datagrams | | That is the price of rule 6, and a quiet client pays it only at its next call. |
+| a runner may send 11 datagrams a second | 2.8 a call | A search costs the same however seldom the runner calls. |
+| three more, if all proxies pause or all servers crash; eight, if proxies die at the peak | 2.1 a call | A client tries the frontends of its route before a sequencer. |
+| no bound on received datagrams in `outage-60s` | 2.8 a call | The frontends keep the calls that timed out during the minute, and answer them all at its end. |
+| a flooder draws two more datagrams for each round of stamps | 3 for each | Its calls are answered in several rounds, and on 20 connections. |
+| 1 s if a frontend is half cut off, and the others are at most 60% busy | 0.45 s | The frontend defers for 300 ms before it leaves service. Busier ones [have two states](#a-busy-frontend-has-two-states), which is a defect. |
+| 1 s for a slow proxy, or a lost site | 0.55 s, 0.65 s | The sequencer averages 16 heartbeats; an election crosses the sites several times. |
+| 1.5 s if idle proxies die | 0.85 s | An idle runner may notice only after 1 s. |
+| 2 s after a lasting overload or back-pressure; 5 s after starved replicas | 1.1, 1.35 and 2.55 s | Seconds of calls have piled up, and the group has only 2.3 times the load to spare. |
+| 1.5 s and its length after a brief outage; 5 s after a long one | 3.5 s | The same, and replicas execute their logs again. |
+| late handovers under starved replicas, below 1,000 runners | 7.3 s | See the next table. The fleet of 1,000 is held to 1 s. |
+
 ## How a small fleet differs
 
 Timeouts, batches and linger cannot shrink with the fleet. Each of these was first taken for a bug.

@@ -44,7 +44,7 @@ At a1eaea2 another million ran, from 74,200,000,000. **Twelve failed.** None bro
 | Two needless view changes after a pause of 5 s | 74200052800 | The leader took the sequencer for silent while it heard its repairs. [Fixed](needless-failovers.md#found-in-a-million-seeds) in 6868a4a. |
 | A very slow disk in a bare majority | 74200361960, 74200986898 | As above: both traces show queued calls that no client waits for. 4 of 23,250 forced trials fail so. |
 | "equally starved replicas cause no failover" | 74200621273, 74200798474 | The mistake in the trial, as above: both views began for `sequencer_clock`. Since 2270528 the trial first waits for one `clock_check_interval`, and still allows no view. |
-| A fleet was not normal in time | A flood: 74200020128, 74200342176, 74200944832, 74200972064, 74200987456. All 16 proxies die: 74200675744 | Not traced. The floods took 2.3 to 8.8 s. |
+| A fleet was not normal in time | A flood: 74200020128, 74200342176, 74200944832, 74200972064, 74200987456. All 16 proxies die: 74200675744 | [Mistakes in the two scenarios](simulated-fleet.md#two-scenarios-broke-their-own-assumptions), since mended. The floods used all of a machine's budget. These seeds draw other scenarios since 127782e. |
 
 ## Deliberate bugs
 

@@ -201,5 +201,20 @@ TEST_F(Planted, AnOutageLongerThanTheTtlLapsesBeliefsAndIsNoLateExpiry) {
   EXPECT_EQ(exit_code, 0);
 }
 
+// The sequencers serve the clients, but lease time is slow until the proxy returns.
+TEST_F(Planted, LeasesThatAreKeptWhileTheProxiesAreDownAreNoLateExpiry) {
+  run("none", kRunners, R"(
+    [[faults]]
+    at_s = 0.1
+    do = "kill"
+    target = "all-proxies"
+    for_s = 3
+    [cluster]
+    proxies = 1
+  )");
+  EXPECT_GT(result.at("expiry_lag_p99_ms"), 1000);
+  EXPECT_EQ(result.at("violations"), 0);
+}
+
 }  // namespace
 }  // namespace tidelock::planted

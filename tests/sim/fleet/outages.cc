@@ -37,6 +37,7 @@ template <int Seconds>
 void pause_the_replicas(FleetRun& run) {
   allow_an_outage(run, Seconds * 1s);
   run.allow().views = 2;
+  run.allow().late_answers = Seconds == 60;
   for (ReplicaHost& replica : run.cluster().replicas()) replica.pause();
   run.cluster().run_for(Seconds * 1s);
   run.cluster().calm();

@@ -152,7 +152,8 @@ Tally::Ratios FleetRun::check_worst_second(TrueTime end) {
     received_too_much |= ratios.received > std::max(ratios.sent, kMostSentPerCall) + 1;
   }
   expect(!sent_too_much, "the fleet sends little more than it offers");
-  expect(!received_too_much, "the fleet is sent little more than it offers");
+  expect(!received_too_much || allowed_.late_answers,
+         "the fleet is sent little more than it offers");
   return worst;
 }
 

@@ -26,7 +26,8 @@ class FleetRun {
   struct Allowance {
     bool lapses = false;
     bool timeouts = false;
-    std::uint64_t views = 0;  // A new session begins with a view too.
+    bool late_answers = false;  // Answers to calls that timed out long ago may come in a rush.
+    std::uint64_t views = 0;    // A new session begins with a view too.
     // Each runner may send a datagram to this many frontends in vain, on top of its calls.
     std::uint64_t frontends_tried = 0;
     // From a dead holder's deadline to its waiter's grant. The waiter may have to change frontends.

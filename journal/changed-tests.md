@@ -61,13 +61,16 @@ Nobody else has checked these yet.
 | check | now | what it catches |
 |---|---|---|
 | bench: `late_expiry` | It excuses time only while about half of the holders wait. | A doctored history in which a third of the holders wait 5 s each. The old rule passed it. |
-| `Bench.FindsNoViolation…` | Whoever renews has a TTL of 3 s or more, and no lease may be lost. Clients that never renew keep leases expiring. | The planted bug `swallowed` loses 113 leases there, with no violation. The old test accepted that result. |
+| `Bench.FindsNoViolation…` | Whoever renews has a TTL of 3 s or more, and no lease may be lost. Clients that never renew keep leases expiring. | The planted bug `swallowed` loses over 100 leases there, with no violation. The old test accepted that result. |
 | call floods | They begin at their first version's size, and shrink only if a machine cannot carry them. | |
 | received datagrams | The bound holds in every outage but `outage-60s`. | |
 | `lasting-overload`, `back-pressure` | Normal in 2 s, and not 5 s. No call may time out. | |
 | `slow-proxy` | Normal in 1 s, and not 2 s. | A sequencer that averages ten times as many round trips fails 9 of 12 fleets, at 1.15 to 1.3 s. |
 | `large-datagrams-lost`, `proxies-paused`, `brief-outage` | Normal in 0.5 s, 0.5 s, and 1.5 s more than the outage; they were 1, 5 and 2 s. | |
 | handovers after an outage | Late by its length and 2 s, and not 5 s. | |
+
+The planted bug `swallowed` now garbles its answers, where it gave none. Since 0da092f a frontend that gets no answers often slows lease time, so in 3 of 10 runs
+the bug lost too few leases for its test, which is unchanged.
 
 Two checks became weaker, because rule 5 now slows lease time whenever most proxies are down. `late_expiry` excuses that time if the bench itself struck them,
 and `16-of-16-proxies-die` lets a handover be 30 s late. [The fleets' other exceptions](simulated-fleet.md#why-some-bounds-have-exceptions) stay.

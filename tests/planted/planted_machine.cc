@@ -45,8 +45,11 @@ void say_renewals_are_revoked(Fate& fate) {
   if (write_of<Renew>(fate)) answer_without_executing(fate, Failed{Failed::Reason::kRevoked});
 }
 
+// If the frontends got no answer either, they would rightly have lease time slowed down.
 void swallow_renewals(Fate& fate) {
-  if (write_of<Renew>(fate)) fate.executed = false;
+  if (!write_of<Renew>(fate)) return;
+  fate.executed = false;
+  fate.garbled = true;
 }
 
 // They are executed, so beliefs lapse and no lease is lost.
@@ -134,8 +137,9 @@ void PlantedMachine::execute(Duration clock, std::span<const nopaxos::Request> r
     if (auto decoded = wire::decode<Request>(request.body)) {
       Fate fate{std::move(*decoded)};
       bug_(fate);
-      if (fate.answer && out.listens()) {
-        out.emit({request.caller.connection, request.call, wire::encode(*fate.answer)});
+      if ((fate.answer || fate.garbled) && out.listens()) {
+        const Bytes body = fate.garbled ? Bytes(4, '\xff') : wire::encode(*fate.answer);
+        out.emit({request.caller.connection, request.call, body});
         answered.emplace(request.caller.connection, request.call);
       }
       for (unsigned i = 0; i < fate.needless_notices && out.listens(); ++i) {

@@ -15,6 +15,7 @@ struct Fate {
   leases::Request request;
   bool executed = true;
   std::optional<leases::Result> answer;  // In place of the real one.
+  bool garbled = false;                  // Its answer is one that no client can decode.
   unsigned needless_notices = 0;         // Each fills a datagram to the caller.
 };
 

@@ -46,6 +46,11 @@ At a1eaea2 another million ran, from 74,200,000,000. **Twelve failed.** None bro
 | "equally starved replicas cause no failover" | 74200621273, 74200798474 | The mistake in the trial, as above: both views began for `sequencer_clock`. Since 2270528 the trial first waits for one `clock_check_interval`, and still allows no view. |
 | A fleet was not normal in time | A flood: 74200020128, 74200342176, 74200944832, 74200972064, 74200987456. All 16 proxies die: 74200675744 | Not traced. The floods took 2.3 to 8.8 s. |
 
+With the fixes above, 121,093 more seeds ran, from 77,000,000,000 and without fleets. One failed, 77000056724, in a partial partition. A follower got its stamps from the
+leader, and so voted without acknowledging the sequencer. Calls were answered, but the sequencer told its frontend that it heard no majority. No frontend was in service,
+and a new client was refused for good. With any message from a replica counted as hearing it, that seed passes, and so did 43,593 fresh ones, 24,218 forced partial
+partitions, 14,531 forced lasting faults and 11,625 forced trials of starved replicas.
+
 ## Deliberate bugs
 
 At ae5e9a1, `make mutants` caught all 21. Stories caught 19, and seeds 1 to 2,000 caught 18. The

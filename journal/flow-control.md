@@ -98,6 +98,16 @@ The last rule is the shortest. It removes the count of connections from the fron
 die and the sequencers serve every client, a dead holder's lease now waits for up to 30 s, where it used to wait for under 1 s. No rule can avoid that
 and keep P7, since a holder that died with the proxies looks just like one that cannot reach the sequencers.
 
+The first form of this rule (`0da092f`) had five holes, which an audit and runs on starved machines found within minutes.
+
+| hole | what happened | now |
+|---|---|---|
+| A proxy that had drained did not count. | `systemctl stop` of all proxies expired 3,616 leases, where `kill -9` expired none. | The exception is gone. |
+| Only frontends that were in service counted. | With every frontend thread starved, ticks went on, and 1,510 leases expired. | A silent thread fails, and so does an empty list. |
+| A restarted sequencer knew no proxy that had been in service. | It heard eight that were out of service, and lease time ran. | Each counts for the sequencer's first 30 s. |
+| Only listed frontends counted. | After a failover on one machine, 260,000 calls were late at the standby. | Any sequencer counts. |
+| A standby was listed however far away it was. | At 160 ms it slowed lease time for good, in 24 of 24 fleets. | The proxies' rule for round trips applies. |
+
 Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
 no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.
 

@@ -66,7 +66,7 @@ bool Uplink::urgent_late(const Backlog& backlog, Instant now) const {
                          !timed_out(backlog.slow_turn_at(Priority::kUrgent), now);
   const bool slow_group =
       !sent.empty() && now - sent.front().call->forwarded_at > settings_.frontend_timeout() / 2;
-  return !in_service(now) || long_line || slow_group;
+  return long_line || slow_group;
 }
 
 std::optional<Instant> Uplink::echo(std::uint8_t sequencer, Instant now) const {

@@ -48,8 +48,6 @@ struct FrontendHeartbeat {
   // Nothing if no reply has come lately.
   std::optional<Instant> echo;
   Bytes padding;
-
-  [[nodiscard]] bool draining() const { return !in_service && !urgent_late; }
 };
 
 struct Upstream {

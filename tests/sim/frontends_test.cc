@@ -359,5 +359,18 @@ TEST(Frontends, ShortLeasesSurviveHeavyLossAfterAnOutage) {
   EXPECT_LT(holders.worst_standing(), Standing::kLost);
 }
 
+// The followers get their stamps from the leader. They vote, but acknowledge no sequencer.
+TEST(Frontends, StayInServiceWhileAMajorityVotesWithoutHearingTheSequencer) {
+  Cluster cluster({.settings = {.group = {3}}});
+  const NoFailover no_failover(cluster);
+  const SequencerHost& sequencer = cluster.sequencer();
+  cluster.trap(from(sequencer) && to(cluster.follower(0), cluster.follower(1)));
+  cluster.trap(touching(cluster.standby()));
+  cluster.run_for(1s);
+
+  EXPECT_TRUE(sequencer.stats().in_service);
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -41,14 +42,15 @@ std::optional<std::uint32_t> fair_share(std::uint32_t limit, std::vector<std::ui
 
 void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& heartbeat,
                                Instant now) {
+  started_at_ = std::min(started_at_, now);
   Entry& entry = entries_[frontend];
   const bool was_usable = entry.usable();
   const bool complains = heartbeat.cut_off && heartbeat.echo;
+  // For all that we know, it was in service until we started.
+  const Instant needed_until =
+      std::max(entry.needed_until, (heartbeat.in_service ? now : started_at_) + kLongestOutage);
   entry = {heartbeat, now, entry.round_trip,
-           complains ? std::min(entry.complains_since, now) : kNever, entry.needed_until};
-  if (heartbeat.in_service) entry.needed_until = now + kLongestOutage;
-  if (heartbeat.draining()) entry.needed_until = now;
-  heard_a_proxy_ |= frontend.node().role == Role::kProxy;
+           complains ? std::min(entry.complains_since, now) : kNever, needed_until};
   if (heartbeat.echo) {
     const Instant echo = std::clamp(*heartbeat.echo, now - settings_.frontend_timeout(), now);
     entry.round_trip += (now - echo - entry.round_trip) / kRoundTripSamples;
@@ -74,11 +76,7 @@ void FrontendDirectory::update(Instant now) {
     entry.silent = now - entry.heard_at > settings_.frontend_timeout();
     if (!entry.silent) busy_hosts_ = std::max(busy_hosts_, entry.heartbeat.busy_hosts);
   }
-  // After a power cut the proxies may start last, and their clients may know no other address.
   started_at_ = std::min(started_at_, now);
-  const bool awaits_proxies =
-      settings_.has_proxies && !heard_a_proxy_ && now - started_at_ < kLongestOutage;
-  renewals_unserved_ = awaits_proxies || most_proxies_fail(now) || sequencers_frontends_fail();
   absl::erase_if(entries_, [&](const auto& each) {
     return each.second.silent && now >= each.second.needed_until;
   });
@@ -92,32 +90,41 @@ void FrontendDirectory::update(Instant now) {
   } else if (now - chosen_at_ >= settings_.failure_timeout) {
     in_service_ = {digest_of(chosen_, chosen_at_), chosen_};
   }
+  renewals_unserved_ = most_proxies_fail(now) || sequencers_frontends_fail();
 }
 
 // It makes no difference whether the clients seem to have moved to other frontends. No server can
 // see a client that cannot reach those, or whose datagrams wait in the network. But one proxy of
 // several cannot slow lease time, and nor can a runner that floods it.
 bool FrontendDirectory::most_proxies_fail(Instant now) const {
-  int balance = 0;
+  std::size_t needed = 0;
+  std::size_t failing = 0;
   for (const auto& [frontend, entry] : entries_) {
     if (frontend.node().role != Role::kProxy || now >= entry.needed_until) continue;
-    balance += entry.silent || entry.heartbeat.urgent_late ? 1 : -1;
+    ++needed;
+    if (entry.fails()) ++failing;
   }
-  return balance > 0;
+  // After a power cut the proxies may start last.
+  if (needed == 0) return settings_.has_proxies && now < started_at_ + kLongestOutage;
+  return 2 * failing > needed;
 }
 
-// Half is enough here, since the clients that leave one sequencer's frontends soon overload the
-// other's, and the two are then late in turn.
+// These matter only while no proxy is listed. Half of one sequencer's threads are then enough,
+// since the clients that leave them soon overload the next sequencer, and the two are late in turn.
+// A sequencer that is silent or out of service altogether does not count: its clients go to
+// another.
 bool FrontendDirectory::sequencers_frontends_fail() const {
-  int listed = 0;
-  int late = 0;
+  std::map<Node, int> balances;
   for (const auto& [frontend, entry] : entries_) {
-    if (frontend.node().role == Role::kProxy || !entry.usable()) continue;
-    if (std::ranges::count(chosen_, entry.heartbeat.endpoint) == 0) continue;
-    ++listed;
-    if (entry.heartbeat.urgent_late) ++late;
+    const bool listed = std::ranges::count(chosen_, entry.heartbeat.endpoint) > 0;
+    if (frontend.node().role == Role::kProxy) {
+      if (listed) return false;
+    } else if (listed || entry.usable()) {
+      balances[frontend.node()] += entry.fails() ? 1 : -1;
+    }
   }
-  return late > 0 && 2 * late >= listed;
+  return chosen_.empty() ||
+         std::ranges::any_of(balances, [](const auto& each) { return each.second >= 0; });
 }
 
 // One process's complaint may be its own fault, and so may a minority's. A complaint must last,
@@ -134,11 +141,11 @@ bool FrontendDirectory::frontends_cut_off() const {
   return cut_off.size() >= 2 && 2 * cut_off.size() >= linked.size();
 }
 
-// A proxy that is much further away than the median would set the whole fleet's p99.
-Duration FrontendDirectory::longest_tolerable_round_trip() const {
+// A frontend that is much further away than the median would set the whole fleet's p99.
+Duration FrontendDirectory::longest_tolerable_round_trip(Role role) const {
   std::vector<Duration> round_trips;
   for (const auto& [frontend, entry] : entries_) {
-    if (entry.linked() && frontend.node().role == Role::kProxy) {
+    if (entry.usable() && frontend.node().role == role) {
       round_trips.push_back(entry.round_trip);
     }
   }
@@ -150,11 +157,13 @@ Duration FrontendDirectory::longest_tolerable_round_trip() const {
 // Proxies spare the sequencers' machines the clients' datagrams. Without proxies, the sequencers
 // share the clients. But on a single machine a standby's frontend would only add a hop.
 std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
-  const auto those = [&](auto&& wanted) {
+  const auto those = [&](Role role, std::optional<Node> only = std::nullopt) {
+    const Duration tolerable = longest_tolerable_round_trip(role);
     std::vector<Endpoint> endpoints;
     for (const auto& [frontend, entry] : entries_) {
-      if (!entry.usable()) continue;
-      if (!wanted(frontend.node(), entry.round_trip)) continue;
+      const Node node = frontend.node();
+      if (node.role != role || node != only.value_or(node)) continue;
+      if (!entry.usable() || entry.round_trip > tolerable) continue;
       // The threads of one sequencer have one endpoint.
       if (endpoints.empty() || endpoints.back() != entry.heartbeat.endpoint) {
         endpoints.push_back(entry.heartbeat.endpoint);
@@ -162,14 +171,9 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
     }
     return endpoints;
   };
-  const Duration tolerable = longest_tolerable_round_trip();
-  std::vector<Endpoint> chosen = those([&](Node node, Duration round_trip) {
-    return node.role == Role::kProxy && round_trip <= tolerable;
-  });
-  if (chosen.empty() && settings_.sequencer_hosts == 1) {
-    chosen = those([&](Node node, Duration) { return node == self_; });
-  }
-  return chosen.empty() ? those([](Node, Duration) { return true; }) : chosen;
+  std::vector<Endpoint> chosen = those(Role::kProxy);
+  if (chosen.empty() && settings_.sequencer_hosts == 1) chosen = those(Role::kSequencer, self_);
+  return chosen.empty() ? those(Role::kSequencer) : chosen;
 }
 
 std::vector<Allowance> FrontendDirectory::share_rates() const {

@@ -46,11 +46,14 @@ class FrontendDirectory {
 
     [[nodiscard]] bool linked() const { return !silent && heartbeat.echo; }
     [[nodiscard]] bool usable() const { return linked() && heartbeat.in_service; }
+    [[nodiscard]] bool fails() const {
+      return silent || !heartbeat.in_service || heartbeat.urgent_late;
+    }
   };
 
   [[nodiscard]] bool most_proxies_fail(Instant now) const;
   [[nodiscard]] bool sequencers_frontends_fail() const;
-  [[nodiscard]] Duration longest_tolerable_round_trip() const;
+  [[nodiscard]] Duration longest_tolerable_round_trip(Role role) const;
   [[nodiscard]] std::vector<Endpoint> choose_frontends() const;
   [[nodiscard]] std::vector<Allowance> share_rates() const;
 
@@ -59,7 +62,6 @@ class FrontendDirectory {
   absl::btree_map<FrontendId, Entry> entries_;
   Instant update_at_ = Instant::min();
   Instant started_at_ = kNever;
-  bool heard_a_proxy_ = false;
 
   InService in_service_;
   std::vector<Endpoint> chosen_;  // They become `in_service_` once they stop changing.

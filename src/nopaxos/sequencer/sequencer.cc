@@ -29,6 +29,7 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
   if (from.role != Role::kReplica || from.index >= settings_.group.replicas) {
     return events_.count(Event::kMessageDropped);
   }
+  heard_at_[from.index] = now;
   const auto handlers = Overloaded{
       [&](const Votes& votes) {
         if (stamper_) stamper_->receive(from.index, votes, now);
@@ -68,10 +69,10 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, Instan
 }
 
 void Sequencer::reply_to_heartbeat(FrontendId to, Instant now) {
-  HeartbeatReply reply{
-      .stamping = stamper_.has_value(),
-      .hears_majority = settings_.group.is_majority(pinged_within(settings_.frontend_timeout())),
-      .sent_at = now};
+  HeartbeatReply reply{.stamping = stamper_.has_value(),
+                       .hears_majority = settings_.group.is_majority(
+                           within(heard_at_, settings_.frontend_timeout())),
+                       .sent_at = now};
   if (stamper_) {
     links_->add_frontend(to);
     // A frontend inside this process costs no datagrams, so it need not linger.
@@ -94,7 +95,7 @@ Instant Sequencer::advance() {
     links_->flush(stamper_->relay().answered_requests());
     stamper_->set_clock_slowdown(
         directory_.renewals_unserved() ? settings_.flow.lease_time_slowdown : 1, now);
-    stamper_->advance(agenda_, events_, pinged_within(timing_.fresh_for));
+    stamper_->advance(agenda_, events_, within(pinged_at_, timing_.fresh_for));
   }
   if (stamper_ && retiring_) ask_to_be_replaced();
   if (!stamper_ && !retiring_) apply_for_session();
@@ -113,7 +114,7 @@ void Sequencer::retire() { retiring_ = true; }
 SequencerStatus Sequencer::status() const {
   SequencerStatus status{.active = stamper_.has_value(),
                          .session = latest_,
-                         .reaches = pinged_within(timing_.outage),
+                         .reaches = within(pinged_at_, timing_.outage),
                          .events = events_};
   if (stamper_) {
     status.stamped = stamper_->relay().stamped();
@@ -148,12 +149,11 @@ void Sequencer::learn(const Session& session, Instant now) {
   }
 }
 
-ReplicaSet Sequencer::pinged_within(Duration time) const {
+ReplicaSet Sequencer::within(const TimeOfEach& times, Duration limit) const {
   ReplicaSet replicas{};
-  std::ranges::transform(pinged_at_, replicas.begin(),
-                         [&](const std::optional<Instant>& pinged_at) {
-                           return pinged_at && agenda_.now() - *pinged_at < time;
-                         });
+  std::ranges::transform(times, replicas.begin(), [&](const std::optional<Instant>& time) {
+    return time && agenda_.now() - *time < limit;
+  });
   return replicas;
 }
 
@@ -166,7 +166,7 @@ void Sequencer::apply_for_session() {
       agenda_.now() - learnt_at_ > settings_.frontend_timeout() && directory_.frontends_cut_off();
   network_.multicast(SessionRequest{latest_.number, id_,
                                     urgent ? std::optional(urged_because_) : std::nullopt,
-                                    pinged_within(timing_.fresh_for), frontends_cut_off});
+                                    within(pinged_at_, timing_.fresh_for), frontends_cut_off});
 }
 
 void Sequencer::ask_to_be_replaced() {

@@ -38,10 +38,12 @@ class Sequencer {
   [[nodiscard]] std::vector<FrontendId> frontends() const { return directory_.frontends(); }
 
  private:
+  using TimeOfEach = std::array<std::optional<Instant>, kMaxReplicas>;
+
   void receive_from_frontend(Node from, const Upstream& message, Instant now);
   void reply_to_heartbeat(FrontendId to, Instant now);
   void learn(const Session& session, Instant now);
-  [[nodiscard]] ReplicaSet pinged_within(Duration time) const;
+  [[nodiscard]] ReplicaSet within(const TimeOfEach& times, Duration limit) const;
   void apply_for_session();
   void ask_to_be_replaced();
 
@@ -60,7 +62,8 @@ class Sequencer {
   std::optional<SessionNumber> urgently_replacing_;
   Reason urged_because_ = Reason::kFailover;
   Instant urged_at_;
-  std::array<std::optional<Instant>, kMaxReplicas> pinged_at_{};
+  TimeOfEach pinged_at_{};  // A ping is a reply, so it shows that the link works both ways.
+  TimeOfEach heard_at_{};   // A replica that gets its stamps from its peers still votes.
   Instant apply_at_;
   bool retiring_ = false;
   FrontendDirectory directory_;

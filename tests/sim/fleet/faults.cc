@@ -39,6 +39,17 @@ void eight_proxies(Plan& plan) {
   plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
 }
 
+void no_proxies(Plan& plan) {
+  plan.proxies = 0;
+  plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
+}
+
+// Its frontends are late with every renewal. They must not slow lease time for as long as it lasts.
+void slow_down_the_standby(FleetRun& run) {
+  run.cluster().world().network.delay(from(run.cluster().standby()) && !with_clients(), 200ms);
+  run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
+}
+
 // Short round trips make the clients' timeouts short, as in peak-loss.toml. And a loopback
 // interface is never the bottleneck.
 void loopback(Plan& plan) {
@@ -215,6 +226,7 @@ std::span<const Scenario> faults_of_one_machine() {
       {"two-deaf-proxies", deafen_two_proxies, eight_proxies},
       {"large-datagrams-lost", drop_large_datagrams, eight_proxies},
       {"slow-proxy", slow_down_a_proxy, eight_proxies},
+      {"slow-standby", slow_down_the_standby, no_proxies},
       {"lost-site", lose_the_leaders_site, three_sites},
   });
   return kScenarios;

@@ -120,6 +120,10 @@ void kill_proxies_for_a_while(FleetRun& run, std::size_t count) {
   Cluster& cluster = run.cluster();
   allow_an_outage(run, kLength);
   run.allow().frontends_tried = cluster.proxies().size();
+  if (run.random().one_of({false, true})) {  // They are stopped, and not killed.
+    for (std::size_t i = 0; i < count; ++i) cluster.proxies()[i].drain();
+    cluster.run_for(500ms);
+  }
   for (std::size_t i = 0; i < count; ++i) cluster.proxies()[i].crash();
   cluster.run_for(kLength);
   for (ProxyHost& proxy : cluster.proxies()) proxy.start();

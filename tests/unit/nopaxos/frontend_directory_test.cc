@@ -174,12 +174,13 @@ TEST_F(Directory, ASequencerThatStartsBeforeAllProxiesWaitsForThemForHalfAMinute
   FrontendDirectory restarted(settings, sequencer_node(0));
   const Instant start{1h};
   for (const Duration after : {0s, 29s, 31s}) {
+    restarted.record(sequencer(0), {.in_service = true, .echo = start + after}, start + after);
     restarted.update(start + after);
     EXPECT_EQ(restarted.renewals_unserved(), after < 30s);
   }
 
   FrontendDirectory joined(settings, sequencer_node(0));
-  joined.record(proxy(0), {}, start);
+  joined.record(proxy(0), {.in_service = true, .echo = start}, start);
   joined.update(start);
   EXPECT_FALSE(joined.renewals_unserved());
 }
@@ -198,45 +199,70 @@ TEST_F(Directory, TheClientsOfSilentProxiesAreUnservedForHalfAMinuteAtMost) {
 }
 
 TEST_F(Directory, TheClientsOfProxiesThatAreOutOfServiceAreUnservedForHalfAMinuteAtMost) {
-  for (const FrontendId each : {proxy(0), proxy(1)}) {
-    alive[each].in_service = false;
-    alive[each].urgent_late = true;
-  }
+  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;  // As when they drain.
   run_for(29s);
   EXPECT_TRUE(directory.renewals_unserved());
   run_for(2s);
   EXPECT_FALSE(directory.renewals_unserved());
 }
 
-TEST_F(Directory, ProxiesThatDrainedLeaveNoClientsUnserved) {
-  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;
-  run_for(settings.heartbeat_interval);
-  alive.erase(proxy(0));
-  alive.erase(proxy(1));
-  run_for(kSettled);
-  EXPECT_FALSE(directory.renewals_unserved());
+TEST_F(Directory, ASequencerThatHasJustStartedCountsProxiesThatItHasNeverSeenInService) {
+  FrontendDirectory restarted(settings, sequencer_node(0));
+  restarted.record(sequencer(0), {.in_service = true, .echo = now}, now);
+  restarted.record(proxy(0), {.in_service = false}, now);
+  restarted.update(now + settings.heartbeat_interval);
+  EXPECT_TRUE(restarted.renewals_unserved());
 }
 
 TEST_F(Directory, TheSequencersFrontendsCountOnlyWhileClientsAreSentToThem) {
   alive[sequencer(0)].urgent_late = alive[sequencer(0, 1)].urgent_late = true;
   run_for(kSettled);
   EXPECT_FALSE(directory.renewals_unserved());
-  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;  // They drain.
-  run_for(kSettled);
+  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;
+  run_for(31s);
   EXPECT_TRUE(directory.renewals_unserved());
 }
 
-TEST_F(Directory, HalfOfTheSequencersFrontendsAreEnoughToSlowLeaseTime) {
-  alive[proxy(0)].in_service = alive[proxy(1)].in_service = false;
-  alive[sequencer(1)].urgent_late = true;
-  run_for(kSettled);
-  EXPECT_FALSE(directory.renewals_unserved()) << "one of three";
+class WithoutProxies : public Directory {
+ protected:
+  WithoutProxies() {
+    add(sequencer(0, 2), 100);
+    alive.erase(proxy(0));
+    alive.erase(proxy(1));
+    run_for(31s);
+  }
+  [[nodiscard]] bool unserved() {
+    run_for(kSettled);
+    return directory.renewals_unserved();
+  }
+};
+
+TEST_F(WithoutProxies, HalfOfOneSequencersThreadsSlowLeaseTime) {
+  alive[sequencer(0)].urgent_late = true;
+  EXPECT_FALSE(unserved()) << "one of three is late";
   alive.erase(sequencer(0, 1));
-  run_for(kSettled);
-  EXPECT_TRUE(directory.renewals_unserved()) << "one of two";
+  EXPECT_TRUE(unserved()) << "and another is silent";
+}
+
+TEST_F(WithoutProxies, CallsThatAreLateAtAnUnlistedStandbySlowLeaseTime) {
+  settings.sequencer_hosts = 1;
+  alive[sequencer(1)].urgent_late = true;
+  EXPECT_TRUE(unserved());
+  EXPECT_THAT(ports(), ElementsAre(100));
+}
+
+TEST_F(WithoutProxies, SilentSequencersSlowLeaseTimeOnlyIfNoFrontendIsLeft) {
   alive.erase(sequencer(1));
+  EXPECT_FALSE(unserved());
+  alive.clear();
+  EXPECT_TRUE(unserved());
+}
+
+TEST_F(WithoutProxies, AStandbyThatIsFarFromTheSequencerIsNotListed) {
+  EXPECT_THAT(ports(), ElementsAre(100, 101));
+  round_trips[sequencer(1)] = 160ms;
   run_for(kSettled);
-  EXPECT_FALSE(directory.renewals_unserved()) << "its clients know the other sequencer";
+  EXPECT_THAT(ports(), ElementsAre(100));
 }
 
 TEST_F(Directory, FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo) {

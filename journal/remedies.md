@@ -125,7 +125,7 @@ Eight findings, on real processes. Three came from the two fixes above.
 | the operator | what happened | now | test |
 |---|---|---|---|
 | upgraded as the runbook said, with `init --tokens-above` 10^12 above the last backup's token | A sequencer of the old cluster stopped first, which moved its tokens up to the date. The new cluster's were lower. | A cluster with a predecessor is not exempt, so its first session moves the tokens up. | `Commands.ANewClusterCanFollow…` |
-| gave `restore` or `accept-loss` a round number that was ahead of the date | No later move protected anything, and a token was issued twice. | One rule for all three commands refuses it, unless a known token is ahead already. | `Succession.TokensArePutAhead…`, `AcceptLoss.RefusesToPut…`, `Commands.InitRefusesAFile…` |
+| gave `restore` or `accept-loss` a round number that was ahead of the date | No later move protected anything, and a token was issued twice. | One rule for all three commands refuses it, unless a known token is ahead already. `accept-loss` now asks the sequencers for those too. | `Succession.TokensArePutAhead…`, `AcceptLoss.RefusesToPut…`, `Commands.InitRefusesAFile…` |
 | let three old replicas return, and elect a leader, after an accepted loss | `status` ranked leaders by view in one place and by date in another. It advised wiping the three that served, and two believers followed. | The history is that of the leader. No replica that votes, in any history, is to be wiped. | `Diagnosing.NoReplicaThatVotes…` |
 | restarted the sequencers, whose memory alone kept three forgetful disks from serving | Two believers. The runbook called every restart safe, `status` warned only while there was a leader, and `accept-loss` refused. | `status` warns between views too, and `accept-loss` acts unless that session is being served. | `Diagnosing.ASessionThat…BetweenViewsToo`, `AcceptLoss.GoesOnWhen…` |
 | ran `cp journal-000 journal-000.bak` on every replica | At the next restart of all, five intact disks were `lost`. | Only names that the replica could have given count. | `Trust.CopiesBeside…` |

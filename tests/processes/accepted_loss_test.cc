@@ -115,15 +115,27 @@ TEST_F(AcceptLoss, RefusesToPutTokensAheadOfTheDate) {
 TEST_F(AcceptLoss, RefusesADateThatIsBehindAKnownToken) {
   config.limits.counts_from = date_now().value + DateTick(24h).count();
   start();
+  cluster->await([](const ClusterStatus& status) {
+    return std::ranges::all_of(status.replicas, [](const auto& report) {
+      return report && report->status.standing.sync_point > nopaxos::Slot{20};
+    });
+  });
   lose_the_quorum();
   const std::string far = "--tokens-above 1000000000000000000 ";
   ASSERT_TRUE(
       eventually([&] { return tidelock("accept-loss " + far + confirmation(far)).exit == 0; }));
+  const std::string too_low = "accept-loss --tokens-above 999999999999999999";
+
+  stop({0, 1, 2});
   cluster->wipe(2);
-  run({2});
+  run({2, 3, 4});  // Only the sequencers know of those tokens.
+  EXPECT_THAT(tidelock(too_low), Exits(2, "clock is behind"));
+
+  stop({3, 4});
+  restart_sequencers();
+  run({0, 1});  // Only these disks do.
+  EXPECT_THAT(tidelock(too_low), Exits(2, "clock is behind"));
   EXPECT_THAT(tidelock("accept-loss"), Exits(2, "clock is behind"));
-  EXPECT_THAT(tidelock("accept-loss --tokens-above 999999999999999999"),
-              Exits(2, "clock is behind"));
 }
 
 TEST_F(AcceptLoss, KeepsTheKeysAndRepeatsNoTokenAndNoBeliefThoughADiskIsAnOldCopy) {

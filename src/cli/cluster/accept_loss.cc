@@ -82,6 +82,9 @@ class Attempt {
       highest = std::max({highest, replica(index).end.value, replica(index).session.resumed.value,
                           before_.replicas[index]->last_token});
     }
+    for (const auto& report : before_.sequencers) {
+      if (report) highest = std::max(highest, report->status.session.resumed.value);
+    }
     return server::successor_limits(config_.limits, config_.limits, highest, tokens_above,
                                     server::agreed_date(dates));
   }

@@ -151,7 +151,7 @@ void add_sequencer(const Series& series, const server::SequencerReport& report) 
   series.gauge("sequencer_requests_in_flight", report.status.requests_in_flight,
                "Requests that are queued or stamped, and not yet answered.");
   series.gauge("sequencer_slows_lease_time", report.status.slows_lease_time,
-               "Whether leases last longer, because most frontends are silent or late.");
+               "Whether leases last longer, because frontends are silent or late.");
   add_events(series, report.status.events);
 }
 

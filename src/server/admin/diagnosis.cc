@@ -208,7 +208,7 @@ class Diagnosis {
           "`tidelock shorten-wait --help`");
     }
     if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
-      add("leases expire late, because most frontends are silent, or late with due renewals",
+      add("leases expire late, because frontends are silent, or late with due renewals",
           "this ends by itself once most proxies are up, and the group keeps up with the renewals");
     }
     if (leader.leases_full) {

@@ -31,6 +31,13 @@ class AcceptLoss : public Losing {
   }
   // Replicas 0 and 1 have rebooted, 3 and 4 are down, and an empty machine stands in for 2.
   void lose_the_quorum() {
+    // A disk records what is saved only with a later write. Until then it has no data to go on
+    // from.
+    cluster->await([](const ClusterStatus& status) {
+      return std::ranges::all_of(status.replicas, [](const auto& report) {
+        return report && report->status.standing.sync_point > nopaxos::Slot{20};
+      });
+    });
     stop({2, 3, 4});
     for (const std::uint8_t replica : {0, 1}) cluster->reboot(replica);
     swap_machines(2);
@@ -115,11 +122,6 @@ TEST_F(AcceptLoss, RefusesToPutTokensAheadOfTheDate) {
 TEST_F(AcceptLoss, RefusesADateThatIsBehindAKnownToken) {
   config.limits.counts_from = date_now().value + DateTick(24h).count();
   start();
-  cluster->await([](const ClusterStatus& status) {
-    return std::ranges::all_of(status.replicas, [](const auto& report) {
-      return report && report->status.standing.sync_point > nopaxos::Slot{20};
-    });
-  });
   lose_the_quorum();
   const std::string far = "--tokens-above 1000000000000000000 ";
   ASSERT_TRUE(

@@ -70,7 +70,7 @@ void pause_the_proxies(FleetRun& run) {
   for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
   cluster.run_for(kLength);
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
-  run.expect_normal_within(Hidden ? kAfterAnOutage : kAfterAFault);
+  run.expect_normal_within(Hidden ? kAfterAnOutage : kAfterOverload);
 }
 
 // The load is light, so that the survivors can take it all. What counts is how soon they are found.

@@ -58,15 +58,20 @@ class Steady {
   void flood(const bench::FloodPlan& plan);
   void attack(const HostileRunner::Plan& plan, std::size_t threads = 1);
   void kill_a_crowded_proxy();
+  void starve_the_standby();
   void kill(const Members& victims, Duration length);
+  void drain(const Members& proxies, Duration length);
   void pause(const Members& victims, Duration length);
   void starve(const Members& victims, Duration length);
   void slow_disks(const Members& replicas, Duration length);
   void slow_network(const Members& victims, Duration length);
   void isolate(const Members& victims, Duration length);
   void cut_off_clients(const Members& victims, Duration length);
-  void pause_with_no_way_round(const Members& proxies, Duration length);
+  void deafen_to_sequencers(const Members& proxies, Duration length);
+  void block_from_sequencers(const Members& proxies, bool on);
   void restart_sequencers_first(const Members& proxies, Duration length);
+  void restart_sequencers_unheard(const Members& proxies, Duration length);
+  void with_no_way_round(Harm harm);
 
   const Ordeal& ordeal_;
   const std::filesystem::path file_ = ordeal_.folder / "tidelock.toml";

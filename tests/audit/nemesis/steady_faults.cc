@@ -39,6 +39,8 @@ std::vector<Steady::Fault> Steady::failures() {
   }
   if (!all(Role::kProxy).empty()) {
     faults.push_back({"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }});
+  } else {
+    faults.push_back({"starve the standby", Kind::kAttack, [this] { starve_the_standby(); }});
   }
   return faults;
 }
@@ -100,10 +102,18 @@ std::vector<Steady::Fault> Steady::outages() {
   add("pause all sequencers", &Steady::pause, sequencers, 5s);
   add("pause all proxies", &Steady::pause, all(Role::kProxy), kOutageLasts);
   add("kill all proxies", &Steady::kill, all(Role::kProxy), kOutageLasts);
-  add("pause all proxies with no way round", &Steady::pause_with_no_way_round, all(Role::kProxy),
-      kOutageLasts);
-  add("restart the sequencers before the proxies", &Steady::restart_sequencers_first,
-      all(Role::kProxy), kOutageLasts);
+  if (Members proxies = all(Role::kProxy); !proxies.empty()) {
+    proxies.resize(proxies.size() / 2 + 1);
+    add("kill most proxies", &Steady::kill, proxies, kOutageLasts);
+    const auto strand = [&](const char* name, Harm harm, bool promised = true) {
+      faults.push_back({name, Kind::kOutage, [=, this] { with_no_way_round(harm); }, promised});
+    };
+    strand("pause all proxies with no way round", &Steady::pause);
+    strand("deafen all proxies with no way round", &Steady::deafen_to_sequencers);
+    strand("drain all proxies with no way round", &Steady::drain);
+    strand("restart the sequencers before the proxies", &Steady::restart_sequencers_first);
+    strand("restart the sequencers beside deaf proxies", &Steady::restart_sequencers_unheard);
+  }
   faults.push_back({"cut the clients off from all frontends", Kind::kOutage,
                     [this] { cut_off_clients(frontends(), kOutageLasts); }, false});
   return faults;
@@ -170,10 +180,22 @@ void Steady::kill_a_crowded_proxy() {
   kill({server::proxy_member(0)}, kOutageLasts);
 }
 
+// Without proxies, the standby's frontends are half of all frontends.
+void Steady::starve_the_standby() {
+  const std::uint8_t active = await_health().active_sequencer().value_or(0);
+  starve({server::sequencer_member(1 - active)}, kAttackLasts);
+}
+
 void Steady::kill(const Members& victims, Duration length) {
   for (const Member member : victims) cluster_.kill(member);
   std::this_thread::sleep_for(length);
   for (const Member member : victims) cluster_.start(member);
+}
+
+void Steady::drain(const Members& proxies, Duration length) {
+  for (const Member member : proxies) cluster_.terminate(member);
+  std::this_thread::sleep_for(length);
+  kill(proxies, 0s);
 }
 
 void Steady::pause(const Members& victims, Duration length) {
@@ -220,19 +242,37 @@ void Steady::cut_off_clients(const Members& victims, Duration length) {
   for (const Member member : victims) cluster_.cut_off_clients(member, false);
 }
 
-// The clients cannot fall back on the sequencers, and the group goes on saving. So the leases
-// survive only if lease time slows down.
-void Steady::pause_with_no_way_round(const Members& proxies, Duration length) {
-  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, true);
-  pause(proxies, length);
-  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, false);
+// The proxies' heartbeats still arrive, and say that they are out of service.
+void Steady::deafen_to_sequencers(const Members& proxies, Duration length) {
+  block_from_sequencers(proxies, true);
+  std::this_thread::sleep_for(length);
+  block_from_sequencers(proxies, false);
 }
 
-// As after a power cut to a cluster whose clients can reach only its proxies.
+void Steady::block_from_sequencers(const Members& proxies, bool on) {
+  for (const Member sequencer : all(Role::kSequencer)) {
+    for (const Member proxy : proxies) cluster_.block(sequencer, proxy, on);
+  }
+}
+
+// As after a power cut. The controller starts the sequencers again at once.
 void Steady::restart_sequencers_first(const Members& proxies, Duration length) {
-  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, true);
   for (const Member member : frontends()) cluster_.kill(member);
-  kill(proxies, length);  // Meanwhile the controller starts the sequencers again.
+  kill(proxies, length);
+}
+
+// The new sequencers hear the proxies, but have never seen them in service.
+void Steady::restart_sequencers_unheard(const Members& proxies, Duration length) {
+  block_from_sequencers(proxies, true);
+  for (const Member member : all(Role::kSequencer)) cluster_.kill(member);
+  deafen_to_sequencers(proxies, length);
+}
+
+// The clients cannot fall back on the sequencers, and the group goes on saving. So the leases
+// survive harm to all proxies only if lease time slows down.
+void Steady::with_no_way_round(Harm harm) {
+  for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, true);
+  (this->*harm)(all(Role::kProxy), kOutageLasts);
   for (const Member member : all(Role::kSequencer)) cluster_.cut_off_clients(member, false);
 }
 

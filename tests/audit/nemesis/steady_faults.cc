@@ -264,8 +264,10 @@ void Steady::restart_sequencers_first(const Members& proxies, Duration length) {
 // The new sequencers hear the proxies, but have never seen them in service.
 void Steady::restart_sequencers_unheard(const Members& proxies, Duration length) {
   block_from_sequencers(proxies, true);
+  std::this_thread::sleep_for(500ms);
   for (const Member member : all(Role::kSequencer)) cluster_.kill(member);
-  deafen_to_sequencers(proxies, length);
+  std::this_thread::sleep_for(length);
+  block_from_sequencers(proxies, false);
 }
 
 // The clients cannot fall back on the sequencers, and the group goes on saving. So the leases

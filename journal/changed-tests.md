@@ -53,3 +53,26 @@ Another reviewer, who wrote none of these, read them at 9399a9c and did not run 
 | three `Replying.*` tests send their copy after 5 ms | as strict, for a new rule | No. They expect the same, and a new test wants no reply at 2 ms. None pins the 10 ms of `least_deferred` more closely than from 4 to 10 ms. |
 | bench: a release's wait begins when the outage ends | stricter | No. It can only count more lost leases. `late_expiry` is still to mend. |
 | d39f960: a write from before an accepted loss may report its old token | as strict for the tokens that callers get | No. The excuse is now the write's exact saved result, and not any early slot. A grant that the library returns unused while it waits on is no longer checked after a loss. |
+
+## The changes after 914fe5b
+
+A third reviewer, who wrote none of these, read them at REVIEWED. The numbers are from that reviewer's own runs.
+
+| change | verdict | is it justified, and does it hide a defect? |
+|---|---|---|
+| `16-of-16-proxies-die` may hand over 30 s late, and not 1 s | **weaker** | Justified: rule 5 changed, and the guarantees say so. It records a real regression, since handovers now take 28.5 to 28.9 s while every client is served. The bound is tight: with a limit of 32 s in the sequencer, 8 of 8 fleets fail. `32-of-64-proxies-die` keeps 1 s. |
+| in both, every job makes a call in the first second | **weaker**, slightly | Justified. It omits a job that first notices the dead proxies after the bound, which takes one search. Undone, 100 of 100 fleets pass. |
+| floods begin at a third of the spare budget, and shrink until no machine is over 95% busy | stricter in most fleets | Justified. Of 120 drawn floods, 117 were 1.07 to 1.67 times as large as before, and 3 were 0.85 times. But the system under test now sizes its own flood, down to 1%: a frontend that sent more datagrams would get a smaller flood. The bound on replies catches only a part of that. |
+| bench: `late_expiry` excuses the time in which the run keeps most proxies down | **weaker** | Justified by rule 5, and limited to 30 s. It checks nothing during the fault in `proxies-killed` and `proxies-paused`. It also excuses `stop`, and a `cut` from any server, whether or not rule 5 applies. No shipped workload does those to most proxies. |
+| bench: `late_expiry` weighs the holders that wait against those that are served | stricter | This mends the first review's finding, whose history is now a test. It assumes that a holder renews once a second. |
+| `Resumption.TokensMoveUpToTheDateAfterALongOutage…` and `…AfterALongPauseToo` are removed, with one mutant | **weaker** in one case, stricter in another | The timer that they tested is gone. Tokens now grow however soon the old majority returns, which was a known bug. But **a sequencer that keeps running through `accept-loss` can now issue lower tokens after any delay,** where 3 s used to protect. The guarantees state that, and `accept-loss` warns of it. Four stories and two mutants are new. |
+| `Resumption.AViewThatReliesOnOldCopies…`, `SlowLeader.StaysAfterEveryReplicaWasPausedForLong`, the careless operator | stricter | The first also runs without a restart of the sequencers, the second allows no view again, and the third restarts sequencers. |
+| `LossAttempt` leaves out paused replicas | as strict | A paused replica could not answer the real command either. |
+| `Directory.*`: four tests of counted connections are replaced by six, and `Queueing.TheHeartbeatCounts…` is removed | as strict, for a new rule | The count is gone. One silent proxy of two is now watched for 35 s, and not 1 s. But two new tests pin behaviour that [the audit found harmful](audit.md#the-repetition-after-rule-5-changed): `ProxiesThatDrained…` and `HalfOfTheSequencersFrontends…`. |
+| `Forwarding.NoMoreThanTheWindow…` and `Rates.WhatIsQueued…` set `abandon_after` to an hour | as strict | Their clients send no copies, unlike any library. A new test covers the dropping. |
+| `starved_replicas` waits for one check of the clocks before it begins | **weaker**, slightly | Justified. A sequencer whose clock the storm had slowed is rightly replaced, and that view was blamed on the trial. |
+| `Attacks.AClientsLifeReplayed…` expects the new session's first token | as strict | It is still one exact token. |
+| `RealDisk.FailsWhenItsFiles…` became `Tampering.*` | stricter in cases, **weaker** in timing | It has 13 cases for 2, but waits 5 s for 1 s. No test holds the 100 ms that the guarantees name. |
+| `Bench.FindsNoViolation…` allows no lost lease, with TTLs of 3 s or more | stricter | This mends the second review's finding. New clients that never renew keep leases expiring in every fault. |
+| the fleets' other bounds | stricter | Handovers after an outage have 2 s for 5 s. Five scenarios must be normal sooner, and two of them may no longer time out. `brief-outage` has 0.5 s less. Received datagrams are always bounded. |
+| the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |

@@ -48,7 +48,7 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 		}
 	}
 	gapUntil(succession.Ended)
-	// Lease time is slow until most clients are served again, and the probe is only one of them.
+	// Lease time is slow for as long as most proxies fail, even if the sequencers serve the probe.
 	inflicted := covered(h.where(func(e *Event) bool { return e.Outage }), succession.Sent, succession.Ended)
 	return late, time.Duration(later(int64(outage), int64(inflicted)))
 }
@@ -101,6 +101,9 @@ func summarizeTimely(h History) {
 		late, outage := lateness(h, successions[i])
 		fmt.Printf("  behind %d dead waiters, a lease passed on after %d ms, with outages of %d ms\n",
 			successions[i].WaiterCount, late.Milliseconds(), outage.Milliseconds())
+		if slow := covered(h.all("slow_sync"), successions[i].Sent, successions[i].Ended); slow > 0 {
+			fmt.Printf("  meanwhile the disk spent %d ms in syncs of over 20 ms\n", slow.Milliseconds())
+		}
 	}
 	fmt.Printf("%d faults, %s\n", len(h.all("fault")), record.totals())
 }

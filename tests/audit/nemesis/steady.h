@@ -8,6 +8,7 @@
 #include "audit/nemesis/cpu_waits.h"
 #include "audit/nemesis/hostile_runner.h"
 #include "audit/nemesis/nemesis.h"
+#include "audit/nemesis/sync_waits.h"
 #include "audit/recorder/dice.h"
 #include "bench/run/flood.h"
 #include "server/admin/local_cluster.h"
@@ -82,6 +83,7 @@ class Steady {
   server::LocalCluster cluster_;
   History history_{ordeal_.folder / "history", "nemesis"};
   CpuWaits cpu_waits_{history_};
+  std::jthread sync_waits_ = record_slow_syncs(ordeal_.folder / "sync-probe", history_);
   std::list<server::Tether> tethers_;
   std::vector<server::Process> holders_;
   std::optional<server::Process> load_;

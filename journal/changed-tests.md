@@ -89,7 +89,9 @@ A third reviewer, who wrote none of these, read them at REVIEWED. The numbers ar
 | `Resumption.TokensMoveUpToTheDateAfterALongOutage…` and `…AfterALongPauseToo` are removed, with one mutant | **weaker** in one case, stricter in another | The timer that they tested is gone. Tokens now grow however soon the old majority returns, which was a known bug. But **a sequencer that keeps running through `accept-loss` can now issue lower tokens after any delay,** where 3 s used to protect. The guarantees state that, and `accept-loss` warns of it. Four stories and two mutants are new. |
 | `Resumption.AViewThatReliesOnOldCopies…`, `SlowLeader.StaysAfterEveryReplicaWasPausedForLong`, the careless operator | stricter | The first also runs without a restart of the sequencers, the second allows no view again, and the third restarts sequencers. |
 | `LossAttempt` leaves out paused replicas | as strict | A paused replica could not answer the real command either. |
-| `Directory.*`: four tests of counted connections are replaced by six, and `Queueing.TheHeartbeatCounts…` is removed | as strict, for a new rule | The count is gone. One silent proxy of two is now watched for 35 s, and not 1 s. But two new tests pin behaviour that [the audit found harmful](audit.md#the-repetition-after-rule-5-changed): `ProxiesThatDrained…` and `HalfOfTheSequencersFrontends…`. |
+| `Directory.*`: the tests of counted connections are replaced, and `Queueing.TheHeartbeatCounts…` is removed | as strict, for a new rule | The count is gone. One silent proxy of two is now watched for 35 s, and not 1 s. One new test pinned a defect that [the audit found](audit.md#the-repetition-after-rule-5-changed), and went with it in 0a1cf60. |
+| `Forwarding.AFrontendThatIsCutOff…` no longer expects `urgent_late` | as strict | The sequencer now reads `in_service` itself, and `Directory.TheClientsOfProxiesThatAreOutOfService…` checks that. |
+| in half of the `proxies-killed` fleets, the proxies drain first | stricter in cases | Each way to end a proxy gets half of the seeds. |
 | `Forwarding.NoMoreThanTheWindow…` and `Rates.WhatIsQueued…` set `abandon_after` to an hour | as strict | Their clients send no copies, unlike any library. A new test covers the dropping. |
 | `starved_replicas` waits for one check of the clocks before it begins | **weaker**, slightly | Justified. A sequencer whose clock the storm had slowed is rightly replaced, and that view was blamed on the trial. |
 | `Attacks.AClientsLifeReplayed…` expects the new session's first token | as strict | It is still one exact token. |

@@ -240,3 +240,35 @@ A second earlier, another run had deleted its files and a new cluster had begun 
 and **the cause is not known**. The flood has not been ruled out.
 
 Twelve more runs of that fault alone, with other seeds on a quiet machine, four of them with the bursts, all kept P8.
+
+## The repetition after rule 5 changed
+
+Its auditor wrote none of the system. [Rule 5 now counts frontends](flow-control.md#rule-5-counts-frontends-not-clients), so the audit gained five faults that are aimed at it.
+The list of promises still matched the documents, and no check was changed. The runs went one at a time, on a shared machine of 32 cores at a load of 11 to 51.
+
+| | at | seeds | faults | recorded | verdict |
+|---|---|---|---|---|---|
+| P1 to P6 | 6689297 | 185939; with the background load 719050 | 424 | 2,014,217 calls | passed; all 252 demands met, the slowest in 486 ms |
+| P7 and P8, with proxies and the older faults | 6689297 | 965582 | 31 | 1,202,573 renewals | passed |
+| P7 and P8, without proxies | 6689297 | 721751 | 22 | 919,324 renewals | P7 passed; **P8 failed once**, see below |
+| P1 to P6, with the background load | 0a1cf60 | 809073 | 192 | 1,127,490 calls | passed; all 118 demands met, the slowest in 216 ms |
+| P7 and P8, with proxies | 0a1cf60 | 703306 | 35 | 1,444,444 renewals | passed |
+
+No lapse needed the excuse of a starved holder. **Three findings came from reading the rule,** and then running one fault by name, or a fleet in the simulator:
+
+| fault | what happened at 6689297 | at 0a1cf60 |
+|---|---|---|
+| all proxies are drained, and the clients cannot reach the sequencers | All 3,616 leases expired, although killing the proxies lost none. A drained proxy did not count. | None expired in two runs. |
+| the sequencers restart while the proxies cannot hear them | All leases expired. A proxy counted only once it had been seen in service. | None expired in two runs. |
+| without proxies, the standby's link to the other servers takes 160 to 280 ms (simulated) | Lease time was slow for as long as the fault lasted, in 24 of 24 fleets, and no belief lapsed. | Clients are sent away from that standby. But **one host that goes on calling it still slows lease time with no limit,** in 8 of 8 fleets. The guarantees state that. |
+
+One proxy of three did not delay a handover beyond its bound when it was killed, paused, starved or isolated, or when one runner flooded its socket. Nor did a standby that was starved of CPU.
+With two proxies of three dead for 10 s, every holder stayed safe, and a handover waited for the proxies, as the rule says.
+
+**In the flood from the holders' address, a handover was 212 ms late,** where 100 ms are allowed. No process waited for a CPU. The answers to all holders stopped
+together some 30 times, for 31 to 119 ms, and that began before the flood. So slow fsyncs are again the likely cause, and again **it is not proven**. The audit now
+records slow syncs of its disk. In 20 more runs of that fault, at 0a1cf60, the disk was quiet and the latest handover took 57 ms.
+
+**A wrong result.** The first version of the fault with deaf proxies cut each link twice and restored it once. Its handover, 30 s late, was that mistake's doing.
+
+The check of P8 excuses the whole of an inflicted outage, and those last 10 s. So only the simulator checks that silent proxies stop counting after 30 s.

@@ -77,7 +77,7 @@ and `16-of-16-proxies-die` lets a handover be 30 s late. [The fleets' other exce
 
 ## The changes after 914fe5b
 
-A third reviewer, who wrote none of these, read them at c9f1c0d. The numbers are from that reviewer's own runs.
+A third reviewer, who wrote none of these, read them at 3aecaf5. The numbers are from that reviewer's own runs.
 
 | change | verdict | is it justified, and does it hide a defect? |
 |---|---|---|
@@ -100,4 +100,6 @@ A third reviewer, who wrote none of these, read them at c9f1c0d. The numbers are
 | the fleets' other bounds | stricter | Handovers after an outage have 2 s for 5 s. Five scenarios must be normal sooner, and two of them may no longer time out. `brief-outage` has 0.5 s less. Received datagrams are now bounded in every outage but `outage-60s`. |
 | the planted bug `swallowed` sends a garbled answer, and not none | as strict | The bug changed, and the test's checks did not. With no answer the frontends are late, and rule 5 rightly keeps the leases. |
 | `slow-standby` may hand over 1.5 s late, and not 1 s, and its latency is no longer checked | new; **weaker** | **It hides a defect.** Its first version failed 6 of 200 fleets, and the test was changed, not the system. A runner can return to the slow standby for 5 s, and any caller there slows lease time. Even so, 1 of 1,300 fleets still fails, at 1.92 s (seed 6392608). |
+| `AcceptLoss.*` wait until every disk has recorded a saved write, before they lose the quorum | **weaker**, slightly | Justified. It omits a cluster that is only moments old, whose disks have no saved write to go on from. |
+| `AcceptLoss.RefusesADateThatIsBehind…`, `Commands.ANewClusterCanFollow…` | stricter | The first expects three refusals for one, and the second a token above the date. |
 | the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |

@@ -66,7 +66,7 @@ Another reviewer, who wrote none of these, read them at 9399a9c and did not run 
 | received datagrams | The bound holds in every outage but `outage-60s`. | |
 | `lasting-overload`, `back-pressure` | Normal in 2 s, and not 5 s. No call may time out. | |
 | `slow-proxy` | Normal in 1 s, and not 2 s. | A sequencer that averages ten times as many round trips fails 9 of 12 fleets, at 1.15 to 1.3 s. |
-| `large-datagrams-lost`, `proxies-paused`, `brief-outage` | Normal in 0.5 s, 0.5 s, and 1.5 s more than the outage; they were 1, 5 and 2 s. | |
+| `large-datagrams-lost`, `proxies-paused`, `brief-outage` | Normal in 0.5 s, 0.5 s, and 1.5 s more than the outage; they were 1, 5 and 2 s. One of 30 `proxies-paused` fleets then took 0.55 s, and that bound became 1 s, as wherever calls pile up. | |
 | handovers after an outage | Late by its length and 2 s, and not 5 s. | |
 
 The planted bug `swallowed` now garbles its answers, where it gave none. Since 0da092f a frontend that gets no answers often slows lease time, so in 3 of 10 runs
@@ -99,7 +99,7 @@ A third reviewer, who wrote none of these, read them at 3aecaf5. The numbers are
 | `Bench.FindsNoViolation…` allows no lost lease, with TTLs of 3 s or more | stricter | This mends the second review's finding. New clients that never renew keep leases expiring in every fault. |
 | the fleets' other bounds | stricter | Handovers after an outage have 2 s for 5 s. Five scenarios must be normal sooner, and two of them may no longer time out. `brief-outage` has 0.5 s less. Received datagrams are now bounded in every outage but `outage-60s`. |
 | the planted bug `swallowed` sends a garbled answer, and not none | as strict | The bug changed, and the test's checks did not. With no answer the frontends are late, and rule 5 rightly keeps the leases. |
-| `slow-standby` may hand over 1.5 s late, and not 1 s, and its latency is no longer checked | new; **weaker** | **It hides a defect.** Its first version failed 6 of 200 fleets, and the test was changed, not the system. A runner can return to the slow standby for 5 s, and any caller there slows lease time. Even so, 1 of 1,300 fleets still fails, at 1.92 s (seed 6392608). |
+| `slow-standby` may hand over 1.5 s late, and not 1 s, and its latency is no longer checked | new; **weaker** | **It hides a defect.** Its first version failed 6 of 200 fleets, and the test was changed, not the system. A runner can return to the slow standby for 5 s, and any caller there slows lease time. Even so, 1 of 1,300 fleets still failed, at 1.92 s (seed 6392608). The system was then fixed, and the bound is 1 s again: 400 fleets take 0.41 s at most. Latency stays unchecked. |
 | `AcceptLoss.*` wait until every disk has recorded a saved write, before they lose the quorum | **weaker**, slightly | Justified. It omits a cluster that is only moments old, whose disks have no saved write to go on from. |
 | `AcceptLoss.RefusesADateThatIsBehind…`, `Commands.ANewClusterCanFollow…` | stricter | The first expects three refusals for one, and the second a token above the date. |
 | the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |

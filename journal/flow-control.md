@@ -106,7 +106,7 @@ The first form of this rule (`0da092f`) had five holes, which an audit and runs 
 | Only frontends that were in service counted. | With every frontend thread starved, ticks went on, and 1,510 leases expired. | A silent thread fails, and so does an empty list. |
 | A restarted sequencer knew no proxy that had been in service. | It heard eight that were out of service, and lease time ran. | Each counts for the sequencer's first 30 s. |
 | Only listed frontends counted. | After a failover on one machine, 260,000 calls were late at the standby. | Any sequencer counts. |
-| A standby was listed however far away it was. | At 160 ms it slowed lease time for good, in 24 of 24 fleets. | The proxies' rule for round trips applies. |
+| A standby was listed however far away it was. | At 160 ms it slowed lease time for good, in 24 of 24 fleets. | The proxies' rule for round trips applies, and such a standby does not count. |
 
 Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
 no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.

@@ -111,15 +111,15 @@ bool FrontendDirectory::most_proxies_fail(Instant now) const {
 
 // These matter only while no proxy is listed. Half of one sequencer's threads are then enough,
 // since the clients that leave them soon overload the next sequencer, and the two are late in turn.
-// A sequencer that is silent or out of service altogether does not count: its clients go to
-// another.
+// A sequencer that is silent, out of service or far away does not count: its clients go to another.
 bool FrontendDirectory::sequencers_frontends_fail() const {
+  const Duration tolerable = longest_tolerable_round_trip(Role::kSequencer);
   std::map<Node, int> balances;
   for (const auto& [frontend, entry] : entries_) {
     const bool listed = std::ranges::count(chosen_, entry.heartbeat.endpoint) > 0;
     if (frontend.node().role == Role::kProxy) {
       if (listed) return false;
-    } else if (listed || entry.usable()) {
+    } else if (listed || (entry.usable() && entry.round_trip <= tolerable)) {
       balances[frontend.node()] += entry.fails() ? 1 : -1;
     }
   }

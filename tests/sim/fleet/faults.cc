@@ -44,12 +44,10 @@ void no_proxies(Plan& plan) {
   plan.fleet->frontend_utilization = std::min(plan.fleet->frontend_utilization, 0.5);
 }
 
-// Its frontends are late with every renewal. They may slow lease time only until the idlest runners
-// have left them, at their next automatic renewal. Latency is not checked: a runner that loses
-// three datagrams in a row comes back to the standby for 5 s.
+// Its frontends are late with every renewal, but must not slow lease time. Latency is not checked:
+// a runner that loses three datagrams in a row comes back to the standby for 5 s.
 void slow_down_the_standby(FleetRun& run) {
   run.cluster().world().network.delay(from(run.cluster().standby()) && !with_clients(), 200ms);
-  run.allow().passing_on = Fleet::kTtl / 3 + kAfterAFault;
   run.cluster().run_for(6s);
 }
 

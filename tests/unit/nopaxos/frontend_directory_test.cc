@@ -258,10 +258,11 @@ TEST_F(WithoutProxies, SilentSequencersSlowLeaseTimeOnlyIfNoFrontendIsLeft) {
   EXPECT_TRUE(unserved());
 }
 
-TEST_F(WithoutProxies, AStandbyThatIsFarFromTheSequencerIsNotListed) {
+TEST_F(WithoutProxies, AStandbyThatIsFarAwayIsNotListedAndCannotSlowLeaseTime) {
   EXPECT_THAT(ports(), ElementsAre(100, 101));
   round_trips[sequencer(1)] = 160ms;
-  run_for(kSettled);
+  alive[sequencer(1)].urgent_late = true;
+  EXPECT_FALSE(unserved());
   EXPECT_THAT(ports(), ElementsAre(100));
 }
 

@@ -12,6 +12,9 @@ namespace tidelock::nopaxos {
 //
 // - It stands still while nothing is saved and answered. The stamps of an outage are saved in the
 //   end, and their readings would count against every lease.
+// - It skips a pause of this process. A sequencer that gets a moment of CPU now and then saves a
+// tick
+//   each time, but serves hardly any holder.
 // - It runs slowly while the frontends do not serve due renewals. It does not stop then, so a dead
 //   holder's lease passes on even in an overload that never ends.
 class ServiceClock {
@@ -19,17 +22,19 @@ class ServiceClock {
   // Several ticks, so that a late save does not stop the clock.
   static constexpr Duration kRunsAfterSave = 95ms;
 
-  explicit ServiceClock(Instant now) : since_(now), runs_until_(now + kRunsAfterSave) {}
+  ServiceClock(Duration least_pause, Instant now)
+      : least_pause_(least_pause), since_(now), runs_until_(now + kRunsAfterSave) {}
 
   [[nodiscard]] Duration read(Instant now) const {
+    if (now - since_ > least_pause_) return reading_;
     return reading_ + std::max(std::min(now, runs_until_) - since_, 0ns) / slowdown_;
   }
   void note_save(Instant now) {
     restart(now);
     runs_until_ = now + kRunsAfterSave;
   }
-  void set_slowdown(std::uint32_t slowdown, Instant now) {  // 1 is full speed.
-    if (slowdown == slowdown_) return;
+  // Call it at every turn. 1 is full speed.
+  void set_slowdown(std::uint32_t slowdown, Instant now) {
     restart(now);
     slowdown_ = slowdown;
   }
@@ -40,6 +45,7 @@ class ServiceClock {
     since_ = std::max(since_, now);
   }
 
+  Duration least_pause_;
   Duration reading_{};  // At `since_`.
   Instant since_;
   Instant runs_until_;

@@ -21,7 +21,7 @@ Stamper::Stamper(const Settings& settings, const Session& session, Network& netw
       loss_interval_(settings.timing().loss_interval),
       network_(network),
       began_at_(now),
-      clock_(now),
+      clock_(settings.failure_timeout, now),
       relay_(settings, session, courier),
       answers_(session.opened_at, now),
       stamped_at_(now - settings.tick_interval),

@@ -14,7 +14,7 @@ struct LeaseTime : testing::Test {
   }
 
   Instant now{1h};
-  ServiceClock clock{now};
+  ServiceClock clock{1h, now};
 };
 
 TEST_F(LeaseTime, StandsStillWhileNothingIsSavedAndNeverMakesUpForIt) {
@@ -22,6 +22,12 @@ TEST_F(LeaseTime, StandsStillWhileNothingIsSavedAndNeverMakesUpForIt) {
   clock.note_save(now += 1min);
   EXPECT_EQ(clock.read(now), 1s + ServiceClock::kRunsAfterSave);
   EXPECT_EQ(serve_for(1s), 1s);
+}
+
+TEST_F(LeaseTime, SkipsAPauseOfTheSequencer) {
+  clock = {50ms, now};
+  for (const Duration step : {10ms, 300ms, 10ms, 60ms, 10ms}) clock.note_save(now += step);
+  EXPECT_EQ(clock.read(now), 30ms);
 }
 
 TEST_F(LeaseTime, ASlowdownAppliesOnlyFromItsStartToItsEnd) {

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tidelock::bench {
+namespace {
+
+constexpr Duration kPause =
+    100ms;  // Before a failed renewal or a postponed release is tried again.
+
+}  // namespace
 
 Actor::Actor(Endpoint& endpoint, const Script& script)
     : endpoint_(endpoint), script_(script), client_(endpoint.connection()), acquirer_(client_) {}
@@ -14,7 +20,8 @@ void Actor::perform(Verb verb, Instant due, Instant now) {
     case Verb::kRenew:
     case Verb::kRelease:
       if (Held* held = pick_held(now)) {
-        return verb == Verb::kRenew ? renew(offer, *held, now) : release(offer, *held, now);
+        const bool releases = verb == Verb::kRelease && !held->lapsed(now);
+        return releases ? release(offer, *held, now) : renew(offer, *held, now);
       }
       [[fallthrough]];
     case Verb::kAcquire:
@@ -60,7 +67,24 @@ void Actor::renew(Stub offer, Held& held, Instant now) {
   if (due && !offers.is_open(held.last_renewal)) offers.mark_urgent(offer);
   held.last_renewal = offer;
   endpoint_.recorder().expect_renewal(held.token, now);
-  held.holding->renew(now, completes(offer));
+  held.holding->renew(now, [this, offer](const client::Reply& reply) {
+    script_.around.offers.end(offer, reply);
+    if (reply.outcome != client::Outcome::kDone && !reply.abandoned) retry(offer, reply.ended);
+  });
+}
+
+// A holder that gave up after one failure would let its lease expire, with the service well again.
+void Actor::retry(Stub failed, Instant now) {
+  const auto held = std::ranges::find(held_, failed, &Held::last_renewal);
+  if (held == held_.end()) return;
+  held->retry_timer = std::make_unique<client::Timer>(
+      endpoint_.connection().schedule(), [this, failed](Instant at) {
+        const auto still = std::ranges::find(held_, failed, &Held::last_renewal);
+        if (still == held_.end() || still->holding->standing(at) >= client::Standing::kLost) return;
+        still->last_renewal = {};
+        renew(script_.around.offers.open(at, at), *still, at);
+      });
+  held->retry_timer->set(now + kPause);
 }
 
 void Actor::release(Stub offer, Held& held, Instant now) {
@@ -109,8 +133,11 @@ void Actor::keep(std::shared_ptr<client::Holding> holding, Instant now) {
   const Instant planned = now + draw(*script_.population.hold, script_.around.choices);
   held.release_timer = std::make_unique<client::Timer>(
       endpoint_.connection().schedule(), [this, token, planned](Instant at) {
-        release(script_.around.offers.open(std::max(planned, script_.awake_since), at),
-                *std::ranges::find(held_, token, &Held::token), at);
+        Held& ending = *std::ranges::find(held_, token, &Held::token);
+        if (script_.population.auto_renew && ending.lapsed(at)) {
+          return ending.release_timer->set(at + kPause);
+        }
+        release(script_.around.offers.open(std::max(planned, script_.awake_since), at), ending, at);
       });
   held.release_timer->set(planned);
 }

@@ -34,11 +34,19 @@ class Actor {
     Token token;
     Stub last_renewal;
     std::unique_ptr<client::Timer> release_timer;
+    std::unique_ptr<client::Timer> retry_timer;
+
+    // A lapsed lease is not released until a renewal has shown whether it survived. If the release
+    // found it gone, nobody could tell whether it had expired before the release was called.
+    [[nodiscard]] bool lapsed(Instant now) const {
+      return holding->standing(now) == client::Standing::kLapsed;
+    }
   };
 
   void acquire(Stub offer, Duration wait, Instant now);
   void acquire_all(Stub offer, Instant now);
   void renew(Stub offer, Held& held, Instant now);
+  void retry(Stub failed, Instant now);
   void release(Stub offer, Held& held, Instant now);
 
   client::ReplyHandler offer_auto_renewal(const client::Holding& holding, Instant due, Instant now);

@@ -17,6 +17,8 @@ class OpenOffers {
   struct Stub {
     std::uint32_t index = 0;
     std::uint32_t generation = 0;
+
+    friend bool operator==(Stub, Stub) = default;
   };
 
   explicit OpenOffers(Ring<Offer>& filed) : filed_(filed) {}

@@ -69,22 +69,25 @@ void Actor::renew(Stub offer, Held& held, Instant now) {
   endpoint_.recorder().expect_renewal(held.token, now);
   held.holding->renew(now, [this, offer](const client::Reply& reply) {
     script_.around.offers.end(offer, reply);
-    if (reply.outcome != client::Outcome::kDone && !reply.abandoned) retry(offer, reply.ended);
+    if (reply.abandoned) return;
+    const auto renewed = std::ranges::find(held_, offer, &Held::last_renewal);
+    if (renewed == held_.end()) return;
+    if (reply.outcome != client::Outcome::kDone) return retry(*renewed, reply.ended);
+    endpoint_.recorder().renewals_answered(renewed->token);
   });
 }
 
 // A holder that gave up after one failure would let its lease expire, with the service well again.
-void Actor::retry(Stub failed, Instant now) {
-  const auto held = std::ranges::find(held_, failed, &Held::last_renewal);
-  if (held == held_.end()) return;
-  held->retry_timer = std::make_unique<client::Timer>(
+void Actor::retry(Held& held, Instant now) {
+  const Stub failed = held.last_renewal;
+  held.retry_timer = std::make_unique<client::Timer>(
       endpoint_.connection().schedule(), [this, failed](Instant at) {
         const auto still = std::ranges::find(held_, failed, &Held::last_renewal);
         if (still == held_.end() || still->holding->standing(at) >= client::Standing::kLost) return;
         still->last_renewal = {};
         renew(script_.around.offers.open(at, at), *still, at);
       });
-  held->retry_timer->set(now + kPause);
+  held.retry_timer->set(now + kPause);
 }
 
 void Actor::release(Stub offer, Held& held, Instant now) {

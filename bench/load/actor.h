@@ -46,7 +46,7 @@ class Actor {
   void acquire(Stub offer, Duration wait, Instant now);
   void acquire_all(Stub offer, Instant now);
   void renew(Stub offer, Held& held, Instant now);
-  void retry(Stub failed, Instant now);
+  void retry(Held& held, Instant now);
   void release(Stub offer, Held& held, Instant now);
 
   client::ReplyHandler offer_auto_renewal(const client::Holding& holding, Instant due, Instant now);

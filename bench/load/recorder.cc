@@ -221,6 +221,11 @@ void Recorder::expect_renewal(Token lease, Instant now) {
   claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
 }
 
+void Recorder::renewals_answered(Token lease) {
+  const auto found = claims_.find(lease);
+  if (found != claims_.end()) found->second.renewal_waits_since = kNever;
+}
+
 void Recorder::expect_release(Token lease, Instant now) {
   const auto found = claims_.find(lease);
   if (found != claims_.end()) found->second.origin->release_called = now;

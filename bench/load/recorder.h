@@ -31,6 +31,8 @@ class Recorder final : public client::Observer {
   void expect_renewal(Token lease, Instant now);
   // The holder asks to release this lease. The request may wait for seconds inside the client.
   void expect_release(Token lease, Instant now);
+  // No renewal of the lease waits any more. The last may have shared an earlier one's request.
+  void renewals_answered(Token lease);
   void prefetch(Token lease) const { claims_.prefetch(lease); }
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.

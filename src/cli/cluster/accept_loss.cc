@@ -57,7 +57,7 @@ class Attempt {
       return fmt::format("replica {} runs with another configuration: {}", index,
                          server::kCharterRule);
     }
-    if (before_.has_quorum()) return "the replicas that answer can go on by themselves";
+    if (before_.can_go_on()) return "the group can go on by itself";
     if (replica(source()).standing.sync_point == nopaxos::Slot{}) {
       return "no replica that answers has any data; mount their volumes, or `tidelock restore`";
     }
@@ -81,6 +81,9 @@ class Attempt {
       dates.push_back(before_.replicas[index]->date);
       highest = std::max({highest, replica(index).end.value, replica(index).session.resumed.value,
                           before_.replicas[index]->last_token});
+    }
+    for (const auto& report : before_.sequencers) {
+      if (report) highest = std::max(highest, report->status.session.resumed.value);
     }
     return server::successor_limits(config_.limits, config_.limits, highest, tokens_above,
                                     server::agreed_date(dates));

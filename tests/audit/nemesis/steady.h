@@ -8,6 +8,7 @@
 #include "audit/nemesis/cpu_waits.h"
 #include "audit/nemesis/hostile_runner.h"
 #include "audit/nemesis/nemesis.h"
+#include "audit/nemesis/sync_waits.h"
 #include "audit/recorder/dice.h"
 #include "bench/run/flood.h"
 #include "server/admin/local_cluster.h"
@@ -58,15 +59,20 @@ class Steady {
   void flood(const bench::FloodPlan& plan);
   void attack(const HostileRunner::Plan& plan, std::size_t threads = 1);
   void kill_a_crowded_proxy();
+  void starve_the_standby();
   void kill(const Members& victims, Duration length);
+  void drain(const Members& proxies, Duration length);
   void pause(const Members& victims, Duration length);
   void starve(const Members& victims, Duration length);
   void slow_disks(const Members& replicas, Duration length);
   void slow_network(const Members& victims, Duration length);
   void isolate(const Members& victims, Duration length);
   void cut_off_clients(const Members& victims, Duration length);
-  void pause_with_no_way_round(const Members& proxies, Duration length);
+  void deafen_to_sequencers(const Members& proxies, Duration length);
+  void block_from_sequencers(const Members& proxies, bool on);
   void restart_sequencers_first(const Members& proxies, Duration length);
+  void restart_sequencers_unheard(const Members& proxies, Duration length);
+  void with_no_way_round(Harm harm);
 
   const Ordeal& ordeal_;
   const std::filesystem::path file_ = ordeal_.folder / "tidelock.toml";
@@ -77,6 +83,7 @@ class Steady {
   server::LocalCluster cluster_;
   History history_{ordeal_.folder / "history", "nemesis"};
   CpuWaits cpu_waits_{history_};
+  std::jthread sync_waits_ = record_slow_syncs(ordeal_.folder / "sync-probe", history_);
   std::list<server::Tether> tethers_;
   std::vector<server::Process> holders_;
   std::optional<server::Process> load_;

@@ -103,3 +103,15 @@ A third reviewer, who wrote none of these, read them at 3aecaf5. The numbers are
 | `AcceptLoss.*` wait until every disk has recorded a saved write, before they lose the quorum | **weaker**, slightly | Justified. It omits a cluster that is only moments old, whose disks have no saved write to go on from. |
 | `AcceptLoss.RefusesADateThatIsBehind…`, `Commands.ANewClusterCanFollow…` | stricter | The first expects three refusals for one, and the second a token above the date. |
 | the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |
+
+## The bench's holders
+
+With [starved servers](flow-control.md#servers-that-are-starved-of-cpu) the bench reported losses that were not the service's. The checker is unchanged. Nobody else has checked these yet.
+
+| before | the false report | now |
+|---|---|---|
+| A holder released a lease whose belief had lapsed. | The release waited behind a backlog, and the lease expired after the release had been called. | The holder renews first. So its lease must now survive the whole stall. |
+| A runner gave up after a failed renewal. | The lease expired seconds after the service had recovered. | The runner tries again after 100 ms. |
+| A renewal that shared an earlier, unsent request was recorded as never sent. | The lease's later, ordinary expiry counted as a loss. | The shared answer clears that record. |
+
+The first two act only after a lapse or a failure. In four pairs of runs of `peak-loss` with the same seeds, they changed the offered operations by under 0.05%, in both directions.

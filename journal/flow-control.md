@@ -111,10 +111,35 @@ The first form of this rule (`0da092f`) had five holes, which an audit and runs 
 Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
 no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.
 
+## Servers that are starved of CPU
+
+Five runs of `flood` on earlier commits had lost 1 to 875 leases, and were never traced. So we ran `flood`, `overload`, `narrow-burst`, `narrow-outage`,
+`proxies-killed` (also for 45 s) and the `starved` workloads on virtual machines of 8 cores, at 0.1 to 1 times their rates. In most runs some or all of the servers were
+confined to a few cores, with up to 32 busy loops. The sequencers logged lease time. A loss is *real* if, by that log, the lease expired while its holder was renewing it.
+Of a large loss we checked about 400 leases.
+
+| code | runs | reported a loss | had a real loss |
+|---|---|---|---|
+| `6689297` | 124 | 46 | 13, of up to 5,369 leases. They showed the second, third and fourth holes above. |
+| that, with those three holes closed | 48 | 15 | 2. One is like the next row. The other lost 5 leases after 54 s without service, which is rule 5's limit. |
+| `0a1cf60`, with both sequencers and 32 busy loops on one core | 33 | 5 | 5, of 247 to 963 leases |
+| `0a1cf60`, in other conditions | 30 | 7 | 0 |
+| that, with all three corrections to the bench, mostly `proxies-killed` | 12 | 0 | 0 |
+
+**The loss that remains.** Such a sequencer stops for about 300 ms at a time. When it wakes, its frontends can look idle, since their clients are searching. The
+next stop then adds 95 ms of lease time, because the clock runs that long after a save. Slowing lease time for 1 s after the sequencer's own pause
+lost nothing in 33 runs. It only narrows the leak: the worst run gained 2.5 s of lease time in 24 s, against 4.9 s.
+
+**The other reports were the bench's own faults.** [Three are corrected](changed-tests.md#the-benchs-holders). One remains: if a late grant's first renewal fails, the client
+releases the lease and never hands it over, but the checker may count it as lost (1 to 46 leases, in 4 of those 30 runs).
+
+**`late_expiry`** was the only violation: 1 to 92 leases, in 12 of the first 172 runs, all `flood` or `overload` on shared cores. In the three runs that we traced, a frontend had not emptied its socket for
+over 300 ms, so lease time was slow. Most renewals were prompt all the same, so the checker did not excuse it.
+
 ## What is left
 
-- **Servers that are starved of CPU lost leases** in five runs of `flood` on earlier commits, after the last correction of rule 5 or around it: 1, 2, 24, 562
-  and 875. Several had many view changes, and two predate the checker's fix for releases. None was traced, or repeated on the final code.
+- **Sequencers that get about 3% of a core can still lose leases:** 247 to 963, in 5 of 33 runs of 25 s. See [above](#servers-that-are-starved-of-cpu).
+- **On a saturated machine rule 5 can slow lease time while most renewals are prompt.** The bench then reports `late_expiry`.
 - **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
 - **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.
 - **A queue in a network interface is invisible** to the frontend. See [simulated-fleet](simulated-fleet.md).

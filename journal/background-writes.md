@@ -44,6 +44,9 @@ for its donor's snapshot. Whether snapshots show in p99.9 is **not settled**: th
 was larger than their effect. Pacing stops when the journal is idle, as it is on a laggard: 100 MiB
 then took 0.24 to 0.39 s.
 
+A later measurement, on a quiet machine, sorted the 100 ms windows of `peak-loss` by who was writing a snapshot. In two runs of 40 s the median window's p99 was 2.3 and 2.4 ms
+with no snapshot, 2.3 to 2.6 with followers', and 2.5 to 3.0 with the leader's. At 24 MiB/s it was 2.2 to 2.5 in all windows, but snapshots then overlap for half of the time. The pace stayed.
+
 Snapshot files are reused too, and published by their header, so there is no rename, delete or
 discard for a sync to wait behind. That was reasoned, not measured.
 

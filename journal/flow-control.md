@@ -126,19 +126,28 @@ Of a large loss we checked about 400 leases.
 | `0a1cf60`, in other conditions | 30 | 7 | 0 |
 | that, with all three corrections to the bench, mostly `proxies-killed` | 12 | 0 | 0 |
 
-**The loss that remains.** Such a sequencer stops for about 300 ms at a time. When it wakes, its frontends can look idle, since their clients are searching. The
-next stop then adds 95 ms of lease time, because the clock runs that long after a save. Slowing lease time for 1 s after the sequencer's own pause
-lost nothing in 33 runs. It only narrows the leak: the worst run gained 2.5 s of lease time in 24 s, against 4.9 s.
+**A starved sequencer** stops for about 300 ms at a time. When it wakes, its frontends can look idle, since their clients are searching. The
+next stop then added 95 ms of lease time, because the clock runs that long after a save.
+
+| remedy | lease time gained in 24 s: median, worst | runs that lost leases |
+|---|---|---|
+| none | 1.0 s, 4.9 s | 5 of 33 |
+| slow lease time for 1 s after the sequencer's own pause (not committed) | 0.9 s, 2.5 s | 0 of 33 |
+| **the clock skips any pause longer than `failure_timeout`** | 0.35 s, 1.2 s | 1 of 36 |
+
+We chose the last, because it leaks least and delays no handover beyond the pause. Its one loss, of 34 leases, came 2 s after the sequencers had their CPU back. The
+frontends were prompt by then, but the load generator, on the same 8 cores, was reading its datagrams up to 1 s late, and so its clients went on searching.
 
 **The other reports were the bench's own faults.** [Three are corrected](changed-tests.md#the-benchs-holders). One remains: if a late grant's first renewal fails, the client
 releases the lease and never hands it over, but the checker may count it as lost (1 to 46 leases, in 4 of those 30 runs).
 
 **`late_expiry`** was the only violation: 1 to 92 leases, in 12 of the first 172 runs, all `flood` or `overload` on shared cores. In the three runs that we traced, a frontend had not emptied its socket for
 over 300 ms, so lease time was slow. Most renewals were prompt all the same, so the checker did not excuse it.
+We tried ignoring the calls that a frontend has no room for while it is behind (`07f91f0`). Four of 12 runs of `flood` on 8 cores reported `late_expiry`
+with that, and four of 12 without, so it went again.
 
 ## What is left
 
-- **Sequencers that get about 3% of a core can still lose leases:** 247 to 963, in 5 of 33 runs of 25 s. See [above](#servers-that-are-starved-of-cpu).
 - **On a saturated machine rule 5 can slow lease time while most renewals are prompt.** The bench then reports `late_expiry`.
 - **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
 - **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.

@@ -59,15 +59,7 @@ bool Frontend::from_client(const Sender& sender, ByteView messages, Instant now)
   replies_.set_advice(advisor_.usual_latency(), now);
   Flow& flow =
       flows_.of(accounts_.of(sender.caller.credential), sender.host, sender.caller.connection);
-  // Refusing a flood costs several times as much as reading it, and the others' calls wait behind.
-  const bool behind = caught_up_at_ < now - settings_.flow.longest_crossing;
-  for (const nopaxos::Call& call : decoded_) {
-    if (behind && !backlog_.has_room(flow, call.priority)) {
-      ++counts_.refused_overloaded;
-    } else {
-      on_call(sender, flow, call, {*preamble, now});
-    }
-  }
+  for (const nopaxos::Call& call : decoded_) on_call(sender, flow, call, {*preamble, now});
   return true;
 }
 

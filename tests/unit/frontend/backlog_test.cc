@@ -191,20 +191,6 @@ TEST_F(Queueing, ARefusedCallMayComeAgainAtOnce) {
   EXPECT_THAT(forwarded_ids(), ElementsAre(kMaxBacklog));
 }
 
-TEST_F(Queueing, AFrontendThatIsBehindIgnoresOnlyCallsThatHaveNoRoom) {
-  call(ada, kMaxBacklog);
-  ASSERT_THAT(heard(ada), testing::Not(testing::IsEmpty()));
-  behind = true;
-  run_for(2 * nopaxos::FlowSettings().longest_crossing);
-  call(ada, 100);
-  EXPECT_THAT(heard(ada), testing::IsEmpty());
-
-  const std::uint64_t taken = frontend->stats(now).calls;
-  urge(ada);
-  call(bob);
-  EXPECT_EQ(frontend->stats(now).calls, taken + 2);
-}
-
 TEST_F(Queueing, NoCopyJoinsACallThatStillWaits) {
   call(ada, 2000);
   for (std::uint64_t id = 1; id <= 2000; ++id) retry(ada, id);

@@ -45,7 +45,8 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
   started_at_ = std::min(started_at_, now);
   Entry& entry = entries_[frontend];
   const bool was_usable = entry.usable();
-  const bool complains = heartbeat.cut_off && heartbeat.echo;
+  // A frontend that reads our replies as late would do no better with us.
+  const bool complains = heartbeat.cut_off && heartbeat.echo > now - settings_.frontend_timeout();
   // For all that we know, it was in service until we started.
   const Instant needed_until =
       std::max(entry.needed_until, (heartbeat.in_service ? now : started_at_) + kLongestOutage);

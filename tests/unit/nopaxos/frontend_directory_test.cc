@@ -279,6 +279,10 @@ TEST_F(Directory, FrontendsAreCutOffIfTwoProcessesAndHalfOfAllSaySo) {
   EXPECT_TRUE(cut_off()) << "two of four";
   deaf = {};
   EXPECT_FALSE(cut_off()) << "two of five";
+  alive[proxy(1)].cut_off = true;
+  EXPECT_TRUE(cut_off()) << "three of five";
+  round_trips[proxy(1)] = 1s;
+  EXPECT_FALSE(cut_off()) << "one of them is merely behind";
 }
 
 }  // namespace

@@ -192,6 +192,33 @@ TEST_F(AcceptLoss, GoesOnWhenTheSequencersRememberWhatTheDisksHaveLost) {
   EXPECT_FALSE(ada.safe());
 }
 
+// Replicas 0 and 1 have had a view with an old copy of 2. Then the latest disk of 2 returns.
+TEST_F(AcceptLoss, GoesOnWhenAQuorumOfDifferentSavedLogsElectsNoLeader) {
+  config.limits.max_ttl = 5s;
+  start();
+  await_grant("scanner", 1s);
+  stop({0, 1, 2});
+  cluster->back_up(2);
+  run({2});
+  const Lease ada = await_grant("printer", config.limits.max_ttl);
+  for (int failovers = 0; failovers < 4;) failovers += tidelock("failover").exit == 0;
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  for (const std::uint8_t replica : {2, 3, 4}) swap_machines(replica);
+  cluster->roll_back(2);
+  run({0, 1, 2, 3, 4});
+  cluster->await([](const ClusterStatus& status) { return status.voters() == 5; }, 60s);
+
+  stop({0, 1, 2, 3, 4});
+  swap_machines(2);
+  for (const std::uint8_t replica : {3, 4}) cluster->wipe(replica);
+  run({0, 1, 2, 3, 4});
+  EXPECT_THAT(tidelock("status"), Exits(3, "accept-loss"));
+  ASSERT_THAT(accept_loss(), Exits(0, "every lease has ended"));
+  EXPECT_GT(await_grant("printer", 1s).token(), ada.token());
+  EXPECT_FALSE(ada.safe());
+  await_health();
+}
+
 // The missing replicas turn up, and the operator goes back to them.
 TEST_F(AcceptLoss, ThatWasGivenUpNeitherLowersTokensNorWipesTheClusterLater) {
   config.limits.max_ttl = 10min;

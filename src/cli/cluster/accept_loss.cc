@@ -19,6 +19,8 @@ using nopaxos::ReplicaStatus;
 using server::ClusterStatus;
 using Indexes = std::vector<std::uint8_t>;
 
+constexpr std::chrono::seconds kElectionPatience{10};
+
 // Those that are silent, or have not heard of the history that begins at `origin`.
 Indexes sequencers_before(const ClusterStatus& status, nopaxos::Slot origin) {
   Indexes unaware;
@@ -37,7 +39,14 @@ std::string beware_of(const Indexes& sequencers) {
       server::names_of(server::Member::Role::kSequencer, sequencers));
 }
 
-// One run of the command, for the replicas that answered its first survey.
+// Gives a quorum that is between views the time to elect a leader.
+ClusterStatus survey_after_election(server::Operator& admin) {
+  ClusterStatus status = admin.survey(kSurveyPatience);
+  if (status.can_go_on() || !status.has_whole_quorum()) return status;
+  return admin.await(&ClusterStatus::can_go_on, kElectionPatience);
+}
+
+// One run of the command, for the replicas that answered its survey.
 class Attempt {
  public:
   Attempt(const config::Config& config, ClusterStatus status)
@@ -97,9 +106,14 @@ class Attempt {
         "- Nothing is granted until the cluster has served for {}. `tidelock shorten-wait` can "
         "cut that.\n"
         "- The principals and their keys are those that replica {} knows.\n"
-        "{}{}"
+        "{}{}{}"
         "To go ahead, add: --confirm {}",
         config::duration_text(limits.grants_from), source(),
+        before_.has_whole_quorum()
+            ? fmt::format("- These replicas are a quorum, but had no view for {}. If the network "
+                          "or a slow disk is why, MEND THAT INSTEAD, which keeps every lease.\n",
+                          config::duration_text(kElectionPatience))
+            : "",
         silent_.empty()
             ? ""
             : fmt::format("- Be sure that {} cannot serve: down, and not merely cut off.\n",
@@ -197,7 +211,7 @@ struct AcceptLoss {
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_config();
     server::Operator admin(config);
-    const Attempt attempt(config, admin.survey(kSurveyPatience));
+    const Attempt attempt(config, survey_after_election(admin));
     if (const auto objection = attempt.objection()) {
       return fail(options, Exit::kRefused, "nothing was changed: " + *objection);
     }

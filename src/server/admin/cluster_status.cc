@@ -118,10 +118,17 @@ bool ClusterStatus::quorum_lacks_a_saved_session() const {
          });
 }
 
+bool ClusterStatus::has_whole_quorum() const {
+  return has_quorum() && !quorum_lacks_a_saved_session();
+}
+
 bool ClusterStatus::can_go_on() const {
-  if (!quorum_lacks_a_saved_session()) return has_quorum();
   const auto stamping = active_sequencer();
-  return stamping && !sequencers[*stamping]->status.stalled;
+  if (stamping && !sequencers[*stamping]->status.stalled) return has_quorum();
+  // Unlike voters(), this does not need the leader to have answered.
+  const std::size_t voting = std::ranges::count_if(
+      replicas, [](const auto& report) { return report && report->status.voting; });
+  return has_whole_quorum() && 2 * voting > replicas.size();
 }
 
 bool ClusterStatus::empty_disks_would_make_a_quorum() const {

@@ -54,7 +54,10 @@ struct ClusterStatus {
   // Whether they have a quorum, but a sequencer remembers a later session than it does. The disks
   // have then forgotten saved writes, and only that sequencer's memory keeps them from serving.
   [[nodiscard]] bool quorum_lacks_a_saved_session() const;
-  // They have a quorum. If it lacks a saved session, other replicas must be serving that session.
+  // They have a quorum that lacks no saved session. It may still never elect a leader: if more than
+  // two disks have forgotten, its members can have different saved logs.
+  [[nodiscard]] bool has_whole_quorum() const;
+  // Such a quorum is in a view; or they have any quorum, and a sequencer gets requests answered.
   [[nodiscard]] bool can_go_on() const;
 
   // Of a sequencer or a proxy that answered; otherwise null.

@@ -20,9 +20,9 @@ constexpr const char* kUnansweredAdvice =
 constexpr std::string_view kRunbookAdvice = "see docs/runbook.md#too-few-disks-are-left";
 constexpr std::string_view kLossAdvice = "see `tidelock accept-loss`, which ends every lease";
 constexpr std::string_view kStandInAdvice =
-    "and you are sure that no unproven disk is an old copy, start an empty replica in its place; "
-    "IF ONE IS A COPY, A LEASE MAY THEN HAVE TWO HOLDERS, so if in doubt see `tidelock "
-    "accept-loss`";
+    "and you are sure that no replica has run on an old copy since the cluster was last healthy, "
+    "start an empty replica in its place; IF ONE HAS, A LEASE MAY THEN HAVE TWO HOLDERS, so if in "
+    "doubt see `tidelock accept-loss`";
 
 class Diagnosis {
  public:
@@ -76,9 +76,10 @@ class Diagnosis {
                       majority + down.size() - status_.replicas.size(), kRunbookAdvice));
     } else if (status_.quorum_lacks_a_saved_session()) {
       add("a sequencer remembers a saved session that the replicas' log lacks",
-          "if this lasts, these disks have forgotten saved writes, or are from before an accepted "
-          "loss. RESTART NO SEQUENCER, or a lease may have two holders. Stop these replicas and "
-          "start the latest disks, or else " +
+          "if this lasts, START OR RESTART NO SERVER, or a lease may have two holders. If these "
+          "disks are from before an accepted loss, stop them all, and only then start the disks "
+          "that accepted it. Otherwise they have forgotten saved writes, and it is too late to put "
+          "back other disks: " +
               std::string(kLossAdvice));
     } else if (status_.voters() < majority) {
       explain_lack_of_view(down);
@@ -113,7 +114,9 @@ class Diagnosis {
       return add(unheard.empty() ? "the replicas are changing view or catching up"
                                  : "there is no leader, and an election waits for " +
                                        names_of(kReplica, unheard),
-                 "if this lasts, check that the replicas can reach each other, and their disks");
+                 "if this lasts, check that the replicas can reach each other, and their disks; "
+                 "only if both are well, and replicas have run on old or empty disks, " +
+                     std::string(kLossAdvice));
     }
     const Indexes halted = replicas_where([](const auto& replica) { return replica.halted; });
     if (!halted.empty()) {
@@ -142,11 +145,18 @@ class Diagnosis {
       for (const std::uint8_t index : absent(role)) {
         const Member member{role, index};
         add(fmt::format("{} at {} is silent", member.name(), address_of(member, config_).text()),
-            is_run_by_controller(member, config_)
-                ? "its controller restarts it; if not, see that controller's log"
-                : fmt::format("if it is not running, start it there: tidelock {}", member.name()));
+            advice_for_silent(member));
       }
     }
+  }
+
+  [[nodiscard]] std::string advice_for_silent(Member member) const {
+    if (status_.quorum_lacks_a_saved_session()) {
+      return "leave it while the replicas' log lacks a saved session";
+    }
+    return is_run_by_controller(member, config_)
+               ? "its controller restarts it; if not, see that controller's log"
+               : fmt::format("if it is not running, start it there: tidelock {}", member.name());
   }
 
   void note_foreign_disks() {

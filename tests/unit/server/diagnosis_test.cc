@@ -153,13 +153,13 @@ TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {
 TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamedBetweenViewsToo) {
   restart_all(Trust::kVerified);
   status.sequencers[0]->status.session.number = {9};
-  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SEQUENCER"));
+  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SERVER"));
 
   status.replicas[4]->status.session.number = {9};
   EXPECT_THAT(first().problem, HasSubstr("changing view"));
 
   status.replicas[4]->status.standing.origin = {9};
-  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SEQUENCER"));
+  EXPECT_THAT(first().advice, HasSubstr("RESTART NO SERVER"));
 }
 
 TEST_F(Diagnosing, ALaterSessionCallsForAnAcceptedLossOnlyIfNobodyServesIt) {
@@ -168,6 +168,28 @@ TEST_F(Diagnosing, ALaterSessionCallsForAnAcceptedLossOnlyIfNobodyServesIt) {
   EXPECT_TRUE(status.can_go_on());
   status.sequencers[0]->status.stalled = true;
   EXPECT_FALSE(status.can_go_on());
+}
+
+// A new sequencer would serve these disks, and the latest disks may have lost their places.
+TEST_F(Diagnosing, ASessionThatTheLogHasLostCallsForNoStartOfAServerOrOfTheLatestDisks) {
+  status.sequencers[0]->status.session.number = {9};
+  status.replicas[4].reset();
+  status.sequencers[1].reset();
+  status.controllers[0].reset();
+  for (const Finding& finding : diagnose(status, config)) {
+    EXPECT_THAT(finding.advice,
+                Not(AnyOf(HasSubstr("start it"), HasSubstr("start the latest disks"))));
+  }
+}
+
+TEST_F(Diagnosing, AQuorumCanGoOnOnlyOnceItHasAView) {
+  status.sequencers[0]->status.stalled = true;
+  status.replicas[0].reset();
+  EXPECT_TRUE(status.can_go_on());
+
+  for (const int index : {1, 2, 3, 4}) status.replicas[index]->status.voting = false;
+  EXPECT_FALSE(status.can_go_on());
+  EXPECT_THAT(first().advice, AllOf(HasSubstr("reach each other"), HasSubstr("accept-loss")));
 }
 
 // Replicas 3 and 4 missed an accepted loss, and have a majority with the disk that replica 2

@@ -141,3 +141,22 @@ The rejected options were only reasoned about.
 - **Leave the user out of the marker's name.** Any user could then take the name first, and another `marker_directory` would do the same harm.
 
 **The price** of the rule for `--tokens-above`: if a wrong clock moved the tokens ahead and every disk and backup that knew of it is lost, no command can follow those tokens.
+
+## A fourth reader, at 3aecaf5
+
+Six findings, on real processes. The fifth was a wrong answer within the stated assumptions. The first three need more than two forgotten disks.
+
+| the operator | what happened | now | test |
+|---|---|---|---|
+| restarted only replicas, while `status` said `RESTART NO SEQUENCER` | Two believers. Each restart of all opens a session, so the disks' number reached the sequencer's. | `status` forbids starting any server. The documents say that a sequencer may not notice. | `Diagnosing.ASessionThat…` |
+| then started the latest disks, as `status` advised | The forgetful quorum had admitted its empty disks, so the latest were `replaced`, and the next advice wiped them. | `status` offers only `accept-loss` there. An empty replica is advised only if no replica has run on an old copy since the cluster was healthy. | the same |
+| went on from there | Three `verified` disks had different saved logs, and elected no leader. `accept-loss` refused, since they were a quorum. | It refuses only a quorum that has a view within 10 s. `status` names it as the last resort. | `AcceptLoss.GoesOnWhenAQuorum…` |
+| ran `init --tokens-above` after the configuration was on every machine | Only one file had `[predecessor]`, and the rest issued token 1. | `cluster.key` records the number, and no server or `init` accepts a file that lacks it. | `Commands.AFileThatLacks…` |
+| made a cluster again from the same file, and later started one replica on its earlier disk | That disk won an election, and the others fetched its snapshot. Saved writes were lost, and two clients believed in one lease. | A disk's owner depends on the cluster key too, so the disk is refused untouched. | `Disks.OneOfAnEarlierCluster…` |
+| gave up an `accept-loss` | Its order kept a quorum out of elections for 18 s or more, and `status` blamed the network. | `status` names those replicas. | `Diagnosing.ReplicasThatHold…` |
+
+The fifth had a sibling, found by reading: a running replica followed `cluster.key` to another cluster's key, and so took its disk along. It now keeps its key (`KeyFile.AWatchIgnores…`).
+
+**Not done:** a replica still installs a view without comparing a saved log that is longer than the view's. Within the assumptions no such log exists.
+Beyond them, a check would name the third finding's cause, where `accept-loss` now only sees that no view comes.
+Disks and cluster keys from before this change are refused.

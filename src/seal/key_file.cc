@@ -19,7 +19,7 @@
 namespace tidelock::seal {
 namespace {
 
-constexpr std::string_view kClusterLabel = "tidelock-cluster-key-1:";
+constexpr std::string_view kClusterLabel = "tidelock-cluster-key-2:";
 constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
 constexpr std::size_t kMaxFileSize = 1024;
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <concepts>
 #include <filesystem>
 #include <string>
 #include <tuple>
@@ -34,7 +35,15 @@ class KeyWatch {
     const Version found = version();
     if (std::exchange(read_version_, found) == found) return false;
     try {
-      key_ = kRead(file_);
+      Content latest = kRead(file_);
+      if constexpr (std::same_as<Content, Keyring>) {
+        // A running server would take the state of one cluster into the other.
+        if (latest.cluster() != key_.cluster()) {
+          throw Error("{} is now the key of another cluster, which takes a restart",
+                      file_.string());
+        }
+      }
+      key_ = std::move(latest);
       problem_.clear();
     } catch (const Error& error) {
       problem_ = error.what();

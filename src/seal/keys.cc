@@ -28,6 +28,8 @@ Fingerprint Keyring::fingerprint() const {
   return {derive(naming, "fingerprint", {wire::encode(*this)})[0].value};
 }
 
+Fingerprint Keyring::cluster() const { return {derive(naming, "cluster")[0].value}; }
+
 WordHash Keyring::secret_hash() const { return WordHash(derive(naming, "secrets")); }
 
 PrincipalKey Keyring::issue(nopaxos::Credential credential) const {

@@ -50,6 +50,9 @@ struct Keyring {
   // Both outlive a rotation, so this key does too.
   Key naming{};
   std::chrono::sys_seconds made_at;  // So does this.
+  // The tokens of the cluster's predecessor, or zero. Every server has this file, so each can tell
+  // when its configuration has missed them.
+  std::uint64_t tokens_above = 0;
 
   // For a new cluster.
   static Keyring generate();
@@ -57,6 +60,7 @@ struct Keyring {
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
   [[nodiscard]] Fingerprint fingerprint() const;
+  [[nodiscard]] Fingerprint cluster() const;   // Tells clusters apart. No rotation changes it.
   [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
 
   // The three changes.

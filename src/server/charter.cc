@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/error.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
@@ -10,6 +11,20 @@ Charter charter_of(const config::Config& config) {
   const Bytes terms = wire::encode(config.cluster_id) + wire::encode(config.protocol.group) +
                       wire::encode(config.limits);
   return {XXH3_64bits(terms.data(), terms.size())};
+}
+
+storage::Owner owner_of(const config::Config& config, const seal::Keyring& keyring,
+                        std::uint8_t replica) {
+  const Bytes terms = wire::encode(charter_of(config)) + wire::encode(keyring.cluster());
+  return {{XXH3_64bits(terms.data(), terms.size())}, replica};
+}
+
+void require_predecessor_of(const seal::Keyring& keyring, const config::Config& config) {
+  if (config.limits.counts_from >= keyring.tokens_above) return;
+  throw Error(
+      "this cluster's tokens must be above {}, but this configuration lacks that [predecessor] "
+      "table; copy it from the machine where {} was made",
+      keyring.tokens_above, config.cluster_key.string());
 }
 
 }  // namespace tidelock::server

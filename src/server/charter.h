@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "seal/keys.h"
 #include "storage/owner.h"
 
 namespace tidelock::server {
@@ -11,6 +12,14 @@ namespace tidelock::server {
 using Charter = storage::ClusterId;
 
 [[nodiscard]] Charter charter_of(const config::Config& config);
+
+// Whose disk a replica may run on. A cluster that is made again from the same configuration has
+// the same charter, so this depends on the keys too.
+[[nodiscard]] storage::Owner owner_of(const config::Config& config, const seal::Keyring& keyring,
+                                      std::uint8_t replica);
+
+// Throws Error if the keys were made for a cluster with a predecessor that `config` lacks.
+void require_predecessor_of(const seal::Keyring& keyring, const config::Config& config);
 
 inline constexpr std::string_view kCharterRule =
     "cluster_id, the number of replicas and [limits] must be the same on all servers, and as they "

@@ -21,6 +21,7 @@ Setup::Setup(const Invocation& given)
       charter(charter_of(config)),
       keys(config.cluster_key),
       log_writer(given.member.label()) {
+  require_predecessor_of(keys.key(), config);
   if (!given.fault_board.empty()) board.emplace(given.fault_board);
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.
   std::signal(SIGPIPE, SIG_IGN);     // A server outlives the reader of its log.

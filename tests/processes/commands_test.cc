@@ -103,6 +103,21 @@ TEST_F(Commands, ANewClusterCanFollowTheTokensOfAnother) {
   EXPECT_GT(client->acquire("printer").wait()->token(), last_of_the_old);
 }
 
+// As on the machines that had their configuration before `init --tokens-above` ran on another.
+TEST_F(Commands, AFileThatLacksThePredecessorOfItsKeysIsRefused) {
+  std::ofstream(file) << format(config, file);
+  EXPECT_THAT(tidelock("init --tokens-above 5000"), Exits(0, "[predecessor]"));
+  std::ofstream(file) << format(config, file);
+  for (const config::Replica& replica : config.replicas) std::filesystem::remove_all(replica.data);
+  EXPECT_THAT(tidelock("init --replica 0"), Exits(2, "[predecessor]"));
+
+  // A server that accepted the file would never exit.
+  Shell sequencer(fmt::format("timeout 20 '{}' sequencer 0 --config '{}' 2>&1", TIDELOCK_PROGRAM,
+                              file.string()));
+  EXPECT_THAT(sequencer.rest(), testing::HasSubstr("[predecessor]"));
+  EXPECT_EQ(sequencer.exit_code(), 2);
+}
+
 TEST_F(Commands, InitRefusesAFileThatPutsTokensAheadOfTheDate) {
   config.limits.counts_from = 1'000'000'000'000'000'000;
   write_config();

@@ -73,6 +73,30 @@ TEST_F(Disks, ACopyDoesNotRunBesideItsOriginal) {
   EXPECT_TRUE(printer_is_held());
 }
 
+TEST_F(Disks, OneOfAnEarlierClusterWithTheSameConfigurationIsRefusedUntouched) {
+  start();
+  hold_printer();
+  client.reset();
+  cluster.reset();
+  const config::Path data = config.replicas[2].data;
+  const config::Path earlier = folder.path() / "earlier";
+  fs::rename(data, earlier);
+  for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  for (const config::Path& key : {config.cluster_key, config.client_key}) fs::remove(key);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  fs::remove_all(data);
+  fs::rename(earlier, data);
+
+  const auto before = files_in(data);
+  // A replica that accepted the disk would never exit.
+  Shell replica(
+      fmt::format("timeout 20 '{}' replica 2 --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
+  EXPECT_THAT(replica.rest(), HasSubstr("belongs to replica 2 of cluster"));
+  EXPECT_EQ(replica.exit_code(), 2);
+  EXPECT_THAT(tidelock("move-in 2"), Exits(2, "belongs to replica 2 of cluster"));
+  EXPECT_EQ(files_in(data), before);
+}
+
 TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
   start();
   hold_printer();

@@ -59,8 +59,12 @@ struct Init {
     }
 
     if (made.empty()) throw Error("all of it exists already, so nothing was changed");
-    return answer(options, {{"created", made}},
-                  fmt::format("created {}", fmt::join(made, "\ncreated ")));
+    std::string text = fmt::format("created {}", fmt::join(made, "\ncreated "));
+    if (tokens_above != 0) {
+      text += fmt::format("\n{} now has a [predecessor] table: copy that file to every server",
+                          file.string());
+    }
+    return answer(options, {{"created", made}}, text);
   }
 };
 

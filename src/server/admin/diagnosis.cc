@@ -110,6 +110,12 @@ class Diagnosis {
         unheard = replica.waiting_for;
       }
     }
+    const Indexes entering =
+        replicas_where([](const auto& replica) { return replica.entering != nopaxos::Slot{}; });
+    if (!entering.empty()) {
+      add(fmt::format("an accepted loss keeps {} out of elections", names_of(kReplica, entering)),
+          "they enter its history, or give up 10 s after `tidelock accept-loss` has ended; wait");
+    }
     if (status_.has_quorum()) {
       return add(unheard.empty() ? "the replicas are changing view or catching up"
                                  : "there is no leader, and an election waits for " +

@@ -153,7 +153,9 @@ bool create_cluster_key(const config::Config& config) {
     throw Error("{} is missing, but this cluster exists already; copy it from another server",
                 config.cluster_key.string());
   }
-  seal::write_key_file(config.cluster_key, seal::to_text(seal::Keyring::generate()));
+  seal::Keyring keyring = seal::Keyring::generate();
+  keyring.tokens_above = config.limits.counts_from;
+  seal::write_key_file(config.cluster_key, seal::to_text(keyring));
   return true;
 }
 
@@ -166,6 +168,7 @@ bool create_client_key(const config::Config& config) {
 
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot) {
   if (holds_data(config.replicas.at(replica))) return false;
+  require_predecessor_of(seal::read_keyring(config.cluster_key), config);
   const storage::PosixDisk::Options options = disk_options(config, replica);
   storage::make_directory(options.directory);
   storage::PosixDisk disk(options);

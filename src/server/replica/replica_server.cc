@@ -56,7 +56,7 @@ class ReplicaServer final : PeerPort::Listener {
  public:
   ReplicaServer(const Setup& setup, const Decorator& decorate)
       : setup_(setup),
-        owner_{charter_of(setup.config), setup.self().index},
+        owner_(owner_of(setup.config, setup.keys.key(), setup.self().index)),
         port_(setup, node_of(setup.self()), poller_, kPeers),
         disk_(disk_options(setup.config, owner_.replica)),
         storage_(at_home(disk_, setup.config, owner_.replica), owner_, net::system_entropy,

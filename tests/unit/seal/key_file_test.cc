@@ -59,5 +59,15 @@ TEST_F(KeyFile, AWatchFollowsAReplacementButKeepsItsKeyThroughDamage) {
   EXPECT_EQ(watch.key(), longer);
 }
 
+// A replica that followed would bring its disk into the other cluster.
+TEST_F(KeyFile, AWatchIgnoresTheKeyOfAnotherCluster) {
+  write_key_file(file, to_text(keyring));
+  KeyringWatch watch(file);
+  write_key_file(file, to_text(Keyring::generate()));
+  EXPECT_TRUE(watch.poll(Instant() + 1s));
+  EXPECT_THAT(watch.problem(), HasSubstr("another cluster"));
+  EXPECT_EQ(watch.key(), keyring);
+}
+
 }  // namespace
 }  // namespace tidelock::seal

@@ -192,6 +192,12 @@ TEST_F(Diagnosing, AQuorumCanGoOnOnlyOnceItHasAView) {
   EXPECT_THAT(first().advice, AllOf(HasSubstr("reach each other"), HasSubstr("accept-loss")));
 }
 
+TEST_F(Diagnosing, ReplicasThatHoldAnOrderToAcceptALossAreNamed) {
+  restart_all(Trust::kVerified);
+  for (const int index : {0, 1, 2}) status.replicas[index]->status.entering = {9};
+  EXPECT_THAT(first().problem, HasSubstr("an accepted loss keeps replicas 0, 1, 2 out of"));
+}
+
 // Replicas 3 and 4 missed an accepted loss, and have a majority with the disk that replica 2
 // replaced, which runs at another address. Their last session is the more recent.
 TEST_F(Diagnosing, NoReplicaThatVotesIsToBeWiped) {

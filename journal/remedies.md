@@ -157,6 +157,6 @@ Six findings, on real processes. The fifth was a wrong answer within the stated 
 
 The fifth had a sibling, found by reading: a running replica followed `cluster.key` to another cluster's key, and so took its disk along. It now keeps its key (`KeyFile.AWatchIgnores…`).
 
-**Not done:** a replica still installs a view without comparing a saved log that is longer than the view's. Within the assumptions no such log exists.
-Beyond them, a check would name the third finding's cause, where `accept-loss` now only sees that no view comes.
+**Not done:** a replica whose saved log is longer than a view's starting log installs that view without comparing the two. Such a log is normal after it has fetched
+a snapshot, and the digest to compare is then gone, so a check would need a new exchange with the leader. Within the assumptions the logs cannot differ.
 Disks and cluster keys from before this change are refused.

@@ -37,8 +37,8 @@ Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) 
     if (header && header->owner != owner) {
       throw Error(
           "{} in {} belongs to replica {} of cluster {:016x}, but this is replica {} of cluster "
-          "{:016x}; give this replica its own data directory, or restore the cluster key, the "
-          "cluster_id, the number of replicas and the [limits] that this one was made with",
+          "{:016x}; use its own data directory, or the cluster key, cluster_id, number of "
+          "replicas and [limits] that this one was made with",
           file, disk.name(), header->owner.replica, header->owner.cluster.value, owner.replica,
           owner.cluster.value);
     }

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A connection that has left its best frontend asks for its route again after this long.
-	returnAfter           = 5 * time.Second
+	returnAfter           = time.Second
 	triedBeforeSequencers = 3
 )
 

@@ -21,8 +21,9 @@ struct KnownFrontends {
 // known ones. The connection uses one at a time.
 class FrontendList {
  public:
-  // A connection that has left its best frontend asks for its Route again after this long.
-  static constexpr Duration kReturnAfter = 5s;
+  // A connection that has left its best frontend asks for its Route again after this long. The
+  // frontend that it went to may be slow, so this is well under the 1.9 s that a due renewal has.
+  static constexpr Duration kReturnAfter = 1s;
 
   // `random` spreads a fleet over the known frontends.
   FrontendList(KnownFrontends known, std::uint64_t random);

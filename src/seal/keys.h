@@ -53,6 +53,7 @@ struct Keyring {
   // The tokens of the cluster's predecessor, or zero. Every server has this file, so each can tell
   // when its configuration has missed them.
   std::uint64_t tokens_above = 0;
+  std::uint64_t grants_after_ms = 0;  // The same, for the wait that follows a restore.
 
   // For a new cluster.
   static Keyring generate();

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <utility>
+
 #include "base/error.h"
 #include "wire/codec.h"
 
@@ -20,7 +22,10 @@ storage::Owner owner_of(const config::Config& config, const seal::Keyring& keyri
 }
 
 void require_predecessor_of(const seal::Keyring& keyring, const config::Config& config) {
-  if (config.limits.counts_from >= keyring.tokens_above) return;
+  if (config.limits.counts_from >= keyring.tokens_above &&
+      std::cmp_greater_equal(config.limits.grants_from.count(), keyring.grants_after_ms)) {
+    return;
+  }
   throw Error(
       "this cluster's tokens must be above {}, but this configuration lacks that [predecessor] "
       "table; copy it from the machine where {} was made",

@@ -4,6 +4,7 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
+#include "server/charter.h"
 #include "server/date.h"
 
 namespace tidelock::server {
@@ -116,6 +117,14 @@ TEST_F(Commands, AFileThatLacksThePredecessorOfItsKeysIsRefused) {
                               file.string()));
   EXPECT_THAT(sequencer.rest(), testing::HasSubstr("[predecessor]"));
   EXPECT_EQ(sequencer.exit_code(), 2);
+}
+
+TEST_F(Commands, APredecessorThatLacksTheWaitOfItsKeysIsRefused) {
+  seal::Keyring keyring = seal::Keyring::generate();
+  keyring.grants_after_ms = 600'000;
+  EXPECT_THROW(require_predecessor_of(keyring, config), Error);
+  config.limits.grants_from = 10min;
+  EXPECT_NO_THROW(require_predecessor_of(keyring, config));
 }
 
 TEST_F(Commands, InitRefusesAFileThatPutsTokensAheadOfTheDate) {

@@ -161,14 +161,19 @@ TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
   start();
   hold_printer();
   stop_replicas();
-  for (const std::uint8_t replica : {0, 1}) cluster->wipe(replica);
+  const auto wipe_and_reboot = [&](std::uint8_t replica) {
+    cluster->wipe(replica);
+    EXPECT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(2, "already served"));
+    fs::remove_all(config.replicas[replica].marker_directory);
+  };
+  for (const std::uint8_t replica : {0, 1}) wipe_and_reboot(replica);
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   start_replicas();
   await_health();
   EXPECT_TRUE(printer_is_held());
 
   stop_replicas();
-  for (const std::uint8_t replica : {0, 1, 2}) cluster->wipe(replica);
+  for (const std::uint8_t replica : {0, 1, 2}) wipe_and_reboot(replica);
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   start_replicas();
   std::this_thread::sleep_for(1s);

@@ -8,7 +8,7 @@ from ._clock import NEVER, SECOND
 Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
 
 # A connection that has left its best frontend asks for its route again after this long.
-_RETURN_AFTER = 5 * SECOND
+_RETURN_AFTER = SECOND
 _TRIED_BEFORE_SEQUENCERS = 3
 
 

@@ -155,6 +155,7 @@ bool create_cluster_key(const config::Config& config) {
   }
   seal::Keyring keyring = seal::Keyring::generate();
   keyring.tokens_above = config.limits.counts_from;
+  keyring.grants_after_ms = config.limits.grants_from.count();
   seal::write_key_file(config.cluster_key, seal::to_text(keyring));
   return true;
 }
@@ -172,6 +173,14 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   const storage::PosixDisk::Options options = disk_options(config, replica);
   storage::make_directory(options.directory);
   storage::PosixDisk disk(options);
+  // Two sets of disks under the same keys would have different logs, and nothing could tell them
+  // apart.
+  if (disk.marker()) {
+    throw Error(
+        "replica {} has already served under these keys; to replace its disk, start it with an "
+        "empty directory. To start over, delete the keys too",
+        replica);
+  }
   storage::format(at_home(disk, config, replica), options.owner, net::system_entropy, snapshot);
   return true;
 }

@@ -56,8 +56,8 @@ void require_no_data(const config::Config& config, const std::vector<unsigned>& 
 void require_unused(const config::Config& config) {
   if (config.limits.counts_from != 0) {
     throw Error(
-        "this configuration has been restored into already; add --replica to go on with that, or "
-        "delete its [predecessor] table to begin anew");
+        "this configuration has been restored into already; add --replica for a disk that it has "
+        "not made yet, or delete its [predecessor] table and the keys to begin anew");
   }
   for (const config::Path& key : {config.cluster_key, config.client_key}) {
     if (fs::exists(key))

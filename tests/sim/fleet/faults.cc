@@ -45,9 +45,15 @@ void no_proxies(Plan& plan) {
 }
 
 // Its frontends are late with every renewal, but must not slow lease time. Latency is not checked:
-// a runner that loses three datagrams in a row comes back to the standby for 5 s.
+// a runner that loses three datagrams in a row comes back to the standby for a second.
 void slow_down_the_standby(FleetRun& run) {
-  run.cluster().world().network.delay(from(run.cluster().standby()) && !with_clients(), 200ms);
+  const Duration delay = run.random().one_of<Duration>({200ms, 280ms});
+  run.cluster().world().network.delay(from(run.cluster().standby()) && !with_clients(), delay);
+  run.cluster().run_for(1500ms);
+  // The keeper loses three datagrams in a row, and so moves to the standby.
+  Trap& loss = run.cluster().trap(from(run.fleet().keeper()) && !to(run.cluster().standby()));
+  run.cluster().run_for(150ms);
+  loss.lift();
   run.cluster().run_for(6s);
 }
 

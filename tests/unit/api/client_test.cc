@@ -157,7 +157,9 @@ TEST_F(Api, SilenceIsUnknownOnlyForAWriteThatWasSent) {
 TEST_F(Api, ARenewalIsRefusedWhileATransferMayYetTakeEffect) {
   Client cyd({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
   const Handle handle = ada.acquire("printer", {.ttl = 1h}).wait()->detach();
-  while (!cyd.acquire("scanner").wait()) continue;  // So that it has an identity.
+  // So that it has an identity. The lease is kept, or the transfer might wait behind its release.
+  Result<Lease> scanner = cyd.acquire("scanner").wait();
+  while (!scanner) scanner = cyd.acquire("scanner").wait();
   service.deaf = true;
   EXPECT_EQ(cyd.transfer(handle).wait().failure().code, Code::kUnknown);
   const Failure refusal = cyd.renew(handle).wait().failure();

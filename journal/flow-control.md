@@ -108,6 +108,10 @@ The first form of this rule (`0da092f`) had five holes, which an audit and runs 
 | Only listed frontends counted. | After a failover on one machine, 260,000 calls were late at the standby. | Any sequencer counts. |
 | A standby was listed however far away it was. | At 160 ms it slowed lease time for good, in 24 of 24 fleets. | The proxies' rule for round trips applies, and such a standby does not count. |
 
+That last change opened a hole of its own, which the final audit found. A holder of 1,000 leases that lost three datagrams in a row moved to the far standby,
+and stayed there for 5 s while lease time ran. With that loss forced, leases expired in 10 of 12 fleets. Asking for the route after 1 s cured it, but then 2 of 30 fleets with
+a half-cut frontend were not normal in time, as their clients kept returning to it. So a client asks after 1 s only at a frontend that its route does not name.
+
 Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
 no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.
 

@@ -7,8 +7,10 @@ import (
 
 const (
 	// A connection that has left its best frontend asks for its route again after this long.
-	returnAfter           = time.Second
-	triedBeforeSequencers = 3
+	returnAfter = 5 * time.Second
+	// But a frontend outside the route may be too slow, and a due renewal has only 1.9 s.
+	returnFromOutsideAfter = time.Second
+	triedBeforeSequencers  = 3
 )
 
 // knownFrontends are the frontends that a client's configuration names.
@@ -20,17 +22,17 @@ type knownFrontends struct {
 // A frontendList has the frontends in the order in which a connection tries them: those of its
 // route, and then the known ones. The connection uses one at a time.
 type frontendList struct {
-	known          knownFrontends
-	random         uint64 // Spreads a fleet over the known frontends.
-	route          []netip.AddrPort
-	digest         uint64
-	routeExpiresAt Instant
-	order          []netip.AddrPort
-	position       int
+	known    knownFrontends
+	random   uint64 // Spreads a fleet over the known frontends.
+	route    []netip.AddrPort
+	digest   uint64
+	movedAt  Instant
+	order    []netip.AddrPort
+	position int
 }
 
 func newFrontendList(known knownFrontends, random uint64) frontendList {
-	l := frontendList{known: known, random: random, routeExpiresAt: never}
+	l := frontendList{known: known, random: random, movedAt: never}
 	l.putInOrder()
 	return l
 }
@@ -62,7 +64,11 @@ func (l *frontendList) stayWith(frontend netip.AddrPort) {
 }
 
 func (l *frontendList) routeDigest(now Instant) uint64 {
-	if now < l.routeExpiresAt {
+	stay := returnAfter
+	if l.position >= len(l.route) {
+		stay = returnFromOutsideAfter
+	}
+	if now.Add(-stay) < l.movedAt {
 		return l.digest
 	}
 	return 0
@@ -77,7 +83,7 @@ func (l *frontendList) follow(r route) {
 			return
 		}
 	}
-	l.digest, l.routeExpiresAt = r.Digest, never
+	l.digest, l.movedAt = r.Digest, never
 	if hasAddress(l.order, r.Sender.address()) {
 		l.route = addresses
 		l.putInOrder()
@@ -85,7 +91,7 @@ func (l *frontendList) follow(r route) {
 }
 
 func (l *frontendList) moveOn(now Instant) {
-	l.routeExpiresAt = now.Add(returnAfter)
+	l.movedAt = now
 	if l.position++; l.position >= len(l.order) {
 		l.position = 0
 	}

@@ -17,7 +17,7 @@ void FrontendList::set_known(KnownFrontends known) {
 
 void FrontendList::follow(nopaxos::Route route) {
   if (!std::ranges::all_of(route.frontends, &nopaxos::Endpoint::valid)) return;
-  route_expires_at_ = kNever;
+  moved_at_ = kNever;
   route_.digest = route.digest;
   if (std::ranges::count(order_, route.sender) == 0) return;
   route_ = std::move(route);
@@ -26,7 +26,7 @@ void FrontendList::follow(nopaxos::Route route) {
 }
 
 void FrontendList::move_on(Instant now) {
-  route_expires_at_ = now + kReturnAfter;
+  moved_at_ = now;
   use(position_ + 1);
 }
 

@@ -21,9 +21,10 @@ struct KnownFrontends {
 // known ones. The connection uses one at a time.
 class FrontendList {
  public:
-  // A connection that has left its best frontend asks for its Route again after this long. The
-  // frontend that it went to may be slow, so this is well under the 1.9 s that a due renewal has.
-  static constexpr Duration kReturnAfter = 1s;
+  // A connection that has left its best frontend asks for its Route again after this long.
+  static constexpr Duration kReturnAfter = 5s;
+  // But a frontend outside the Route may be too slow, and a due renewal has only 1.9 s.
+  static constexpr Duration kReturnFromOutsideAfter = 1s;
 
   // `random` spreads a fleet over the known frontends.
   FrontendList(KnownFrontends known, std::uint64_t random);
@@ -38,7 +39,9 @@ class FrontendList {
   [[nodiscard]] const nopaxos::Endpoint& current() const { return current_; }
   [[nodiscard]] const std::vector<nopaxos::Endpoint>& all() const { return order_; }
   [[nodiscard]] nopaxos::RouteDigest route_digest(Instant now) const {
-    return now < route_expires_at_ ? route_.digest : nopaxos::RouteDigest{};
+    const bool outside = position_ >= route_.frontends.size();
+    const Duration stay = outside ? kReturnFromOutsideAfter : kReturnAfter;
+    return now - stay < moved_at_ ? route_.digest : nopaxos::RouteDigest{};
   }
 
  private:
@@ -48,7 +51,7 @@ class FrontendList {
   void use(std::size_t position);
 
   nopaxos::Endpoint current_;  // A copy, since every send reads it.
-  Instant route_expires_at_ = kNever;
+  Instant moved_at_ = kNever;  // Since the last Route.
   nopaxos::Route route_;
   KnownFrontends known_;
   std::uint64_t random_;

@@ -8,7 +8,9 @@ from ._clock import NEVER, SECOND
 Address = tuple[str, int]  # An IP address, or in a configuration also a DNS name; and a port.
 
 # A connection that has left its best frontend asks for its route again after this long.
-_RETURN_AFTER = SECOND
+_RETURN_AFTER = 5 * SECOND
+# But a frontend outside the route may be too slow, and a due renewal has only 1.9 s.
+_RETURN_FROM_OUTSIDE_AFTER = SECOND
 _TRIED_BEFORE_SEQUENCERS = 3
 
 
@@ -28,7 +30,7 @@ class FrontendList:
         self._random, self._position = random, 0
         self._route: list[Address] = []
         self._order: list[Address] = []
-        self._digest, self._route_expires_at = 0, NEVER
+        self._digest, self._moved_at = 0, NEVER
         self.set_known(known)
 
     @property
@@ -46,7 +48,9 @@ class FrontendList:
             self._position = self._order.index(frontend)
 
     def route_digest(self, now: int) -> int:
-        return self._digest if now < self._route_expires_at else 0
+        outside = self._position >= len(self._route)
+        stay = _RETURN_FROM_OUTSIDE_AFTER if outside else _RETURN_AFTER
+        return self._digest if now - stay < self._moved_at else 0
 
     def follow(self, route: Route) -> None:
         """Takes only the digest if we know the sender by another address.
@@ -55,14 +59,14 @@ class FrontendList:
         """
         first = [address for endpoint in route.frontends if (address := _address_of(endpoint))]
         if len(first) == len(route.frontends):
-            self._digest, self._route_expires_at = route.digest, NEVER
+            self._digest, self._moved_at = route.digest, NEVER
             if _address_of(route.sender) in self._order:
                 self._route = first
                 self._put_in_order()
 
     def move_on(self, now: int) -> None:
         self._position = (self._position + 1) % max(len(self._order), 1)
-        self._route_expires_at = now + _RETURN_AFTER
+        self._moved_at = now
 
     def _put_in_order(self) -> None:
         """After the first few proxies, every second try is at a sequencer.

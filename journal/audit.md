@@ -272,3 +272,29 @@ records slow syncs of its disk. In 20 more runs of that fault, at 0a1cf60, the d
 **A wrong result.** The first version of the fault with deaf proxies cut each link twice and restored it once. Its handover, 30 s late, was that mistake's doing.
 
 The check of P8 excuses the whole of an inflicted outage, and those last 10 s. So only the simulator checks that silent proxies stop counting after 30 s.
+
+## The repetition after the last fixes
+
+Its auditor wrote none of the system. The list of promises still matched the documents, and no check was changed. No run was repeated.
+The runs of P7 and P8 went one at a time, on a shared machine of 32 cores at a load of up to 86. All runs had their background load or bursts.
+
+| | at | seeds | faults | recorded | verdict |
+|---|---|---|---|---|---|
+| P1 to P6 | 9dfb640 | 17258, 935859 | 424 | 1,382,501 calls | passed; all 234 demands met, the slowest in 490 ms |
+| P7 and P8, with proxies | 6cbf736 | 871792 | 35 | 1,579,153 renewals | passed |
+| P1 to P6 | 1b5e2a2 | 329536, 630307 | 424 | 1,662,852 calls | passed; all 271 demands met, the slowest in 611 ms |
+| P7 and P8, without proxies | 1b5e2a2 | 897161 | 22 | 922,302 renewals | passed |
+
+No lease was lost, no belief lapsed outside an outage, and every forgery was rejected.
+
+**One finding, against both halves of P7.** It came from the simulator, where `slow-standby` failed with seed 1 at 9dfb640. A holder of 1,000 leases lost three datagrams in a row,
+and moved to the slow standby. That standby was not in its route, but deferred its calls, so it stayed for 5 s. It got under 700 renewals a second, and needed 1,000.
+Since d282000 such a standby did not slow lease time either. Sixty other seeds passed, so the auditor forced the loss:
+
+| the standby's link takes | at 9dfb640 | at 1b5e2a2, where a client asks for its route after 1 s |
+|---|---|---|
+| 200 ms | calls timed out in 23 of 24 fleets, and beliefs lapsed in 4 | |
+| 280 ms | **leases expired in 10 of 12 fleets,** up to 648 in one | |
+| either | | 30 fleets of that size and 300 drawn ones pass, with at least 0.88 s of each belief left |
+
+The audit has no fault that slows only the standby's link. So the simulator alone checks this under load, and only for the C++ library.

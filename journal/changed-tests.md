@@ -118,14 +118,14 @@ The first two act only after a lapse or a failure. In four pairs of runs of `pea
 
 ## The changes after 3aecaf5
 
-A fourth reviewer, who wrote none of these, read them at 9dfb640. The numbers are from that reviewer's own runs. No test was removed.
+A fourth reviewer, who wrote none of these, read them at 9dfb640, and the last four rows at 1b5e2a2. The numbers are from that reviewer's own runs. No test was removed.
 
 | change | verdict | is it justified, and does it hide a defect? |
 |---|---|---|
 | bench: a runner retries a failed renewal after 100 ms | **weaker** | Justified: automatic renewal retries too, and P7 is about holders that go on renewing. One failed renewal no longer costs a lease, but it still counts as a failed operation. The tests of the planted bugs still pass. |
 | bench: a holder renews a lapsed lease before it releases it | stricter | Justified. The lease must survive for longer, and the lapse still counts. A timed release waits only if the holder renews automatically. |
 | bench: an answered renewal clears the record of an unsent one | as strict in the shipped workloads | Justified. It could also clear the record of an automatic renewal that began later, and so miss a loss. That needs both kinds of renewal on one lease, which no shipped workload has. |
-| `slow-standby` hands over within 1 s again | stricter | 300 drawn fleets took 0.41 s at most. But **its unchecked latency hid a defect:** a holder that comes back to the standby for 5 s can lose its leases. [The audit](audit.md#the-repetition-after-the-last-fixes) has the numbers. |
+| `slow-standby` hands over within 1 s again | stricter | 300 drawn fleets took 0.41 s at most. But **its unchecked latency hid a defect:** a holder that comes back to the standby for 5 s could lose its leases. [The audit](audit.md#the-repetition-after-the-last-fixes) has the numbers. |
 | `proxies-paused` is normal in 1 s, and not 0.5 s | **weaker**; it was 5 s before that | Justified only by analogy: other scenarios in which calls pile up have 1 s. The bound was changed after one fleet took 0.55 s, and no cause is recorded. 180 fresh fleets took 0.05 s at most, so that fleet was an outlier. |
 | `AcceptLoss.*` wait until every disk has recorded a saved write (3aecaf5 itself) | **weaker**, slightly | Justified, as the third reviewer found. Only the setup waits, and no expectation changed. |
 | the fixture of `service_clock_test` takes only an hour for a pause | as strict for the old rules | Justified: those tests jump the clock without the turns that a sequencer makes. A new test covers the skipping of a pause, but **none covers its use.** With an hour in `Stamper` too, no further test of `nopaxos_test` or `sim_test` failed; the sweeps were not run. |
@@ -133,3 +133,7 @@ A fourth reviewer, who wrote none of these, read them at 9dfb640. The numbers ar
 | two `Diagnosing.*` tests expect "RESTART NO SERVER" | as strict | The advice now covers the replicas too. |
 | new: three in `Diagnosing.*`, and one each in `AcceptLoss.*`, `Commands.*`, `Disks.*` and `KeyFile.*` | stricter | These were only read. |
 | audit: five more faults, and a record of slow syncs | stricter | No check changed, and a slow sync excuses nothing. |
+| `slow-standby` sends the largest holder to the standby, whose link may take 280 ms | stricter | It now forces the defect above, which one seed had met by chance. 330 fresh fleets pass. |
+| `Disks.OnesThatInitMadeUnseen…` removes the markers before `init` | stricter | It first expects the new refusal. It then does what a reboot does, and keeps its old checks. |
+| `Api.ARenewalIsRefusedWhileATransfer…` keeps its first lease | as strict | Justified. That lease's release could hold back the transfer, which is the test's subject. No expectation changed. |
+| new: a scenario of rule 7 for the three libraries, and `Commands.APredecessorThatLacks…` | stricter | These were only read. The scenario pins the second to a millisecond. |

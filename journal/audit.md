@@ -284,6 +284,7 @@ The runs of P7 and P8 went one at a time, on a shared machine of 32 cores at a l
 | P7 and P8, with proxies | 6cbf736 | 871792 | 35 | 1,579,153 renewals | passed |
 | P1 to P6 | 1b5e2a2 | 329536, 630307 | 424 | 1,662,852 calls | passed; all 271 demands met, the slowest in 611 ms |
 | P7 and P8, without proxies | 1b5e2a2 | 897161 | 22 | 922,302 renewals | passed |
+| P7 and P8, with proxies | 1b5e2a2 | 978688 | 35 | 1,323,667 renewals | passed |
 
 No lease was lost, no belief lapsed outside an outage, and every forgery was rejected.
 

@@ -152,8 +152,10 @@ with that, and four of 12 without, so it went again.
 
 ## What is left
 
+- **Size.** `src/frontend` and `src/client` have 3,867 lines, against 4,272 at `02c6d6f`. The frontend has 22 numbers that the simulator draws, and five that it cannot use:
+  two for handshakes, and three for reports.
 - **On a saturated machine rule 5 can slow lease time while most renewals are prompt.** The bench then reports `late_expiry`.
-- **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 320,000 to 460,000 a second, against 250,000 offered.
+- **Recovery is slow.** After an outage of 5 s at the peak, the backlog drains at 300,000 to 460,000 a second, against 250,000 offered.
 - **A pause of 10 to 30 ms still costs more than its length,** since a late call draws a copy and a deferral just when the CPUs are short.
 - **A queue in a network interface is invisible** to the frontend. See [simulated-fleet](simulated-fleet.md).
 - **A starved sequencer is not replaced.** No belief lapses, but other calls wait for seconds.

@@ -160,3 +160,24 @@ The fifth had a sibling, found by reading: a running replica followed `cluster.k
 **Not done:** a replica whose saved log is longer than a view's starting log installs that view without comparing the two. Such a log is normal after it has fetched
 a snapshot, and the digest to compare is then gone, so a check would need a new exchange with the leader. Within the assumptions the logs cannot differ.
 Disks and cluster keys from before this change are refused.
+
+## A fifth reader, at 9dfb640
+
+| the operator | what happened | now | test |
+|---|---|---|---|
+| restored, cleared all five disks, made them again with `restore --replica`, and later started one replica on its first disk | In 2 of 16 runs that disk led, a saved write was lost, and two clients believed. Both sets of disks had the same keys. | `init` and `restore` refuse to make a disk for a replica whose marker shows that it has served. A reboot clears the marker, so guarantees.md still lists the case. | `Disks.OnesThatInitMade…` |
+| typed a `[predecessor]` table by hand after a restore | The new cluster granted at once, while an old holder believed. | `cluster.key` records the wait too. | `Commands.APredecessorThatLacks…` |
+| repeated `accept-loss` in a partition | No wrong answer, but each repeat can part another disk from the rest. | The runbook says to check the network first. | |
+
+The first has the cause that is "not done" above. The full cure is a history's identity in the log, drawn at its first view, which every replica compares before it joins a view.
+
+## A sixth reader, at 1b5e2a2
+
+The earlier fixes held, and 85 random accepted losses gave no violation. Every finding needs a second set of disks or a new cluster. **Only the documents have been corrected.**
+
+| the operator | what happened |
+|---|---|
+| rebooted three machines, made their disks again under the same keys, and later started one earlier disk | Two believers and a lost write in 3 of 13 runs, and no service in the rest. `accept-loss` then refuses, since views keep forming. |
+| ran `init` again with other `[limits]`, or as another user | The marker has another name, so nothing refused. Token 1 was issued twice, and two clients believed. |
+| followed the refusal's "To start over, delete the keys too" with a plain `init` | The same. The message should name `restore` or `--tokens-above`. |
+| ran `restore` beside a cluster that had moved | It succeeded, since it asks only at the backup's addresses. |

@@ -1,5 +1,73 @@
 # Targets: met and missed
 
+## With rule 5 counting frontends
+
+The code is that of `7317ba1`, except where a row says otherwise. Seeds are fresh, every answer is checked, and times are in ms. Each list has all the runs.
+
+### On one machine of 32 virtual cores
+
+No run had a violation or lost a lease. A star marks a run in which the host took over 1% of the CPU.
+
+| workload | target | runs | |
+|---|---|---|---|
+| `peak-loss` at `1b5e2a2` | p99 within 1.5 times the floor's | 17.4, 3.13, 2.67: 7.2, 1.05 and 0.06 times (the floor stalled) | met twice |
+| | alternated with `914fe5b` | which had 15.2, 2.47, 2.49 | 0.2 to 2.3 worse in each pair |
+| | 1.1 datagrams an operation | 1.08, just over 1.10, 1.09 | met twice |
+| `pauses` at `1b5e2a2` | p99 20 | 15.8, 17.7, 16.3 | met |
+| `narrow-peak` at `1b5e2a2` | p99 within 3 times p50 | 2.33, 2.86, 2.49 times | met |
+| `peak-loss` at `6689297` | no worse than `8b8e83c`, alternated | 14.2\*, 12.6, 3.70, 2.75, 3.67, 2.58 against 2.77, 30.3, 2.14, 2.22, 2.75, 2.41 | **missed** |
+| `crashes` | stall 50; recovery 250 | 12\*, 13; 3,000\*, 200 | recovery met once |
+| `freezes` | stall 70; recovery 500 | 57, 56; 5,200, 500 | recovery met once |
+| `narrow-faults` | recovery 500; 1.5 datagrams at worst | 12,300, 5,500; 1.47, 1.34 | recovery **missed** |
+| `bare-majority` | p99 20 | 50, 5.6 | met once |
+| `catch-up` | p99 5 | 2.5, 2.7 | met |
+| `outage` | recovery 5,000 | 5,100, 6,000 | **missed** |
+| `narrow-outage` | recovery 10,000 | 16,400, 23,100 | **missed** |
+| `narrow-burst` | 1.5 datagrams at worst | 1.38, 1.54 | met once |
+| `overload` | the same, and all completed | 1.82, 1.54\*; 0 and 1,239 not completed | **missed** |
+| `flood` | p99 within 3 times the floor's | 19.3\*, 7.0: 11.6, 3.9 times | **missed** |
+| `proxies-killed` | no lease lost | none in six runs; 6 to 114 beliefs lapsed | met |
+
+The recoveries of `narrow-faults` and `narrow-outage` are longer than in the series below, and we did not trace why. The bench's holders now retry failed renewals, which adds load
+after an outage. Recovery is the time to the last slow 100 ms, so one late hiccup sets it.
+
+**Against `8b8e83c`** the median 100 ms of `peak-loss` has a p99 of 2.3 to 2.8 ms, against 2.0 to 2.5. The median call takes 0.1 ms longer, and a call whose datagram is lost pays that twice, since its timeout
+follows the latency. We did not find where that time goes. The far worse runs, of either commit, come with stalls of tens of ms that the floor meets too. We did not trace those. [Snapshots](background-writes.md) add 0.1 to 0.6 ms while they last.
+
+**What holds recovery back** is throughput. A backlog drains at 300,000 to 460,000 calls a second, against 250,000 offered. The leader's one thread spends half of its time in the lease machine and a third on
+sockets, with no function above 7%. During a recovery the load generator is saturated too.
+
+### On separate machines
+
+Twelve servers and twelve load machines of 4 virtual cores, MTU 1500, 1% loss, three runs at once. **No lease was lost, there was no
+violation, and beliefs lapsed only in the two outages.** The hosts were busier than in the earlier series: the worst load machine of a run lost 15 to 47% of its CPU
+(earlier 9 to 33%), and the worst server 51 to 193% of one core in its worst 5 s. Traffic passed through tunnels that use those cores, and speeds vary between
+nodes and runs, so a difference from the earlier series need not be the code's.
+
+Even without faults, p99 was often over 50 ms. Times are in ms, until p99 stays within 50 ms for a whole second. Where that missed the target, a star marks the
+looser measure, as in the earlier series: within twice the p99 before the fault. The site's row always uses twice the p99 before.
+
+| | target | runs | |
+|---|---|---|---|
+| the peak for 5 minutes | p99 within 5 times the three round trips | all completed; 56, 53, 108: 6.1, 4.95, 8.1 times | **missed** twice; met once, barely |
+| loss of the sequencer's machine | 500 | 440\*, 310, 3,020\* | met once; twice by the looser measure |
+| loss of the leader's | 500 | 290, 540, 1,230\* | **missed** twice |
+| loss of a proxy's | 500 | 390\*, 340, 1,940\* | met once; twice by the looser measure |
+| three times the load for 5 s | 1,000 | 2,000\*, 200, 3,300\* | **missed** twice |
+| 80% of the leader's CPU taken | all completed | all completed; the leader was replaced after 90, 370, 350 | met |
+| all replicas pause for 5 s | 5,000 | 7,700\*, 4,600, 10,000\* | **missed** twice |
+| a power cut to all five | 5,000; no failover for overload | 8,640\*, not by the end (about 20,000), 15,790\*; in runs 1 and 3 the new leader was replaced as slow | **missed** |
+| the leader's site is cut off | 1,000 | 1,010, 2,120, not by the end (11,560) | **missed** |
+
+The three losses of a machine are one run, and add up. Calls did not complete only in the outages: 130,610, 46,899 and 143,183 in the pause, and 635,589, 2,389,041
+and 1,368,133 in the power cut. After the power cut, run 2 had no leader for 2.4 s after the last machine's return. It then stamped 134,000 to 290,000 requests a second,
+mostly under the 255,000 offered, with the sequencer on a machine that lost up to 160% of a core. In run 3 the first new leader's log did not advance for about 2 s.
+
+Five sequencers were replaced with no injected fault. Three were replaced as silent, all on one machine of run 2: 0.65 s before the pause, and in the warm-ups of the power cut
+and the sites. Two were replaced for `no_answers` during the peak: at 18 s in run 2 (that machine again) and at 207 s in run 3. Within about a second of each, bare pings from
+the sequencer's machine took up to 52, 63, 50, 90 and 181 ms; in the last two, only the link to the leader was that slow. So in run 2 the site's cut did not take the stamping
+sequencer, which had already moved. Run 2's peak met its target with that failover in it, and against round trips (10.7 ms) that are measured from that machine and to it.
+
 ## With the six rules of flow control
 
 The code is that of `a1eaea2`, which `9399a9c` only reformats. Seeds are fresh, every answer is checked, and times are in ms. Each list has all the runs.
@@ -33,7 +101,7 @@ These ran once each, unless a count is given.
 | `starved-leader`, `starved-sequencer`, `starved-proxy` | no lapse | met, with 1,846, 1,686 and 1,726 left. Behind the starved sequencer, 51,000 calls did not complete. |
 | `shared-sockets` at 1,250,000 a second | no lease lost | met; 1.3 million calls did not complete |
 | `proxies-paused` | no lease lost | met |
-| `proxies-killed` | no lease lost | **missed in 3 of 13 runs,** by 1, 1 and 2 leases: [a known bug](flow-control.md#what-is-left) |
+| `proxies-killed` | no lease lost | **missed in 3 of 13 runs,** by 1, 1 and 2 leases: [since fixed](flow-control.md#rule-5-counts-frontends-not-clients) |
 
 ### On separate machines
 

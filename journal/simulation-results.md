@@ -51,6 +51,18 @@ leader, and so voted without acknowledging the sequencer. Calls were answered, b
 and a new client was refused for good. With any message from a replica counted as hearing it, that seed passes, and so did 43,593 fresh ones, 24,218 forced partial
 partitions, 14,531 forced lasting faults and 11,625 forced trials of starved replicas.
 
+A third million ran in three parts: 430,000 at 07f91f0 and 300,000 at 9dfb640, from 81,300,000,000, and 270,000 at 1b5e2a2, from 81,400,000,000. Several of the fleets' bounds were
+tighter than before. **Seventeen failed.** None broke a safety rule, expired a live lease or came to a standstill.
+
+| failure | seeds | cause |
+|---|---|---|
+| A newcomer waits too long behind a slow disk in a bare majority | 81300055988, 81300232859, 81300784809, 81400244933 | Requests are executed throughout. In three, the window passes one expensive call at a time, while each other host uses a whole turn. |
+| The same, with no slow disk | 81400198101 | Its first call waited 2.8 s in the backlog, and its later calls were being answered. |
+| A fleet sends too many datagrams in an outage | 81300275584, 81300404608, 81300901888, 81400001728, 81400155264 | 2.0 to 2.5 for each call in the worst second. **Not traced.** |
+| A fleet is normal 50 or 100 ms too late | 81300890176, 81400025376, 81400240416 | **Not traced.** |
+| A fleet relapses under a flood | 81300011488, 81400150176 | In the first, p99 is 90 ms for 0.3 s, 2 s into the flood. **Not traced.** |
+| A needless failover, for `sequencer_unreachable` | 81300160128, 81300148224 | In the first, proxies woke and read the standby's old replies first; fixed in 0f299b1. In the second, two proxies had just been given the clients of eight. |
+
 ## Deliberate bugs
 
 At ae5e9a1, `make mutants` caught all 21. Stories caught 19, and seeds 1 to 2,000 caught 18. The

@@ -43,12 +43,16 @@ class AcceptLoss : public Losing {
     swap_machines(2);
     run({0, 1, 2});
   }
-  // Only replicas 2, 3 and 4 hear of the lease. After a power cut, 2 is an old copy.
-  Lease grant_and_forget() {
+  // Only replicas 2, 3 and 4 hear of the lease, and the copy of 2 is from before it.
+  Lease grant_after_copying_2() {
     stop({0, 1, 2});
     cluster->back_up(2);
     run({2});
-    Lease lease = await_grant("printer", config.limits.max_ttl);
+    return await_grant("printer", config.limits.max_ttl);
+  }
+  // Then, after a power cut, 2 is the old copy.
+  Lease grant_and_forget() {
+    Lease lease = grant_after_copying_2();
     for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
     restart_sequencers();
     cluster->roll_back(2);
@@ -177,10 +181,7 @@ TEST_F(AcceptLoss, GoesOnWhenTheSequencersRememberWhatTheDisksHaveLost) {
   config.limits.max_ttl = 5s;
   start();
   await_grant("scanner", 1s);
-  stop({0, 1, 2});
-  cluster->back_up(2);
-  run({2});
-  const Lease ada = await_grant("printer", config.limits.max_ttl);
+  const Lease ada = grant_after_copying_2();
   for (int failovers = 0; failovers < 4;) failovers += tidelock("failover").exit == 0;
   for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
   cluster->roll_back(2);
@@ -197,10 +198,7 @@ TEST_F(AcceptLoss, GoesOnWhenAQuorumOfDifferentSavedLogsElectsNoLeader) {
   config.limits.max_ttl = 5s;
   start();
   await_grant("scanner", 1s);
-  stop({0, 1, 2});
-  cluster->back_up(2);
-  run({2});
-  const Lease ada = await_grant("printer", config.limits.max_ttl);
+  const Lease ada = grant_after_copying_2();
   for (int failovers = 0; failovers < 4;) failovers += tidelock("failover").exit == 0;
   for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
   for (const std::uint8_t replica : {2, 3, 4}) swap_machines(replica);

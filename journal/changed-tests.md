@@ -104,6 +104,8 @@ A third reviewer, who wrote none of these, read them at 3aecaf5. The numbers are
 | `AcceptLoss.RefusesADateThatIsBehind…`, `Commands.ANewClusterCanFollow…` | stricter | The first expects three refusals for one, and the second a token above the date. |
 | the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |
 
+`Queueing.TheHeartbeatCountsTheConnections…` went with the heartbeat's count of connections. It also checked that idle connections are forgotten.
+
 ## The bench's holders
 
 With [starved servers](flow-control.md#servers-that-are-starved-of-cpu) the bench reported losses that were not the service's. The checker is unchanged. [The next section](#the-changes-after-3aecaf5) has a reviewer's verdicts.

@@ -28,7 +28,7 @@ the count of each call's losses, and the `capacity` setting. [flow-control-tests
 | That, and deferrals of up to 600 ms (`LONGEST_DEFERRAL_MS`) | `narrow-outage` | 6.4 s; 1.30 datagrams a call at worst | 6.1 s; 1.54 | no faster |
 
 The last two were a wrong guess. A trace of a recovery showed five copies for each new call, so we blamed the copies. But fewer copies
-drained the backlog no faster, and nor did 16 load processes in place of 10. The leader's one thread does: with half of a core it drains 150,000 calls a second.
+drained the backlog no faster, and nor did 16 load processes in place of 10. We suspect the leader's one thread: on a busy machine it had half of a core, and drained 150,000 calls a second.
 
 A build without rule 5 is caught by the [audit](audit.md), since leases expire in its outages.
 
@@ -112,8 +112,8 @@ That last change opened a hole of its own, which the final audit found. A holder
 and stayed there for 5 s while lease time ran. With that loss forced, leases expired in 10 of 12 fleets. Asking for the route after 1 s cured it, but then 2 of 30 fleets with
 a half-cut frontend were not normal in time, as their clients kept returning to it. So a client asks after 1 s only at a frontend that its route does not name.
 
-Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but delayed expiries with
-no cause that a client could see. Clients could report their own lateness, but then one runner with many connections could slow lease time.
+Two ideas were dropped. Keeping a frontend "late" for 1 s after it had caught up lost no lease in four runs, but one of them, on an overloaded machine, had
+six late expiries, which we did not trace. Clients could report their own lateness, but then one runner with many connections could slow lease time.
 
 ## Servers that are starved of CPU
 

@@ -2,7 +2,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level
 
 .PHONY: all install-library up deb compare mutants audit audit-programs lint format clean
 .PHONY: test test-all test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
-.PHONY: test-deb
+.PHONY: test-faults test-deb
 
 all:
 	@tools/install build
@@ -31,7 +31,7 @@ test-all:
 	@echo "make test-all: make test, and the dashboards, sanitizers, audit, fuzzers, models and lint."
 	@echo "It installs what make test does, and Chromium, Prometheus, Clang and Spin. It takes over"
 	@echo "an hour on four cores, or about 12 minutes on 32, and 11 GB of disk."
-	@tools/install build test clients dashboards audit fuzz spec lint
+	@tools/install build test clients dashboards audit faults fuzz spec lint
 	@tests/run all
 
 test-plain:
@@ -46,7 +46,7 @@ test-threads:
 	@tools/install build test
 	@tests/run threads
 
-test-fuzz test-spec test-audit test-clients: test-%:
+test-fuzz test-spec test-audit test-clients test-faults: test-%:
 	@tools/install build test $*
 	@tests/run $*
 

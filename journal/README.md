@@ -5,6 +5,26 @@ Each tells how things stood when it was written; [docs/](../docs/architecture.md
 Many figures are from a busy machine, and many options were only reasoned about. The files say which.
 [alternatives](alternatives.md) lists the commits that hold the designs that lost.
 
+## Bugs found since deb9149
+
+One file each: how it showed, its cause, the fix, and the test.
+
+### Commands
+
+### Libraries
+
+### Disks and histories
+
+### Keys
+
+### Failure detection
+
+### Operations
+
+### Flow control and lease time
+
+### Tests
+
 ## Replication
 
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.

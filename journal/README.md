@@ -11,6 +11,8 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Commands
 
+- [the-parser-guessed](the-parser-guessed.md): changed arguments, swallowed flags and octal tokens, and the one rule that replaced them.
+
 ### Libraries
 
 ### Disks and histories

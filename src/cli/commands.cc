@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <cstdlib>
+#include <algorithm>
 
+#include "cli/arguments.h"
 #include "cli/output.h"
 
 namespace tidelock::cli {
@@ -16,12 +17,15 @@ constexpr const char* kExitCodes = R"(Exit codes:
   3  unavailable: the cluster is not serving, and nothing was done
   4  unknown: the request may or may not have taken effect)";
 
+// Help exits 0, so it must not stand in for the answer to `validate NAME -h`.
+bool asks_for_help(std::span<const std::string> words) {
+  return words.size() == 1 && (words[0] == "--help" || words[0] == "-h");
+}
+
 }  // namespace
 
 Commands::Commands(const std::string& version)
     : app_("Tidelock: replicated leases and locks.", "tidelock") {
-  // Not envname(): through the commands that were not chosen, that would override the flag.
-  if (const char* file = std::getenv("TIDELOCK_CONFIG")) options_.config_file = file;
   app_.set_version_flag("--version", version);
   app_.footer(kExitCodes);
   app_.require_subcommand(0, 1);
@@ -30,29 +34,47 @@ Commands::Commands(const std::string& version)
 CLI::App& Commands::add(const std::string& name, const std::string& summary,
                         std::function<Exit()> run) {
   CLI::App& command = *app_.add_subcommand(name, summary)->group(family_);
-  command
-      .add_option("-c,--config", options_.config_file, "The cluster's file; or set TIDELOCK_CONFIG")
+  command.add_option("-c,--config", options_.config_file, "The cluster's file")
+      ->envname("TIDELOCK_CONFIG")
       ->type_name("FILE")
       ->capture_default_str();
   command.add_flag("--json", options_.json, "Print JSON instead of text");
-  command.callback([this, run = std::move(run)] { exit_ = run(); });
+  runs_[name] = std::move(run);
   return command;
 }
 
-Exit Commands::run(int argc, char** argv) {
+Exit Commands::run(std::span<const std::string> words) {
   try {
-    app_.parse(argc, argv);
-    if (!app_.get_subcommands().empty()) return exit_;
-    fmt::print(stderr, "{}", app_.help());
-    return Exit::kError;
-  } catch (const CLI::Success& help_or_version) {
-    app_.exit(help_or_version);
-    return Exit::kDone;
+    return dispatch(words);
   } catch (const CLI::ParseError& error) {
+    // The mistake may have come before the flag.
+    options_.json = std::ranges::find(words, "--json") < std::ranges::find(words, "--");
     return fail(options_, Exit::kError, fmt::format("{}; see --help", error.what()));
   } catch (const std::runtime_error& error) {
     return fail(options_, Exit::kError, error.what());
   }
+}
+
+Exit Commands::dispatch(std::span<const std::string> words) {
+  const auto show = [](const std::string& text) {
+    fmt::print("{}", text);
+    return Exit::kDone;
+  };
+  if (words.empty()) {
+    fmt::print(stderr, "{}", app_.help());
+    return Exit::kError;
+  }
+  if (asks_for_help(words)) return show(app_.help());
+  if (words.size() == 1 && words[0] == "--version") return show(app_.version() + "\n");
+
+  const auto run = runs_.find(words[0]);
+  if (run == runs_.end()) {
+    throw CLI::ValidationError(fmt::format("a command comes first, and {} is none", words[0]));
+  }
+  CLI::App& command = *app_.get_subcommand(words[0]);
+  if (asks_for_help(words.subspan(1))) return show(command.help(app_.get_name()));
+  read_arguments(command, words.subspan(1));
+  return run->second();
 }
 
 }  // namespace tidelock::cli

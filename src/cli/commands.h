@@ -6,7 +6,9 @@
 #include <CLI/Formatter.hpp>
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "config/config.h"
@@ -49,18 +51,23 @@ class Commands {
   }
 
   // Runs the command that the arguments name, and reports any failure.
-  Exit run(int argc, char** argv);
+  Exit run(std::span<const std::string> words);
+
+  [[nodiscard]] CLI::App& table() { return app_; }
 
  private:
   CLI::App& add(const std::string& name, const std::string& summary, std::function<Exit()> run);
+  Exit dispatch(std::span<const std::string> words);
 
   CLI::App app_;
   Options options_;
   std::string family_;
-  Exit exit_ = Exit::kDone;
+  std::map<std::string, std::function<Exit()>> runs_;  // By name.
 };
 
-// Each adds a few related commands; main() calls them.
+void add_all(Commands& commands);
+
+// Each adds a few related commands; add_all() calls them.
 void add_lease_grants(Commands& commands);
 void add_campaign(Commands& commands);
 void add_lease_changes(Commands& commands);

@@ -3,30 +3,6 @@
 int main(int argc, char** argv) {
   using namespace tidelock::cli;
   Commands commands(TIDELOCK_VERSION);
-  commands.begin_family("Getting a lease");
-  add_lease_grants(commands);
-  add_run(commands);
-  commands.begin_family("Keeping or ending a lease");
-  add_lease_changes(commands);
-  commands.begin_family("Looking at leases");
-  add_lease_reads(commands);
-  add_lease_watches(commands);
-  commands.begin_family("Elections");
-  add_campaign(commands);
-  add_election_watches(commands);
-  commands.begin_family("Running a cluster");
-  add_up(commands);
-  add_operations(commands);
-  add_servers(commands);
-  add_monitoring(commands);
-  commands.begin_family("Maintenance");
-  add_maintenance(commands);
-  add_backups(commands);
-  add_accept_loss(commands);
-  commands.begin_family("Principals and keys");
-  add_principals(commands);
-  add_cluster_key(commands);
-  commands.begin_family("Measuring");
-  add_bench(commands);
-  return static_cast<int>(commands.run(argc, argv));
+  add_all(commands);
+  return static_cast<int>(commands.run(std::vector<std::string>(argv + 1, argv + argc)));
 }

@@ -135,6 +135,20 @@ TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
   EXPECT_EQ(run("get printer")["waiter_count"], 0);
 }
 
+TEST_F(LeaseCommands, NamesAndTokensMeanWhatTheySay) {
+  run("acquire '[::7]' --ttl 1h");
+  run("acquire-all '[::7]' disk", 1);
+  EXPECT_GT(run("acquire gpu --value= --ttl=1h")["safe_for_ms"], 1'800'000);
+
+  std::string token;
+  for (int i = 0; i < 10; ++i) token = run("acquire pool --shared --ttl 1h").at("token").dump();
+  run("revoke pool --token ''", 2);
+  run("validate pool -h", 2);
+  EXPECT_EQ(run("revoke pool --token 000" + token)["revoked"], 1);
+  const json holders = run("get pool").at("holders");
+  for (const json& holder : holders) EXPECT_EQ(holder["revoked"], holder["token"].dump() == token);
+}
+
 TEST_F(LeaseCommands, MistakesAndOutagesAreExplained) {
   EXPECT_THAT(run("acquire printer --ttl 5", 2)["error"].dump(), HasSubstr("such as 500ms"));
   EXPECT_THAT(run("acquire printer --ttl 5ms", 2)["error"].dump(), HasSubstr("from 100"));

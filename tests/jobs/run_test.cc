@@ -241,6 +241,18 @@ INSTANTIATE_TEST_SUITE_P(Run, Job,
                                               info.param.in_namespace ? "With" : "Without");
                          });
 
+using RunArguments = Running;
+
+TEST_F(RunArguments, ReachTheCommandUnchangedOrAreRefused) {
+  start();
+  EXPECT_THAT(tidelock("run job --no-namespace -- printf '<%s>' [a,b] [] '' {} %% ++ -- -h 010"),
+              Exits(0, "<[a,b]><[]><><{}><%%><++><--><-h><010>"));
+  EXPECT_THAT(tidelock("run job --no-namespace --value= -- echo --limit 10"),
+              Exits(0, "--limit 10"));
+  EXPECT_THAT(tidelock("run job --no-namespace echo --limit 10"), Exits(2, "put -- before"));
+  EXPECT_THAT(tidelock("run --no-namespace -- sh true"), Exits(2, "name is required"));
+}
+
 using RunMistakes = Running;
 
 TEST_F(RunMistakes, AreExplainedAndLeaveNoLease) {

@@ -42,5 +42,5 @@ int main(int argc, char** argv) {
     cli::add_servers(commands);
     cli::add_bench(commands);
   }
-  return static_cast<int>(commands.run(argc, argv));
+  return static_cast<int>(commands.run(std::vector<std::string>(argv + 1, argv + argc)));
 }

@@ -41,9 +41,7 @@ void PolicyFlags::declare(CLI::App& app, const Quota* defaults) {
        {std::pair{Right::kRead, "May get, list and validate the names that start with this"},
         {Right::kHold, "May also acquire them; '' stands for all names"},
         {Right::kAdmin, "May also revoke their leases"}}) {
-    app.add_option(fmt::format("--{}", name(right)), prefixes_[right], help)
-        ->type_name("PREFIX")
-        ->allow_extra_args(false);
+    app.add_option(fmt::format("--{}", name(right)), prefixes_[right], help)->type_name(kPrefix);
   }
   const std::map<std::string, std::string> words{{"unlimited", fmt::to_string(leases::kUnlimited)}};
   for (const auto& field : kCounts) {

@@ -119,8 +119,7 @@ struct Set : Target {
     Target::declare(app);
     flags.declare(app, nullptr);
     app.add_option("--drop", dropped, "Drop its present rights to exactly this prefix")
-        ->type_name("PREFIX")
-        ->allow_extra_args(false);
+        ->type_name(kPrefix);
     app.add_flag("--force", force, "Drop a right to hold even while it has leases");
   }
   [[nodiscard]] Exit run(const Options& options) const {

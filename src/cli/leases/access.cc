@@ -20,7 +20,7 @@ CLI::Option* add_handle(CLI::App& app, const char* name, Handle& value, const st
 
 void add_terms(CLI::App& app, LeaseOptions& terms) {
   add_duration(app, "--ttl", terms.ttl, "How long the lease lasts unless it is renewed");
-  app.add_option("--value", terms.value, "Up to 256 bytes for others to read");
+  app.add_option("--value", terms.value, "Up to 256 bytes for others to read")->type_name(kValue);
 }
 
 void add_sharing(CLI::App& app, LeaseOptions& terms) {

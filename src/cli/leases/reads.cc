@@ -25,7 +25,7 @@ struct List {
   Access access;
 
   void declare(CLI::App& app) {
-    app.add_option("prefix", prefix, "Only the names that start with this");
+    app.add_option("prefix", prefix, "Only the names that start with this")->type_name(kPrefix);
     access.declare(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {

@@ -48,7 +48,7 @@ struct Following {
 
 struct WatchPrefix : Following {
   void declare(CLI::App& app) {
-    app.add_option("prefix", subject, "Only the names that start with this");
+    app.add_option("prefix", subject, "Only the names that start with this")->type_name(kPrefix);
     app.add_option("--after", how.after, "Resume after this revision, instead of the newest")
         ->type_name("REVISION");
     declare_pace(app);

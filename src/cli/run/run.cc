@@ -75,6 +75,7 @@ struct Run {
   void declare(CLI::App& app) {
     app.add_option("name", job.lease_name, "The lease's name")->required();
     app.add_option("command", job.command, "After --. It gets TIDELOCK_TOKEN and TIDELOCK_NAME")
+        ->type_name(kCommand)
         ->required();
     add_duration(app, "--wait", terms.wait, "How long to wait in line; 0s not to")
         ->default_str("for ever");

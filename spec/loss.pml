@@ -1,23 +1,27 @@
 /* Accepted losses, with a careless operator: one who gives any order at any time, gives it again,
- * stops at any step, puts an empty disk or an old copy in a replica's place, and puts the real disk
- * back.
+ * stops at any step, puts an empty disk or an old copy in a replica's place, puts the real disk
+ * back, and makes a majority of the disks again with `init`.
  *
  * There are three places and four disks: D is an empty stand-in for C, and only one of those two
  * runs at a time. The other models show that the disks of one history agree, so here a majority of
  * them starts a view, or saves a write, in one step. There is one lease. Nothing depends on how
- * long a step takes, but the sequencers hear of every new session, or restart.
+ * long a step takes. A sequencer may sleep through an accepted loss, and stamp on until its session
+ * lapses, which is before the new history's wait ends. Sequencers hear of every other new session,
+ * or restart. The first set of disks has a founder, so it begins with a name and without a wait.
  *
  * Bounds: ATTEMPTS runs of the command, GRANTS grants, RESTARTS restarts or changes of disk, and
- * OLD_COPIES rollbacks. With old copies only tokens are judged, since the stand-in may be a second
- * forgotten disk. */
+ * OLD_COPIES rollbacks, and INITS further sets of disks. With old copies only tokens are judged,
+ * since the stand-in may be a second forgotten disk. So too once both sides of a loss have served. */
 
 mtype = { None };
 mtype = { /* Flaws */
-  NoFloorInNewSession, OldSequencerStampsOn, NoFloorForUnproven, NoWait, MinorityInvites,
-  LaterHistoryAlwaysWins, OrderOutlivesItsTime, JoinerKeepsItsVote
+  NoFloorInNewSession, SessionNeverLapses, NoFloorForUnproven, NoWait, MinorityInvites,
+  LaterHistoryAlwaysWins, OrderOutlivesItsTime, JoinerKeepsItsVote, NamesMix, FirstSessionUndated,
+  SecondSetDoesNotWait
 };
 mtype = { /* Goals */
-  NewHistoryGrants, AbandonedAttemptIsIgnored, OldDiskJoinsAndVotes, SecondAttemptGrants
+  NewHistoryGrants, AbandonedAttemptIsIgnored, OldDiskJoinsAndVotes, SecondAttemptGrants,
+  SecondSetGrants, SleeperStampsBeforeItLapses
 };
 #ifndef FLAW
 #define FLAW None
@@ -26,13 +30,21 @@ mtype = { /* Goals */
 #define GOAL None
 #endif
 
+#ifndef INITS
+#define INITS 0
+#endif
+
 #define DISKS    4
 #define REAL     2
 #define STAND_IN 3
+#define UNNAMED  255
+#define NOBODY   255
 #define TICK     (GRANTS + 1)  /* The date moves faster than tokens are issued. */
 
 typedef Disk {
   byte origin;      /* Its history, named by the date on which that began. */
+  byte birth;       /* The name of its log: the date of its first session, or UNNAMED. */
+  bool second_set;  /* Its generation, and those that it knows, go back to a second `init`. */
   byte resumed;     /* The date of that, or of its last session. */
   byte token;       /* The highest that it knows. */
   byte last_grant;  /* The number of the last grant that it helped to save. */
@@ -50,8 +62,10 @@ typedef Disk {
 
 Disk disk[DISKS];
 byte absent = STAND_IN;
-byte date, attempts, grants, restarts, old_copies;
+byte date, attempts, grants, restarts, old_copies, inits;
 byte session;              /* The date of the one that a sequencer stamps for. */
+byte sleeper = NOBODY;     /* The same, for one that has not heard of an accepted loss. */
+bool sleeper_stamped;
 byte attempt;              /* The origin that the running command has drawn, */
 byte addressed;            /* and the set of disks that answered it. */
 byte with_stand_in;        /* The set of attempts that gave C's place to D. */
@@ -81,12 +95,16 @@ hidden byte dormant_attempt_acted;
 #define pair          (I != J && runs(I) && runs(J))
 #define counts(i)     (disk[i].votes && ((i) != STAND_IN || disk[i].origin != 0))
 #define majority      (pair && takes_part(I) && takes_part(J) && me.origin == peer.origin && \
-                       counts(I) && counts(J))
-#define has_sequencer (me.resumed == session || FLAW == OldSequencerStampsOn)
+                       (me.birth == peer.birth || FLAW == NamesMix) && counts(I) && counts(J))
+#define has_sequencer (me.resumed == session || me.resumed == sleeper)
 #define in_view       (majority && me.serving && peer.serving && me.resumed == peer.resumed && \
                        has_sequencer)
 #define must_open_session \
-  ((!me.serving && !peer.serving) || ((me.unproven || peer.unproven) && FLAW != NoFloorForUnproven))
+  (me.birth == UNNAMED || (!me.serving && !peer.serving) || \
+   ((me.unproven || peer.unproven) && FLAW != NoFloorForUnproven))
+#define has_floor \
+  (me.birth == UNNAMED -> FLAW != FirstSessionUndated : \
+                          must_open_session || FLAW != NoFloorInNewSession)
 #define holds_place(i, origin) \
   ((i) < REAL || ((i) == STAND_IN) == has(with_stand_in, number_of[origin]))
 
@@ -97,14 +115,20 @@ inline probe(goal, condition) {
 
 /* ---- Service */
 
+/* Logs of different names have no order, so either could win. */
 inline agree() {
-  me.token = max(me.token, peer.token);
-  me.resumed = max(me.resumed, peer.resumed);
-  me.outlasts = max(me.outlasts, peer.outlasts);
-  me.waiting = me.waiting && peer.waiting
+  if
+  :: me.birth == peer.birth ->
+     me.token = max(me.token, peer.token);
+     me.resumed = max(me.resumed, peer.resumed);
+     me.outlasts = max(me.outlasts, peer.outlasts);
+     me.waiting = me.waiting && peer.waiting
+  :: else
+  fi
 }
 
 inline copy_to_peer() {
+  peer.birth = me.birth;
   peer.token = me.token;
   peer.resumed = me.resumed;
   peer.outlasts = me.outlasts;
@@ -117,9 +141,11 @@ inline start_view() {
   if
   :: must_open_session || !has_sequencer ->
      date++;
+     sleeper = (me.waiting && me.birth != UNNAMED && session < me.origin -> session : NOBODY);
      session = date;
      me.resumed = date;
-     me.token = max(me.token, (must_open_session || FLAW != NoFloorInNewSession -> date * TICK : 0))
+     me.token = max(me.token, (has_floor -> date * TICK : 0));
+     me.birth = (me.birth == UNNAMED -> date : me.birth)
   :: else
   fi;
   if
@@ -139,6 +165,10 @@ inline start_view() {
 
 inline grant() {
   agree();
+  if
+  :: me.resumed == sleeper -> sleeper_stamped = true
+  :: else                  -> sleeper = (FLAW == SessionNeverLapses -> sleeper : NOBODY)
+  fi;
   me.token++;
   printf("%c and %c grant the lease with token %d\n", NAME(I), NAME(J), me.token);
   token_repeated = me.token <= highest_token;
@@ -146,6 +176,8 @@ inline grant() {
   two_believers = believed != 0 && !put_back && old_copies == 0;
   assert(!two_believers);
   probe(NewHistoryGrants, me.origin != 0 && grants > 0);
+  probe(SecondSetGrants, inits > 0 && me.origin == 0 && me.birth != 0 && grants > 0);
+  probe(SleeperStampsBeforeItLapses, sleeper_stamped);
   probe(SecondAttemptGrants, number_of[me.origin] == 2);
   probe(AbandonedAttemptIsIgnored, me.origin == 0 && disk[0].origin != 0 && !disk[0].established);
   probe(OldDiskJoinsAndVotes, me.origin != 0 && has(with_stand_in, number_of[me.origin]) &&
@@ -163,7 +195,8 @@ inline grant() {
 
 inline enter(history, with_vote) {
   printf("%c enters history %d\n", NAME(I), history);
-  saved_write_dropped = me.last_grant > waits_out[number_of[history]] && old_copies == 0;
+  saved_write_dropped = me.last_grant > waits_out[number_of[history]] && old_copies == 0 &&
+                        !sleeper_stamped;
   assert(!saved_write_dropped);
   me.origin = history;
   me.votes = with_vote;
@@ -180,6 +213,7 @@ inline enter(history, with_vote) {
 inline begin_history() {
   enter(attempt, true);
   me.unproven = false;
+  me.birth = attempt;
   me.resumed = attempt;
   me.token = attempt * TICK;
   me.outlasts = 0;
@@ -187,6 +221,8 @@ inline begin_history() {
 }
 
 inline take_snapshot() {
+  me.birth = peer.birth;
+  me.second_set = peer.second_set;
   me.resumed = peer.resumed;
   me.token = peer.token;
   me.outlasts = peer.outlasts;
@@ -203,7 +239,8 @@ inline obey() {
 inline join() {
   dormant_attempt_acted = !has(took_effect, number_of[peer.origin]);
   assert(!dormant_attempt_acted);
-  may_vote = counts(I) && (holds_place(I, peer.origin) || FLAW == JoinerKeepsItsVote);
+  may_vote = counts(I) && me.second_set == peer.second_set &&
+             (holds_place(I, peer.origin) || FLAW == JoinerKeepsItsVote);
   enter(peer.origin, may_vote);
   take_snapshot()
 }
@@ -255,10 +292,28 @@ inline change_disk() {
 inline roll_back() {
   printf("%c is replaced by an old copy\n", NAME(I));
   old_copies++;
-  me.origin = 0; me.resumed = 0; me.token = 0; me.outlasts = 0; me.waiting = false;
+  me.second_set = false;
+  me.origin = 0; me.birth = 0; me.resumed = 0; me.token = 0; me.outlasts = 0; me.waiting = false;
   forget_order(I);
   me.serving = false;
   me.unproven = true
+}
+
+inline make_again(i) {
+  forget_order(i);
+  addressed = addressed & ~(1 << i);
+  disk[i].origin = 0; disk[i].birth = UNNAMED; disk[i].resumed = 0; disk[i].token = 0;
+  disk[i].last_grant = 0; disk[i].outlasts = 0;
+  disk[i].waiting = FLAW != SecondSetDoesNotWait;  /* It is no founder. */
+  disk[i].votes = true; disk[i].unproven = true; disk[i].established = false;
+  disk[i].second_set = true; disk[i].serving = false
+}
+
+inline init_again() {
+  printf("The operator makes A and B again, under the same keys\n");
+  inits++;
+  make_again(0);
+  make_again(1)
 }
 
 /* Any replica may be without a working leader at any time, and so take an order or an invitation.
@@ -271,6 +326,7 @@ active [DISKS * DISKS] proctype PairOfDisks() {
   :: step(majority && !in_view && date < 15,                 start_view())
   :: step(in_view && I < J && grants < GRANTS && !unexpired, grant())
   :: step(_pid == 0 && believed != 0,                        believed = 0)
+  :: step(_pid == 0 && sleeper != NOBODY,                    sleeper = NOBODY)
 
   :: step(pair && I < J && attempts < ATTEMPTS && date < 15, run_command())
   :: step(alone && has(addressed, I) && me.order != attempt && me.resumed < attempt,
@@ -283,5 +339,6 @@ active [DISKS * DISKS] proctype PairOfDisks() {
   :: step(alone && restarts < RESTARTS,                      restart())
   :: step(alone && I >= REAL && restarts < RESTARTS,         change_disk())
   :: step(alone && I <= REAL && old_copies < OLD_COPIES,     roll_back())
+  :: step(_pid == 0 && inits < INITS,                        init_again())
   od
 }

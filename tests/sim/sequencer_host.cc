@@ -13,8 +13,9 @@ void SequencerHost::start() {
   if (up()) return;
   world_.trace("started", address());
   nopaxos::Network& network = *this;
-  sequencer_ = std::make_unique<Sequencer>(world_.plan.settings, index(), network,
-                                           world_.random.entropy(), [this] { return now(); });
+  sequencer_ = std::make_unique<Sequencer>(
+      world_.plan.settings, index(), network, world_.random.entropy(), [this] { return now(); },
+      [this] { return now_counting_suspend(); });
   start_frontend();
   wake();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/check.h"
 #include "base/entropy.h"
 #include "nopaxos/agenda.h"
@@ -21,6 +23,8 @@ struct Context {
   // not blame the silence on others.
   Agenda agenda;
   Instant real_time;
+  // For limits that safety rests on. Unlike `real_time`, it runs on in a suspended machine.
+  std::function<Instant()> now_counting_suspend;
   Events events;
   FailureDetector detector{self, settings, agenda};
 

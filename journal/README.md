@@ -21,6 +21,11 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Failure detection
 
+- [stranded-clients](stranded-clients.md): without proxies, a sequencer that clients could not use was never replaced.
+- [disk-that-cannot-vote](disk-that-cannot-vote.md): a new disk beside a slow one made the group fail over for ever.
+- [hung-leader](hung-leader.md): a leader whose disk hung never stepped down.
+- [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.
+
 ### Operations
 
 ### Flow control and lease time

@@ -88,9 +88,7 @@ inline Filter carrying(std::size_t message_index) {
 }
 
 inline Filter larger_than(std::size_t bytes) {
-  return {[=](const Packet& packet) {
-    return packet.between_servers() && packet.bytes->size() > bytes;
-  }};
+  return {[=](const Packet& packet) { return packet.bytes->size() > bytes; }};
 }
 
 template <class Message>

@@ -26,6 +26,7 @@ class DiskTimer {
   [[nodiscard]] Duration pending(Instant now) const { return awaited_ ? now - began_at_ : 0s; }
   // The slowest of the last few writes, the pending one included.
   [[nodiscard]] Duration recent(Instant now) const { return std::max(recent_, pending(now)); }
+  [[nodiscard]] Duration finished() const { return recent_; }
 
  private:
   std::optional<WriteNumber> awaited_;

@@ -67,6 +67,7 @@ class FailureDetector {
 
  private:
   [[nodiscard]] Instant now() const { return agenda_.now(); }
+  void try_standby(std::uint8_t standby);
 
   const Settings& settings_;
   const Agenda& agenda_;

@@ -28,6 +28,8 @@ class Leader {
   [[nodiscard]] bool keeps_someone_out() const;
   // The lost replicas that have caught up, and that a renewal would admit.
   [[nodiscard]] Roster newcomers() const;
+  // How long a renewal should wait for them to show up.
+  [[nodiscard]] Duration wait_for_newcomers() const;
   [[nodiscard]] ViewNumber next_view_number() const;
 
  private:
@@ -36,6 +38,7 @@ class Leader {
     Instant heard_at;
     Instant supported_at;
     Instant answered_sync;  // When the latest sync that it has answered was sent.
+    Duration round_trip{};  // Of that sync.
     Slot matched;
     Slot told_saved;
     bool voted = false;
@@ -57,6 +60,7 @@ class Leader {
   GapRepair& gaps_;
   StartView start_;
   Instant started_at_;
+  Instant upheld_at_ = kNever;
   std::array<Peer, kMaxReplicas> peers_{};
   Instant heartbeat_at_;
   Slot end_at_last_sync_;

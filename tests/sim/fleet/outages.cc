@@ -21,7 +21,7 @@ void crash_briefly(FleetRun& run) {
   const Duration length = run.random().between(300ms, 3s);
   allow_an_outage(run, length);
   run.allow().timeouts = false;
-  run.allow().views = 2;
+  run.allow().views = 1;
   const bool everything = run.random().chance(0.5);
   if (everything) run.allow().frontends_tried = kFrontendsOfARoute;
   for (Server* server : cluster.servers()) {
@@ -36,7 +36,6 @@ void crash_briefly(FleetRun& run) {
 template <int Seconds>
 void pause_the_replicas(FleetRun& run) {
   allow_an_outage(run, Seconds * 1s);
-  run.allow().views = 2;
   run.allow().late_answers = Seconds == 60;
   for (ReplicaHost& replica : run.cluster().replicas()) replica.pause();
   run.cluster().run_for(Seconds * 1s);
@@ -47,7 +46,7 @@ void pause_the_replicas(FleetRun& run) {
 void cut_the_replicas_power(FleetRun& run) {
   constexpr Duration kLength = 10s;
   allow_an_outage(run, kLength);
-  run.allow().views = 2;
+  run.allow().views = 1;
   for (ReplicaHost& replica : run.cluster().replicas()) replica.cut_power();
   run.cluster().run_for(kLength);
   run.cluster().heal();

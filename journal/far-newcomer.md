@@ -1,0 +1,11 @@
+# A replaced disk that was far away was never admitted
+
+**How it showed.** A follower with a round trip of 30 ms voted as usual. After its disk was replaced it stayed `lost`, and over 80 views began in 20 s (P5, D25).
+
+**Cause.** The candidate waited half a timeout for a newcomer, and every retry was as short.
+
+**Fix.** It adds the newcomer's measured round trip. The service waits too, so it does not wait for one that is over eight timeouts away.
+
+**Test.** `Standstill.ANewcomerThatIsFarAwayIsAdmitted`, and `…TooFarAwayToAdmit…` for the service.
+
+**Cost.** The view that admits a newcomer holds up the service for one round trip to it.

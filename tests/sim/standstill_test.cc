@@ -1,0 +1,141 @@
+// Lasting faults that leave three verified replicas and a sequencer able to reach each other.
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// One call after another for `length`, each of which must end `within` that time.
+void expect_service(Cluster& cluster, Duration length, Duration within) {
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  for (const TrueTime end = cluster.world().now() + length; cluster.world().now() < end;) {
+    const CallPtr call = client.write(leases::Acquire{fmt::format("{:x>200}", client.calls_begun()),
+                                                      {},
+                                                      {.ttl = 100ms, .value = Bytes(256, 'v')}});
+    cluster.eventually(
+        "a call ends", [&] { return call->ended(); }, within);
+    cluster.run_for(10ms);
+  }
+}
+
+// Makes one call after another for `length`, and gives the longest.
+Duration longest_call(Cluster& cluster, Duration length) {
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  Duration longest{};
+  for (const TrueTime end = cluster.world().now() + length; cluster.world().now() < end;) {
+    const TrueTime began = cluster.world().now();
+    const CallPtr call = client.acquire(fmt::format("probe/{}", began.count()), {.ttl = 100ms});
+    cluster.eventually(
+        "a call ends", [&] { return call->ended(); }, 120s);
+    longest = std::max(longest, cluster.world().now() - began);
+    cluster.run_for(10ms);
+  }
+  return longest;
+}
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+TEST(Standstill, ANewcomerIsAdmittedThoughTheMajorityNeedsASlowDisk) {
+  for (const Duration write_time : {60ms, 120ms, 250ms}) {
+    Cluster cluster;
+    ReplicaHost& newcomer = cluster.follower(3);
+    newcomer.wipe();
+    cluster.follower(2).crash();
+    cluster.follower(1).slow_disk(write_time);
+    expect_service(cluster, 2s, 2s);
+    const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});
+    newcomer.start();
+    expect_service(cluster, 5s, 3s);
+    EXPECT_TRUE(newcomer.status().voting);
+  }
+}
+
+TEST(Standstill, AFastDiskWhoseVotesAreLostDoesNotHurryASlowOne) {
+  for (const bool only_votes : {false, true}) {
+    Cluster cluster;
+    cluster.follower(2).crash();
+    const Filter link =
+        touching(cluster.follower(3)) && touching(cluster.sequencer(), cluster.standby());
+    cluster.trap(only_votes ? link && carrying<Votes>() : link);
+    cluster.follower(1).slow_disk(500ms);
+    expect_service(cluster, 20s, kProgressBound);
+  }
+}
+
+TEST(Standstill, ALeaderWhoseDiskHangsStepsDownThoughItHearsOnlyTwoFollowers) {
+  Cluster cluster;
+  cluster.follower(2).crash();
+  cluster.trap(touching(cluster.leader()) && touching(cluster.follower(3)));
+  cluster.run_for(1s);
+  cluster.leader().slow_disk(1h);
+  expect_service(cluster, 5s, kProgressBound);
+}
+
+TEST(Standstill, ALeaderWhoseSnapshotHangsStepsDownThoughItHearsOnlyTwoFollowers) {
+  Plan plan{.settings = {.snapshot_after_bytes = 16 << 10, .log_tail_bytes = 0}};
+  plan.layout.segment_bytes = 16 << 10;
+  plan.layout.max_segments = 8;
+  Cluster cluster(plan);
+  cluster.follower(2).crash();
+  cluster.trap(touching(cluster.leader()) && touching(cluster.follower(3)));
+  cluster.leader().slow_snapshots(1h);
+  expect_service(cluster, 8s, kProgressBound);
+}
+
+TEST(Standstill, ANewcomerThatIsFarAwayIsAdmitted) {
+  Cluster cluster;
+  ReplicaHost& far = cluster.follower(3);
+  cluster.world().network.delay(touching(far), 15ms);
+  cluster.run_for(1s);
+  ASSERT_TRUE(far.status().voting);
+  const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});
+  far.wipe();
+  far.start();
+  cluster.run_for(5s);
+  EXPECT_TRUE(far.status().voting);
+}
+
+TEST(Standstill, OneFollowersSlowDiskDoesNotShieldAStuckLeader) {
+  Cluster cluster;
+  cluster.follower(3).slow_disk(10s);
+  EXPECT_LT(seconds(longest_call(cluster, 12s)), 0.1);
+  cluster.leader().block_executor(true);
+  EXPECT_LT(seconds(longest_call(cluster, 3s)), 2);
+}
+
+TEST(Standstill, ANewcomerThatIsTooFarAwayToAdmitDoesNotHoldUpTheService) {
+  Cluster cluster;
+  ReplicaHost& far = cluster.follower(3);
+  cluster.world().network.delay(touching(far), 250ms);
+  far.wipe();
+  far.start();
+  cluster.run_for(5s);
+  EXPECT_LT(seconds(longest_call(cluster, 10s)), 0.15);
+}
+
+TEST(Standstill, DisksThatStallTogetherCauseNoFailoverThoughAReplicaIsDead) {
+  Cluster cluster;
+  cluster.follower(3).crash();
+  cluster.run_for(1s);
+  const NoFailover no_failover(cluster);
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(4s);
+  EXPECT_LT(seconds(longest_call(cluster, 1s)), 13);
+}
+
+TEST(Standstill, EquallySlowDisksAndLossCauseNoFailover) {
+  for (const Duration write_time : {30ms, 100ms, 400ms, 1000ms, 2000ms}) {
+    for (const bool one_is_dead : {false, true}) {
+      Cluster cluster({.weather = {.loss = 0.01}});
+      if (one_is_dead) cluster.follower(3).crash();
+      cluster.run_for(1s);
+      SCOPED_TRACE(fmt::format("{} s, {}", seconds(write_time), one_is_dead));
+      const NoFailover no_failover(cluster);
+      for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(write_time);
+      longest_call(cluster, 10s);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim

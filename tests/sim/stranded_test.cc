@@ -1,0 +1,169 @@
+// Faults of the stamping sequencer that only frontends and their clients can see.
+#include "sim/lasting_faults.h"
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+// Makes the fault, and expects that a holder of 200 leases stays safe.
+void expect_holder_safe(Cluster& cluster, const std::function<Filter()>& lost) {
+  ClientHost& holder = cluster.add_client();
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 200; ++i) {
+    leases.push_back(holder.acquire(fmt::format("job/{}", i), {.ttl = 3s, .auto_renew = true}));
+  }
+  cluster.run_for(2s);
+  cluster.trap(lost());
+  cluster.run_for(6s);
+  const auto is_safe = [](const CallPtr& call) {
+    return call->worst_standing < client::Standing::kLapsed;
+  };
+  EXPECT_EQ(std::ranges::count_if(leases, is_safe), 200);
+}
+
+std::vector<CallPtr> hold(ClientHost& holder, int leases) {
+  std::vector<CallPtr> calls;
+  for (int i = 0; i < leases; ++i) {
+    calls.push_back(holder.acquire(fmt::format("job/{}/{}", holder.address().index, i),
+                                   {.ttl = 3s, .auto_renew = true}));
+  }
+  return calls;
+}
+
+auto count_worse(const std::vector<CallPtr>& leases, client::Standing than) {
+  return std::ranges::count_if(leases,
+                               [&](const CallPtr& call) { return call->worst_standing > than; });
+}
+
+// It can send, but hears nothing. So it searches for as long as it has something to ask.
+ClientHost& add_deaf_client(Cluster& cluster) {
+  ClientHost& deaf = cluster.add_client();
+  cluster.trap(to(deaf));
+  for (Duration at = 0s; at < 10min; at += 1s) {
+    cluster.world().timeline.after(at, [&deaf] { deaf.read(leases::List{"job/"}); });
+  }
+  return deaf;
+}
+
+void expect_kept(Cluster& cluster, const std::vector<CallPtr>& leases, Duration length,
+                 std::size_t sessions) {
+  const std::uint64_t before = cluster.count(Event::kSessionOpened);
+  cluster.run_for(length);
+  EXPECT_LE(cluster.count(Event::kSessionOpened) - before, sessions);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_EQ(count_worse(leases, client::Standing::kInDoubt), 0) << "lapsed";
+  EXPECT_EQ(count_worse(leases, client::Standing::kLapsed), 0) << "expired";
+}
+
+TEST(Stranded, WithoutProxiesASequencerThatGetsNoLargeDatagramsIsReplaced) {
+  Cluster cluster;
+  expect_holder_safe(cluster, [&] { return to(cluster.sequencer()) && larger_than(900); });
+}
+
+TEST(Stranded, WithoutProxiesASequencerThatReachesOnlyReplicasIsReplaced) {
+  Cluster cluster;
+  expect_holder_safe(cluster, [&] {
+    return touching(cluster.sequencer()) && (with_clients() || touching(cluster.standby()));
+  });
+}
+
+TEST(Stranded, ACutBetweenTheSequencersAloneCausesNoFailover) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}, .weather = {.loss = 0.01}});
+  const NoFailover no_failover(cluster);
+  expect_holder_safe(cluster,
+                     [&] { return touching(cluster.sequencer()) && touching(cluster.standby()); });
+  for (int i = 0; i < 20; ++i) expect_large_calls(cluster, "the cut", 1s);
+}
+
+TEST(Stranded, ADeafClientAndABrokenStandbyCauseNoFailover) {
+  for (const std::uint8_t sequencers : {2, 3}) {
+    for (std::uint8_t place = 1; place < sequencers; ++place) {
+      SCOPED_TRACE(fmt::format("{} sequencers, standby {}", sequencers, place));
+      Cluster cluster({.settings = {.sequencer_hosts = 1}, .sequencers = sequencers});
+      const std::vector leases = hold(cluster.add_client(), 200);
+      const std::size_t broken = (cluster.sequencer().address().index + place) % sequencers;
+      cluster.trap(to(cluster.sequencers()[broken]) && larger_than(900) &&
+                   !from(cluster.sequencers()[broken]));
+      cluster.run_for(3s);
+      add_deaf_client(cluster);
+      expect_kept(cluster, leases, 10s, /*sessions=*/0);
+    }
+  }
+}
+
+TEST(Stranded, ADeafClientAndACutBetweenTheSequencersCostNoLease) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 200);
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  cluster.run_for(3s);
+  add_deaf_client(cluster);
+  expect_kept(cluster, leases, 30s, /*sessions=*/2);
+}
+
+TEST(Stranded, OneClientBeyondACutDoesNotCostTheOthersTheirLeases) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ClientHost& near = cluster.add_client();
+  ClientHost& far = cluster.add_client();
+  const std::vector leases = hold(near, 200);
+  hold(far, 1);
+  cluster.run_for(2s);
+  cluster.trap(touching(cluster.sequencer(), near) && touching(cluster.standby(), far));
+  expect_kept(cluster, leases, 30s, cluster.sequencers().size());
+}
+
+TEST(Stranded, OneRunnerCausesTwoFailoversHoweverLongTheCutLasts) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 1);
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  add_deaf_client(cluster);
+  expect_kept(cluster, leases, 150s, /*sessions=*/2);
+}
+
+TEST(Stranded, ADeafClientDoesNotBringBackASequencerThatLosesLargeDatagrams) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 200);
+  add_deaf_client(cluster);
+  cluster.run_for(2s);
+  cluster.trap(to(cluster.sequencer()) && larger_than(900));
+  expect_kept(cluster, leases, 10s, /*sessions=*/1);
+}
+
+TEST(Stranded, OtherRunnersAreStillBelievedOnceOneHasHadItsFailover) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  const ClientHost& deaf = add_deaf_client(cluster);
+  cluster.run_for(70s);
+  cluster.trap(from(deaf));
+  expect_holder_safe(cluster, [&] { return touching(cluster.sequencer()) && with_clients(); });
+}
+
+TEST(Stranded, AFailedTrialIsForgottenOnceTheCutHasHealed) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ClientHost& near = cluster.add_client();
+  ClientHost& far = cluster.add_client();
+  hold(near, 200);
+  hold(far, 1);
+  cluster.run_for(2s);
+  Trap& cut = cluster.trap(touching(cluster.sequencer(), near) && touching(cluster.standby(), far));
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.count(Reason::kSequencerUnreachable), 2);
+  cut.lift();
+  cluster.run_for(2s);
+  expect_holder_safe(cluster, [&] { return to(cluster.sequencer()) && larger_than(900); });
+}
+
+TEST(Stranded, TheSameRunnerIsBelievedInEachNewFault) {
+  Cluster cluster;
+  const std::vector leases = hold(cluster.add_client(), 200);
+  for (int fault = 0; fault < 4; ++fault) {
+    cluster.run_for(2s);
+    cluster.trap(touching(cluster.sequencer()) && (with_clients() || touching(cluster.standby())));
+    expect_kept(cluster, leases, 4s, /*sessions=*/1);
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim

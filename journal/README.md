@@ -19,6 +19,8 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Keys
 
+- [rotations-that-did-nothing](rotations-that-did-nothing.md): a rotation exited 0 while the stolen key worked, and 3 after it had acted.
+
 ### Failure detection
 
 - [stranded-clients](stranded-clients.md): without proxies, a sequencer that clients could not use was never replaced.

@@ -49,6 +49,7 @@ void Lookout::follow_config_file() {
   if (std::exchange(config_written_, found) == found) return;
   try {
     line_ = std::make_unique<Line>(config::load(config_file_));
+    if (line_->keys.key().cluster() != draft_.keyring.cluster()) draft_.retired_below = 0;
     log::info("configuration changed");
   } catch (const Error& error) {
     log::error("configuration ignored", {{"why", error.what()}});
@@ -66,6 +67,7 @@ void Lookout::look() {
   draft_.keyring = line_->keys.key();
   draft_.status = line_->prober->probe(line_->surveyor.survey(kSurveyPatience));
   draft_.history.add(draft_.status, draft_.at, wall_time());
+  note_retirement();
   read_principals();
 
   if (was_serving && !draft_.status.serving()) {
@@ -77,6 +79,17 @@ void Lookout::look() {
   auto sighting = std::make_shared<const Sighting>(draft_);
   const std::scoped_lock lock(latest_mutex_);
   latest_ = std::move(sighting);
+}
+
+// `retire-cluster-key` cannot wait for monitors, which no configuration lists. So a monitor whose
+// file still has the old key takes the servers' word.
+void Lookout::note_retirement() {
+  seal::Keyring trimmed = draft_.keyring;
+  trimmed.drop_older_keys();
+  for (const server::Member member : server::members_of(draft_.config)) {
+    const server::ProcessReport* process = draft_.status.process(member);
+    if (process && process->keys == trimmed.fingerprint()) draft_.retired_below = trimmed.current;
+  }
 }
 
 // Listing the principals takes the same path as any client's call, and says whose passes are good.

@@ -19,6 +19,7 @@ struct Sighting {
   Instant at;
   config::Config config;
   seal::Keyring keyring;
+  seal::Epoch retired_below = 0;  // What the servers have shown, which `keyring` may lag behind.
   server::ClusterStatus status;
   std::optional<Duration> probe;  // How long a read through the log took, if it was answered.
   std::vector<leases::Principal> principals;  // As of the last probe that was answered.
@@ -57,6 +58,7 @@ class Lookout {
   void run(const std::stop_token& stop);
   void follow_config_file();
   void look();
+  void note_retirement();
   void read_principals();
 
   const config::Path config_file_;

@@ -59,7 +59,9 @@ Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes
 }  // namespace
 
 std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, WallTime now) {
-  const std::optional<Bearer> bearer = verify(pass, sighting.keyring, now);
+  seal::Keyring keyring = sighting.keyring;
+  std::erase_if(keyring.keys, [&](const auto& key) { return key.epoch < sighting.retired_below; });
+  const std::optional<Bearer> bearer = verify(pass, keyring, now);
   if (!bearer) return std::nullopt;
   const auto [credential, scope] = std::pair(bearer->credential, bearer->pass.scope);
   if (credential == leases::kOperator) return Viewer{"operator", credential, scope, {""}};

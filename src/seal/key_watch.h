@@ -28,31 +28,38 @@ class KeyWatch {
   // Why the file as it is now was ignored, or empty.
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
-  // True if the file has changed. It looks at the file's status once in each interval.
+  // True if the file or its problem has changed. It looks once in each interval. A read may fail
+  // for a passing reason, such as a lack of descriptors, so one that failed is tried again.
   [[nodiscard]] bool poll(Instant now) {
     if (now < next_look_) return false;
     next_look_ = now + kInterval;
     const Version found = version();
-    if (std::exchange(read_version_, found) == found) return false;
+    const bool replaced = std::exchange(read_version_, found) != found;
+    if (!replaced && problem_.empty()) return false;
+    const std::string old_problem = std::exchange(problem_, {});
     try {
       Content latest = kRead(file_);
-      if constexpr (std::same_as<Content, Keyring>) {
-        // A running server would take the state of one cluster into the other.
-        if (latest.cluster() != key_.cluster()) {
-          throw Error("{} is now the key of another cluster, which takes a restart",
-                      file_.string());
-        }
-      }
+      if constexpr (std::same_as<Content, Keyring>) require_successor(latest);
       key_ = std::move(latest);
-      problem_.clear();
     } catch (const Error& error) {
       problem_ = error.what();
     }
-    return true;
+    return replaced || problem_ != old_problem;
   }
 
  private:
   using Version = std::tuple<ino_t, time_t, long>;
+
+  void require_successor(const Keyring& latest) const {
+    // A running server would take the state of one cluster into the other.
+    if (latest.cluster() != key_.cluster()) {
+      throw Error("{} is now the key of another cluster, which takes a restart", file_.string());
+    }
+    if (latest.keys.front().epoch < key_.keys.front().epoch) {
+      throw Error("{} is an old copy, with a key that was retired; put back the newest",
+                  file_.string());
+    }
+  }
 
   [[nodiscard]] Version version() const {
     struct stat status {};

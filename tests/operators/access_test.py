@@ -2,6 +2,7 @@
 
 import base64
 import json
+import shutil
 import socket
 import ssl
 import subprocess
@@ -110,6 +111,19 @@ class Access(Running):
         self.await_answer("metrics", 401, self.operator)
         self.await_answer("api/leases", 200, newer)
         self.await_answer("readyz", 200)
+
+    def test_old_passes_end_even_at_a_monitor_whose_file_still_has_the_old_key(self):
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        shutil.copy(self.folder / "cluster.key", self.folder / "copy.key")
+        (self.folder / "copy.toml").write_text(
+            self.config.read_text().replace("cluster.key", "copy.key"))
+        self.spawn("monitor", "--listen", f"{self.host}:7480", "--config", "copy.toml")
+        self.url = f"http://{self.host}:7480/"
+        self.await_answer("api/leases", 200, self.operator)
+
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        self.await_answer("api/leases", 401, self.operator)
+        self.await_answer("api/leases", 200, self.must("pass"))
 
     def test_nothing_shows_a_handle_or_a_key(self):
         runners = self.principal("runners", "--hold", "machine/")

@@ -192,7 +192,7 @@ TEST_F(Access, TheClusterKeyIsRotatedWithoutOneFailedCall) {
 TEST_F(Access, ARotationWaitsForEveryServer) {
   cluster->kill(replica_member(3));
   EXPECT_THAT(tidelock("rotate-cluster-key --timeout 1s"), Exits(3, "replica 3"));
-  EXPECT_THAT(patiently("retire-cluster-key"), Exits(1, "not in use yet"));
+  EXPECT_THAT(patiently("retire-cluster-key"), Exits(1, "never had another key"));
   cluster->start(replica_member(3));
   EXPECT_THAT(patiently("rotate-cluster-key"), Exits(0, "use the new cluster key"));
   await_health();

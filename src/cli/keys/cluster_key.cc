@@ -2,12 +2,9 @@
 // servers follow; it is for the operator to copy it to other machines. No key crosses the network.
 #include <absl/strings/str_join.h>
 
-#include <thread>
-
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
-#include "seal/key_watch.h"
 #include "server/admin/operator.h"
 
 namespace tidelock::cli {
@@ -15,31 +12,43 @@ namespace {
 
 using server::ClusterStatus;
 
-// One step of a rotation is safe only once every server has taken the step before.
+// A step is taken only once every server has the file as it is, and the command succeeds only once
+// every server has the result. --force skips the first of those rules, and never the second.
 class Rollout {
  public:
   void declare(CLI::App& app) {
     add_duration(app, "--timeout", timeout_, "How long to wait for the servers to have the file");
-    app.add_flag("--force", force, "Go ahead even if that cuts off some servers or clients");
+    app.add_flag("--force", force, "Change the file even if that cuts off some servers or clients");
   }
 
   void load(const Options& options) {
     config_ = options.load_config();
     keyring = seal::read_keyring(config_.cluster_key);
   }
-  void save() const { seal::write_key_file(config_.cluster_key, to_text(keyring)); }
+  void save() {
+    seal::write_key_file(config_.cluster_key, to_text(keyring));
+    saved_ = true;
+  }
 
   // Waits for all servers to have the keyring.
   [[nodiscard]] bool reaches_all() {
     const auto arrived = [&](const ClusterStatus& latest) { return laggards(latest).empty(); };
     status = server::Operator(config_).await(arrived, timeout_);
-    return force || arrived(status);
+    return arrived(status);
   }
-  [[nodiscard]] Exit blame_laggards(const Options& options) const {
-    return fail(options, Exit::kUnavailable,
-                fmt::format("waiting for {}: start them or copy {} to their machines, and run "
-                            "this command again",
-                            absl::StrJoin(laggards(status), ", "), config_.cluster_key.string()));
+  // Two forced steps at once would cut off every server that has its own copy of the file.
+  [[nodiscard]] bool may_step() { return reaches_all() || (force && !saved_); }
+
+  [[nodiscard]] Exit blame_laggards(const Options& options, std::string_view then) const {
+    return fail(
+        options, saved_ ? Exit::kUnknown : Exit::kUnavailable,
+        fmt::format("{}; waiting for {}. Start them, or copy {} to their machines{}. {}",
+                    saved_ ? "the key file has changed" : "nothing was changed",
+                    absl::StrJoin(laggards(status), ", "), config_.cluster_key.string(),
+                    saved_ ? "" : ", unless the last step of a rotation ran elsewhere", then));
+  }
+  [[nodiscard]] Exit conclude(const Options& options, std::string_view text) const {
+    return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
   }
 
   seal::Keyring keyring;
@@ -62,30 +71,40 @@ class Rollout {
 
   config::Config config_;
   Millis timeout_ = 5s;
+  bool saved_ = false;
 };
 
-Exit conclude(const Options& options, const seal::Keyring& keyring, std::string_view text) {
-  // A sequencer's report speaks for its core. Each of its frontends looks at the file in its own
-  // time, and uses what it found from its next turn on.
-  std::this_thread::sleep_for(2 * seal::KeyringWatch::kInterval);
-  return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
-}
-
-// Run again, it goes on from wherever the file has got to.
 struct Rotate : Rollout {
+  bool resume = false;
+
+  void declare(CLI::App& app) {
+    Rollout::declare(app);
+    app.add_flag("--resume", resume, "Make no key, but go on with the rotation that has begun");
+  }
+
   Exit run(const Options& options) {
+    constexpr std::string_view kThenResume = "Then run `tidelock rotate-cluster-key --resume`";
     load(options);
-    if (keyring.keys.size() == 1) {
+    // The file's newest key may be the stolen one, and the later steps would keep it.
+    if (const bool begun = keyring.keys.size() > 1; begun != resume) {
+      return fail(options, Exit::kRefused,
+                  begun ? "NO NEW KEY WAS MADE, because the last rotation has not ended. Go on "
+                          "with it by adding --resume. If the file has leaked since that rotation "
+                          "began, rotate AGAIN after `tidelock retire-cluster-key`"
+                        : "NO NEW KEY WAS MADE: there is no rotation to resume");
+    }
+    if (!resume) {
+      if (!may_step()) return blame_laggards(options, "Then run this command again");
       keyring.add_key();
       save();
     }
     if (keyring.current != keyring.keys.back().epoch) {
-      if (!reaches_all()) return blame_laggards(options);
+      if (!may_step()) return blame_laggards(options, kThenResume);
       keyring.use_newest_key();
       save();
     }
-    if (!reaches_all()) return blame_laggards(options);
-    return conclude(options, keyring,
+    if (!reaches_all()) return blame_laggards(options, kThenResume);
+    return conclude(options,
                     "the servers use the new cluster key, and still accept the old one.\nGive each "
                     "principal a new key with `tidelock rotate-principal`; then run `tidelock "
                     "retire-cluster-key`");
@@ -102,13 +121,20 @@ struct Retire : Rollout {
   }
 
   Exit run(const Options& options) {
+    constexpr std::string_view kThenRepeat =
+        "Then run this command again: UNTIL IT SUCCEEDS, THE OLD KEY MAY STILL WORK";
     load(options);
+    if (keyring.keys.back().epoch == 1) {
+      return fail(options, Exit::kRefused,
+                  "this file has never had another key; run `tidelock rotate-cluster-key`");
+    }
     if (keyring.current != keyring.keys.back().epoch) {
       return fail(options, Exit::kRefused,
-                  "the new key is not in use yet; run `tidelock rotate-cluster-key`");
+                  "the new key is not in use yet; run `tidelock rotate-cluster-key --resume`");
     }
-    if (keyring.keys.size() > 1) {
-      if (!reaches_all()) return blame_laggards(options);
+    const bool retiring = keyring.keys.size() > 1;
+    if (retiring) {
+      if (!may_step()) return blame_laggards(options, kThenRepeat);
       if (!force && old_key_in_use()) {
         return fail(options, Exit::kRefused,
                     "clients still use keys that come from the old cluster key; give them new "
@@ -117,8 +143,11 @@ struct Retire : Rollout {
       keyring.drop_older_keys();
       save();
     }
-    if (!reaches_all()) return blame_laggards(options);
-    return conclude(options, keyring, "the servers accept only the newest cluster key");
+    if (!reaches_all()) return blame_laggards(options, kThenRepeat);
+    return conclude(
+        options,
+        fmt::format("the servers accept only the newest cluster key, number {}{}", keyring.current,
+                    retiring ? "" : ", which was the only one in this file already"));
   }
 
   [[nodiscard]] bool old_key_in_use() const {

@@ -32,6 +32,7 @@ class ClientPort final : frontend::Outlet {
 
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] FrontendReport report() const;
+  [[nodiscard]] seal::Fingerprint keys() const { return fingerprint_; }  // Those in use.
 
  private:
   static constexpr std::size_t kMaxDrained = 64;  // Then the answers have their turn.
@@ -51,6 +52,7 @@ class ClientPort final : frontend::Outlet {
   net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
   net::Outbox outbox_{socket_, intake_.faults()};
   seal::KeyringFollower keys_;
+  seal::Fingerprint fingerprint_ = keys_.key().fingerprint();
   seal::WordHash secret_hash_;
   frontend::Frontend frontend_;
   seal::Gate gate_;

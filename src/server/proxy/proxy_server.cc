@@ -57,7 +57,7 @@ class ProxyServer final : PeerPort::Listener {
 
   Report on_order(const Order& /*order*/, Instant /*now*/) override {
     ProxyReport report{peers_.report(), clients_.report()};
-    report.process.drops += clients_.drops();
+    report.process.add_part(clients_.keys(), clients_.drops());
     return report;
   }
 

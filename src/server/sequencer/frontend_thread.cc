@@ -56,13 +56,14 @@ void FrontendThread::publish(Instant now) {
   publish_at_ = now + kPublishInterval;
   FrontendReport report = port_.report();
   const std::scoped_lock lock(published_mutex_);
+  published_keys_ = port_.keys();
   published_drops_ = port_.drops();
   published_report_ = std::move(report);
 }
 
 void FrontendThread::add_to(SequencerReport& report) const {
   const std::scoped_lock lock(published_mutex_);
-  report.process.drops += published_drops_;
+  report.process.add_part(published_keys_, published_drops_);
   report.frontend += published_report_;
 }
 

@@ -44,6 +44,7 @@ class FrontendThread {
   std::atomic<bool> draining_ = false;
 
   mutable std::mutex published_mutex_;  // Contended only when someone asks for a report.
+  seal::Fingerprint published_keys_ = port_.keys();
   Drops published_drops_;
   FrontendReport published_report_;
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "base/error.h"
 #include "seal/key_watch.h"
@@ -57,6 +58,44 @@ TEST_F(KeyFile, AWatchFollowsAReplacementButKeepsItsKeyThroughDamage) {
   EXPECT_TRUE(watch.poll(now += 1s));
   EXPECT_THAT(watch.problem(), HasSubstr("damaged"));
   EXPECT_EQ(watch.key(), longer);
+}
+
+TEST_F(KeyFile, AWatchTriesAgainAfterAReadHasFailed) {
+  // So that the sanitizers, which need descriptors at times, have seen all of this once.
+  EXPECT_THROW(read_keyring(file), Error);
+  write_key_file(file, to_text(keyring));
+  KeyringWatch watch(file);
+  Keyring longer = keyring;
+  longer.add_key();
+  write_key_file(file, to_text(longer));
+
+  Instant now;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  const rlimit none{0, files.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  const bool first = watch.poll(now += 1s);
+  const bool second = watch.poll(now += 1s);
+  ::setrlimit(RLIMIT_NOFILE, &files);
+  EXPECT_TRUE(first && !second) << "a problem is reported once";
+  EXPECT_TRUE(watch.poll(now += 1s));
+  EXPECT_EQ(watch.key(), longer);
+  EXPECT_EQ(watch.problem(), "");
+}
+
+TEST_F(KeyFile, AWatchDoesNotTakeBackAKeyThatWasRetired) {
+  Keyring both = keyring;
+  both.add_key();
+  both.use_newest_key();
+  Keyring newest = both;
+  newest.drop_older_keys();
+  write_key_file(file, to_text(newest));
+  KeyringWatch watch(file);
+
+  write_key_file(file, to_text(both));
+  EXPECT_TRUE(watch.poll(Instant(1s)));
+  EXPECT_EQ(watch.key(), newest);
+  EXPECT_THAT(watch.problem(), HasSubstr("retired"));
 }
 
 // A replica that followed would bring its disk into the other cluster.

@@ -15,6 +15,8 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Libraries
 
+- [forked-jobs-shared-a-key](forked-jobs-shared-a-key.md): two jobs in new PID namespaces drew one key pair, and both got one lease.
+
 ### Disks and histories
 
 ### Keys

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -241,6 +242,37 @@ TEST(Fork, IsNoticedThoughTheChildHasItsParentsProcessId) {
   });
   if (code == kForbidden) GTEST_SKIP() << "this system forbids PID namespaces";
   EXPECT_EQ(code, 0);
+}
+
+// Two clients with one key pair would share a connection, and get each other's answers.
+TEST(Fork, JobsThatHaveTheirParentsProcessIdDrawDifferentKeys) {
+  constexpr int kForbidden = 77;
+  using Keys = std::array<seal::Key, 2>;
+  void* shared =
+      ::mmap(nullptr, sizeof(Keys), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(shared, MAP_FAILED);
+  Keys& keys = *static_cast<Keys*>(shared);
+  const auto runner = [&] {
+    std::ignore = seal::random_key();  // For its own client.
+    for (seal::Key& key : keys) {
+      const auto job = [&] {
+        key = seal::random_key();
+        return ::getpid() != 1;
+      };
+      if (exit_code_of_child(job, CLONE_NEWPID) != 0) return 1;
+    }
+    return ::getpid() == 1 ? 0 : 1;
+  };
+  const int code = exit_code_of_child([&] {
+    const bool allowed =
+        ::unshare(CLONE_NEWPID) == 0 || ::unshare(CLONE_NEWUSER | CLONE_NEWPID) == 0;
+    return allowed ? exit_code_of_child(runner) : kForbidden;
+  });
+  const bool alike = keys[0] == keys[1];
+  ::munmap(shared, sizeof(Keys));
+  if (code == kForbidden) GTEST_SKIP() << "this system forbids PID namespaces";
+  ASSERT_EQ(code, 0);
+  EXPECT_FALSE(alike);
 }
 
 TEST_F(Api, AClientsOwnFileNeedsOnlyAKeyTheNumberOfReplicasAndOneProxy) {

@@ -16,6 +16,7 @@ One file each: how it showed, its cause, the fix, and the test.
 ### Libraries
 
 - [forked-jobs-shared-a-key](forked-jobs-shared-a-key.md): two jobs in new PID namespaces drew one key pair, and both got one lease.
+- [python-blocks-outlived-their-leases](python-blocks-outlived-their-leases.md): nested blocks, second blocks, retries and copies.
 
 ### Disks and histories
 

@@ -64,7 +64,8 @@ class Lease:
     """A name that was granted. Any thread may use it. If you drop it, it is no longer renewed.
 
     `with` releases it at the end, and raises InDoubtError if it was by then no longer safe. Nothing
-    can interrupt the block, so check `safe` before each step that needs the lease.
+    can interrupt the block, so check `safe` before each step that needs the lease. A lease has one
+    block at a time, and a block does not begin unless the lease is safe.
     """
 
     def __init__(self, loop: _Loop, lease: AsyncLease) -> None:
@@ -104,25 +105,40 @@ class Lease:
         self._loop.run(self._lease.renew(ttl))
 
     def release(self) -> None:
-        self._loop.run(self._lease.release())
+        self._give_up(self._lease.release())
 
     def transfer(self) -> Handle:
-        return self._loop.run(self._lease.transfer())
+        return self._give_up(self._lease.transfer())
 
     def detach(self) -> Handle:
         async def detach() -> Handle:
             return self._lease.detach()
 
-        return self._loop.run(detach())
+        return self._give_up(detach())
+
+    def _give_up(self, work: Coroutine[Any, Any, T]) -> T:
+        """The belief ends even if the loop never runs `work`."""
+        self._lease._stop_believing(Standing.GIVEN_UP)
+        return self._loop.run(work)
 
     def __enter__(self) -> Self:
+        self._lease._claim_block()
+        if not self.safe:
+            self._leave_block()
+            raise self._lease._in_doubt()
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if self._loop.inherited:
-            self._lease._report_doubt(Standing.LOST, finished=kind is None, interrupted=False)
-        else:
-            self._loop.run(self._lease._leave_block(finished=kind is None))
+        standing = self.standing
+        self._leave_block()
+        if kind is None and standing in (Standing.LAPSED, Standing.LOST):
+            raise self._lease._in_doubt()
+
+    def _leave_block(self) -> None:
+        self._lease._in_block = False
+        if not self._loop.inherited:
+            with contextlib.suppress(errors.Error):  # Then it goes on, or the lease expires.
+                self._give_up(self._lease._release_after_block())
 
 
 class Watch:

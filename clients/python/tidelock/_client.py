@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable
 from typing import Self
 
-from . import _lease
+from . import _lease, errors
 from . import _messages as m
 from ._acquire import Waiter, believe
 from ._clock import now
@@ -97,6 +97,8 @@ class AsyncClient:
         auto_renew: bool = True,
     ) -> list[AsyncLease]:
         """Up to 16 names, all or none, without waiting. The leases are independent and in order."""
+        if isinstance(names, str):
+            raise errors.InvalidError(f"acquire_all takes a list of names, such as [{names!r}]")
         members = [m.Member(name, m.new_secret()) for name in names]
         operation = m.AcquireAll(members, m.Terms(ttl, limit, value))
         answer = await self._session.timed_write(operation, Job())

@@ -13,6 +13,9 @@ from ._session import Session, at_most, expect
 # asyncio's timers are slewed by NTP and stand still in a suspension, so a lease reads `now` often.
 _LONGEST_NAP = 0.1
 
+# The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
+_winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
+
 
 class Standing(enum.Enum):
     HELD = "held"
@@ -39,7 +42,8 @@ class AsyncLease:
     """A name that was granted. If you drop it, it is no longer renewed.
 
     `async with` releases it at the end. If it falls into doubt before then, the block is cancelled
-    and raises InDoubtError. That normally leaves a quarter of the TTL to wind down.
+    and raises InDoubtError. That normally leaves a quarter of the TTL to wind down. A lease has one
+    block at a time, and a block does not begin unless the lease is safe.
     """
 
     def __init__(
@@ -49,10 +53,16 @@ class AsyncLease:
         self._revoked = False
         self._renewing = False  # A call of `renew` is under way, and will fall due.
         self._ending: Standing | None = None
+        self._ended_at = math.inf
+        self._handed_over = False  # It was detached, or its release or transfer has begun.
+        self._in_block = False
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         if auto_renew:
             session.spawn(_keep_renewing(weakref.ref(self), session))
+
+    def __copy__(self) -> Self:
+        return self  # A real copy would stay safe after a release.
 
     @property
     def token(self) -> int:
@@ -65,7 +75,7 @@ class AsyncLease:
     @property
     def safe_until(self) -> float:
         """Until this reading of `now`, nobody else believes that they hold a conflicting lease."""
-        return -math.inf if self._session.connection.inherited else self._until
+        return -math.inf if self._session.connection.inherited else min(self._until, self._ended_at)
 
     @property
     def safe(self) -> bool:
@@ -123,11 +133,16 @@ class AsyncLease:
     def detach(self) -> m.Handle:
         """Stops believing and renewing, and leaves the lease to whoever has the handle."""
         self._session.connection.require_same_process()
+        self._handed_over = True
         self._end(Standing.GIVEN_UP)
         return self._handle
 
+    def _stop_believing(self, how: Standing) -> None:
+        """For any thread. It needs no event loop, which may have stopped."""
+        self._ended_at, self._ending = min(self._ended_at, now()), how
+
     def _end(self, how: Standing) -> None:
-        self._ending, self._until = how, min(self._until, now())
+        self._stop_believing(how)
         self._doom()
 
     def _doom(self) -> None:
@@ -136,20 +151,33 @@ class AsyncLease:
             self._guard.cancel()
             self._guard = self._task.get_loop().call_soon(self._check_block)
 
-    async def _leave_block(self, *, finished: bool, interrupted: bool = False) -> None:
-        standing = self.standing
-        if standing is not Standing.GIVEN_UP and not self._session.connection.inherited:
+    def _claim_block(self) -> None:
+        """The end of one block would release the lease under the other."""
+        if self._in_block and not self._session.connection.inherited:
+            raise RuntimeError("this lease is in a `with` block already; it has one at a time")
+        self._in_block = True
+
+    async def _release_after_block(self, *, wait: bool = True) -> None:
+        if self._handed_over or self._session.connection.inherited:
+            return
+        if wait:
             with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
-        self._report_doubt(standing, finished=finished, interrupted=interrupted)
+        else:
+            self._session.give_back(self.detach())
+            await asyncio.sleep(0)  # The release takes its place ahead of the caller's next call.
 
-    def _report_doubt(self, standing: Standing, *, finished: bool, interrupted: bool) -> None:
-        if interrupted or (finished and standing in (Standing.LAPSED, Standing.LOST)):
-            raise errors.InDoubtError(f"the lease with token {self.token} fell into doubt")
+    def _in_doubt(self) -> errors.InDoubtError:
+        return errors.InDoubtError(f"the lease with token {self.token} fell into doubt, or ended")
 
     async def __aenter__(self) -> Self:
         task = asyncio.current_task()
         assert task
+        self._claim_block()
+        if not self.safe:
+            self._in_block = False
+            await self._release_after_block(wait=False)
+            raise self._in_doubt()
         self._task, self._cancels_before, self._interrupted = task, task.cancelling(), False
         self._guard = task.get_loop().call_soon(self._check_block)
         return self
@@ -162,20 +190,27 @@ class AsyncLease:
             self._guard = self._task.get_loop().call_later(nap, self._check_block)
         elif self._ending is not Standing.GIVEN_UP:
             self._interrupted = self._task.cancel()
+            _winding_down.add(self)
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        standing, self._in_block = self.standing, False
+        _winding_down.discard(self)
         if self._guard:
             self._guard.cancel()
             self._guard = None
         only_by_us = self._interrupted and self._task.uncancel() <= self._cancels_before
         interrupted = only_by_us and kind is asyncio.CancelledError
-        await self._leave_block(finished=kind is None, interrupted=interrupted)
+        # Work that must stop, under this lease or an outer one, cannot wait out a partition here.
+        in_haste = self._interrupted or (_winding_down and self._task.cancelling())
+        await self._release_after_block(wait=not in_haste)
+        if interrupted or (kind is None and standing in (Standing.LAPSED, Standing.LOST)):
+            raise self._in_doubt()
 
 
 async def _keep_renewing(weak: weakref.ref[AsyncLease], session: Session) -> None:
     not_before = -math.inf
     with session.renewal_grids.join() as grid:
-        while (lease := weak()) and not (lease._doomed.is_set() or session.closing):
+        while (lease := weak()) and not (lease._ending or lease._revoked or session.closing):
             early = max(grid.renewal_time(lease._until, lease._ttl), not_before) - now()
             if early <= 0:
                 try:

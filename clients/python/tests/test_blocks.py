@@ -1,0 +1,104 @@
+"""No `with` block works on without its lease, on a real cluster."""
+
+import asyncio
+import contextlib
+import copy
+
+import pytest
+from support import Relay, patient
+
+from tidelock import AsyncClient, Client, Standing, errors, now
+
+LONG = 600
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+@pytest.mark.parametrize("inner", ["none", "same-task", "child-task"])
+def test_a_block_in_doubt_waits_for_no_release(inner: str) -> None:
+    """A release that is cut off would take `retry_for`, which is twice this story's limit."""
+    name = f"python/nested/{inner}"
+
+    async def story(client: AsyncClient) -> None:
+        outer, *others = await client.acquire_all([f"{name}/{i}" for i in range(16)], ttl=LONG)
+
+        async def work() -> None:
+            async with contextlib.AsyncExitStack() as blocks:
+                for lease in others if inner != "none" else []:
+                    await blocks.enter_async_context(lease)
+                network.lose_requests, outer._until = True, now()  # As after a long partition.
+                await asyncio.sleep(LONG)
+
+        began = now()
+        with pytest.raises(errors.InDoubtError):
+            async with outer:
+                await (asyncio.create_task(work()) if inner == "child-task" else work())
+        assert now() - began < 30
+        assert inner == "none" or not any(lease.safe for lease in others)
+
+        network.lose_requests = False
+        async with asyncio.timeout(60):
+            while (await client.get(f"{name}/0")).holder_count:  # noqa: ASYNC110
+                await asyncio.sleep(0.005)
+
+    with (network := Relay()).carrying(patient()) as remote:
+        remote._loop.run(story(remote._client))
+
+
+def test_a_lease_has_one_block_at_a_time(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, await client.acquire(name, ttl=LONG) as lease:
+            with pytest.raises(RuntimeError, match="one at a time"):
+                async with lease:
+                    pass
+            assert lease.safe
+
+    asyncio.run(story())
+    with Client(patient()) as client, client.acquire(name, ttl=LONG) as lease:
+        with pytest.raises(RuntimeError, match="one at a time"), lease:
+            pass
+        assert lease.safe
+
+
+def test_a_block_does_not_begin_on_a_lease_that_has_ended(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            async with await client.acquire(name, ttl=LONG) as lease:
+                pass
+            with pytest.raises(errors.InDoubtError):
+                async with lease:
+                    pytest.fail("it began")
+
+    asyncio.run(story())
+    with Client(patient()) as client:
+        with client.acquire(name, ttl=LONG) as lease:
+            pass
+        with pytest.raises(errors.InDoubtError), lease:
+            pytest.fail("it began")
+
+
+def test_a_copy_of_a_lease_ends_with_it(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            async with await client.acquire(name, ttl=LONG) as lease:
+                twin = copy.copy(lease)
+            assert not twin.safe
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("how", ["release", "transfer", "detach"])
+def test_giving_up_ends_the_belief_though_the_client_is_closed(name: str, how: str) -> None:
+    with Client(patient()) as client:
+        lease = client.acquire(name, ttl=LONG)
+    with pytest.raises(errors.NotExecutedError):
+        getattr(lease, how)()
+    assert (lease.safe, lease.standing) == (False, Standing.GIVEN_UP)
+
+
+def test_one_name_is_not_taken_for_a_list_of_letters() -> None:
+    with Client(patient()) as client, pytest.raises(errors.InvalidError, match="list of names"):
+        client.acquire_all("gpu")

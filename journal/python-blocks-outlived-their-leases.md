@@ -1,0 +1,18 @@
+# Python's blocks outlived their leases
+
+**How it showed.** Each of these breaks D15 or D9.
+
+- A block inside a second lease's block was cut off. Its task group worked for 9 s under the next holder.
+- Two tasks each entered `async with lease`. Only the second was cancelled.
+- A retry entered the block again, on the lease that its first attempt had released, and ran to its end.
+- A `copy.copy` of a lease stayed safe after the release. So did a lease that was released on a closed client.
+- `acquire_all("gpu")` took the names `g`, `p` and `u`.
+
+**Cause.** The end of a block waited up to 10 s for its release, and so held up the cancellation on its way
+out. The start of a block checked nothing. The blocking client ended a belief only on its event loop.
+
+**Fix.** While a block is being cancelled for doubt, neither it nor any other cancelled block waits for a release.
+A short wait for each would not do, since 16 nested blocks would add up. A block begins only on a lease that is safe and has no other
+block. A belief ends in the caller's thread. A copy is the lease itself, and a string is refused as a list of names.
+
+**Test.** `clients/python/tests/test_blocks.py`.

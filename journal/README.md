@@ -17,6 +17,7 @@ One file each: how it showed, its cause, the fix, and the test.
 
 - [forked-jobs-shared-a-key](forked-jobs-shared-a-key.md): two jobs in new PID namespaces drew one key pair, and both got one lease.
 - [python-blocks-outlived-their-leases](python-blocks-outlived-their-leases.md): nested blocks, second blocks, retries and copies.
+- [release-after-detach](release-after-detach.md): a deferred release freed a lease under the process that had its handle.
 
 ### Disks and histories
 

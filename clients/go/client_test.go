@@ -265,3 +265,12 @@ func TestAClientFollowsItsKeyFile(t *testing.T) {
 	eventually(t, func() bool { return locked(&c.session.identityMu, &who.last) > 2 })
 	failsAs(t, lease.Renew(ctx, 0), nil)
 }
+
+func TestADetachedLeaseAnswersOnlyToItsHandle(t *testing.T) {
+	c := connect(t, patient(t))
+	lease := must(c.TryAcquire(ctx, t.Name(), long))
+	handle := lease.Detach()
+	failsAs(t, lease.Release(ctx), ErrInvalid) // As a deferred call would.
+	failsAs(t, errOf(lease.Transfer(ctx)), ErrInvalid)
+	failsAs(t, c.Release(ctx, handle), nil)
+}

@@ -42,12 +42,13 @@ type Lease struct {
 
 	renewing atomic.Bool // A call of Renew is under way, and will fall due.
 
-	mu      sync.Mutex
-	until   Instant
-	revoked bool
-	ending  Standing        // Empty until it is Lost or GivenUp.
-	spell   context.Context // For the present spell of being Held, or the last.
-	doubt   func(cause error)
+	mu       sync.Mutex
+	until    Instant
+	revoked  bool
+	detached bool
+	ending   Standing        // Empty until it is Lost or GivenUp.
+	spell    context.Context // For the present spell of being Held, or the last.
+	doubt    func(cause error)
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
@@ -134,20 +135,41 @@ func (l *Lease) renew(ctx context.Context, ttl time.Duration, dueAt Instant) err
 }
 
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
-func (l *Lease) Release(ctx context.Context) error { return l.client.Release(ctx, l.Detach()) }
+// After Detach it does nothing and fails as ErrInvalid, so it may always be deferred.
+func (l *Lease) Release(ctx context.Context) error {
+	if err := l.giveUp(); err != nil {
+		return err
+	}
+	return l.client.Release(ctx, l.handle)
+}
 
 // Transfer gives the lease up, as Release does, for a one-use ticket. For one TTL the name is kept
 // for whoever passes that to Client.Redeem.
 func (l *Lease) Transfer(ctx context.Context) (Handle, error) {
-	return l.client.Transfer(ctx, l.Detach())
+	if err := l.giveUp(); err != nil {
+		return Handle{}, err
+	}
+	return l.client.Transfer(ctx, l.handle)
 }
 
 // Detach stops believing and renewing, and leaves the lease to whoever has the handle.
 func (l *Lease) Detach() Handle {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.detached = true
 	l.end(GivenUp)
 	return l.handle
+}
+
+// giveUp ends the belief. It fails after Detach, since whoever has the handle may be believing.
+func (l *Lease) giveUp() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.detached {
+		return &Error{Code: ErrInvalid, Message: "nothing was done: the lease was detached; use its handle"}
+	}
+	l.end(GivenUp)
+	return nil
 }
 
 func (l *Lease) end(how Standing) {

@@ -61,8 +61,9 @@ class Lease {
   Pending<Released> release();
   // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
   Pending<Handle> transfer();
-  // Leaves the lease as it is, for the calls of Client that take a handle. A forked child gets
-  // an empty handle, since its parent still believes in the lease.
+  // Leaves the lease as it is, for the calls of Client that take a handle. From then on release()
+  // and transfer() do nothing, and fail as kInvalid. A forked child gets an empty handle, since its
+  // parent still believes in the lease.
   [[nodiscard]] Handle detach();
 
  private:

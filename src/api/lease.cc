@@ -4,6 +4,24 @@
 #include "api/lease_state.h"
 
 namespace tidelock {
+namespace {
+
+void end_belief(detail::LeaseState& state) {
+  if (state.engine->inherited()) return;
+  state.engine->inspect([&](Instant now) { state.holding->detach(now); });
+}
+
+template <class T>
+Pending<T> give_up(detail::LeaseState& state, Pending<T> (*call)(api::Engine&, leases::Handle)) {
+  if (state.detached) {  // Whoever has the handle may be believing.
+    return api::invalid<T>(*state.engine,
+                           "nothing was done: the lease was detached; use its handle");
+  }
+  end_belief(state);
+  return call(*state.engine, state.handle);
+}
+
+}  // namespace
 
 detail::LeaseState::~LeaseState() {
   if (engine->inherited()) {
@@ -49,13 +67,14 @@ Pending<Clock::time_point> Lease::renew(Millis ttl) {
       engine, leases::Operation(leases::Renew{state_->handle, ttl}), start);
 }
 
-Pending<Released> Lease::release() { return api::release(*state_->engine, api::to_wire(detach())); }
+Pending<Released> Lease::release() { return give_up(*state_, api::release); }
 
-Pending<Handle> Lease::transfer() { return api::transfer(*state_->engine, api::to_wire(detach())); }
+Pending<Handle> Lease::transfer() { return give_up(*state_, api::transfer); }
 
 Handle Lease::detach() {
   if (state_->engine->inherited()) return {};
-  state_->engine->inspect([this](Instant now) { state_->holding->detach(now); });
+  state_->detached = true;
+  end_belief(*state_);
   return api::to_public(state_->handle);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "api/engine.h"
@@ -19,6 +20,7 @@ struct LeaseState {
   std::shared_ptr<api::Engine> engine;
   std::shared_ptr<client::Holding> holding;
   leases::Handle handle;
+  std::atomic<bool> detached = false;
 };
 
 }  // namespace tidelock::detail

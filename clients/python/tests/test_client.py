@@ -292,3 +292,12 @@ def test_a_clients_own_file_needs_only_a_key_the_number_of_replicas_and_one_prox
     config.retry_for = cluster.retry_for
     with Client(config) as client:
         assert client.acquire(name, ttl=LONG).safe
+
+
+def test_a_detached_lease_answers_only_to_its_handle(client: Client, name: str) -> None:
+    with client.acquire(name, ttl=LONG) as lease:
+        handle = lease.detach()
+        for call in lease.release, lease.transfer:
+            with pytest.raises(errors.InvalidError, match="detached"):
+                call()
+    client.release(handle)

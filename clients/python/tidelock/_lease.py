@@ -55,7 +55,7 @@ class AsyncLease:
         self._ending: Standing | None = None
         self._ended_at = math.inf
         self._handed_over = False  # It was detached, or its release or transfer has begun.
-        self._in_block = False
+        self._detached = self._in_block = False
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         if auto_renew:
@@ -124,15 +124,26 @@ class AsyncLease:
 
     async def release(self) -> None:
         """From the moment that this runs the lease is no longer safe, whatever the result."""
-        await self._session.release(self.detach())
+        await self._session.release(self._give_up())
 
     async def transfer(self) -> m.Handle:
         """Gives it up for a one-use ticket. For one TTL the name is kept for whoever redeems it."""
-        return await transfer(self._session, self.detach())
+        return await transfer(self._session, self._give_up())
 
     def detach(self) -> m.Handle:
-        """Stops believing and renewing, and leaves the lease to whoever has the handle."""
+        """Stops believing and renewing, and leaves the lease to whoever has the handle.
+
+        From then on `release` and `transfer` do nothing, and raise InvalidError.
+        """
         self._session.connection.require_same_process()
+        self._detached = self._handed_over = True
+        self._end(Standing.GIVEN_UP)
+        return self._handle
+
+    def _give_up(self) -> m.Handle:
+        self._session.connection.require_same_process()
+        if self._detached:  # Whoever has the handle may be believing.
+            raise errors.InvalidError("nothing was done: the lease was detached; use its handle")
         self._handed_over = True
         self._end(Standing.GIVEN_UP)
         return self._handle
@@ -164,7 +175,7 @@ class AsyncLease:
             with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
         else:
-            self._session.give_back(self.detach())
+            self._session.give_back(self._give_up())
             await asyncio.sleep(0)  # The release takes its place ahead of the caller's next call.
 
     def _in_doubt(self) -> errors.InDoubtError:
@@ -200,9 +211,10 @@ class AsyncLease:
             self._guard = None
         only_by_us = self._interrupted and self._task.uncancel() <= self._cancels_before
         interrupted = only_by_us and kind is asyncio.CancelledError
-        # Work that must stop, under this lease or an outer one, cannot wait out a partition here.
-        in_haste = self._interrupted or (_winding_down and self._task.cancelling())
-        await self._release_after_block(wait=not in_haste)
+        # Work that must stop, under this lease or another, cannot wait out a partition here.
+        own_or_inner = self._interrupted or kind is errors.InDoubtError
+        outer = _winding_down and self._task.cancelling()
+        await self._release_after_block(wait=not (own_or_inner or outer))
         if interrupted or (kind is None and standing in (Standing.LAPSED, Standing.LOST)):
             raise self._in_doubt()
 

@@ -102,6 +102,14 @@ TEST_F(Api, ADetachedLeaseOutlivesItsClient) {
   EXPECT_TRUE(bob.list("").wait()->names.empty());
 }
 
+TEST_F(Api, ADetachedLeaseAnswersOnlyToItsHandle) {
+  Lease lease = ada.acquire("printer", {.ttl = 1h}).wait().value();
+  const Handle handle = lease.detach();
+  ASSERT_FALSE(lease.release().wait());
+  EXPECT_THAT(lease.transfer().wait().failure().message, HasSubstr("detached"));
+  EXPECT_TRUE(bob.release(handle).wait());
+}
+
 TEST_F(Api, AHolderThatIsCutOffIsTold) {
   std::promise<void> lapsed;
   std::once_flag once;

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -34,6 +35,7 @@ type record = resourcelock.LeaderElectionRecord
 type Lock struct {
 	client         *tidelock.Client
 	name, identity string
+	failing        atomic.Bool // The elector's last attempt to lead has failed.
 
 	mu        sync.Mutex
 	lease     *tidelock.Lease // Nil unless it leads.
@@ -85,6 +87,7 @@ func (g guarded) Err() error            { _ = g.term.Err(); return g.Context.Err
 func (l *Lock) Get(ctx context.Context) (*record, []byte, error) {
 	info, err := l.client.Get(ctx, l.name)
 	if err != nil {
+		l.noteAttempt(ctx, err)
 		return nil, nil, err
 	}
 	if len(info.Holders) == 0 {
@@ -103,10 +106,23 @@ func (l *Lock) Create(ctx context.Context, wanted record) error { return l.Updat
 func (l *Lock) Update(ctx context.Context, wanted record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ttl := time.Duration(wanted.LeaseDurationSeconds) * time.Second
-	switch {
-	case wanted.HolderIdentity == "":
+	if wanted.HolderIdentity == "" {
 		return l.resign(ctx)
+	}
+	err := l.lead(ctx, time.Duration(wanted.LeaseDurationSeconds)*time.Second)
+	l.noteAttempt(ctx, err)
+	return err
+}
+
+// An attempt that was cancelled has not failed: the candidate is quitting, and has stopped its leader.
+func (l *Lock) noteAttempt(ctx context.Context, err error) {
+	if err == nil || !errors.Is(ctx.Err(), context.Canceled) {
+		l.failing.Store(err != nil)
+	}
+}
+
+func (l *Lock) lead(ctx context.Context, ttl time.Duration) error {
+	switch {
 	case l.lease != nil:
 		return l.renew(ctx, ttl)
 	case ttl == 0:
@@ -136,12 +152,27 @@ func (l *Lock) renew(ctx context.Context, ttl time.Duration) error {
 	return l.errInDoubt()
 }
 
+// An elector that gives up at its RenewDeadline resigns first, and stops its leader only when this
+// returns. A release would then let another lead too soon, so the lease is left to expire.
 func (l *Lock) resign(ctx context.Context) error {
 	lease := l.lease
 	if l.lease = nil; lease == nil {
 		return nil
 	}
-	return lease.Release(ctx)
+	safeFor, handle := lease.SafeUntil().Sub(tidelock.Now()), lease.Detach()
+	if l.failing.Load() {
+		return nil
+	}
+	// OnStoppedLeading waits for us, so we must not wait out a partition.
+	patience, released := time.NewTimer(safeFor/4), make(chan error, 1)
+	defer patience.Stop()
+	go func() { released <- l.client.Release(ctx, handle) }()
+	select {
+	case err := <-released:
+		return err
+	case <-patience.C:
+		return fmt.Errorf("tidelock: the release of %s has had no answer yet", l.name)
+	}
 }
 
 func (l *Lock) errInDoubt() error {

@@ -181,7 +181,7 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 	return leases, nil, nil
 }
 
-// renewAll says until when all the leases are safe, or gives zero if a renewal failed.
+// renewAll says until when all the leases are safe, or gives longAgo if a renewal failed.
 func (c *Client) renewAll(ctx context.Context, leases []Handle) Instant {
 	earliest, untils := never, make(chan Instant)
 	for _, lease := range leases {

@@ -11,7 +11,12 @@ import (
 // suspension, as leases do. On systems other than Linux it is Go's own monotonic clock.
 type Instant int64
 
-const never = Instant(math.MaxInt64)
+// Zero is a time like any other: in a time namespace the clock can be below it. These two are far
+// enough from the limits that a difference from any real time does not overflow.
+const (
+	never   = Instant(math.MaxInt64 / 2)
+	longAgo = -never
+)
 
 // errNoSafeClock refuses a call that would give its caller a belief.
 func errNoSafeClock() error {

@@ -25,7 +25,8 @@ func nowFrom(read func(clock int32) time.Duration) Instant {
 	}
 }
 
-func readClock(clock int32) time.Duration {
+// readClock is a variable only so that tests can play a time namespace.
+var readClock = func(clock int32) time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(clock, &now); err != nil {
 		panic(err)

@@ -33,7 +33,7 @@ type connection struct {
 	channel    *seal.Channel
 	dispatcher *dispatcher
 	waiters    map[Token]chan struct{}
-	rejectedAt Instant // Zero unless it has been rejected, and never welcomed.
+	rejectedAt Instant // Never, unless it has been rejected and not welcomed.
 }
 
 func dial(config Config) (*connection, error) {
@@ -53,8 +53,9 @@ func dial(config Config) (*connection, error) {
 		config: config, resolver: newResolver(names, len(config.Proxies)), socket: socket,
 		wake: make(chan struct{}, 1), closed: make(chan struct{}),
 		channel: seal.NewChannel(key, randomBytes(), uint64(randomOpaque()/2)),
-		waiters: map[Token]chan struct{}{},
+		waiters: map[Token]chan struct{}{}, rejectedAt: never,
 	}
+	c.keyChangedAt.Store(int64(longAgo))
 	c.dispatcher = newDispatcher(config.Replicas, newFrontendList(knownFrontends{}, uint64(randomOpaque())),
 		c.send, func(place Token) { nudge(c.waiters[place]) })
 	go c.followKey()
@@ -133,7 +134,7 @@ func (c *connection) silence(ctx context.Context, code Code) error {
 	refused := c.dispatcher.lastRefusal
 	refusedLately := refused != nil && Now().Sub(refused.at) < c.config.RetryFor
 	switch {
-	case c.rejectedAt != 0:
+	case c.rejectedAt != never:
 		return &Error{Code: ErrRejected, Message: c.channel.Complaint(), cause: ctx.Err()}
 	case isClosed(c.closed):
 		cause = "the client is closed"

@@ -55,7 +55,8 @@ type refusal struct {
 
 func newDispatcher(replicas int, frontends frontendList, send func(netip.AddrPort, []byte), onTurn func(Token)) *dispatcher {
 	return &dispatcher{replicas: replicas, send: send, onTurn: onTurn, frontends: frontends, origin: never,
-		wait: 10 * time.Millisecond, roundTrips: [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}}
+		latestEcho: longAgo,
+		wait:       10 * time.Millisecond, roundTrips: [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}}
 }
 
 // call returns the new call's id. onAnswer runs inside receive, at most once.
@@ -63,11 +64,11 @@ func (d *dispatcher) call(body []byte, urgent bool, onAnswer func(result)) uint6
 	if len(d.calls) == 0 {
 		d.startOver()
 	} else if d.searchingSince == never {
-		d.dueAt = 0
+		d.dueAt = longAgo
 	}
 	d.lastCall++
 	message := encode[toFrontend](call{d.lastCall, string(body), urgent})
-	d.calls = append(d.calls, &pendingCall{id: d.lastCall, message: message, onAnswer: onAnswer, firstSent: never})
+	d.calls = append(d.calls, &pendingCall{id: d.lastCall, message: message, onAnswer: onAnswer, firstSent: never, dueAt: longAgo})
 	return d.lastCall
 }
 
@@ -92,9 +93,9 @@ func (d *dispatcher) find(id uint64) (int, *pendingCall) {
 // could read the calls.
 func (d *dispatcher) startOver() {
 	for _, c := range d.calls {
-		c.dueAt, c.unacknowledged = 0, 0
+		c.dueAt, c.unacknowledged = longAgo, 0
 	}
-	d.dueAt, d.sentAt, d.searchingSince = 0, 0, never
+	d.dueAt, d.sentAt, d.searchingSince = longAgo, longAgo, never
 }
 
 // setKnown takes the present addresses of the configuration's frontends. Calls that had nowhere to
@@ -145,7 +146,7 @@ func (d *dispatcher) onAdvice(echo Instant, wait time.Duration, from netip.AddrP
 	if d.searchingSince != never {
 		// A slow frontend's reply may come after the search has moved on, perhaps to a dead frontend.
 		d.frontends.stayWith(from)
-		d.searchingSince, d.dueAt = never, 0
+		d.searchingSince, d.dueAt = never, longAgo
 	}
 	return true
 }

@@ -217,7 +217,7 @@ func (l *Lease) keepRenewing() {
 	grid := l.client.grids.join()
 	defer l.client.grids.leave(grid)
 	for sleepUntil(l.over, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
-		err := l.renew(l.over, 0, 0)
+		err := l.renew(l.over, 0, longAgo)
 		if errors.Is(err, ErrRevoked) {
 			return
 		}

@@ -33,8 +33,8 @@ func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 		nudge(c.wake)
 	}
 	if c.channel.Connected() {
-		c.rejectedAt = 0
-	} else if c.rejectedAt == 0 && c.channel.Complaint() != "" {
+		c.rejectedAt = never
+	} else if c.rejectedAt == never && c.channel.Complaint() != "" {
 		c.rejectedAt = now
 	}
 }

@@ -33,7 +33,7 @@ func (c *connection) advance() Instant {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := Now()
-	if c.rejectedAt != 0 && now.Sub(c.rejectedAt) > benefitOfTheDoubt {
+	if now.Sub(c.rejectedAt) > benefitOfTheDoubt {
 		c.giveUp(now)
 	}
 	return c.dispatcher.advance(now)

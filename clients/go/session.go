@@ -158,7 +158,7 @@ func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
 		}
 		s.identityMu.Lock()
 		s.identity = &identity{registered: who, done: map[uint64]bool{},
-			awaitingRoom: map[uint64]chan struct{}{}, lastSeen: Now()}
+			awaitingRoom: map[uint64]chan struct{}{}, lastSeen: Now(), holdsUntil: longAgo}
 		go s.keepIdentity(s.identity, who.IdleLimit/8)
 		s.identityMu.Unlock()
 	}

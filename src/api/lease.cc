@@ -6,6 +6,9 @@
 namespace tidelock {
 namespace {
 
+// In a time namespace the clock can be below zero. A difference from min() would overflow.
+constexpr Clock::time_point kLongAgo{Clock::duration::min() / 2};
+
 void end_belief(detail::LeaseState& state) {
   if (state.engine->inherited()) return;
   state.engine->inspect([&](Instant now) { state.holding->detach(now); });
@@ -42,7 +45,7 @@ Lease::~Lease() = default;
 Token Lease::token() const { return state_->handle.token.value; }
 
 Clock::time_point Lease::safe_until() const {
-  if (state_->engine->inherited()) return {};  // The parent may release it at any moment.
+  if (state_->engine->inherited()) return kLongAgo;  // The parent may release it at any moment.
   return state_->engine->inspect(
       [this](Instant) { return api::to_public(state_->holding->belief().until); });
 }

@@ -196,6 +196,8 @@ TEST_F(Api, AForkedChildNeitherBelievesNorReleasesNorHangs) {
     ::alarm(60);
     EXPECT_FALSE(lease->safe());
     EXPECT_EQ(lease->standing(), Standing::kLost);
+    // In a time namespace, the clock can be below zero.
+    EXPECT_LT(lease->safe_until(), Clock::time_point(-24h * 365));
     EXPECT_THAT(waiting->wait().failure().message, HasSubstr("fork"));
     EXPECT_THAT(lease->renew().wait().failure().message, HasSubstr("fork"));
     EXPECT_THAT(lease->release().wait().failure().message, HasSubstr("fork"));

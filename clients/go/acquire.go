@@ -167,8 +167,11 @@ func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lea
 	}
 
 	until := believeUntil(firstSent, ttl)
-	if !options.ManualRenewal && until.Sub(Now()) < ttl*2/3 {
-		until = most(until, c.renewAll(ctx, won)) // A late grant leaves too little time for its first renewal.
+	// A late grant leaves too little time for its first renewal. A ticket cannot be redeemed again, so
+	// a grant for one is renewed rather than given back, even if later renewals are left to the user.
+	_, spentTicket := op.(redeem)
+	if left := until.Sub(Now()); (!options.ManualRenewal && left < ttl*2/3) || (spentTicket && left <= 0) {
+		until = most(until, c.renewAll(ctx, won))
 	}
 	if until <= Now() {
 		c.session.giveBack(won...)

@@ -88,3 +88,17 @@ func TestAKeyFileThatHangsStopsNoCall(t *testing.T) {
 	defer must(os.OpenFile(config.KeyFile, os.O_WRONLY, 0)).Close()
 	must(c.TryAcquire(ctx, t.Name(), forAnHour))
 }
+
+func TestALateGrantForATicketIsKeptEvenWithManualRenewal(t *testing.T) {
+	c, network := behindRelay(t, patient(t))
+	ticket := must(must(c.TryAcquire(ctx, t.Name(), forAnHour)).Transfer(ctx))
+	network.loseRequests.Store(true)
+	sent := network.requests.Load()
+	redeemed := later(func() (*Lease, error) {
+		return c.Redeem(ctx, ticket, Options{TTL: 3 * time.Second, ManualRenewal: true})
+	})
+	eventually(t, func() bool { return network.requests.Load() > sent })
+	time.Sleep(3100 * time.Millisecond)
+	network.loseRequests.Store(false)
+	failsAs(t, errOf(redeemed()), nil)
+}

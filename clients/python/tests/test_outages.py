@@ -143,3 +143,11 @@ def test_a_block_whose_loop_was_blocked_past_the_ttl_does_not_resume(name: str) 
                     pytest.fail("it resumed")
 
     asyncio.run(story())
+
+
+def test_a_late_grant_for_a_ticket_is_kept_even_without_automatic_renewal(name: str) -> None:
+    with (network := Relay()).carrying(patient()) as cut_off:
+        ticket = cut_off.acquire(name, ttl=LONG).transfer()
+        network.lose_requests = True
+        threading.Timer(3.5, setattr, (network, "lose_requests", False)).start()
+        assert cut_off.redeem(ticket, ttl=3, auto_renew=False).token > ticket.token

@@ -26,7 +26,10 @@ async def believe(
     ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
     handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
     try:
-        if auto_renew and until - now() < ttl * 2 / 3:  # Too little time for its first renewal.
+        # A late grant leaves too little time for its first renewal. A ticket cannot be redeemed
+        # again, so a grant for one is renewed rather than given back, even without `auto_renew`.
+        left = until - now()
+        if (auto_renew and left < ttl * 2 / 3) or (isinstance(operation, m.Redeem) and left <= 0):
             with contextlib.suppress(errors.Error):
                 until = min(await asyncio.gather(*(renew(session, each, 0) for each in handles)))
         if until <= now():

@@ -21,6 +21,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [kubernetes-leader-stopped-late](kubernetes-leader-stopped-late.md): with `ReleaseOnCancel`, client-go stopped a leader 5 s into the next term.
 - [clock-below-zero](clock-below-zero.md): zero stood for "long ago", and a forked child was `safe()`.
 - [late-grant-spent-the-ticket](late-grant-spent-the-ticket.md): `redeem` gave back a lease that one renewal would have kept.
+- [key-file-names](key-file-names.md): a relative name was lost at `chdir`, and an empty one meant another key.
 
 ### Disks and histories
 

@@ -274,3 +274,23 @@ func TestADetachedLeaseAnswersOnlyToItsHandle(t *testing.T) {
 	failsAs(t, errOf(lease.Transfer(ctx)), ErrInvalid)
 	failsAs(t, c.Release(ctx, handle), nil)
 }
+
+func TestAClientFollowsItsKeyFileAfterAChangeOfDirectory(t *testing.T) {
+	config, folder, home := patient(t), t.TempDir(), must(os.Getwd())
+	good, file := must(os.ReadFile(config.KeyFile)), filepath.Join(folder, "key")
+	must(0, os.WriteFile(file, []byte(vectors("seal")["key_file"]), 0o600))
+	must(0, os.Chdir(folder))
+	config.KeyFile = "key"
+	c := connect(t, config)
+	must(0, os.Chdir(home))
+	failsAs(t, errOf(c.Get(ctx, "a")), ErrRejected)
+	must(0, os.WriteFile(file, good, 0o600))
+	eventually(t, func() bool { return errOf(c.Get(ctx, "a")) == nil })
+}
+
+func TestAnEmptyFileNameIsExplained(t *testing.T) {
+	config := patient(t)
+	config.KeyFile = ""
+	equal(t, fmt.Sprint(errOf(New(config))), "tidelock: the name of the key file is empty")
+	equal(t, fmt.Sprint(errOf(Open(""))), "tidelock: the name of the configuration file is empty")
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -28,6 +29,10 @@ type Config struct {
 
 // LoadConfig reads the cluster's tidelock.toml, or a client's own short one.
 func LoadConfig(file string) (Config, error) {
+	file, err := absolute(file, "configuration")
+	if err != nil {
+		return Config{}, fmt.Errorf("tidelock: %w", err)
+	}
 	var cluster struct {
 		ClientKey           string `toml:"client_key"`
 		Replicas            any    // A list of tables, or their number.
@@ -57,6 +62,22 @@ func LoadConfig(file string) (Config, error) {
 		config.Proxies = append(config.Proxies, proxy.ClientAddress)
 	}
 	return config, nil
+}
+
+// absolute makes a name mean the same file after the process has changed its directory. Unlike
+// filepath.Abs, it is right about ".." in a directory that was reached by a symbolic link.
+func absolute(file, kind string) (string, error) {
+	if file == "" {
+		return "", fmt.Errorf("the name of the %s file is empty", kind)
+	}
+	if filepath.IsAbs(file) {
+		return file, nil
+	}
+	folder, err := os.Getwd()
+	if err == nil {
+		folder, err = filepath.EvalSymlinks(folder)
+	}
+	return filepath.Join(folder, file), err
 }
 
 func count(value any) int {

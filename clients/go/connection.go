@@ -41,6 +41,9 @@ func dial(config Config) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.KeyFile, err = absolute(config.KeyFile, "key"); err != nil {
+		return nil, err
+	}
 	key, err := seal.ReadKey(config.KeyFile)
 	if err != nil {
 		return nil, err

@@ -24,8 +24,8 @@ class Engine;
 struct ClientOptions {
   std::filesystem::path config_file;  // Describes the cluster.
   // By default, the client key that the configuration names. When the file is replaced, the client
-  // moves to the new key and keeps its leases.
-  std::filesystem::path key_file;
+  // moves to the new key and keeps its leases. An empty name is an error.
+  std::optional<std::filesystem::path> key_file;
 
   // A call is retried for this long, and takes effect at most once however often it is sent. Under
   // overload it may first wait for its turn, for up to this long, and then has at least half of it.

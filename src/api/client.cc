@@ -15,9 +15,13 @@ std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
     if (timeout >= 1ms && timeout <= leases::kWidestLimits.max_wait) continue;
     throw Error("a timeout is {} ms; it must be from 1 ms to a year", timeout.count());
   }
+  if (options.config_file.empty()) throw Error("the name of the configuration file is empty");
+  if (options.key_file && options.key_file->empty()) {
+    throw Error("the name of the key file is empty");
+  }
   const config::Config config = config::load_for_client(options.config_file);
-  const seal::PrincipalKeyWatch file(options.key_file.empty() ? config.client_key
-                                                              : options.key_file);
+  // The process may change its directory.
+  const seal::PrincipalKeyWatch file(absolute(options.key_file.value_or(config.client_key)));
   return std::make_shared<Engine>(config,
                                   client::Settings{.retry_for = options.retry_for,
                                                    .resolve_for = options.resolve_for,

@@ -301,3 +301,31 @@ def test_a_detached_lease_answers_only_to_its_handle(client: Client, name: str) 
             with pytest.raises(errors.InvalidError, match="detached"):
                 call()
     client.release(handle)
+
+
+def test_a_client_follows_its_key_file_after_a_change_of_directory(tmp_path: Path) -> None:
+    config, key = patient(), tmp_path / "key"
+    good, config.key_file = Path(config.key_file).read_text(), "key"
+    key.touch(0o600)
+    key.write_text(vectors("seal")["key_file"])
+    with contextlib.chdir(tmp_path):
+        client = Client(config)
+
+    def is_served() -> bool:
+        with contextlib.suppress(errors.RejectedError):
+            return client.get("a").holder_count == 0
+        return False
+
+    with client:
+        assert not is_served()
+        key.write_text(good)
+        eventually(is_served)
+
+
+def test_an_empty_file_name_is_explained() -> None:
+    config = patient()
+    config.key_file = ""
+    with pytest.raises(errors.ConfigError, match="key file is empty"):
+        Client(config)
+    with pytest.raises(errors.ConfigError, match="configuration file is empty"):
+        Client("")

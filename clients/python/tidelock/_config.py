@@ -31,6 +31,8 @@ class Config:
     @classmethod
     def load(cls, file: str | os.PathLike[str]) -> Self:
         """Reads the cluster's tidelock.toml, or a client's own short one."""
+        if not file:
+            raise ConfigError("the name of the configuration file is empty")
         try:
             cluster = tomllib.loads(Path(file).read_text())
             replicas = cluster["replicas"]
@@ -54,6 +56,8 @@ def check(config: Config) -> KnownFrontends:
             f"the configuration has {config.replicas} replicas; "
             "set replicas to the cluster's number of them: 3, 5 or 7"
         )
+    if not config.key_file:
+        raise ConfigError("the name of the key file is empty")
     if not config.proxies and not config.sequencers:
         raise ConfigError("the configuration needs the client_address of a proxy or a sequencer")
     if min(config.max_wait, config.retry_for, config.resolve_for) <= 0:

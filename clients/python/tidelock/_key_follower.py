@@ -3,6 +3,7 @@ import math
 import os
 import threading
 import weakref
+from pathlib import Path
 
 from . import errors
 from ._clock import now
@@ -15,6 +16,7 @@ class KeyFollower:
     """Rereads a key file on a thread of its own, so that a hung mount stops no renewal."""
 
     def __init__(self, file: str | os.PathLike[str]) -> None:
+        file = Path(file).absolute()  # The process may change its directory.
         self.key = Key.read(file)
         self.changed_at = -math.inf  # Whatever is sent after this has the present key.
         self._stopped = threading.Event()

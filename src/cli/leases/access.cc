@@ -40,7 +40,10 @@ void Access::declare(CLI::App& app) {
 }
 
 ClientOptions Access::client_options(const Options& options) const {
-  return {options.config_file, key_file, timeout, timeout};
+  ClientOptions chosen{
+      .config_file = options.config_file, .retry_for = timeout, .resolve_for = timeout};
+  if (!key_file.empty()) chosen.key_file = key_file;
+  return chosen;
 }
 
 Client Access::connect(const Options& options) const { return Client(client_options(options)); }

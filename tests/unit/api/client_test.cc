@@ -312,6 +312,26 @@ TEST_F(Api, AKeyFileThatHangsStopsNeitherCallsNorClosing) {
   EXPECT_TRUE(lease.safe());
 }
 
+TEST_F(Api, AnEmptyFileNameStandsForNoOtherFile) {
+  const auto is_refused = ::testing::ThrowsMessage<std::exception>(HasSubstr("file is empty"));
+  EXPECT_THAT([&] { Client({.config_file = service.config_file, .key_file = ""}); }, is_refused);
+  EXPECT_THAT([&] { Client({.config_file = ""}); }, is_refused);
+}
+
+TEST_F(Api, AClientFollowsItsKeyFileAfterAChangeOfDirectory) {
+  const config::Path key = service.folder / "own.key";
+  seal::write_key_file(key, to_text(seal::Keyring::generate().issue(seal::kFirstCredential)));
+  const config::Path home = std::filesystem::current_path();
+  std::filesystem::current_path(service.folder);
+  Client cyd({.config_file = "tidelock.toml", .key_file = "own.key"});
+  std::filesystem::current_path(home);
+  ASSERT_FALSE(cyd.get("printer").wait());
+
+  std::filesystem::rename(config::load(service.config_file).client_key, key);
+  const Clock::time_point limit = Clock::now() + 30s;
+  while (!cyd.get("printer").wait()) ASSERT_LT(Clock::now(), limit);
+}
+
 TEST_F(Api, EveryHolderOfASharedNameCanBeRead) {
   std::list<Client> clients;
   std::vector<Token> granted;

@@ -9,6 +9,7 @@
 
 #include "jobs/wire_to_cut.h"
 #include "processes/running.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -30,6 +31,13 @@ constexpr const char* kStubborn = R"(
   trap "echo warned" TERM
   echo $TIDELOCK_TOKEN
   while [ -e lock ] && [ ! -e enough ]; do sleep 0.05; done)";
+
+constexpr const char* kWithAWorker = R"(
+  exec 9>lock; flock 9
+  (echo ready; while [ -e lock ]; do sleep 0.05; done) & wait)";
+constexpr const char* kWithADaemon = R"(
+  exec 9>lock; flock 9
+  setsid sh -c "echo ready; while [ -e lock ]; do sleep 0.05; done" & wait)";
 
 struct Way {
   bool as_root;
@@ -85,6 +93,19 @@ class Job : public Running, public testing::WithParamInterface<Way> {
     EXPECT_TRUE(tree_is_dead());
     EXPECT_GT(lease.token(), token);
     return wrapper.exit_code();
+  }
+
+  // At one stroke, through their process group. Returns when the lease has passed on.
+  void kill_both_under(const char* script) {
+    become = "setsid " + become;
+    Shell wrapper = run("--ttl 4s", script);
+    EXPECT_EQ(wrapper.line(), "ready");
+    EXPECT_FALSE(tree_is_dead());
+    for (const pid_t pid : {wrapper.pid(), reaper_of(wrapper)}) {
+      EXPECT_EQ(::getpgid(pid), wrapper.pid());
+    }
+    ::kill(-wrapper.pid(), SIGKILL);
+    client->acquire("job", {.wait = 1min}).wait().value();
   }
 
   support::TempFolder home;
@@ -221,15 +242,47 @@ TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
   EXPECT_TRUE(eventually([&] { return tree_is_dead(); }));
 }
 
-TEST_P(Job, SurvivesTheKillingOfBothOnlyWithoutANamespace) {
-  Shell wrapper = run("--ttl 2s", kStubborn);
+TEST_P(Job, DiesWhenTheWrapperIsFrozenAndTheReaperIsKilled) {
+  expect_dead_before_the_lease_passes([](Shell& wrapper) {
+    wrapper.signal(SIGSTOP);
+    ::waitpid(wrapper.pid(), nullptr, WUNTRACED);
+    ::kill(reaper_of(wrapper), SIGKILL);
+  });
+}
+
+// As in a frozen cgroup, the wrapper can die but the reaper cannot run.
+TEST_P(Job, DiesWithItsWorkersThoughTheReaperCannotRun) {
+  if (GetParam().in_namespace) GTEST_SKIP() << "there the reaper's death is what kills them";
+  become = "setsid " + become;
+  Shell wrapper = run("--ttl 4s", kWithAWorker);
   wrapper.line();
   const pid_t reaper = reaper_of(wrapper);
+  if (::ptrace(PTRACE_ATTACH, reaper, nullptr, nullptr) != 0) GTEST_SKIP() << "this needs ptrace";
+  ::waitpid(reaper, nullptr, 0);
   wrapper.signal(SIGSTOP);
-  ::kill(reaper, SIGKILL);
-  wrapper.signal(SIGKILL);
   const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
-  EXPECT_EQ(tree_is_dead(), GetParam().in_namespace);
+  EXPECT_TRUE(tree_is_dead());
+  ::ptrace(PTRACE_DETACH, reaper, nullptr, nullptr);
+}
+
+TEST_P(Job, DiesWithItsWorkersWhenBothAreKilled) {
+  kill_both_under(kWithAWorker);
+  EXPECT_TRUE(tree_is_dead());
+}
+
+TEST_P(Job, LeavesNoDaemonWhenBothAreKilled) {
+  kill_both_under(kWithADaemon);
+  if (!GetParam().in_namespace) KNOWN_ISSUE(tree_is_dead());
+  EXPECT_TRUE(tree_is_dead());
+}
+
+TEST_P(Job, StartsAfterAWaitThatWasSuspended) {
+  Lease lease = client->acquire("job").wait().value();
+  Shell wrapper = run("", "echo ran");
+  ASSERT_TRUE(eventually([&] { return client->get("job").wait()->waiter_count == 1; }));
+  Shell(fmt::format("kill -STOP $(pgrep -P {})", reaper_of(wrapper))).exit_code();
+  lease.release().wait().value();
+  EXPECT_EQ(wrapper.line(), "ran");
 }
 
 INSTANTIATE_TEST_SUITE_P(Run, Job,

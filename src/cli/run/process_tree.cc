@@ -1,5 +1,6 @@
 #include "cli/run/process_tree.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -11,6 +12,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "cli/run/descendants.h"
 #include "net/clock.h"
 
 namespace tidelock::cli {
@@ -40,18 +42,22 @@ ProcessTree::ProcessTree(const Job& job, Duration leeway)
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, exit codes would be lost.
   if (!in_namespace_) net::require(::prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
 
-  std::array<int, 2> ends{};
-  net::require(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
+  std::array<int, 2> sockets{};
+  net::require(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()),
                "make a socket");
-  socket_ = net::Descriptor(ends[0], "make a socket");
-  reaper_ = fork_reaper(job, socket_, net::Descriptor(ends[1], "make a socket"));
+  std::array<int, 2> pipe{};
+  net::require(::pipe2(pipe.data(), O_CLOEXEC), "make a pipe");
+  ends_ = {{sockets[0], "make a socket"}, {pipe[1], "make a pipe"}};
+  reaper_ = fork_reaper(job, ends_, {{sockets[1], "make a socket"}, {pipe[0], "make a pipe"}});
   if (reaper_ < 0) throw cannot_contain(job, std::strerror(errno));
   handle_ =
       net::Descriptor(static_cast<int>(::syscall(SYS_pidfd_open, reaper_, 0)), "watch a child");
 
   std::array<char, 256> message{};
-  ::recv(socket_.get(), message.data(), message.size() - 1, 0);
+  ::recv(ends_.socket.get(), message.data(), message.size() - 1, 0);
   if (message.data() != kReady) throw cannot_contain(job, message.data());
+  // If the reaper is killed its work falls to us, and so we must wake even if we were stopped.
+  if (!in_namespace_) signal_on_hangup(ends_.socket.get(), ::getpid(), SIGCONT);
 }
 
 ProcessTree::~ProcessTree() {
@@ -66,7 +72,7 @@ void ProcessTree::set_fuse(Clock::time_point when) {
 }
 
 void ProcessTree::order(Order order) const {
-  ::send(socket_.get(), &order, sizeof order, MSG_NOSIGNAL | MSG_DONTWAIT);
+  ::send(ends_.socket.get(), &order, sizeof order, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
 bool ProcessTree::gone(Millis wait) const {
@@ -76,7 +82,7 @@ bool ProcessTree::gone(Millis wait) const {
 
 int ProcessTree::finish() {
   if (exit_code_) return *exit_code_;
-  ::shutdown(socket_.get(), SHUT_WR);
+  ::shutdown(ends_.socket.get(), SHUT_WR);
   if (in_namespace_) {
     ::kill(reaper_, SIGKILL);
   } else {

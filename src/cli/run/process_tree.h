@@ -43,7 +43,7 @@ class ProcessTree {
   bool in_namespace_;
   Duration leeway_;
   timer_t fuse_{};
-  net::Descriptor socket_;
+  Ends ends_;
   pid_t reaper_ = 0;
   net::Descriptor handle_;
   std::optional<int> exit_code_;

@@ -31,13 +31,15 @@ struct Order {
 // The reaper's one message, if it is not what went wrong.
 inline constexpr std::string_view kReady = "ready";
 
-// Forks the reaper, which closes `wrapper_end` and talks on `reaper_end`. It exits, with the
-// command's code, only when it has no descendants left. Returns -1 and sets errno if it cannot.
-[[nodiscard]] pid_t fork_reaper(const Job& job, const net::Descriptor& wrapper_end,
-                                const net::Descriptor& reaper_end);
+// One side of what joins the wrapper and the reaper.
+struct Ends {
+  net::Descriptor socket;
+  net::Descriptor lifeline;  // A pipe that carries nothing. The wrapper has the end for writing.
+};
 
-// For a subreaper. Returns when they are all gone.
-void kill_descendants();
+// Forks the reaper, which closes the wrapper's ends. It exits, with the command's code, only when
+// it has no descendants left. Returns -1 and sets errno if it cannot.
+[[nodiscard]] pid_t fork_reaper(const Job& job, const Ends& wrapper, const Ends& reaper);
 
 // As a shell gives it, for a status from wait().
 [[nodiscard]] int exit_code_of(int status);

@@ -84,7 +84,7 @@ struct Run {
     add_terms(app, terms);
     app.add_flag(
         "!--no-namespace", job.in_namespace,
-        "Do without a PID namespace. Killing both tidelock processes then frees the command");
+        "Do without a PID namespace. Killing both tidelock processes then frees its daemons");
     access.declare(app);
     app.footer(
         "Exits with the command's code, or 75 if it was stopped because the lease was ending.\n"

@@ -14,6 +14,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [the-parser-guessed](the-parser-guessed.md): changed arguments, swallowed flags and octal tokens, and the one rule that replaced them.
 - [run-with-a-stalled-log](run-with-a-stalled-log.md): the command outlived its lease while the reaper closed a file.
 - [run-without-a-namespace](run-without-a-namespace.md): four ways for work to outlive its lease, and one that is still open.
+- [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 
 ### Libraries
 

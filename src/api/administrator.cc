@@ -1,5 +1,7 @@
 #include "api/administrator.h"
 
+#include <fmt/core.h>
+
 #include "api/calls.h"
 
 namespace tidelock::api {
@@ -35,12 +37,21 @@ Result<Revocation> Administrator::revoke(const std::string& name, std::optional<
   return plain_call<leases::Revoked>(*engine_, leases::Operation(std::move(revoke))).wait();
 }
 
-// Live waiters join again at once, so the line need never be empty.
 Result<std::uint32_t> Administrator::clear_line(const std::string& name) {
   const leases::Operation clear = leases::ClearLine{name};
+  return clear_in_steps([&] { return plain_call<leases::LineCleared>(*engine_, clear).wait(); });
+}
+
+// Live waiters join again at once, so the line need never be empty.
+Result<std::uint32_t> clear_in_steps(
+    const std::function<Result<leases::LineCleared>()>& take_step) {
   std::uint32_t removed = 0;
   for (std::uint32_t left = leases::kUnlimited; left > 0;) {
-    Result<leases::LineCleared> step = plain_call<leases::LineCleared>(*engine_, clear).wait();
+    Result<leases::LineCleared> step = take_step();
+    if (!step && removed > 0) {
+      return Failure{Failure::Code::kUnknown,
+                     fmt::format("only {} places were cleared; run this again", removed)};
+    }
     if (!step) return step.failure();
     removed += step->removed;
     left = std::min(left - std::min(left, step->removed), step->left);

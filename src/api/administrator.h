@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -32,5 +33,8 @@ class Administrator {
  private:
   std::shared_ptr<Engine> engine_;
 };
+
+// One write clears only part of a long line. A failure after the first is kUnknown.
+Result<std::uint32_t> clear_in_steps(const std::function<Result<leases::LineCleared>()>& take_step);
 
 }  // namespace tidelock::api

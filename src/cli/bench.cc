@@ -12,6 +12,7 @@
 #include "bench/report/timeline_svg.h"
 #include "bench/run/run.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 
@@ -43,7 +44,7 @@ struct Outputs {
   }
 
   [[nodiscard]] Exit deliver(const bench::Report& report, bool json) const {
-    fmt::print("{}", report.summary());
+    say("{}", report.summary());
     if (!timeline.empty()) {
       const std::string csv = report.timeline_csv();
       const bool picture = timeline.extension() == ".svg";
@@ -52,7 +53,7 @@ struct Outputs {
     }
     if (!history.empty())
       write_json_lines(report.recording, report.plan, report.clocks.uncertainty, history);
-    if (json) fmt::print("{}\n", report.json());
+    if (json) say("{}\n", report.json());
     return report.failures().empty() ? Exit::kDone : Exit::kRefused;
   }
 };
@@ -91,13 +92,11 @@ struct Inputs {
                       .rate_factor = rate_factor,
                       .tag = existing_cluster ? tag : ""},
                      file);
-    fmt::print("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
+    say("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
     if (existing_cluster) {
-      fmt::print(
-          "cluster     not the bench's own: [cluster], [network], [junk], [flood] and faults of "
+      say("cluster     not the bench's own: [cluster], [network], [junk], [flood] and faults of "
           "servers are left to you\n");
     }
-    std::fflush(stdout);
     return plan;
   }
 
@@ -138,7 +137,7 @@ struct Bench {
     const bench::Run run =
         existing ? run_on_existing_cluster(plan, options.load_config(), inputs.start())
                  : host(plan);
-    fmt::print("setup       {:.1f} s\n", bench::in_seconds(run.setup));
+    say("setup       {:.1f} s\n", bench::in_seconds(run.setup));
     return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), options.json);
   }
 
@@ -173,18 +172,15 @@ struct BenchMerge {
     outputs.try_paths();
     const bench::Plan plan = inputs.plan(true);
     const auto announce = [](Instant start) {
-      fmt::print("start       the measured time begins at {:.3f}\n",
-                 bench::in_seconds(unix_time() + (start - net::now())));
-      std::fflush(stdout);
+      say("start       the measured time begins at {:.3f}\n",
+          bench::in_seconds(unix_time() + (start - net::now())));
     };
     const bench::Merged merged =
         merge_shares(plan, {net::Address::resolve(listen), machines, inputs.start(), announce});
     for (const bench::MachineClock& clock : merged.clocks) {
-      fmt::print("clock       {} gained {:.3f} ms, and was measured to within {:.3f} ms\n",
-                 clock.machine, bench::in_seconds(clock.drift) * 1e3,
-                 bench::in_seconds(clock.error) * 1e3);
+      say("clock       {} gained {:.3f} ms, and was measured to within {:.3f} ms\n", clock.machine,
+          bench::in_seconds(clock.drift) * 1e3, bench::in_seconds(clock.error) * 1e3);
     }
-    std::fflush(stdout);
     return outputs.deliver(bench::Report(plan, merged.recording, {merged.clock_uncertainty}),
                            options.json);
   }
@@ -203,7 +199,7 @@ struct BenchShare {
 
   [[nodiscard]] Exit run(const Options& options) const {
     bench::run_share(net::Address::resolve(merger), options.load_config(), workers);
-    fmt::print("{}\n", options.json ? R"({"sent":true})" : "sent the records to the merger");
+    say("{}\n", options.json ? R"({"sent":true})" : "sent the records to the merger");
     return Exit::kDone;
   }
 };
@@ -218,8 +214,7 @@ struct BenchDraw {
   }
 
   [[nodiscard]] Exit run(const Options& /*options*/) const {
-    fmt::print("{}",
-               bench::timeline_svg(read_text(file), title.empty() ? file.stem().string() : title));
+    say("{}", bench::timeline_svg(read_text(file), title.empty() ? file.stem().string() : title));
     return Exit::kDone;
   }
 };

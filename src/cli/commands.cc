@@ -45,7 +45,7 @@ CLI::App& Commands::add(const std::string& name, const std::string& summary,
 
 Exit Commands::run(std::span<const std::string> words) {
   try {
-    return dispatch(words);
+    return account_for_output(dispatch(words));
   } catch (const CLI::ParseError& error) {
     // The mistake may have come before the flag.
     options_.json = std::ranges::find(words, "--json") < std::ranges::find(words, "--");
@@ -57,11 +57,11 @@ Exit Commands::run(std::span<const std::string> words) {
 
 Exit Commands::dispatch(std::span<const std::string> words) {
   const auto show = [](const std::string& text) {
-    fmt::print("{}", text);
+    say("{}", text);
     return Exit::kDone;
   };
   if (words.empty()) {
-    fmt::print(stderr, "{}", app_.help());
+    warn("{}", app_.help());
     return Exit::kError;
   }
   if (asks_for_help(words)) return show(app_.help());

@@ -2,13 +2,25 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
+#include <array>
+
 namespace tidelock::cli {
+namespace {
+
+constexpr std::array<std::string_view, 3> kMayBeEndless{"--wait", "--max-wait", "--max-ttl"};
+
+}  // namespace
 
 CLI::Option* add_duration(CLI::App& app, const char* flag, Millis& value, const std::string& help) {
   const auto parse = [&value, flag](const std::string& text) {
     absl::Duration duration;
     if (!absl::ParseDuration(text, &duration) || duration < absl::ZeroDuration()) {
       throw CLI::ValidationError(flag, text + " is not a duration such as 500ms, 10s or 1h30m");
+    }
+    // Beyond that, a deadline would overflow and lie in the past.
+    if (duration > absl::Hours(24 * 365 * 100) && std::ranges::count(kMayBeEndless, flag) == 0) {
+      throw CLI::ValidationError(flag, text + " is over a hundred years");
     }
     value = absl::ToChronoMilliseconds(absl::Ceil(duration, absl::Milliseconds(1)));
   };

@@ -1,12 +1,19 @@
 #include "cli/output.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <cerrno>
 #include <cstdio>
+#include <cstring>
 
 namespace tidelock::cli {
 namespace {
+
+std::atomic<bool> wrote = false;
+std::atomic<int> write_error = 0;
 
 std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -45,8 +52,10 @@ Json to_json(const NameInfo& info) {
           {"holders", std::move(holders)}};
 }
 
-void print_holders(std::FILE* out, const Json& info) {
-  for (const Json& holder : info["holders"]) fmt::print(out, "  {}\n", as_text(holder));
+std::string holders_text(const Json& info) {
+  std::string text;
+  for (const Json& holder : info["holders"]) text += fmt::format("  {}\n", as_text(holder));
+  return text;
 }
 
 std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
@@ -80,26 +89,51 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
 
 }  // namespace
 
+void write_output(std::string_view text) {
+  if (output_is_lost()) return;
+  wrote = true;
+  std::fwrite(text.data(), 1, text.size(), stdout);
+  std::fflush(stdout);
+  if (std::ferror(stdout) != 0) lose_output(errno);
+}
+
+void write_warning(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stderr); }
+
+void lose_output(int error) {
+  if (write_error.exchange(error) == 0) {
+    warn("tidelock: cannot write the result: {}\n", std::strerror(error));
+  }
+}
+
+bool output_is_lost() { return write_error != 0; }
+
+Exit account_for_output(Exit exit) {
+  if (exit != Exit::kDone) return exit;
+  // A network filesystem may report a failed write only when the file is closed.
+  const int copy = wrote ? ::dup(STDOUT_FILENO) : -1;
+  if (copy >= 0 && ::close(copy) != 0) lose_output(errno);
+  return output_is_lost() ? Exit::kUnknown : exit;
+}
+
 Exit answer(const Options& options, const Json& json, std::string_view text) {
-  fmt::print("{}\n", options.json ? dump(json) : text);
+  say("{}\n", options.json ? dump(json) : text);
   return Exit::kDone;
 }
 
 Exit fail(const Options& options, Exit exit, std::string_view error) {
   if (options.json) print(options, {{"error", error}});
-  fmt::print(stderr, "tidelock: {}\n", error);
+  warn("tidelock: {}\n", error);
   return exit;
 }
 
 void print(const Options& options, const Json& fields) {
-  fmt::print("{}\n", options.json ? dump(fields) : as_text(fields));
-  std::fflush(stdout);
+  say("{}\n", options.json ? dump(fields) : as_text(fields));
 }
 
 void print(const Options& options, const NameInfo& info) {
   const Json json = to_json(info);
   print(options, json);
-  if (!options.json) print_holders(stdout, json);
+  if (!options.json) write_output(holders_text(json));
 }
 
 Exit report(const Options& options, const Failure& failure) {
@@ -108,8 +142,8 @@ Exit report(const Options& options, const Failure& failure) {
   if (failure.busy) json["busy"] = to_json(*failure.busy);
 
   if (options.json) print(options, json);
-  fmt::print(stderr, "tidelock: {}\n", failure.message);
-  if (failure.busy) print_holders(stderr, json["busy"]);
+  warn("tidelock: {}\n", failure.message);
+  if (failure.busy) write_warning(holders_text(json["busy"]));
   return exit;
 }
 

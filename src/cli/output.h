@@ -1,6 +1,8 @@
 // How commands print their results and their failures.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 #include <string_view>
 
@@ -10,6 +12,25 @@
 namespace tidelock::cli {
 
 using Json = nlohmann::ordered_json;
+
+// All output goes through here, unbuffered. A result may be the only copy of a handle, or a change
+// that a watch must not skip. So once a write has failed nothing more is written, and the command
+// cannot exit 0.
+void write_output(std::string_view text);
+void lose_output(int error);
+[[nodiscard]] bool output_is_lost();
+[[nodiscard]] Exit account_for_output(Exit exit);  // The last step of every command.
+// To standard error, where a failure changes nothing.
+void write_warning(std::string_view text);
+
+template <class... Args>
+void say(fmt::format_string<Args...> format, Args&&... args) {
+  write_output(fmt::format(format, std::forward<Args>(args)...));
+}
+template <class... Args>
+void warn(fmt::format_string<Args...> format, Args&&... args) {
+  write_warning(fmt::format(format, std::forward<Args>(args)...));
+}
 
 // Prints one or the other, as --json asks.
 Exit answer(const Options& options, const Json& json, std::string_view text);

@@ -136,6 +136,12 @@ TEST(Arguments, ATokenThatIsTooLargeIsRefused) {
   EXPECT_EQ(Subject("revoke", "--token").read({"--token", "18446744073709551616"}), std::nullopt);
 }
 
+TEST(Arguments, ADurationCannotOverflowADeadline) {
+  EXPECT_EQ(Subject("revoke", "--timeout").read({"--timeout=inf"}), std::nullopt);
+  EXPECT_EQ(Subject("pass", "--for").read({"--for=3000000h"}), std::nullopt);
+  EXPECT_NE(Subject("acquire", "--wait").read({"--wait=inf"}), std::nullopt);
+}
+
 TEST(Arguments, AnEmptyWordNeverStandsForADefault) {
   for_each_option([](Subject& subject) {
     if (subject.is_switch()) return;

@@ -312,6 +312,7 @@ TEST_F(RunMistakes, AreExplainedAndLeaveNoLease) {
   start();
   EXPECT_THAT(tidelock("run job --no-namespace -- no-such-program"), Exits(127, "cannot run"));
   EXPECT_THAT(tidelock("run job --no-namespace -- /"), Exits(126, "cannot run"));
+  EXPECT_EQ(tidelock("run job --no-namespace -- / 2>/dev/full #").exit, 126);
   EXPECT_THAT(tidelock("run job --ttl 200ms -- true"), Exits(2, "at least 1s"));
   EXPECT_THAT(tidelock("run job"), Exits(2, "command is required"));
   EXPECT_EQ(client->get("job").wait()->holder_count, 0);

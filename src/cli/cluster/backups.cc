@@ -62,7 +62,7 @@ struct TakeBackup {
       return fail_unserved(options, status, config);
     }
     if (!status.serving()) {
-      fmt::print(stderr, "the cluster is not serving, so this backup may lack its last writes\n");
+      warn("the cluster is not serving, so this backup may lack its last writes\n");
     }
     const auto pace = static_cast<std::uint64_t>(rate * kMebibyte);
     return describe(options, file, take_backup(config, status, file, pace, show_progress()));

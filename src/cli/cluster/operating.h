@@ -42,8 +42,7 @@ class Progress {
   void show(std::string_view state) {
     if (net::now() - shown_at_ < kEvery) return;
     shown_at_ = net::now();
-    fmt::print(stderr, "{:5.1f} s  {}\n",
-               std::chrono::duration<double>(shown_at_ - began_at_).count(), state);
+    warn("{:5.1f} s  {}\n", std::chrono::duration<double>(shown_at_ - began_at_).count(), state);
   }
 
  private:

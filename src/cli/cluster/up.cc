@@ -54,7 +54,7 @@ class Session {
       if (status.healthy() || (late && status.serving())) return true;
       if (!late || std::exchange(explained, true)) continue;
       const server::Finding why = diagnose(status, cluster_.config()).front();
-      fmt::print(stderr, "Not serving yet: {}; {}.\n", why.problem, why.advice);
+      warn("Not serving yet: {}; {}.\n", why.problem, why.advice);
     }
     return false;
   }
@@ -82,28 +82,26 @@ class Session {
     } else {
       const config::Config& config = cluster_.config();
       const std::size_t proxies = config.proxies.size();
-      fmt::print(
-          "Tidelock is up: {} replicas, {}{} sequencers and their controller.\n",
+      say("Tidelock is up: {} replicas, {}{} sequencers and their controller.\n",
           config.replicas.size(),
           proxies == 0 ? "" : fmt::format("{} prox{}, ", proxies, proxies == 1 ? "y" : "ies"),
           config.sequencers.size());
-      fmt::print("Its status page is at {}\n", link_to_page());
-      fmt::print("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
-                 absolute(cluster_.config_file()).parent_path().string());
+      say("Its status page is at {}\n", link_to_page());
+      say("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
+          absolute(cluster_.config_file()).parent_path().string());
       for (const char* words :
            {"status", "acquire printer --ttl 30s", "get printer", "failover", "--help"}) {
-        fmt::print("  {}\n", command(words));
+        say("  {}\n", command(words));
       }
-      fmt::print("\nCtrl-C stops everything and keeps the data.\n");
+      say("\nCtrl-C stops everything and keeps the data.\n");
     }
-    std::fflush(stdout);
   }
 
   void report_exits() {
     for (const Member member : exited()) {
       if (!reported_.insert(member).second) continue;
-      fmt::print(stderr, "{} has exited; see {}. To bring it back, in another shell:\n  {}\n",
-                 member.name(), cluster_.log_file(member).string(), command(member.name()));
+      warn("{} has exited; see {}. To bring it back, in another shell:\n  {}\n", member.name(),
+           cluster_.log_file(member).string(), command(member.name()));
     }
   }
 

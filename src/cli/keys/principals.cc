@@ -29,7 +29,7 @@ void show(const Options& options, const leases::Principal& principal) {
   print(options, fields);
   if (options.json) return;
   for (const auto& [right, prefix] : principal.policy.permits) {
-    fmt::print("  {} {}*\n", name(right), prefix);
+    say("  {} {}*\n", name(right), prefix);
   }
 }
 

@@ -42,6 +42,7 @@ Exit keep(const Options& options, std::vector<Lease>& leases, Doorbell& doorbell
                       {"safe_for_ms", millis_until(leases[i].safe_until())}});
       if (standing >= Standing::kLapsed) exit_unsafe();
     }
+    if (output_is_lost()) std::_Exit(static_cast<int>(Exit::kUnknown));
   } while (!doorbell.wait());
 
   Exit exit = Exit::kDone;
@@ -64,6 +65,7 @@ std::vector<Lease> as_list(Lease lease) {
 struct Granting {
   LeaseOptions terms;
   bool hold = false;
+  bool spends_ticket = false;
   Access access;
 
   void declare_terms(CLI::App& app) {
@@ -87,6 +89,10 @@ struct Granting {
 
     std::optional<Client> client(std::in_place, access.client_options(options));
     Result<T> result = doorbell.await(ask(*client, asked));
+    if (!result && spends_ticket && result.failure().code == Failure::Code::kTooLate) {
+      return report(options, {Failure::Code::kUnknown,
+                              "the ticket is spent: its lease came too late, and is given back"});
+    }
     if (!result) return report(options, result.failure());
 
     std::vector<Lease> leases = as_list(std::move(result).value());
@@ -156,6 +162,7 @@ struct Redeem : Granting {
   Handle ticket;
 
   void declare(CLI::App& app) {
+    spends_ticket = true;
     add_handle(app, "ticket", ticket, "What transfer printed");
     declare_terms(app);
   }

@@ -11,17 +11,18 @@ namespace {
 
 // Shows each piece of news, and sits out outages, until there is some other failure.
 Exit follow(const Options& options, auto& follower, auto show) {
-  for (bool in_outage = false;;) {
+  for (bool in_outage = false; !output_is_lost();) {
     auto news = follower.next().wait();
     if (news) {
       show(news.value());
     } else if (news.failure().code != Failure::Code::kNotExecuted) {
       return report(options, news.failure());
     } else if (!in_outage) {
-      fmt::print(stderr, "tidelock: the cluster is not answering; still trying\n");
+      warn("tidelock: the cluster is not answering; still trying\n");
     }
     in_outage = !news;
   }
+  return Exit::kUnknown;
 }
 
 Json to_json(const Change& change) {
@@ -109,6 +110,7 @@ struct Resign {
         return Exit::kDone;
       }
       if (!leader) return report(options, {Failure::Code::kGone, "nobody leads " + name});
+      if (deposed) continue;  // If a second revocation failed, that would hide the first.
       deposed = leader->token;
       const Result<Revocation> revocation = access.connect_as_admin(options).revoke(name, deposed);
       if (!revocation) return report(options, revocation.failure());

@@ -33,6 +33,17 @@ class Holders(Running):
             self.addCleanup(os.kill, replica["pid"], signal.SIGCONT)
         self.assertEqual([holder.wait(60) for holder in holders], [1, 1])
 
+    def test_a_holder_whose_release_gets_no_answer_exits_when_it_is_no_longer_safe(self):
+        holder = self.spawn("campaign", "scheduler", "--ttl", "8s", "--timeout", "10m",
+                            stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        self.assertIn(b"token=", holder.stdout.readline())
+        for replica in self.status()["replicas"]:
+            os.kill(replica["pid"], signal.SIGSTOP)
+            self.addCleanup(os.kill, replica["pid"], signal.SIGCONT)
+        holder.terminate()
+        self.assertIn(holder.wait(30), (1, 4))
+
     def test_a_wait_that_begins_in_an_outage_outlasts_it(self):
         replicas = [replica["pid"] for replica in self.status()["replicas"]]
         for pid in replicas:

@@ -1,15 +1,16 @@
 // The commands that come by leases, and may go on holding them.
-#include <poll.h>
-#include <unistd.h>
-
 #include <algorithm>
+#include <condition_variable>
 #include <cstdlib>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
+#include "cli/leases/scribes.h"
 #include "cli/output.h"
+#include "net/clock.h"
 
 namespace tidelock::cli {
 namespace {
@@ -19,40 +20,82 @@ const char* name_of(Standing standing) {
   return kNames.at(static_cast<std::size_t>(standing));
 }
 
-// A script may take our exit as its signal to stop, so we do not wait for the client to close.
-[[noreturn]] void exit_unsafe() { std::_Exit(static_cast<int>(Exit::kRefused)); }
-
-// For the client's thread, which never writes. The main thread prints a last line and exits, unless
-// its output has stalled. A full pipe shows at once; a hung file system shows only by the wait.
-[[noreturn]] void exit_unless_main_thread_does() {
-  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
-  if (::poll(&output, 1, 0) > 0) std::this_thread::sleep_for(100ms);
-  exit_unsafe();
+void print_standing(const Options& options, Token token, Standing standing, Millis::rep safe_for) {
+  print(options, {{"token", token}, {"standing", name_of(standing)}, {"safe_for_ms", safe_for}});
 }
 
-// Reports each change of standing, until it is interrupted or a lease is no longer safe.
-Exit keep(const Options& options, std::vector<Lease>& leases, Doorbell& doorbell) {
-  std::vector<Standing> known(leases.size(), Standing::kHeld);
-  do {
-    for (std::size_t i = 0; i < leases.size(); ++i) {
-      const Standing standing = leases[i].standing();
-      if (std::exchange(known[i], standing) == standing) continue;
-      print(options, {{"token", leases[i].token()},
-                      {"standing", name_of(standing)},
-                      {"safe_for_ms", millis_until(leases[i].safe_until())}});
-      if (standing >= Standing::kLapsed) exit_unsafe();
-    }
-    if (output_is_lost()) std::_Exit(static_cast<int>(Exit::kUnknown));
-  } while (!doorbell.wait());
+// A script may take our exit as its signal to stop, so we wait for neither the client nor the log.
+[[noreturn]] void exit_now(const Scribes& scribes, Exit exit) {
+  scribes.finish(net::now() + 1ms);
+  std::_Exit(static_cast<int>(exit));
+}
 
-  Exit exit = Exit::kDone;
-  for (Lease& lease : leases) {
-    exit = std::max(exit, conclude(options, lease.release(), [&](Released) {
-                      return Json{{"token", lease.token()}, {"released", true}};
-                    }));
+// Exits at a given time, unless it is destroyed first.
+std::jthread exit_at(Clock::time_point time, Exit exit) {
+  return std::jthread([=](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop, time - Clock::now(), [] { return false; });
+    if (!stop.stop_requested()) std::_Exit(static_cast<int>(exit));
+  });
+}
+
+// The part of a command that goes on holding its leases. Make it before the client.
+class Keeper {
+ public:
+  Keeper(const Options& options, Doorbell& doorbell) : options_(options), doorbell_(doorbell) {
+    doorbell.ring_when_readable(scribes_.fd());
   }
-  return exit;
-}
+
+  // For any thread.
+  void exit_if_unsafe(Token token, Standing standing) {
+    if (standing != Standing::kLapsed && standing != Standing::kLost) return;
+    const std::scoped_lock only_one(exiting_);
+    print_standing(options_, token, standing, 0);
+    exit_now(scribes_, Exit::kRefused);
+  }
+
+  // Reports each change of standing, until it is interrupted or a lease is no longer safe.
+  Exit keep(std::vector<Lease>& leases) {
+    std::vector<Standing> known(leases.size(), Standing::kHeld);
+    do {
+      for (std::size_t i = 0; i < leases.size(); ++i) {
+        const Standing standing = leases[i].standing();
+        if (std::exchange(known[i], standing) == standing) continue;
+        exit_if_unsafe(leases[i].token(), standing);
+        const std::scoped_lock not_after_the_last_line(exiting_);
+        print_standing(options_, leases[i].token(), standing, millis_until(leases[i].safe_until()));
+      }
+      scribes_.check();
+      if (output_is_lost()) exit_now(scribes_, Exit::kUnknown);
+    } while (!doorbell_.wait());
+    return release(leases);
+  }
+
+  // Once the client has closed.
+  void finish() const { scribes_.finish(deadline_.joinable() ? net::now() + kLastLines : kNever); }
+
+ private:
+  static constexpr Duration kLastLines = 100ms;
+
+  Exit release(std::vector<Lease>& leases) {
+    const Lease& first_to_end = *std::ranges::min_element(leases, {}, &Lease::safe_until);
+    deadline_ = exit_at(first_to_end.safe_until(), Exit::kUnknown);
+    Exit exit = Exit::kDone;
+    for (Lease& lease : leases) {
+      exit = std::max(exit, conclude(options_, lease.release(), [&](Released) {
+                        return Json{{"token", lease.token()}, {"released", true}};
+                      }));
+    }
+    return exit;
+  }
+
+  const Options& options_;
+  Doorbell& doorbell_;
+  Scribes scribes_;
+  std::mutex exiting_;
+  std::jthread deadline_;  // For a release that gets no answer.
+};
 
 std::vector<Lease> as_list(std::vector<Lease> leases) { return leases; }
 std::vector<Lease> as_list(Lease lease) {
@@ -79,12 +122,26 @@ struct Granting {
   template <class T>
   Exit obtain(const Options& options, const std::vector<std::string>& names, auto ask) const {
     Doorbell doorbell;
+    if (!hold) return take<T>(options, names, ask, doorbell, nullptr);
+    Keeper keeper(options, doorbell);
+    Exit exit{};
+    try {
+      exit = take<T>(options, names, ask, doorbell, &keeper);
+    } catch (const std::runtime_error& error) {  // It must be said before the output ends.
+      exit = fail(options, Exit::kError, error.what());
+    }
+    keeper.finish();
+    return exit;
+  }
+
+  template <class T>
+  Exit take(const Options& options, const std::vector<std::string>& names, auto ask,
+            Doorbell& doorbell, Keeper* keeper) const {
     LeaseOptions asked = terms;
     asked.auto_renew = hold;
-    asked.on_change = [&](Token, Standing standing) {
+    asked.on_change = [&doorbell, keeper](Token token, Standing standing) {
+      if (keeper != nullptr) keeper->exit_if_unsafe(token, standing);
       doorbell.ring();
-      const bool unsafe = standing == Standing::kLapsed || standing == Standing::kLost;
-      if (hold && unsafe) exit_unless_main_thread_does();
     };
 
     std::optional<Client> client(std::in_place, access.client_options(options));
@@ -111,7 +168,7 @@ struct Granting {
       if (!hold) line["handle"] = handles[i].text();
       print(options, line);
     }
-    return hold ? keep(options, leases, doorbell) : Exit::kDone;
+    return keeper != nullptr ? keeper->keep(leases) : Exit::kDone;
   }
 };
 

@@ -1,0 +1,36 @@
+"""D21: `campaign` exits with 1 when its term ends, though its files are on a filesystem that has stalled.
+
+One leader has its log there. The other has only its input, its errors and a spare descriptor there, and
+the pipe with its output must end too. The control leaves the filesystem alone.
+"""
+import select
+
+from lab import *
+from share import Share
+
+share = Share(FOLDER / "share")
+cluster = Cluster()
+
+
+def campaign(name, redirections):
+    leader = subprocess.Popen(["sh", "-c", f'exec "$@" {redirections}', share.folder / "log",
+                               BINARY, "campaign", name, "--ttl", "8s", "--timeout", "60s"], env=cluster.env, stdout=subprocess.PIPE)
+    need(within(40, lambda: "holder_count=1" in cluster.cli("get", name).stdout), "it was not elected")
+    return leader
+
+
+def has_ended(pipe):
+    return select.select([pipe], [], [], 0)[0] and not os.read(pipe.fileno(), 4096)
+
+
+leaders = {"logged": campaign("logged", '>> "$0" 2>&1'), "piped": campaign("piped", '< "$0" 2>> "$0" 7>> "$0"')}
+if not CONTROL:
+    share.stall()
+for name in leaders:
+    cluster.must("revoke", name, "--timeout", "15s")
+
+within(40, lambda: all(leader.poll() is not None for leader in leaders.values()))
+codes = [leader.poll() for leader in leaders.values()]
+pipe_ended = bool(within(10, lambda: has_ended(leaders["piped"].stdout)))
+share.remove()
+verdict(codes == [1, 1] and pipe_ended, f"the old leaders exited {codes}; the pipe ended: {pipe_ended}")

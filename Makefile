@@ -1,6 +1,6 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 
-.PHONY: all install-library up deb compare mutants audit audit-programs lint format clean
+.PHONY: all install-library up deb compare mutants audit audit-programs promises lint format clean
 .PHONY: test test-all test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
 .PHONY: test-faults test-deb
 
@@ -54,6 +54,11 @@ audit: audit-programs
 	@tests/audit/run build 6 --rounds 8
 	@tests/audit/run build 2 --rounds 8 --load tests/audit/background.toml
 	@tests/audit/run build 2 --steady --load tests/audit/bursts.toml
+
+# Not part of `make test-all`, since it measures real time. See tests/promises/README.md.
+promises: audit-programs
+	@tools/install faults promises
+	@tests/promises/run
 
 audit-programs:
 	@tools/install build test audit

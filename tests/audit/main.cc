@@ -4,9 +4,11 @@
 #include <CLI/CLI.hpp>
 
 #include "audit/nemesis/nemesis.h"
+#include "audit/recorder/forks.h"
 #include "audit/recorder/holders.h"
 #include "audit/recorder/recorder.h"
 #include "base/error.h"
+#include "net/faults.h"
 
 namespace tidelock::audit {
 namespace {
@@ -51,6 +53,10 @@ int run(int argc, char** argv) {
   });
   hold->add_option("--clients", holding.clients, "How many clients");
   hold->add_option("--leases", holding.leases_each, "How many leases each client holds");
+  add_client("probe", "Make large calls until SIGTERM",
+             [&](History& history) { probe(config_file, history); });
+  add_client("fork", "Fork jobs that ask for one lease, until SIGTERM",
+             [&](History& history) { fork_jobs(config_file, folder, history); });
   add_client("demand", "Record that the cluster ought to serve now", [&](History& history) {
     Witness witness({config_file}, history);
     if (!demand_progress(witness)) throw Error("the cluster grants nothing");
@@ -58,6 +64,18 @@ int run(int argc, char** argv) {
   add_client("census", "Finish a history, after its other clients", [&](History& history) {
     Witness witness({config_file}, history);
     take_census(witness);
+  });
+
+  std::string board;
+  unsigned replica = 0;
+  unsigned delay = 0;
+  CLI::App& slow = *app.add_subcommand("slow-disk", "Delay the syncs of a replica");
+  slow.add_option("board", board, "The replica's --faults; made if it is missing")->required();
+  slow.add_option("replica", replica, "Its number")->required();
+  slow.add_option("milliseconds", delay, "For each sync")->required();
+  slow.callback([&] {
+    if (!std::filesystem::exists(board)) std::filesystem::copy(net::FaultBoard().path(), board);
+    net::FaultBoard(board).delay_syncs(static_cast<net::Station>(replica), Millis(delay));
   });
 
   CLI11_PARSE(app, argc, argv);

@@ -33,6 +33,15 @@ import (
 //	succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
 //	            ones, got Token at Ended
 //	answered    at Sent, the client of the live waiter for Name got an answer to an urgent call
+//
+// A trial (tests/promises) has calls and holders, and
+//
+//	trial   at Sent, the first event; the cluster's max_ttl is TTLMillis
+//	probe   a large write and a large read by Client, with the default timeouts
+//	demand  from Sent to Ended, the service promised what Name says: see trials.go
+//	loss    from Sent to Ended, saved writes were lost, and the operator went on without them
+//	return  from Sent to Ended, the operator went back to the disks from before a loss
+//	abandoned  there was no service at the end, and so no census
 type Event struct {
 	Op          string
 	Name        string

@@ -6,6 +6,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"reflect"
+	"runtime"
+	"strings"
 )
 
 func main() {
@@ -23,12 +26,15 @@ func main() {
 	if len(history.all("succession")) > 0 {
 		promises, summarize = timelyPromises, summarizeTimely
 	}
+	if len(history.all("trial")) > 0 {
+		os.Exit(judgeTrial(history))
+	}
 	summarize(history)
 
 	status := 0
 	for _, p := range promises {
 		if err := p.check(history); err != nil {
-			fmt.Printf("BROKEN  %s: %v\n", p.name, err)
+			fmt.Printf("BROKEN  %v: %v\n", p, err)
 			status = 1
 		} else if status == 0 {
 			status = p.tryForgeries(history)
@@ -37,14 +43,20 @@ func main() {
 	os.Exit(status)
 }
 
+// The name in brackets is the one that docs/promises.md gives the check.
+func (p promise) String() string {
+	function := runtime.FuncForPC(reflect.ValueOf(p.check).Pointer()).Name()
+	return fmt.Sprintf("%s [%s]", p.name, strings.TrimPrefix(function, "main."))
+}
+
 func (p promise) tryForgeries(history History) (status int) {
 	for i, forge := range p.forgeries {
 		if p.check(forge(history)) == nil {
-			fmt.Printf("BLIND   %s: its forgery %d passed\n", p.name, i)
+			fmt.Printf("BLIND   %v: its forgery %d passed\n", p, i)
 			return 1
 		}
 	}
-	fmt.Printf("kept    %s (forgeries rejected: %d)\n", p.name, len(p.forgeries))
+	fmt.Printf("kept    %v (forgeries rejected: %d)\n", p, len(p.forgeries))
 	return 0
 }
 

@@ -1,6 +1,7 @@
 // One process's part of a history: a file of JSON lines. checker/history.go describes the fields.
 #pragma once
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <mutex>
@@ -15,6 +16,15 @@ using Record = nlohmann::json;
 
 inline std::int64_t nanoseconds(Clock::time_point time) { return time.time_since_epoch().count(); }
 inline std::int64_t now() { return nanoseconds(Clock::now()); }
+
+// For a recorder that waits for SIGTERM. Call it before any thread starts.
+inline sigset_t block_sigterm() {
+  sigset_t signals{};
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
 
 class History {
  public:

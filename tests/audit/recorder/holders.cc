@@ -45,11 +45,7 @@ class WatchedLease {
 
 void hold_leases(const std::filesystem::path& config_file, const Holding& holding,
                  History& history) {
-  sigset_t stop{};
-  ::sigemptyset(&stop);
-  ::sigaddset(&stop, SIGTERM);
-  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
-
+  const sigset_t stop = block_sigterm();
   std::list<Client> clients;
   std::list<WatchedLease> leases;
   while (std::ssize(clients) < holding.clients) {

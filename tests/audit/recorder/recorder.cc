@@ -54,11 +54,7 @@ void count(Witness& witness, const std::string& prefix, auto settled) {
 }  // namespace
 
 void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed) {
-  sigset_t stop{};
-  ::sigemptyset(&stop);
-  ::sigaddset(&stop, SIGTERM);
-  ::pthread_sigmask(SIG_BLOCK, &stop, nullptr);
-
+  const sigset_t stop = block_sigterm();
   Dice dice(seed);
   std::list<Witness> witnesses;
   std::vector<std::jthread> contenders;
@@ -87,6 +83,13 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
   });
   while (::sigwaitinfo(&stop, nullptr) < 0) continue;  // A pause interrupts it.
   for (std::jthread& contender : contenders) contender.request_stop();
+}
+
+void probe(const std::filesystem::path& config_file, History& history) {
+  const sigset_t stop = block_sigterm();
+  const timespec interval{.tv_nsec = 100'000'000};
+  Witness witness({config_file}, history);
+  while (::sigtimedwait(&stop, nullptr, &interval) < 0) witness.probe();
 }
 
 bool demand_progress(Witness& witness) {

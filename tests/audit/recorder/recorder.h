@@ -17,6 +17,9 @@ inline constexpr Millis kKeptFor = std::chrono::hours(12);
 // Runs a few clients, which fight over leases until this process gets SIGTERM.
 void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed);
 
+// Probes ten times a second, with the default timeouts, until this process gets SIGTERM.
+void probe(const std::filesystem::path& config_file, History& history);
+
 // Records that the service has no excuse now, and asks for a lease until it gets one. False if it
 // gave up, after a minute.
 bool demand_progress(Witness& witness);

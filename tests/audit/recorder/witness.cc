@@ -30,6 +30,14 @@ std::string outcome_of(const Failure& failure) {
       return "too_late";
     case kUnknown:
       return "unknown";
+    case kFull:
+      return "full";
+    case kInvalid:
+      return "invalid";
+    case kDenied:
+      return "denied";
+    case kRejected:
+      return "rejected";
     default:
       return failure.message;  // Nothing here deserves it, so the checker will object.
   }
@@ -189,6 +197,16 @@ void Witness::get(const std::string& name) {
   record = end(record, result);
   if (result) record.update(shown(result.value()));
   history_.add(record);
+}
+
+void Witness::probe() {
+  const std::string prefix = "probe/" + history_.unique_word() + '/';
+  const Record record{{"op", "probe"}, {"client", label_}, {"name", prefix}, {"sent", now()}};
+  std::vector<std::string> names;
+  for (const char last : {'0', '1', '2'}) names.push_back(prefix + std::string(190, last));
+  const LeaseOptions terms{.ttl = Millis(5000), .value = std::string(256, 'v')};
+  Result<std::vector<Lease>> leases = client_.acquire_all(names, terms).wait();
+  history_.add(leases ? end(record, client_.list(prefix).wait()) : end(record, leases));
 }
 
 void Witness::watch(const std::string& prefix, const std::stop_token& stop) {

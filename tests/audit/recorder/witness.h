@@ -37,6 +37,8 @@ class Witness {
   void revoke(const Claim& claim);
   bool validate(const Claim& claim) { return begin_validate(claim)(); }
   void get(const std::string& name);
+  // A large write and then a read with a large answer, recorded as one call.
+  void probe();
   // Until it is stopped, or has fallen too far behind.
   void watch(const std::string& prefix, const std::stop_token& stop);
 

@@ -1,0 +1,83 @@
+// A program that uses the Go library, and records what it sends and gets back, as ../../runner.py does.
+//
+// usage: runner record CONFIG HISTORY_FOLDER AUTHOR SEED
+//
+//	runner work CONFIG STEPS_FILE NAME SECONDS
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log"
+	"math/rand"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"tidelock"
+)
+
+var forever = context.Background()
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func record(config, folder, author, seed string) {
+	stop, _ := signal.NotifyContext(forever, syscall.SIGTERM)
+	rand.Seed(int64(must(strconv.Atoi(seed))))
+	h := &history{author: author, out: bufio.NewWriter(must(os.Create(filepath.Join(folder, author+".jsonl"))))}
+	hasty, patient := h.witness(config, 10*time.Millisecond), h.witness(config, 5*time.Second)
+
+	var running sync.WaitGroup
+	for _, turn := range []func(){hasty.contend, hasty.contend, patient.contend, patient.contend, patient.probe,
+		func() { patient.guard(stop) }} {
+		running.Add(1)
+		go func(turn func()) {
+			defer running.Done()
+			for stop.Err() == nil {
+				turn()
+			}
+		}(turn)
+	}
+	running.Wait()
+	hasty.client.Close()
+	patient.client.Close()
+	h.add(event{"op": "end"})
+	if err := h.out.Flush(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// It never asks whether it is safe: the library must cancel the lease's context.
+func work(config, stepsFile, name, seconds string) {
+	client := must(tidelock.Open(config))
+	defer client.Close()
+	waiting, cancel := context.WithTimeout(forever, 3*time.Second)
+	defer cancel()
+	lease, err := client.Acquire(waiting, name, tidelock.Options{TTL: 3 * time.Second})
+	if err != nil {
+		return
+	}
+	defer lease.Release(forever)
+	working, cancel := context.WithTimeout(lease.Context(), must(time.ParseDuration(seconds+"s")))
+	defer cancel()
+	steps := must(os.Create(stepsFile))
+	for at := tidelock.Now(); working.Err() == nil; at = tidelock.Now() {
+		fmt.Fprintln(steps, lease.Token(), at)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func main() {
+	modes := map[string]func(a, b, c, d string){"record": record, "work": work}
+	modes[os.Args[1]](os.Args[2], os.Args[3], os.Args[4], os.Args[5])
+}

@@ -1,0 +1,165 @@
+"""A cluster for one trial: each server is a process, and the faults that can strike it."""
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+
+import lab
+
+AUDIT = lab.BINARY.with_name("tidelock-audit")
+CUT_OFF = 4242  # A group of processes, whose datagrams the firewall can tell from the others'.
+
+
+def configuration(layout, max_ttl):
+    """`together` is what `init` writes. In the others each sequencer has a machine and a controller of its own."""
+    hosts = ["127.0.0.1"] * 2 if layout == "together" else ["127.0.0.8", "127.0.0.9"]
+    controllers = [(hosts[0], [0, 1])] if layout == "together" else [(hosts[0], [0]), (hosts[1], [1])]
+    text = 'cluster_id = "trial"\ncluster_key = "cluster.key"\nclient_key = "client.key"\n'
+    for index in range(5):
+        text += f'[[replicas]]\naddress = "127.0.0.1:{7400 + index}"\ndata = "replica-{index}"\n'
+    for index, host in enumerate(hosts):
+        text += f'[[sequencers]]\nclient_address = "{host}:{7500 + index}"\npeer_address = "{host}:{7600 + index}"\n'
+    for index, (host, sequencers) in enumerate(controllers):
+        text += f'[[controllers]]\naddress = "{host}:{7700 + index}"\nsequencers = {sequencers}\n'
+    text = lab.with_proxies(3 if layout == "proxies" else 0)(text)
+    return text + f'[limits]\nmax_ttl = "{max_ttl}s"\n[tuning]\nfrontend_threads = 1\n'
+
+
+def replica_ports(*indexes):
+    return {7400 + index for index in indexes}
+
+
+def sequencer_ports(*indexes):
+    return {base + index for index in indexes for base in (7500, 7600)}
+
+
+def proxy_ports(*indexes):
+    return {base + index for index in indexes for base in (8000, 8100)}
+
+
+def firewall(rule):
+    lab.shell(f"nft 'add rule inet lab input {rule}'")
+
+
+def on_either_side(ports, action):
+    for side in ("sport", "dport"):
+        firewall(f"th {side} {{ {', '.join(map(str, ports))} }} {action}")
+
+
+def lose(ports, percent):
+    on_either_side(ports, f"numgen random mod 100 < {percent} drop")
+
+
+def flap(ports, seconds, dice, down, up):
+    """The kernel ends each moment of service, so its length does not depend on how busy this machine is."""
+    lab.shell("nft 'add set inet lab up { type inet_proto; flags timeout; }'")
+    firewall("meta l4proto @up accept")
+    on_either_side(ports, "drop")
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        time.sleep(up + dice.uniform(*down))
+        lab.shell(f"nft 'add element inet lab up {{ udp timeout {round(up * 1000)}ms }}'")
+
+
+def cut_off_group():
+    firewall(f"meta mark {CUT_OFF} drop")
+
+
+class Servers(lab.Cluster):
+    def __init__(self, layout, max_ttl, logs):
+        self.logs, self.processes, self.board = logs, {}, lab.FOLDER / "board"
+        self.slow_disk(0, 0)  # This makes the board.
+        super().__init__(lambda _: configuration(layout, max_ttl))
+        self.proxies = [server for server in self.servers if server[0] == "proxy"]
+        self.controllers = [server for server in self.servers if server[0] == "controller"]
+        self.open_to_clients()
+        lab.shell("nft 'add chain inet lab weather { type filter hook input priority 1; }; "
+                  "add rule inet lab weather meta l4proto udp numgen random mod 100 < 1 drop; "
+                  "add chain inet lab output { type filter hook output priority 0; }; "
+                  f"add rule inet lab output meta skgid {CUT_OFF} meta mark set {CUT_OFF}'")
+        self.heal()
+
+    def open_to_clients(self):
+        self.must("set-principal", "default", "--admin", "", "--max-ttl", "24h")
+
+    def cli(self, *words, seconds=20):
+        run = super().cli(*words, seconds=seconds)
+        with open(self.logs / "commands.log", "a") as log:
+            print(time.strftime("%T"), *words, f"exited {run.returncode}\n{run.stdout[:3000]}{run.stderr}", file=log)
+        return run
+
+    def start(self, servers):
+        for role, index in servers:
+            faults = [f"--faults={self.board}"] if role == "replica" else []
+            with open(self.logs / f"{role}-{index}.log", "a") as log:
+                self.processes[role, index] = subprocess.Popen(
+                    [lab.BINARY, role, str(index), *faults], env=self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def start_missing(self):
+        self.start([server for server, process in self.processes.items() if process.poll() is not None])
+
+    def pids(self):
+        """Of the servers that run, by role and number. Controllers start the sequencers, so their ports name those."""
+        found = re.findall(r":760(\d) .*?pid=(\d+),", lab.shell("ss -Huanp"))
+        return ({server: process.pid for server, process in self.processes.items() if process.poll() is None}
+                | {("sequencer", int(index)): int(pid) for index, pid in found})
+
+    def send(self, servers, number):
+        for server, pid in self.pids().items():
+            if server in servers:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+    def kill(self, servers, number=signal.SIGKILL):
+        self.send(servers, number)
+        for server in set(servers) & set(self.processes):
+            self.processes[server].wait()
+
+    def cut_power(self):
+        self.kill(self.servers)
+        self.kill([("sequencer", 0), ("sequencer", 1)])
+        lab.forget_memory()
+
+    def heal(self):
+        """A controller is on its sequencers' machine, so no fault of the network comes between them."""
+        lab.heal()
+        for index, controller in enumerate(tomllib.loads(self.config.read_text())["controllers"]):
+            for own in controller["sequencers"]:
+                firewall(f"th sport {7700 + index} th dport {7600 + own} accept")
+                firewall(f"th dport {7700 + index} th sport {7600 + own} accept")
+
+    def slow_disk(self, replica, seconds):
+        """Each sync that begins from now on takes that much longer."""
+        lab.shell(f"{AUDIT} slow-disk {self.board} {replica} {round(seconds * 1000)}")
+
+    def swap_disk(self, replica, other=None):
+        """Puts another disk, or an empty one, in a stopped replica's place. Gives the one that was there."""
+        old = self.disks[replica].rename(lab.FOLDER / f"disk-{time.monotonic_ns()}")
+        other.rename(self.disks[replica]) if other else self.disks[replica].mkdir(mode=0o700)
+        return old
+
+    def copy_disk(self, replica):
+        return shutil.copytree(self.disks[replica], lab.FOLDER / f"disk-{time.monotonic_ns()}")
+
+    def status(self):
+        """Once it is serving."""
+        serving = lab.within(30, lambda: (run := self.cli("status", "--json")).returncode == 0 and run.stdout)
+        return json.loads(lab.need(serving, "the cluster does not serve"))
+
+    def roles(self):
+        """The leader, the followers, the sequencer that stamps, and the standby."""
+        status = self.status()
+        followers = [(status["leader"] + step) % 5 for step in range(1, 5)]
+        return status["leader"], followers, status["sequencer"], 1 - status["sequencer"]
+
+    def accept_loss(self):
+        """Asks what to add, as an operator would, and goes ahead."""
+        def attempt():
+            code = re.search(r"--confirm (\w+)", self.cli("accept-loss", seconds=30).stderr)
+            return code and self.cli("accept-loss", "--confirm", code[1], seconds=40).returncode == 0
+        return lab.within(60, attempt)

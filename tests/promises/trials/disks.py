@@ -1,0 +1,69 @@
+"""Disks that hang, crawl or forget. Never more than two forget at once."""
+import time
+
+import lab
+from servers import replica_ports
+from trials.links import LASTING, stop_if_healthy
+
+
+def hung_leader(trial):
+    """Three verified replicas and both sequencers stay sound, and reach each other."""
+    servers = trial.servers
+    trial.start_clients()
+    leader, (dead, unreached, *_), _, _ = servers.roles()
+    with trial.fault("a follower is dead, the leader cannot reach another, and its disk hangs", "goesOn", outage=True):
+        servers.kill([("replica", dead)])
+        lab.cut(replica_ports(leader), replica_ports(unreached))
+        time.sleep(2)
+        servers.slow_disk(leader, LASTING)
+        time.sleep(LASTING - 1)
+        servers.slow_disk(leader, 0)
+
+
+def hung_followers(trial):
+    servers = trial.servers
+    trial.start_clients()
+    _, (third, _, *hung), _, _ = servers.roles()
+    with trial.fault("two followers' disks hang", outage=True):
+        for replica in hung:
+            servers.slow_disk(replica, 22)
+        thaw = time.monotonic() + 22
+        time.sleep(8)
+        stop_if_healthy(trial, third)
+        for replica in hung:
+            servers.slow_disk(replica, 0)
+        time.sleep(max(0, thaw - time.monotonic()))
+
+
+def newcomer_and_slow_disk(trial):
+    servers = trial.servers
+    trial.start_clients()
+    _, (dead, replaced, slow, _), _, _ = servers.roles()
+    with trial.fault("an empty replica joins three, of which one has a slow disk", "goesOn", outage=True):
+        servers.kill([("replica", dead), ("replica", replaced)])
+        servers.swap_disk(replaced)
+        servers.slow_disk(slow, 0.25)
+        time.sleep(3)
+        servers.start([("replica", replaced)])
+        time.sleep(LASTING)
+        servers.slow_disk(slow, 0)
+
+
+def power_cuts(trial):
+    """To every server. One disk comes back empty and one as an old copy; then all come back as they were."""
+    servers = trial.servers
+    trial.start_clients()
+    emptied, copied = trial.dice.sample(range(5), 2)
+    with trial.fault("a replica stops for its disk to be copied", "goesOn"):
+        servers.kill([("replica", copied)])
+        copy = servers.copy_disk(copied)
+        servers.start([("replica", copied)])
+    for forgetful in (True, False):
+        trial.expect("becomesHealthy", servers.cli("wait-healthy").returncode == 0, "wait-healthy did not return in 20 s")
+        with trial.fault("a power cut", outage=True):
+            servers.cut_power()
+            if forgetful:
+                servers.swap_disk(emptied)
+                servers.swap_disk(copied, copy)
+            time.sleep(3)
+            servers.start(servers.servers)

@@ -42,6 +42,8 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Operations
 
+- [multicast-and-new-interfaces](multicast-and-new-interfaces.md): a multicast cluster stopped for good after `ifdown; ifup`.
+
 ### Flow control and lease time
 
 ### Tests

@@ -90,11 +90,6 @@ void UdpSocket::limit_backlog(int bytes) {
   require(set_option(fd(), SOL_SOCKET, SO_RCVBUF, bytes / 2), "limit a socket's backlog");
 }
 
-void UdpSocket::multicast_from_own_interface() {
-  require(set_option(fd(), IPPROTO_IP, IP_MULTICAST_IF, address().ipv4_host()),
-          "choose an interface for multicast");
-}
-
 void UdpSocket::accept_trains() { set_option(fd(), SOL_UDP, UDP_GRO, 1); }
 
 void UdpSocket::report_unreachable() {

@@ -28,7 +28,6 @@ class UdpSocket {
   // Room for a pause of a good part of a second. False if the system allows less.
   bool enlarge_buffers();
   void limit_backlog(int bytes);  // The kernel drops what arrives beyond it.
-  void multicast_from_own_interface();
   void accept_trains();       // Whole, where the kernel can; see Outbox, and Inbox::for_trains().
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 

@@ -13,7 +13,7 @@ Intake::Intake(const net::FaultBoard* faults, net::Station self, std::uint64_t s
       self_(self),
       locate_(faults ? std::move(locate) : nullptr) {}
 
-void Intake::drain(const net::UdpSocket& socket, std::size_t limit, Handler handle) {
+std::size_t Intake::drain(const net::UdpSocket& socket, std::size_t limit, Handler handle) {
   std::size_t taken = 0;
   do {
     const auto datagrams = inbox_.receive(socket);
@@ -31,6 +31,7 @@ void Intake::drain(const net::UdpSocket& socket, std::size_t limit, Handler hand
     lane_.release(now, deliver);
     taken += datagrams.size();
   } while (inbox_.was_filled() && taken < limit);
+  return taken;
 }
 
 }  // namespace tidelock::server

@@ -23,7 +23,8 @@ class Intake {
          net::Inbox inbox = net::Inbox());
 
   // Handles what waits at `socket`, but at most `limit` or so, lest a flood starve other work.
-  void drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);
+  // Returns how many it read.
+  std::size_t drain(const net::UdpSocket& socket, std::size_t limit, Handler handle);
   [[nodiscard]] bool caught_up() const { return !inbox_.was_filled(); }  // At the last drain.
   // When to drain again, even if nothing arrives.
   [[nodiscard]] Instant deadline() const {

@@ -43,6 +43,7 @@ One file each: how it showed, its cause, the fix, and the test.
 ### Operations
 
 - [multicast-and-new-interfaces](multicast-and-new-interfaces.md): a multicast cluster stopped for good after `ifdown; ifup`.
+- [false-health](false-health.md): `wait-healthy` approved stops that took the service down.
 
 ### Flow control and lease time
 

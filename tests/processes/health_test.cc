@@ -117,5 +117,49 @@ TEST_F(Health, WithoutProxiesClientsMustReachTheStandbyToo) {
   EXPECT_TRUE(monitor_answers("/readyz", 200));
 }
 
+TEST_F(Health, FollowersWhoseDisksHangAreNotVoters) {
+  start_watching(0);
+  const std::uint8_t leader = *await_health().leader();
+  const std::vector hung{replica_member((leader + 1) % 5), replica_member((leader + 2) % 5)};
+  for (const Member replica : hung) cluster->delay_syncs(replica.index, 1h);
+
+  expect_objection("gives its votes late or never");
+  for (const Member replica : hung) {
+    EXPECT_TRUE(status_says(replica.name() + " gives its votes late or never"));
+    EXPECT_TRUE(monitor_answers("/readyz/" + replica.label(), 503));
+  }
+  EXPECT_TRUE(status_says("only 3 of 5 replicas vote"));
+  EXPECT_TRUE(monitor_answers("/readyz", 200));
+}
+
+TEST_F(Health, ALinkBetweenFollowersThatIsBrokenOneWayIsNotApproved) {
+  start_watching(0);
+  const std::uint8_t leader = *await_health().leader();
+  const Member from = replica_member((leader + 1) % 5);
+  const Member to = replica_member((leader + 2) % 5);
+  cluster->block(from, to);
+  expect_objection(to.name() + " does not hear " + from.name());
+  cluster->block(from, to, false);
+  expect_approval();
+}
+
+TEST_F(Health, AStandbyThatHasHadSigtermIsNotApproved) {
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;  // It stays for that long.
+  const Member standby = sequencer_member(1 - *start().active_sequencer());
+  const pid_t leaving = cluster->pid(standby);
+  cluster->terminate(standby);
+  EXPECT_NE(await_health().process(standby)->pid, leaving);
+}
+
+TEST_F(Health, TheOnlySequencerIsNotApproved) {
+  config.sequencers.resize(1);
+  config.controllers[0].sequencers = {0};
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+  site.emplace(lookout.emplace(file));
+  EXPECT_THAT(tidelock("wait-healthy"), Exits(1, "sequencer 0 has no standby"));
+  EXPECT_TRUE(monitor_answers("/readyz", 200));
+  EXPECT_EQ(site->answer({"/readyz/all"}).status, 503);
+}
+
 }  // namespace
 }  // namespace tidelock::server

@@ -30,6 +30,7 @@ std::string activity(const ClusterStatus& status, std::uint8_t index) {
   }
   if (replica.rebuilding) return say("is loading its snapshot");
   if (replica.phase == kChangingView && status.serving()) return say("is copying the leader's log");
+  if (status.in_view(index) && replica.votes_late) return say("gives its votes late or never");
   if (replica.phase != kFollowing || !status.leader()) {
     return say(fmt::format("is {}", server::name(replica.phase)));
   }
@@ -69,14 +70,14 @@ struct WaitHealthy {
   static void declare(CLI::App& app) {
     app.footer(
         "Needs the cluster key. Run it between the steps of a rolling restart. Exits 3 after ten\n"
-        "minutes.");
+        "minutes, or 1 if all is well but that there is only one sequencer.");
   }
 
   static Exit run(const Options& options) {
     const config::Config config = options.load_config();
     Progress progress;
     std::optional<std::string> obstacle;
-    const auto healthy = [&](const ClusterStatus& status) {
+    const auto all_ready = [&](const ClusterStatus& status) {
       obstacle = obstacle_in(status, config);
       if (!obstacle) {  // The key is read now, since it may have been rotated during the wait.
         monitor::Prober prober(config, seal::read_keyring(config.cluster_key), kProbeTimeout);
@@ -85,8 +86,13 @@ struct WaitHealthy {
       if (obstacle) progress.show(*obstacle);
       return !obstacle;
     };
-    server::Operator(config).await(healthy, kCatchUpPatience);
+    const ClusterStatus last = server::Operator(config).await(all_ready, kCatchUpPatience);
     if (obstacle) return fail(options, Exit::kUnavailable, *obstacle);
+    if (!last.healthy()) {
+      return fail(options, Exit::kRefused,
+                  "sequencer 0 has no standby, so stopping it stops the service; any one other "
+                  "server can be stopped");
+    }
     return answer(options, {{"healthy", true}}, "any one server can be stopped now");
   }
 
@@ -95,7 +101,7 @@ struct WaitHealthy {
     for (std::size_t index = 0; status.serving() && index < status.replicas.size(); ++index) {
       if (!status.could_lead(index)) return activity(status, index);
     }
-    if (status.healthy()) return std::nullopt;
+    if (status.all_ready()) return std::nullopt;
     return diagnose(status, config).front().problem;
   }
 };

@@ -51,7 +51,7 @@ class Session {
       }
       const server::ClusterStatus status = cluster_.status();
       const bool late = net::now() - began > kExplainAfter;
-      if (status.healthy() || (late && status.serving())) return true;
+      if (status.all_ready() || (late && status.serving())) return true;
       if (!late || std::exchange(explained, true)) continue;
       const server::Finding why = diagnose(status, cluster_.config()).front();
       warn("Not serving yet: {}; {}.\n", why.problem, why.advice);

@@ -1,5 +1,6 @@
 #include "server/admin/diagnosis.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 namespace tidelock::server {
@@ -96,6 +97,42 @@ TEST_F(Diagnosing, OneBrokenLinkLeavesNoSlack) {
   EXPECT_TRUE(status.could_take_over(1));
   EXPECT_FALSE(status.healthy());
   EXPECT_EQ(first().problem, "sequencer 1 has no two-way link with replica 4");
+}
+
+TEST_F(Diagnosing, WhateverAStopWouldNeedIsRequiredAndNamed) {
+  const ClusterStatus well = status;
+  const auto expect_objection = [&](const std::string& words) {
+    EXPECT_TRUE(status.serving()) << words;
+    EXPECT_FALSE(status.healthy()) << words;
+    EXPECT_THAT(first().problem, HasSubstr(words));
+    status = well;
+  };
+  status.replicas[2]->status.votes_late = true;
+  expect_objection("replica 2 gives its votes late");
+  status.replicas[2]->status.executes_late = true;
+  expect_objection("replica 2 is behind in executing");
+  status.replicas[2]->status.incarnation = {9};  // The others have heard only its last process.
+  expect_objection("does not hear replica 2");
+  status.replicas[0]->leaving = true;
+  expect_objection("replica 0 has had SIGTERM");
+  for (const int index : {0, 1}) {
+    status.sequencers[index]->frontend.stats.draining = true;
+    expect_objection(fmt::format("sequencer {} has had SIGTERM", index));
+  }
+  config.sequencers.resize(1);
+  status.sequencers.resize(1);
+  expect_objection("sequencer 0 has no standby");
+}
+
+TEST_F(Diagnosing, SlowDisksAreNamedAndAreNoReasonToAcceptALoss) {
+  status.sequencers[0]->status.stalled = true;
+  for (auto& replica : status.replicas) replica->status.votes_late = true;
+  EXPECT_TRUE(status.can_go_on());
+  const std::vector<Finding> findings = diagnose(status, config);
+  EXPECT_THAT(findings.back().problem, HasSubstr("replica 4 gives its votes late"));
+  for (const Finding& finding : findings) {
+    EXPECT_THAT(finding.advice, Not(HasSubstr("accept-loss")));
+  }
 }
 
 TEST_F(Diagnosing, ABareMajorityIsAWarning) {

@@ -1,0 +1,42 @@
+#include "server/replica/link_checker.h"
+
+#include <algorithm>
+
+namespace tidelock::server {
+namespace {
+
+constexpr int kChecksPerWindow = 10;
+constexpr Duration kLongestInterval = 100ms;  // A restarted replica is healthy no sooner.
+
+}  // namespace
+
+LinkChecker::LinkChecker(nopaxos::ReplicaIndex self, nopaxos::Incarnation incarnation,
+                         const nopaxos::Settings& settings)
+    : self_(self), group_(settings.group), window_(settings.timing().outage) {
+  heard_[self] = incarnation;
+  counts_until_[self] = kNever;
+}
+
+void LinkChecker::advance(nopaxos::Network& network, Instant now) {
+  if (now < send_at_) return;
+  send_at_ = now + std::min(window_ / kChecksPerWindow, kLongestInterval);
+  for (nopaxos::ReplicaIndex peer = 0; peer < group_.replicas; ++peer) {
+    if (peer != self_) network.send(nopaxos::replica_node(peer), nopaxos::LinkCheck{heard_[self_]});
+  }
+}
+
+void LinkChecker::receive(nopaxos::Node from, const nopaxos::LinkCheck& check, Instant now) {
+  if (from.role != nopaxos::Role::kReplica || from.index == self_) return;
+  heard_.at(from.index) = check.incarnation;
+  counts_until_[from.index] = now + window_;
+}
+
+nopaxos::Roster LinkChecker::heard(Instant now) const {
+  nopaxos::Roster lately{};
+  for (std::size_t peer = 0; peer < group_.replicas; ++peer) {
+    if (now < counts_until_[peer]) lately[peer] = heard_[peer];
+  }
+  return lately;
+}
+
+}  // namespace tidelock::server

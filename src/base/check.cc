@@ -2,13 +2,15 @@
 
 #include <fmt/core.h>
 
-#include <cstdio>
 #include <cstdlib>
+
+#include "base/last_words.h"
 
 namespace tidelock {
 
 void invariant_broken(std::string_view what, std::source_location where) {
-  fmt::print(stderr, "{}:{}: broken invariant: {}\n", where.file_name(), where.line(), what);
+  write_last_words(
+      fmt::format("{}:{}: broken invariant: {}\n", where.file_name(), where.line(), what));
   std::abort();
 }
 

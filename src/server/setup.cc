@@ -19,8 +19,7 @@ Setup::Setup(const Invocation& given)
       config(config::load(given.config_file)),
       address(address_of(given.member, config).resolve()),
       charter(charter_of(config)),
-      keys(config.cluster_key),
-      log_writer(given.member.label()) {
+      keys(config.cluster_key) {
   require_predecessor_of(keys.key(), config);
   if (!given.fault_board.empty()) board.emplace(given.fault_board);
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.

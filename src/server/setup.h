@@ -25,7 +25,7 @@ struct Invocation {
   [[nodiscard]] Launch launch() const;
 };
 
-// What every server reads before it starts. It also names the process and its log. Throws Error.
+// What every server reads before it starts. It also names the process. Throws Error.
 struct Setup {
   explicit Setup(const Invocation& given);
 
@@ -40,7 +40,6 @@ struct Setup {
   Charter charter;
   seal::KeyringWatch keys;  // Each port follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;
-  log::Writer log_writer;
 };
 
 // For tests: returns the state machine that a replica runs in place of the one that it is given.

@@ -1,7 +1,7 @@
 // `tidelock` with a bug in its replicas, which $PLANTED_BUG names. It is for tests only.
 #include <cstdlib>
 
-#include "cli/commands.h"
+#include "cli/cluster/daemon.h"
 #include "planted/planted_machine.h"
 #include "server/setup.h"
 
@@ -20,12 +20,13 @@ struct PlantedReplica {
   [[nodiscard]] cli::Exit run(const cli::Options& options) const {
     const char* bug = std::getenv("PLANTED_BUG");
     std::optional<planted::PlantedMachine> machine;
-    run_decorated_replica(
-        server::Setup({server::replica_member(index), options.config_file, fault_board}),
-        [&](nopaxos::StateMachine& real) -> nopaxos::StateMachine& {
-          return machine.emplace(real, planted::bug_named(bug ? bug : "none"));
-        });
-    return cli::Exit::kDone;
+    const server::Member self = server::replica_member(index);
+    return cli::run_daemon(options, self.label(), [&] {
+      run_decorated_replica(server::Setup({self, options.config_file, fault_board}),
+                            [&](nopaxos::StateMachine& real) -> nopaxos::StateMachine& {
+                              return machine.emplace(real, planted::bug_named(bug ? bug : "none"));
+                            });
+    });
   }
 };
 

@@ -1,4 +1,5 @@
 // The commands that serve metrics and the status page, and let people see them.
+#include "cli/cluster/daemon.h"
 #include "cli/cluster/stop_signals.h"
 #include "cli/flags.h"
 #include "cli/output.h"
@@ -28,12 +29,12 @@ struct Monitor {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const StopSignals stop;
-    const server::log::Writer log_writer("monitor");
-    const monitor::Monitor monitor(
-        {options.config_file, net::Address::resolve(address), certificate, certificate_key});
-    server::log::info("listening", {{"url", monitor.url()}});
-    while (!stop.arrive_within(1h)) continue;
-    return Exit::kDone;
+    return run_daemon(options, "monitor", [&] {
+      const monitor::Monitor monitor(
+          {options.config_file, net::Address::resolve(address), certificate, certificate_key});
+      server::log::info("listening", {{"url", monitor.url()}});
+      while (!stop.arrive_within(1h)) continue;
+    });
   }
 };
 

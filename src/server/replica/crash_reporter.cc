@@ -2,13 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <utility>
 
+#include "base/last_words.h"
 #include "leases/principal.h"
 
 namespace tidelock::server {
@@ -67,7 +67,7 @@ void CrashReporter::report() const {
   }
   fmt::format_to(fmt::appender(line), " advice=\"see docs/runbook.md#{}\"\n",
                  "a-request-crashes-the-replicas");
-  std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
+  write_last_words({line.data(), line.size()});
 }
 
 }  // namespace tidelock::server

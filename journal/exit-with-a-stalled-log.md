@@ -1,0 +1,13 @@
+# A server whose log was stalled never exited
+
+**How it showed.** Standard error was a full pipe, as with a stuck journald. After SIGTERM or a disk error the replica stopped serving, but
+did not exit, so its supervisor never restarted it (D31). A crash and an error at the start hung in the same way.
+
+**Cause.** Only a running server left the writing to a thread. At its end it joined that thread, and wrote its error or its crash report itself.
+
+**Fix.** No end waits long for standard error. Servers and the monitor run under `cli::run_daemon`, which gives the last lines half a second
+and then exits with the right code. A crash report or a broken invariant gets a second, under an alarm (`base/last_words.h`).
+
+**Tests.** `StalledLog.*`, `LastWords.*`.
+
+**Cost.** With a stalled log the last lines are lost, and a crash shows as SIGALRM, with no core dump.

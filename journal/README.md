@@ -45,6 +45,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [multicast-and-new-interfaces](multicast-and-new-interfaces.md): a multicast cluster stopped for good after `ifdown; ifup`.
 - [false-health](false-health.md): `wait-healthy` approved stops that took the service down.
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.
+- [monitors-socket](monitors-socket.md): the monitor reported an outage that was not there, or never found its cluster.
 
 ### Flow control and lease time
 

@@ -4,7 +4,9 @@
 
 #include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
@@ -103,6 +105,14 @@ void UdpSocket::send(const Address& to, ByteView datagram) const {
   for (int tries = 0; tries < 2; ++tries) {
     if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return;
   }
+}
+
+bool UdpSocket::is_clogged() const {
+  int waiting = 0;
+  int room = 0;
+  socklen_t size = sizeof room;
+  return ::ioctl(fd(), SIOCOUTQ, &waiting) == 0 &&
+         ::getsockopt(fd(), SOL_SOCKET, SO_SNDBUF, &room, &size) == 0 && waiting > room / 4;
 }
 
 std::optional<Address> UdpSocket::take_unreachable() const {

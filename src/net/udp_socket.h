@@ -32,6 +32,8 @@ class UdpSocket {
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
   void send(const Address& to, ByteView datagram) const;
+  // Whether a good part of the send buffer is taken, as by datagrams that wait for ARP.
+  [[nodiscard]] bool is_clogged() const;
   // The next address that answered one of our datagrams with "nothing listens here".
   [[nodiscard]] std::optional<Address> take_unreachable() const;
 

@@ -1,5 +1,6 @@
 #include "server/operator_port.h"
 
+#include "base/error.h"
 #include "base/overloaded.h"
 #include "net/clock.h"
 #include "wire/codec.h"
@@ -21,7 +22,23 @@ OperatorPort::OperatorPort(const config::Config& config, const seal::KeyringWatc
       socket_(local_address(local, addresses_)),
       intake_(std::move(intake)),
       keys_(keys),
-      channel_(keys_.key(), std::nullopt) {}
+      channel_(keys_.key(), std::nullopt) {
+  socket_.enlarge_buffers();  // What is sent to a dead machine on our subnet waits 3 s for ARP.
+}
+
+bool OperatorPort::renew_socket_if_unfit() {
+  addresses_.poll();
+  const net::Address wildcard = addresses_.wildcard();
+  if (wildcard.is_ipv6() == socket_.address().is_ipv6() && !socket_.is_clogged()) return false;
+  try {
+    net::UdpSocket fresh(wildcard);
+    fresh.enlarge_buffers();
+    socket_ = std::move(fresh);
+    return true;
+  } catch (const Error&) {
+    return false;  // Out of descriptors, or no IPv6 here. The servers then seem silent.
+  }
+}
 
 void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
   order.challenge = challenges_[to];

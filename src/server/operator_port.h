@@ -24,6 +24,11 @@ class OperatorPort {
   OperatorPort(const config::Config& config, const seal::KeyringWatch& keys,
                const std::optional<net::Address>& local = {}, Intake intake = {});
 
+  // For one without `local`. Takes a new socket, and returns true, if the old one could not reach
+  // the servers: their names have turned out to be of the other family, or dead ones have clogged
+  // it.
+  bool renew_socket_if_unfit();
+
   // Adds that server's latest challenge. Without a fresh one the order only fetches a report, so
   // repeat it until the reports show its effect.
   void send(nopaxos::Node to, Numbered<Order> order);

@@ -29,6 +29,10 @@ void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const BackupRepor
 
 Operator::Operator(const config::Config& config)
     : config_(config), port_(config, seal::KeyringWatch(config.cluster_key)) {
+  watch_socket();
+}
+
+void Operator::watch_socket() {
   port_.socket().report_unreachable();
   poller_.watch(port_.socket().fd());
 }
@@ -39,6 +43,7 @@ ClusterStatus Operator::survey(Duration patience) {
   status.sequencers.resize(config_.sequencers.size());
   status.proxies.resize(config_.proxies.size());
   status.controllers.resize(config_.controllers.size());
+  if (port_.renew_socket_if_unfit()) watch_socket();
   while (port_.socket().take_unreachable()) continue;  // Old news.
   ++number_;
 

@@ -29,6 +29,8 @@ class Operator {
   static constexpr Duration kAskAgainAfter = 20ms;
   static constexpr Duration kSurveyPatience = 200ms;
 
+  void watch_socket();
+
   const config::Config& config_;
   OperatorPort port_;
   net::Poller poller_;

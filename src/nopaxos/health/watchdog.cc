@@ -53,13 +53,18 @@ void Watchdog::heard(std::uint8_t sequencer, const SequencerStatus& status) {
 }
 
 void Watchdog::exited(std::uint8_t sequencer) {
-  Watched& watched = sequencers_.at(sequencer);
+  const Watched& watched = sequencers_.at(sequencer);
   // One that never answered may have found its port taken by the true owner of the session.
   if (watched.status && latest_.number.value > 0 && latest_.sequencer_index == sequencer) {
     latest_must_go_ = Reason::kSequencerExited;
   }
-  watched = {.ours = true, .patience = std::max(watched.patience, Watched().patience)};
+  expect_successor(sequencer);
   press_for_take_over();
+}
+
+void Watchdog::expect_successor(std::uint8_t sequencer) {
+  Watched& watched = sequencers_.at(sequencer);
+  watched = {.ours = true, .patience = std::max(watched.patience, Watched().patience)};
 }
 
 void Watchdog::press_for_take_over() {

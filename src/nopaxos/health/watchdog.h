@@ -35,6 +35,8 @@ class Watchdog {
   void heard(std::uint8_t sequencer, const SequencerStatus& status);
   void heard_replica() { rounds_since_any_answer_ = 0; }
   void exited(std::uint8_t sequencer);
+  // A process exited before it had answered. Any answers from its address were another's.
+  void failed_to_start(std::uint8_t sequencer) { expect_successor(sequencer); }
 
  private:
   static constexpr unsigned kRoundsBeforeDoubt = 3;
@@ -48,6 +50,7 @@ class Watchdog {
   };
 
   void judge(std::uint8_t sequencer);
+  void expect_successor(std::uint8_t sequencer);
   void press_for_take_over();
 
   Actions& actions_;

@@ -35,7 +35,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
       const auto all_ready = poller_.wait_until(std::min(next_round, port_.deadline()));
       port_.drain([&](std::uint8_t index, const Numbered<Report>& report) {
         const auto* sequencer = std::get_if<SequencerReport>(&report.body);
-        sequencer ? watchdog_.heard(index, sequencer->status) : watchdog_.heard_replica();
+        sequencer ? heard(index, *sequencer) : watchdog_.heard_replica();
       });
       for (const net::Ready ready : all_ready) {
         if (ready.token != kPort) bury(ready.token);
@@ -52,8 +52,17 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
 
   struct Ward {
     std::optional<Process> process;
+    bool has_answered = false;  // This process has, and not another that holds its port.
     Instant next_start;
   };
+
+  void heard(std::uint8_t index, const SequencerReport& report) {
+    watchdog_.heard(index, report.status);
+    const auto found = wards_.find(index);
+    if (found == wards_.end() || !found->second.process) return;
+    Ward& ward = found->second;
+    ward.has_answered |= std::cmp_equal(ward.process->pid(), report.process.pid);
+  }
 
   void keep_running(std::uint8_t index, Ward& ward) {
     if (ward.process || net::now() < ward.next_start) return;
@@ -76,8 +85,10 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
   }
 
   void bury(std::uint8_t index) {
-    watchdog_.exited(index);
-    std::optional<Process>& process = wards_.at(index).process;
+    Ward& ward = wards_.at(index);
+    std::exchange(ward.has_answered, false) ? watchdog_.exited(index)
+                                            : watchdog_.failed_to_start(index);
+    std::optional<Process>& process = ward.process;
     log::warn("sequencer exited", {{"sequencer", index}, {"pid", process->pid()}});
     poller_.forget(process->fd());
     process->kill();

@@ -1,0 +1,11 @@
+# A controller that could not adopt its sequencers forced failovers without end
+
+**How it showed.** A controller started again in another process namespace, while its sequencers ran on. It ordered several takeovers a second.
+
+**Cause.** It could not adopt them, so it started new ones, which found their ports taken and exited. An exit calls for a takeover only if
+that sequencer had answered, but the running one's answers counted.
+
+**Fix.** An exit counts only if a report had that process's pid. The controller still tries twice a second, and logs why that fails, so it
+takes charge as soon as the old sequencer is gone.
+
+**Test.** `tests/faults/controller_cannot_adopt.py`.

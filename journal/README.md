@@ -47,6 +47,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.
 - [monitors-socket](monitors-socket.md): the monitor reported an outage that was not there, or never found its cluster.
 - [controller-that-cannot-adopt](controller-that-cannot-adopt.md): it forced several failovers a second.
+- [grants-never-handed-over](grants-never-handed-over.md): the bench counted them as lost leases.
 
 ### Flow control and lease time
 

@@ -142,7 +142,7 @@ next stop then added 95 ms of lease time, because the clock runs that long after
 We chose the last, because it leaks least and delays no handover beyond the pause. Its one loss, of 34 leases, came 2 s after the sequencers had their CPU back. The
 frontends were prompt by then, but the load generator, on the same 8 cores, was reading its datagrams up to 1 s late, and so its clients went on searching.
 
-**The other reports were the bench's own faults.** [Three are corrected](changed-tests.md#the-benchs-holders). One remains: if a late grant's first renewal fails, the client
+**The other reports were the bench's own faults.** [Three are corrected](changed-tests.md#the-benchs-holders). A fourth was [corrected later](grants-never-handed-over.md): if a late grant's first renewal fails, the client
 releases the lease and never hands it over, but the checker may count it as lost (1 to 46 leases, in 4 of those 30 runs).
 
 **`late_expiry`** was the only violation: 1 to 92 leases, in 12 of the first 172 runs, all `flood` or `overload` on shared cores. In the three runs that we traced, a frontend had not emptied its socket for

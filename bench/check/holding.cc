@@ -113,7 +113,8 @@ void check_expiry(const Story& story, const ProgressClock& progress, Findings& f
 }
 
 // A lease was lost if it expired before its holder called release, although a renewal had begun in
-// good time. A renewal that was never answered counts as having come too late.
+// good time. A renewal that was never answered counts as having come too late. A late grant that
+// the client gave back, and never handed over, had no holder to lose it.
 void count_lost_leases(const Story& story, const ProgressClock& progress, Findings& findings) {
   constexpr Duration kGoodTime = 500ms;
   std::set<const Tenure*> lost;
@@ -121,6 +122,7 @@ void count_lost_leases(const Story& story, const ProgressClock& progress, Findin
     if (each->kind != Kind::kRenew || each->outcome == Outcome::kRenewed) continue;
     const Tenure* tenure = story.tenure(each->token);
     if (!tenure || each->began + kGoodTime > tenure->deadline) continue;
+    if (tenure->grant->believed_until == Instant{}) continue;
     const bool expired = tenure->gone.time < tenure->given_up() ||
                          (tenure->release && tenure->release->outcome == Outcome::kGone);
     const bool renewed_later = tenure->deadline > each->sent + each->ttl;

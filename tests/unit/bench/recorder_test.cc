@@ -17,7 +17,10 @@ class Recorded : public testing::Test {
     return last_call_;
   }
   // Ada's lease, with a TTL of a second from time zero.
-  void grant_lease() { answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 1ms); }
+  void grant_lease() {
+    answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 1ms);
+    believe(kLease, 989ms);
+  }
   void begin_renewal(Duration at) { recorder_.expect_renewal(kLease, Instant(at)); }
   void call_release(Duration at) { recorder_.expect_release(kLease, Instant(at)); }
   nopaxos::CallId send(leases::Operation operation, Duration at) {
@@ -146,6 +149,32 @@ TEST_F(Recorded, ALeaseIsNotLostIfItExpiredWhileItsReleaseWaitedInTheClient) {
   call_release(900ms);
   answer(send(leases::Release{{kLease}}, 2s), kGone, 2001ms);
   EXPECT_EQ(leases_lost(), 0);
+}
+
+// The client renews a late grant before it hands it over, and gives it back if that takes too long.
+class LateGrant : public Recorded {
+ protected:
+  LateGrant() {
+    answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 400ms);
+    answer(send(kRenew, 400ms), leases::NotExecuted{}, 900ms);
+  }
+  void release_finds_it_gone() { answer(send(leases::Release{{kLease}}, 2s), kGone, 2001ms); }
+};
+
+TEST_F(LateGrant, IsNotLostIfItWasNeverHandedOver) {
+  release_finds_it_gone();
+  EXPECT_EQ(leases_lost(), 0);
+}
+
+TEST_F(LateGrant, IsLostIfItWasHandedOver) {
+  believe(kLease, 989ms);
+  release_finds_it_gone();
+  EXPECT_EQ(leases_lost(), 1);
+}
+
+TEST_F(LateGrant, MustNotExpireEarlyEitherWay) {
+  answer(send(kRenew, 910ms), kGone, 920ms);
+  EXPECT_EQ(violations(), 1);
 }
 
 TEST_F(Recorded, RenewalsThatSharedARequestDoNotMakeALaterOneSeemEarly) {

@@ -6,15 +6,16 @@
 #include <thread>
 
 #include "sim/describe.h"
+#include "sim/matrix/run.h"
 #include "sim/sweep.h"
 
 namespace tidelock::sim {
 namespace {
 
 int replay(std::uint64_t seed, bool trace, const std::string& trial) {
-  Plan plan = Plan::draw(seed);
+  Plan plan = plan_for(seed, trial);
+  if (trial == kMatrixTrial) plan = shrink(plan);
   plan.trace = trace;
-  plan.trial = trial;
   const Outcome result = run(plan);
   if (result.violation) {
     fmt::print("seed {}: {}\n", seed, *result.violation);

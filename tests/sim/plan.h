@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "leases/limits.h"
@@ -66,6 +67,7 @@ struct Plan {
   std::uint64_t seed = 0;
   bool trace = false;
   std::string trial;  // If it is set, the seed runs this trial in place of the one that it draws.
+  std::set<std::size_t> faults_left_out;  // See matrix/run.h.
 
   nopaxos::Settings settings;
   storage::Layout layout{.segment_bytes = 64 << 10,

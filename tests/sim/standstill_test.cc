@@ -1,5 +1,7 @@
 // Lasting faults that leave three verified replicas and a sequencer able to reach each other.
+#include "sim/matrix/faults.h"
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -135,6 +137,64 @@ TEST(Standstill, EquallySlowDisksAndLossCauseNoFailover) {
       longest_call(cluster, 10s);
     }
   }
+}
+
+TEST(Standstill, DisksThatAllTakeSixSecondsStillServe) {
+  Cluster cluster;
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  cluster.await(client.acquire("first", {}));
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(6s);
+  cluster.run_for(30s);
+  const CallPtr call = client.acquire("second", {});
+  cluster.run_for(90s);
+  KNOWN_ISSUE(call->ended());
+}
+
+void keep_restarting(Cluster& cluster, Server& server, Duration up, Duration down) {
+  keep_interrupting(
+      cluster.world(), up, down, [&server] { server.crash(); }, [&server] { server.start(); });
+}
+
+TEST(Standstill, ASequencerThatKeepsCrashingDoesNotWinEverySession) {
+  Cluster cluster({.proxies = 2, .icmp = 1});
+  cluster.world().network.delay(touching(cluster.leader()) && touching(cluster.standby()), 60ms);
+  cluster.trap(from(cluster.sequencer()) && larger_than(400));
+  keep_restarting(cluster, cluster.sequencer(), 20ms, 2ms);
+  expect_service(cluster, 3s, kProgressBound);
+}
+
+TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
+  for (std::size_t place = 0; place < 3; ++place) {
+    Cluster cluster({.icmp = 1});
+    ReplicaHost& rebooting = cluster.follower(place);
+    cluster.follower(3).pause();
+    cluster.leader().slow_disk(270ms);
+    cluster.world().network.delay(to(rebooting), 120ms);
+    keep_interrupting(
+        cluster.world(), 47ms, 1ms, [&] { rebooting.cut_power(); }, [&] { rebooting.start(); });
+    cluster.run_for(500ms);
+    cluster.sequencer().crash();
+    expect_service(cluster, 5s, kProgressBound);
+  }
+}
+
+TEST(Standstill, ABareMajorityWithASlowDiskOutlastsServersThatKeepCrashing) {
+  Cluster cluster({.sequencers = 3, .icmp = 1});
+  ReplicaHost& crashing = cluster.follower(2);
+  cluster.follower(3).slow_disk(280ms);
+  cluster.leader().slow_disk(1h);
+  cluster.trap(to(crashing) && larger_than(100));
+  keep_restarting(cluster, crashing, 80ms, 130ms);
+  keep_restarting(cluster, cluster.sequencer(), 520ms, 30ms);
+  expect_service(cluster, 5s, kProgressBound);
+}
+
+TEST(Standstill, AFastDiskThatIsFarAwayDoesNotHurryASlowOne) {
+  Cluster cluster({.settings = {.group = {3}}});
+  cluster.follower(1).slow_disk(250ms);
+  cluster.world().network.delay(to(cluster.leader()), 210ms);
+  keep_restarting(cluster, cluster.standby(), 1500ms, 6ms);
+  expect_service(cluster, 5s, kProgressBound);
 }
 
 }  // namespace

@@ -165,5 +165,76 @@ TEST(Stranded, TheSameRunnerIsBelievedInEachNewFault) {
   }
 }
 
+TEST(Stranded, TheSameRunnerIsBelievedIfAnOperatorBringsBackTheSequencerThatIsCutOff) {
+  Cluster cluster;
+  const std::vector leases = hold(cluster.add_client(), 200);
+  cluster.run_for(1s);
+  SequencerHost& cut_off = cluster.sequencer();
+  cluster.trap(touching(cut_off) && (with_clients() || touching(cluster.standby())));
+  cluster.run_for(5s);
+  cut_off.take_over(cluster.sequencer().status().session.number, Reason::kFailover);
+  expect_kept(cluster, leases, 6s, /*sessions=*/2);
+}
+
+TEST(Stranded, ALeaderThatCannotWorkWithTheClientsSequencerStepsDown) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  cluster.trap(from(cluster.standby()) && to(cluster.sequencer()));
+  cluster.trap(touching(cluster.standby()) && with_clients());
+  cluster.trap(touching(cluster.leader()) && touching(cluster.sequencer()) && larger_than(100));
+  for (int i = 0; i < 20; ++i) expect_large_calls(cluster, "the three faults", kProgressBound);
+}
+
+Filter with_body(bool upstream, std::size_t body) {
+  if (upstream)
+    return carrying<Upstream>([=](const Upstream& up) { return up.body.index() == body; });
+  return carrying<Downstream>([=](const Downstream& down) { return down.body.index() == body; });
+}
+
+TEST(Stranded, ASequencerThatLosesOneKindOfItsFrontendsMessagesIsReplaced) {
+  for (const std::uint8_t proxies : {0, 1, 3}) {
+    for (const auto& [upstream, body] :
+         {std::pair(true, 0), {true, 1}, {false, 0}, {false, 1}, {false, 2}, {false, 3}}) {
+      SCOPED_TRACE(fmt::format("{} proxies, upstream {}, body {}", proxies, upstream, body));
+      Cluster cluster({.settings = {.sequencer_hosts = 2}, .proxies = proxies});
+      ClientHost& client = cluster.add_client();
+      // It has no frontend but the others, as behind a firewall.
+      cluster.trap(touching(client) &&
+                   (proxies == 0 ? touching(cluster.sequencer())
+                                 : touching(cluster.sequencer(), cluster.standby())));
+      const std::vector leases = hold(client, 20);
+      cluster.run_for(2s);
+      cluster.trap(touching(cluster.sequencer()) && with_body(upstream, body));
+      const CallPtr call = client.acquire("printer", {});
+      cluster.eventually(
+          "a call ends", [&] { return call->ended(); }, kBackWithin);
+      expect_kept(cluster, leases, 4s, /*sessions=*/1);
+    }
+  }
+}
+
+TEST(Stranded, ASequencerThatLosesMostOfItsDatagramsIsReplacedOnce) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}});
+    const std::vector leases = hold(cluster.add_client(), 200);
+    // Busy, so that it is seldom silent for long.
+    for (Duration at = 0s; at < 5s; at += 2ms) {
+      cluster.world().timeline.after(
+          at, [&client = at % 100ms == 0s ? cluster.add_client() : cluster.clients().back()] {
+            client.read(leases::List{"none/"});
+          });
+    }
+    cluster.run_for(1s);
+    const SequencerHost& lossy = cluster.sequencer();
+    const std::uint64_t sessions = cluster.count(Event::kSessionOpened);
+    Random& random = cluster.world().random;
+    cluster.trap(touching(lossy) && !with_clients() &&
+                 Filter{[&](const Packet&) { return random.chance(0.7); }});
+    cluster.run_for(kBackWithin);
+    EXPECT_NE(&cluster.sequencer(), &lossy);
+    expect_kept(cluster, leases, 5s, /*sessions=*/0);
+    EXPECT_EQ(cluster.count(Event::kSessionOpened), sessions + 1);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::sim

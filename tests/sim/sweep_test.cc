@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "sim/fleet/scenario.h"
+#include "sim/matrix/run.h"
 
 namespace tidelock::sim {
 namespace {
@@ -17,6 +18,12 @@ std::uint64_t seeds_for(unsigned cores) {
   return std::clamp(1000U * cores, 2000U, 8000U);
 #endif
 }
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t kMatrixSeeds = 20;
+#else
+constexpr std::uint64_t kMatrixSeeds = 200;
+#endif
 
 TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
@@ -33,6 +40,15 @@ TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
     ADD_FAILURE() << "tidelock-sim --seed " << seed << " --trace\n" << violation;
   }
   EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
+}
+
+TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
+  const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 4U);
+  const Sweep result = sweep(1, kMatrixSeeds, cores, 1, std::string(kMatrixTrial));
+  for (const auto& [seed, violation] : result.violations) {
+    ADD_FAILURE() << "tidelock-sim --trial '" << kMatrixTrial << "' --seed " << seed << "\n"
+                  << violation;
+  }
 }
 
 TEST(Sweep, ASeedReplaysExactly) {

@@ -67,6 +67,7 @@ class FailureDetector {
 
  private:
   [[nodiscard]] Instant now() const { return agenda_.now(); }
+  void compare_links(std::uint8_t stamper, const ReplicaSet& reaches);
   void try_standby(std::uint8_t standby);
 
   const Settings& settings_;
@@ -77,7 +78,9 @@ class FailureDetector {
   ClockCheck clock_;
   StarvationMeter starvation_;
   Instant decided_at_;
-  bool timed_out_ = false;  // The last verdict came from a timeout.
+  std::optional<Instant> answered_at_;
+  Instant complaint_session_at_;  // When a session last began for `sequencer_unreachable`.
+  bool timed_out_ = false;        // The last verdict came from a timeout.
 };
 
 }  // namespace tidelock::nopaxos

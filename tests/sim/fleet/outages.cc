@@ -1,4 +1,5 @@
 // Scenarios in which many machines fail at once. However long that lasts, no lease may expire.
+#include "nopaxos/lapse.h"
 #include "sim/fleet/run.h"
 #include "sim/fleet/scenario.h"
 
@@ -21,8 +22,9 @@ void crash_briefly(FleetRun& run) {
   const Duration length = run.random().between(300ms, 3s);
   allow_an_outage(run, length);
   run.allow().timeouts = false;
-  run.allow().views = 1;
   const bool everything = run.random().chance(0.5);
+  // Restarted replicas tell a restarted sequencer nothing until they have a leader.
+  run.allow().views = everything ? 2 : 1;
   if (everything) run.allow().frontends_tried = kFrontendsOfARoute;
   for (Server* server : cluster.servers()) {
     if (everything || server->address().kind == Address::Kind::kReplica) server->crash();
@@ -36,6 +38,7 @@ void crash_briefly(FleetRun& run) {
 template <int Seconds>
 void pause_the_replicas(FleetRun& run) {
   allow_an_outage(run, Seconds * 1s);
+  run.allow().views = Seconds * 1s > nopaxos::kSessionLapsesAfter ? 1 : 0;
   run.allow().late_answers = Seconds == 60;
   for (ReplicaHost& replica : run.cluster().replicas()) replica.pause();
   run.cluster().run_for(Seconds * 1s);

@@ -129,6 +129,7 @@ class Rig : public testing::Test, private Outlet {
   void run_for(Duration duration) {
     for (const Instant end = now + duration;; now = std::min(now + 1ms, end)) {
       if (reply) from_sequencer(*reply);
+      if (reply && std::exchange(link_tested, false)) from_sequencer(nopaxos::Answers{});
       if (standby_replies) {
         frontend->from_sequencer(1 - sequencer, {0, session, nopaxos::HeartbeatReply{}}, now);
       }
@@ -142,6 +143,7 @@ class Rig : public testing::Test, private Outlet {
   Instant now{1h};
   std::uint8_t sequencer = 0;
   nopaxos::SessionNumber session{5};
+  bool link_tested = false;
   std::optional<nopaxos::HeartbeatReply> reply{{.stamping = true, .hears_majority = true}};
   bool standby_replies = true;
   bool behind = false;  // The frontend never finds its socket empty.
@@ -201,6 +203,7 @@ class Rig : public testing::Test, private Outlet {
       return;
     }
     last_forward = forward->number;
+    link_tested |= forward->tests_link;
     forwarded_to = to;
     for (const Priority priority : kUrgentFirst)
       note_forwarded(forward->requests[priority], priority);

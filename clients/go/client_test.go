@@ -294,3 +294,14 @@ func TestAnEmptyFileNameIsExplained(t *testing.T) {
 	equal(t, fmt.Sprint(errOf(New(config))), "tidelock: the name of the key file is empty")
 	equal(t, fmt.Sprint(errOf(Open(""))), "tidelock: the name of the configuration file is empty")
 }
+
+func TestCloseEndsAWatchBetweenItsReads(t *testing.T) {
+	c := connect(t, patient(t))
+	watch := must(c.Watch(ctx, t.Name()))
+	watch.readAt = time.Now().Add(time.Hour)
+	impatient, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	next := later(func() ([]Change, error) { return watch.Next(impatient) })
+	c.Close()
+	equal(t, fmt.Sprint(errOf(next())), "tidelock: nothing was done: the client is closed")
+}

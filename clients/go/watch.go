@@ -37,7 +37,10 @@ func (c *Client) WatchAfter(prefix string, after Revision) *Watch {
 // Next waits for the next few changes. After ErrNotExecuted, call it again: nothing is lost. It
 // fails with ErrHistoryGone if it has fallen too far behind.
 func (w *Watch) Next(ctx context.Context) ([]Change, error) {
-	for nap(time.Until(w.readAt), nil, ctx.Done()) {
+	for nap(time.Until(w.readAt), w.client.open.Done(), ctx.Done()) {
+		if w.client.open.Err() != nil {
+			return nil, &Error{Code: ErrNotExecuted, Message: "nothing was done: the client is closed"}
+		}
 		news, err := expect[changes](w.client.session.read(ctx, watch{w.prefix, &w.Revision}))
 		if w.readAt = time.Now(); !news.More {
 			w.readAt = w.readAt.Add(w.Interval)

@@ -1,63 +1,20 @@
 """The asyncio client, run on a thread of its own. Each method is documented there."""
 
-import asyncio
 import contextlib
 import math
 import os
-import threading
 from collections.abc import Coroutine, Iterable
 from typing import Any, Self, TypeVar
 
 from . import errors
 from ._client import AsyncClient, AsyncWatch
 from ._config import Config
-from ._fork import ForkDetector
 from ._lease import AsyncLease, Standing
+from ._loop import Loop
 from ._messages import Change, Handle, NameInfo, Page, Revocation, Validity
 from ._session import at_most
 
 T = TypeVar("T")
-
-
-class _Loop:
-    def __init__(self) -> None:
-        self._loop, self._fork = asyncio.new_event_loop(), ForkDetector()
-        self._open, self._lock = True, threading.Lock()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="tidelock", daemon=True)
-        self._thread.start()
-
-    @property
-    def inherited(self) -> bool:
-        return self._fork.in_child
-
-    def run(self, work: Coroutine[Any, Any, T]) -> T:
-        if self.inherited:
-            work.close()
-            raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
-        with self._lock:
-            future = asyncio.run_coroutine_threadsafe(work, self._loop) if self._open else None
-        if not future:
-            work.close()
-            raise errors.NotExecutedError("nothing was done: the client is closed")
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # After a KeyboardInterrupt.
-
-    def stop(self) -> None:
-        """Returns when every call has ended, as each soon does once its client is closed."""
-
-        async def drain() -> None:
-            while others := asyncio.all_tasks() - {asyncio.current_task()}:
-                await asyncio.wait(others)
-
-        with self._lock:
-            if self._open:
-                self._open = False
-                asyncio.run_coroutine_threadsafe(drain(), self._loop).result()
-                self._loop.call_soon_threadsafe(self._loop.stop)
-                self._thread.join()
-                self._loop.close()
 
 
 class Lease:
@@ -68,7 +25,7 @@ class Lease:
     block at a time, and a block does not begin unless the lease is safe.
     """
 
-    def __init__(self, loop: _Loop, lease: AsyncLease) -> None:
+    def __init__(self, loop: Loop, lease: AsyncLease) -> None:
         self._loop, self._lease = loop, lease
 
     @property
@@ -144,7 +101,7 @@ class Lease:
 class Watch:
     """Gives each change once, in order, through any failover. Use it from one thread at a time."""
 
-    def __init__(self, loop: _Loop, watch: AsyncWatch) -> None:
+    def __init__(self, loop: Loop, watch: AsyncWatch) -> None:
         self._loop, self._watch = loop, watch
 
     @property
@@ -162,7 +119,7 @@ class Client:
         async def connect() -> AsyncClient:
             return AsyncClient(config)
 
-        self._loop = _Loop()
+        self._loop = Loop()
         try:
             self._client = self._loop.run(connect())
         except BaseException:
@@ -170,11 +127,7 @@ class Client:
             raise
 
     def close(self) -> None:
-        if self._loop.inherited:
-            return
-        with contextlib.suppress(errors.NotExecutedError):  # It was closed already.
-            self._loop.run(self._client.close())
-        self._loop.stop()
+        self._loop.stop(self._client.close)
 
     def __enter__(self) -> Self:
         return self

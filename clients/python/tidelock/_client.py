@@ -10,7 +10,7 @@ from ._acquire import Waiter, believe
 from ._clock import now
 from ._config import Config
 from ._lease import AsyncLease
-from ._session import Session
+from ._session import Session, at_most
 from ._window import Job
 
 SHARED = 1000  # The limit of a lease that any number of others may share.
@@ -32,7 +32,11 @@ class AsyncWatch:
         """
         until = now() + wait
         while True:
-            await asyncio.sleep(min(self._read_at, until) - now())
+            async with at_most(max(0, min(self._read_at, until) - now())):
+                await asyncio.sleep(0)  # Even a caller that never gives up lets others run.
+                await self._session.began_closing.wait()
+            if self._session.closing:
+                raise errors.NotExecutedError("nothing was done: the client is closed")
             news = await self._session.read(m.Changes, m.Watch(self._prefix, self.revision))
             self.revision = news.through
             self._read_at = now() + (0 if news.more else self._interval)

@@ -80,6 +80,8 @@ class Connection:
             body = encode(request)
         except (ValueError, OverflowError):
             return Failed(Reason.INVALID, "a time, limit or token is negative or far too large")
+        except (AttributeError, TypeError) as error:  # A write's number must still be finished.
+            return Failed(Reason.INVALID, f"an argument has the wrong type: {error}")
         if len(body) > _MAX_REQUEST:
             return Failed(
                 Reason.INVALID,

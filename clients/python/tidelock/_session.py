@@ -103,7 +103,7 @@ class Session:
     def __init__(self, config: Config) -> None:
         self.config = dataclasses.replace(config)
         self.connection = Connection(self.config)
-        self.closing = False
+        self.began_closing = asyncio.Event()
         self.renewal_grids = RenewalGrids()
         self._identity: _Identity | None = None
         self._window = Window()
@@ -115,6 +115,10 @@ class Session:
         self._keepalive: asyncio.Task[None] | None = None
         # The tokens of the releases and transfers that may yet take effect.
         self._giving_up = collections.Counter[int]()
+
+    @property
+    def closing(self) -> bool:
+        return self.began_closing.is_set()
 
     async def read(self, kind: type[T], request: m.Request) -> T:
         time_left = await self._take_turn(job := Job())
@@ -219,7 +223,7 @@ class Session:
     async def close(self) -> None:
         if self.closing or self.connection.inherited:  # A child shares its parent's poller.
             return
-        self.closing = True
+        self.began_closing.set()
         if self._keepalive:
             self._keepalive.cancel()
         for turn in self.connection.waiters.values():

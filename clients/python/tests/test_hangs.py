@@ -1,0 +1,146 @@
+"""Programs that must end, on a real cluster. Each runs in a process of its own."""
+
+import faulthandler
+import gc
+import itertools
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from types import FrameType
+from typing import Any
+
+import pytest
+from support import eventually, patient
+
+from tidelock import Client, errors
+from tidelock._window import MAX_IN_FLIGHT
+
+LONG = 600
+_kept: list[object] = []
+
+
+def _jobs(client: Client, name: str) -> Iterator[None]:
+    with client.acquire(name, ttl=LONG):
+        yield
+
+
+def _collect_on_the_clients_thread(client: Client) -> None:
+    async def collect() -> None:
+        gc.collect()
+
+    client._loop.run(collect())
+
+
+def _signal_at_line(number: int, call: Callable[[], object]) -> bool:
+    """Raises SIGTERM before that line of the call. False if the call has fewer lines."""
+    lines = itertools.count()
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
+        if event == "line" and next(lines) == number:
+            signal.raise_signal(signal.SIGTERM)
+        return trace
+
+    sys.settrace(trace)
+    try:
+        with suppress(errors.NotExecutedError):
+            call()
+    finally:
+        sys.settrace(None)
+    return next(lines) > number
+
+
+def a_signal_handler_releases_at_any_line_of_a_call() -> None:
+    client = Client(patient())
+    for line in itertools.count():
+        lease = client.acquire(f"python/hangs/signal/{line}", ttl=LONG)
+        signal.signal(signal.SIGTERM, lambda *_, lease=lease: lease.release())
+        if not _signal_at_line(line, lambda: client.get("a")):
+            break
+        assert not client.validate(f"python/hangs/signal/{line}", lease.token)
+    assert line > 10
+
+
+def a_signal_handler_closes_at_any_line_of_a_call() -> None:
+    def attempt(line: int) -> bool:
+        with Client(patient()) as client:
+            signal.signal(signal.SIGTERM, lambda *_: client.close())
+            return _signal_at_line(line, lambda: client.get("a"))
+
+    assert next(line for line in itertools.count() if not attempt(line)) > 10
+
+
+def the_collector_leaves_a_block_on_the_clients_thread() -> None:
+    gc.disable()
+    client = Client(patient())
+    cycle: list[Any] = [_jobs(client, "python/hangs/collector")]
+    next(cycle[0])
+    cycle.append(cycle)
+    del cycle
+    _collect_on_the_clients_thread(client)
+    eventually(lambda: client.get("python/hangs/collector").holder_count == 0)
+
+
+def the_collector_closes_the_client_on_its_own_thread() -> None:
+    class Owner:
+        def __init__(self) -> None:
+            self.cycle = self
+
+        def __del__(self) -> None:
+            client.close()
+
+    gc.disable()
+    client = Client(patient())
+    Owner()
+    _collect_on_the_clients_thread(client)
+    eventually(lambda: not client._loop._thread.is_alive())
+
+
+def a_block_is_still_open_at_exit() -> None:
+    _kept.append(jobs := _jobs(Client(patient()), "python/hangs/exit"))
+    next(jobs)
+
+
+def a_watch_is_between_its_reads_at_close() -> None:
+    def follow() -> None:
+        with suppress(errors.NotExecutedError):
+            watch.next()
+
+    with Client(patient()) as client:
+        watch = client.watch("python/hangs/nothing", interval=LONG)
+        watch.next(wait=0)
+        threading.Thread(target=follow).start()
+        time.sleep(0.2)
+
+
+def a_lease_is_passed_for_a_handle() -> None:
+    with Client(patient()) as client:
+        lease: Any = client.acquire("python/hangs/mistake", ttl=LONG)
+        with pytest.raises(errors.InvalidError, match="wrong type"):
+            client.release(lease)
+        for _ in range(MAX_IN_FLIGHT):
+            lease.renew()
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        a_signal_handler_releases_at_any_line_of_a_call,
+        a_signal_handler_closes_at_any_line_of_a_call,
+        the_collector_leaves_a_block_on_the_clients_thread,
+        the_collector_closes_the_client_on_its_own_thread,
+        a_block_is_still_open_at_exit,
+        a_watch_is_between_its_reads_at_close,
+        a_lease_is_passed_for_a_handle,
+    ],
+)
+def test_a_program_ends_though(program: Callable[[], None]) -> None:
+    subprocess.run([sys.executable, __file__, program.__name__], check=True, timeout=120)
+
+
+if __name__ == "__main__":
+    faulthandler.dump_traceback_later(110)
+    globals()[sys.argv[1]]()

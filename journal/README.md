@@ -27,6 +27,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [late-grant-spent-the-ticket](late-grant-spent-the-ticket.md): `redeem` gave back a lease that one renewal would have kept.
 - [key-file-names](key-file-names.md): a relative name was lost at `chdir`, and an empty one meant another key.
 - [python-hangs](python-hangs.md): in a signal handler, a finalizer, at exit and in `close()`.
+- [destructor-spun](destructor-spun.md): `~Client()` and a callback that called again.
 
 ### Disks and histories
 

@@ -51,6 +51,7 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   // Ends all waits, and gives releases and other calls in flight up to a second to finish.
+  // Later calls, as on its leases and watches, fail at once as kInvalid.
   ~Client();
 
   // Names are 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order

@@ -20,7 +20,7 @@ struct Failure {
     kGone,         // The lease or ticket has ended, or the handle is wrong.
     kRevoked,      // The lease runs to its deadline and no further.
     kFull,         // One of the service's tables, or a quota, is at its limit.
-    kInvalid,      // A bad name, TTL, limit or value; or a call in a forked child.
+    kInvalid,      // A bad name, TTL, limit or value; or the client was destroyed, or forked.
     kDenied,       // This client's key does not give the right to do that.
     kRejected,     // The cluster does not accept this client's key or version.
     kHistoryGone,  // The service no longer has the changes that a watch needs next.

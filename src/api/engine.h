@@ -46,10 +46,14 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   template <class T>
   Pending<T> begin(auto start) {
     auto meeting = std::make_shared<detail::Meeting<T>>(callbacks_);
-    post([meeting, start = std::move(start)](Instant now) mutable { start(meeting, now); });
+    post([this, meeting, start = std::move(start)](Instant now) mutable {
+      if (!closed_) return start(meeting, now);
+      // Not kNotExecuted, or a callback that calls again would keep close() from returning.
+      meeting->finish(Failure{Failure::Code::kInvalid, "nothing was done: the client is closed"});
+    });
     return Pending<T>(std::move(meeting));
   }
-  // Ends both threads. Every later call ends at once, as not executed.
+  // Ends both threads. Every later call ends at once, as invalid.
   void close();
 
   // For jobs and handlers.
@@ -91,7 +95,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   std::mutex jobs_mutex_;
   std::vector<Job> jobs_;  // Each step moves them all to the client, which has a bound.
-  bool closed_ = false;
+  bool closed_ = false;    // Set under both mutexes.
 
   std::shared_ptr<CallbackThread> callbacks_ = std::make_shared<CallbackThread>();
   std::thread thread_;

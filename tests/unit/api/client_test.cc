@@ -132,7 +132,21 @@ TEST_F(Api, DestroyingAClientEndsItsCallsAndLeavesItsLeasesTruthful) {
 
   EXPECT_FALSE(waiting.wait());
   EXPECT_TRUE(lease.safe());
-  EXPECT_EQ(lease.renew().wait().failure().code, Code::kNotExecuted);
+  EXPECT_EQ(lease.renew().wait().failure().code, Code::kInvalid);
+}
+
+TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterNotExecuted) {
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
+  Watch watch = cyd->watch("machine/").wait().value();
+  int patience = 1000;
+  std::function<void()> follow = [&] {
+    watch.next().then([&](const Result<Changes>& news) {
+      if (news || (news.failure().code == Code::kNotExecuted && --patience > 0)) follow();
+    });
+  };
+  follow();
+  cyd.reset();
+  EXPECT_GT(patience, 0);
 }
 
 TEST_F(Api, BadInputIsExplained) {

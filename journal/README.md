@@ -28,6 +28,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [key-file-names](key-file-names.md): a relative name was lost at `chdir`, and an empty one meant another key.
 - [python-hangs](python-hangs.md): in a signal handler, a finalizer, at exit and in `close()`.
 - [destructor-spun](destructor-spun.md): `~Client()` and a callback that called again.
+- [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
 
 ### Disks and histories
 

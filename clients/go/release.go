@@ -59,9 +59,8 @@ func (s *session) release(handle Handle) <-chan error {
 
 func (s *session) tryRelease(handle Handle) (again bool, err error) {
 	ctx, t := context.Background(), newTask(false)
-	if !s.window.enter(ctx, t) {
-		return false, s.silence(ctx, ErrNotExecuted)
-	}
+	t.releases = true
+	s.window.enter(ctx, t)
 	defer s.window.leave(t)
 	w, err := s.number(ctx, t)
 	if err != nil { // The service has no room for our identity.

@@ -28,6 +28,7 @@ type task struct {
 	list        *linked.List  // The one that it is in, if any.
 	element     *linked.Element
 	renews      *Handle // Nil unless it is a renewal.
+	releases    bool    // Then it is never refused, or its name would stay taken.
 }
 
 func newTask(urgent bool) *task {
@@ -55,7 +56,7 @@ func (w *window) enter(ctx context.Context, t *task) bool {
 		if isClosed(t.urgent) {
 			queue = &w.urgent
 		}
-		if hasRoom = queue.Len() < maxQueued; hasRoom {
+		if hasRoom = queue.Len() < maxQueued || t.releases; hasRoom {
 			t.moveTo(queue)
 		}
 	})

@@ -295,3 +295,17 @@ func TestATimeoutNamesTheReasonForWhichTheCallWasDeferred(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestAReleaseWaitsThoughTheBacklogIsFull(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	w := &c.session.window
+	w.change(func() {
+		for i := 0; i < maxQueued; i++ {
+			newTask(false).moveTo(&w.ordinary)
+		}
+	})
+	c.session.giveBack(Handle{})
+	c.awaitQueues(0, maxQueued+1)
+}

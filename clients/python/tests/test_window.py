@@ -280,3 +280,17 @@ def test_a_full_backlog_refuses_at_once_but_only_its_own_kind() -> None:
         assert await window.enter(Job(urgent=True))
 
     asyncio.run(story())
+
+
+@by_hand
+async def test_a_release_waits_though_the_backlog_is_full(client: ByHand) -> None:
+    client.start(client.revoke("a"))
+    first, queue = await client.next(), client._session._window._ordinary
+    queue.update(others := {Job(): None for _ in range(MAX_QUEUED)})
+    released = client.start(client.release(handle(7)))
+    await settle()
+    assert not released.done()
+    for job in others:
+        del queue[job]
+    client.answer(first, REVOKED)
+    assert (await client.next()).write.operation == m.Release(handle(7))

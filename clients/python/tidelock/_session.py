@@ -295,8 +295,7 @@ class Session:
         """A release is never resolved, which would bar it. A second one does no harm."""
         if backoff:
             await asyncio.sleep(backoff)
-        if not await self._window.enter(job := Job()):
-            raise self.connection.silence(may_have_effect=False)
+        await self._window.enter(job := Job(releases=True))
         try:
             write = await self._number(job)
             result = await self._send(write, m.Release(handle)) if write else None

@@ -18,6 +18,7 @@ class Job:
     on_promoted: Callable[[], None] | None = None
     out: asyncio.Event = field(default_factory=asyncio.Event)
     renews: Hashable = None  # The lease, if it is a renewal.
+    releases: bool = False  # Then it is never refused, or its name would stay taken.
 
 
 class Window:
@@ -33,7 +34,7 @@ class Window:
     async def enter(self, job: Job) -> bool:
         """Waits for a place, which `leave` frees. False if too many jobs wait already."""
         queue = self._urgent if job.urgent else self._ordinary
-        if len(queue) >= MAX_QUEUED:
+        if len(queue) >= MAX_QUEUED and not job.releases:
             return False
         queue[job] = None
         if job.renews is not None:

@@ -128,6 +128,16 @@ TEST(Client, RequestsBeyondItsQueueAreRefusedAtOnce) {
   EXPECT_EQ(world.await(last_to_fit).outcome, Outcome::kDone);
 }
 
+TEST(Client, AReleaseIsSentThoughItsQueueIsFull) {
+  World world;
+  auto& ada = world.user();
+  const auto lease = ada.hold("printer", 1h);
+  for (std::size_t i = 0; i < leases::kMaxInFlight / 2 + Client::kMaxQueued; ++i) ada.get("x");
+  lease->release(world.now, {});
+  world.run_until([&] { return ada.client.idle(); });
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
 TEST(Client, WithoutRoomForAnIdentityItsWritesAreNotExecuted) {
   World world({.max_clients = 1});
   auto& ada = world.user();

@@ -29,6 +29,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [python-hangs](python-hangs.md): in a signal handler, a finalizer, at exit and in `close()`.
 - [destructor-spun](destructor-spun.md): `~Client()` and a callback that called again.
 - [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
+- [go-kept-expired-leases](go-kept-expired-leases.md): 500 bytes each, until `Close`.
 
 ### Disks and histories
 

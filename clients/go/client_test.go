@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -304,4 +305,19 @@ func TestCloseEndsAWatchBetweenItsReads(t *testing.T) {
 	next := later(func() ([]Change, error) { return watch.Next(impatient) })
 	c.Close()
 	equal(t, fmt.Sprint(errOf(next())), "tidelock: nothing was done: the client is closed")
+}
+
+func TestALeaseThatIsLeftToExpireKeepsNoMemory(t *testing.T) {
+	const leases = 20_000
+	objects := func() uint64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return memory.HeapObjects
+	}
+	c, before := connect(t, patient(t)), objects()
+	for i := 0; i < leases; i++ {
+		<-c.newLease(Handle{}, time.Second, Now(), false).spell.Done()
+	}
+	eventually(t, func() bool { return objects() < before+leases/2 })
 }

@@ -37,8 +37,7 @@ type Lease struct {
 	client *Client
 	handle Handle
 	ttl    time.Duration
-	over   context.Context // Ends with the lease, or the client.
-	stop   func(cause error)
+	stop   func() // Ends the automatic renewals.
 
 	renewing atomic.Bool // A call of Renew is under way, and will fall due.
 
@@ -52,11 +51,16 @@ type Lease struct {
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
-	l := &Lease{client: c, handle: handle, ttl: ttl, until: until}
-	l.over, l.stop = withCancelCause(c.open)
+	l := &Lease{client: c, handle: handle, ttl: ttl, until: until, stop: func() {}}
+	// The client keeps each of its contexts until that is cancelled, so a lease has only those that it
+	// is sure to cancel, even if it is left to expire.
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.beginSpell()
 	if autoRenew {
-		go l.keepRenewing()
+		var renewing context.Context
+		renewing, l.stop = context.WithCancel(c.open)
+		go l.keepRenewing(renewing)
 	}
 	return l
 }
@@ -175,10 +179,11 @@ func (l *Lease) giveUp() error {
 func (l *Lease) end(how Standing) {
 	l.ending, l.until = how, least(l.until, Now())
 	if how == Lost {
-		l.stop(causeLost)
+		l.doubt(causeLost)
 	} else {
-		l.stop(causeGivenUp)
+		l.doubt(causeGivenUp)
 	}
+	l.stop()
 }
 
 // review returns the standing, and ends the spell unless that is Held.
@@ -205,7 +210,7 @@ func (l *Lease) review() Standing {
 }
 
 func (l *Lease) beginSpell() {
-	l.spell, l.doubt = withCancelCause(l.over)
+	l.spell, l.doubt = withCancelCause(l.client.open)
 	doubtAt := func() Instant { return l.SafeUntil().Add(-l.ttl / 4) }
 	go func(spell context.Context) {
 		for sleepUntil(spell, doubtAt) && l.Standing() == Held {
@@ -213,16 +218,17 @@ func (l *Lease) beginSpell() {
 	}(l.spell)
 }
 
-func (l *Lease) keepRenewing() {
+func (l *Lease) keepRenewing(ctx context.Context) {
+	defer l.stop()
 	grid := l.client.grids.join()
 	defer l.client.grids.leave(grid)
-	for sleepUntil(l.over, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
-		err := l.renew(l.over, 0, longAgo)
+	for sleepUntil(ctx, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
+		err := l.renew(ctx, 0, longAgo)
 		if errors.Is(err, ErrRevoked) {
 			return
 		}
 		if err != nil { // One that fails at once must not be repeated at once.
-			nap(l.ttl/20, nil, l.over.Done())
+			nap(l.ttl/20, nil, ctx.Done())
 		}
 	}
 }

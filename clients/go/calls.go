@@ -97,3 +97,12 @@ func (c certificate) provesSaved(replicas int) bool {
 	}
 	return len(voters) > replicas/2 && voters[c.View.Leader]
 }
+
+// otherSize is the cluster's number of replicas if that is not ours, and otherwise zero. A
+// certificate shows it, since it has the votes of a bare majority.
+func (c certificate) otherSize(ours int) int {
+	if size := 2*len(c.Votes) - 1; size != ours && size >= 3 && size <= 7 && c.provesSaved(size) {
+		return size
+	}
+	return 0
+}

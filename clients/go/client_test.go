@@ -321,3 +321,13 @@ func TestALeaseThatIsLeftToExpireKeepsNoMemory(t *testing.T) {
 	}
 	eventually(t, func() bool { return objects() < before+leases/2 })
 }
+
+func TestAWrongNumberOfReplicasIsExplained(t *testing.T) {
+	config := patient(t)
+	for _, config.Replicas = range []int{3, 7} {
+		err := errOf(connect(t, config).TryAcquire(ctx, t.Name(), long))
+		failsAs(t, err, ErrRejected)
+		equal(t, strings.Contains(err.Error(), "set replicas = 5"), true)
+	}
+	awaitCounts(t, connect(t, patient(t)), 0, 0)
+}

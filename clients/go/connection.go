@@ -138,7 +138,7 @@ func (c *connection) silence(ctx context.Context, code Code) error {
 	refusedLately := refused != nil && Now().Sub(refused.at) < c.config.RetryFor
 	switch {
 	case c.rejectedAt != never:
-		return &Error{Code: ErrRejected, Message: c.channel.Complaint(), cause: ctx.Err()}
+		return &Error{Code: ErrRejected, Message: c.rejection(), cause: ctx.Err()}
 	case isClosed(c.closed):
 		cause = "the client is closed"
 	case ctx.Err() == context.Canceled:

@@ -25,6 +25,9 @@ type dispatcher struct {
 	send     func(to netip.AddrPort, messages []byte)
 	onTurn   func(place Token)
 
+	sizeConfirmed bool
+	otherSize     int // The cluster's number of replicas, if that has turned out not to be ours.
+
 	frontends          frontendList
 	calls              []*pendingCall // In the order of their ids.
 	lastCall, lastSent uint64
@@ -127,13 +130,26 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 				d.onDeferral(message, echo, now)
 			}
 		case certificate:
-			proven = message.provesSaved(d.replicas)
+			proven = d.accepts(message)
 		case answer:
 			if proven {
 				d.onAnswer(message)
 			}
 		}
 	}
+}
+
+// With too few replicas in its configuration, a client would be served under some leaders only. It
+// takes no answer at all, so it never registers, and is sure that it has done nothing.
+func (d *dispatcher) accepts(c certificate) bool {
+	if !d.sizeConfirmed {
+		d.otherSize = c.otherSize(d.replicas)
+	}
+	if d.otherSize != 0 || !c.provesSaved(d.replicas) {
+		return false
+	}
+	d.sizeConfirmed = true
+	return true
 }
 
 // Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.

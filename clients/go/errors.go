@@ -15,7 +15,7 @@ const (
 	ErrFull        Code = "full"         // One of the service's tables, or a quota, is at its limit.
 	ErrInvalid     Code = "invalid"      // A bad name, TTL, limit or value.
 	ErrDenied      Code = "denied"       // This client's key does not give the right to do that.
-	ErrRejected    Code = "rejected"     // The cluster does not accept this client's key or version.
+	ErrRejected    Code = "rejected"     // This client's key, version or number of replicas is not the cluster's.
 	ErrHistoryGone Code = "history_gone" // The changes that a watch needs next are forgotten.
 	ErrNotExecuted Code = "not_executed" // No answer in time. Calling again is safe.
 	ErrUnsupported Code = "unsupported"  // This system has no clock that is safe for holding a lease.

@@ -1,6 +1,7 @@
 package tidelock
 
 import (
+	"fmt"
 	"net/netip"
 
 	"tidelock/internal/seal"
@@ -32,9 +33,21 @@ func (c *connection) receive(from netip.AddrPort, datagram []byte) {
 		c.dispatcher.startOver()
 		nudge(c.wake)
 	}
-	if c.channel.Connected() {
+	if c.rejection() == "" {
 		c.rejectedAt = never
-	} else if c.rejectedAt == never && c.channel.Complaint() != "" {
+	} else if c.rejectedAt == never {
 		c.rejectedAt = now
 	}
+}
+
+// rejection says why this client cannot be served, or is empty.
+func (c *connection) rejection() string {
+	if size := c.dispatcher.otherSize; size != 0 {
+		return fmt.Sprintf("the cluster has %d replicas, and this client's configuration has another number; "+
+			"set replicas = %[1]d in it", size)
+	}
+	if c.channel.Connected() {
+		return ""
+	}
+	return c.channel.Complaint()
 }

@@ -22,7 +22,7 @@ struct Failure {
     kFull,         // One of the service's tables, or a quota, is at its limit.
     kInvalid,      // A bad name, TTL, limit or value; or the client was destroyed, or forked.
     kDenied,       // This client's key does not give the right to do that.
-    kRejected,     // The cluster does not accept this client's key or version.
+    kRejected,     // This client's key, version or number of replicas is not the cluster's.
     kHistoryGone,  // The service no longer has the changes that a watch needs next.
     kNotExecuted,  // The service did not answer in time. Calling again is safe.
 

@@ -120,6 +120,7 @@ void Engine::run_jobs(Instant now) {
 }
 
 bool Engine::rejected() const {
+  if (connection_.connection().other_group_size()) return true;
   return connection_.channel().complaint() && !connection_.channel().connected();
 }
 
@@ -141,6 +142,12 @@ Instant Engine::wind_down(Instant now) {
 }
 
 Failure Engine::explain_silence(bool may_have_effect) const {
+  if (const std::optional size = connection_.connection().other_group_size()) {
+    return {Failure::Code::kRejected,
+            fmt::format("the cluster has {0} replicas, and this client's configuration has another "
+                        "number; set replicas = {0} in it",
+                        *size)};
+  }
   const std::optional<seal::Complaint>& complaint = connection_.channel().complaint();
   if (rejected()) return {Failure::Code::kRejected, complaint->explain()};
 

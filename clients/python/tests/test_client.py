@@ -329,3 +329,12 @@ def test_an_empty_file_name_is_explained() -> None:
         Client(config)
     with pytest.raises(errors.ConfigError, match="configuration file is empty"):
         Client("")
+
+
+@pytest.mark.parametrize("replicas", [3, 7])
+def test_a_wrong_number_of_replicas_is_explained(client: Client, name: str, replicas: int) -> None:
+    config = patient()
+    config.replicas = replicas
+    with Client(config) as mistaken, pytest.raises(errors.RejectedError, match="replicas = 5"):
+        mistaken.acquire(name, ttl=LONG)
+    assert client.get(name).holder_count == 0

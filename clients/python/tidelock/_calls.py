@@ -58,6 +58,11 @@ class Certificate:
             and all(vote.view == self.view and vote.slot >= self.slot for vote in self.votes)
         )
 
+    def other_size(self, ours: int) -> int | None:
+        """The cluster's number of replicas, if that is not ours. The votes are a bare majority."""
+        size = 2 * len(self.votes) - 1
+        return size if size != ours and size in (3, 5, 7) and self.proves_saved(size) else None
+
 
 @message(1)
 class Answer:

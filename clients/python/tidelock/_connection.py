@@ -115,8 +115,8 @@ class Connection:
     def silence(self, *, may_have_effect: bool) -> errors.Error:
         """Explains a call that had no result."""
         cause = f"no answer in time from {self._resolver.describe()}; see `tidelock status`"
-        if self._rejected:
-            return errors.RejectedError(self._channel.complaint)
+        if self._rejection:
+            return errors.RejectedError(self._rejection)
         refusal = self._dispatcher.last_refusal
         if refusal and _nanoseconds() - refusal.at < self._config.retry_for * SECOND:
             cause = _REFUSALS[refusal.reason]
@@ -126,8 +126,14 @@ class Connection:
         return errors.NotExecutedError(f"nothing was done: {cause}")
 
     @property
-    def _rejected(self) -> bool:
-        return bool(self._channel.complaint) and not self._channel.connected
+    def _rejection(self) -> str | None:
+        """Why this client cannot be served, if it cannot."""
+        if size := self._dispatcher.other_size:
+            return (
+                f"the cluster has {size} replicas, and this client's configuration has another "
+                f"number; set replicas = {size} in it"
+            )
+        return None if self._channel.connected else self._channel.complaint
 
     # Sending.
 
@@ -144,7 +150,7 @@ class Connection:
         self._alarm = None
         self._reload_key()
         at = _nanoseconds()
-        if self._rejected:
+        if self._rejection:
             self._dispatcher.give_up(sent_by=at - _BENEFIT_OF_THE_DOUBT)
         if (next_at := self._dispatcher.advance(at)) != NEVER and not self._alarm:
             self._alarm = self._loop.call_later((next_at - _nanoseconds()) / SECOND, self._advance)

@@ -40,7 +40,7 @@ class DeniedError(Error):
 
 
 class RejectedError(Error):
-    """The cluster does not accept this client's key or version."""
+    """This client's key, version or number of replicas is not the cluster's."""
 
 
 class HistoryGoneError(Error):

@@ -310,6 +310,21 @@ TEST_F(Api, AClientsOwnFileNeedsOnlyAKeyTheNumberOfReplicasAndOneProxy) {
   EXPECT_TRUE(Client({.config_file = file}).acquire("printer").wait());
 }
 
+TEST_F(Api, AWrongNumberOfReplicasIsExplained) {
+  const config::Path file = service.folder / "own.toml";
+  for (const int replicas : {3, 7}) {
+    std::ofstream(file) << fmt::format(
+        "client_key = 'client.key'\nreplicas = {}\nproxies = [{{ client_address = '{}' }}]\n",
+        replicas, config::load(service.config_file).sequencers[0].client_address.text());
+    const Result<Lease> lease =
+        Client({.config_file = file, .retry_for = 30s}).acquire("printer").wait();
+    ASSERT_FALSE(lease);
+    EXPECT_EQ(lease.failure().code, Code::kRejected);
+    EXPECT_THAT(lease.failure().message, HasSubstr("set replicas = 5"));
+    EXPECT_EQ(ada.get("printer").wait()->holder_count, 0U);
+  }
+}
+
 TEST_F(Api, AKeyFileThatHangsStopsNeitherCallsNorClosing) {
   const config::Path key = service.folder / "own.key";
   const config::Path fifo = service.folder / "fifo";

@@ -31,6 +31,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
 - [go-kept-expired-leases](go-kept-expired-leases.md): 500 bytes each, until `Close`.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
+- [busy-python](busy-python.md): threads that compute starve the renewals (open).
 
 ### Disks and histories
 

@@ -110,6 +110,13 @@ class Trial:
             file.write_text(f"{lease.token} {since}\n{lease.token} {min(now(), int(lease.safe_until * 1e9))}\n")
         return waited
 
+    def time_a_handover(self):
+        """A holder of a lease of 3 s dies. `steady` holds that to 100 ms; here P8's longest delay of 4 s is allowed."""
+        name = f"duty/{next(NUMBERS)}"
+        lab.need(lab.within(30, lambda: self.servers.cli("acquire", name, "--ttl", "3s").returncode == 0), "no grant")
+        waited = self.take_over(name, 0.1)
+        self.expect("passesOnInTime", waited and waited < 7, f"a dead holder's lease of 3 s lasted {waited} s")
+
     def bar(self, what, *words):
         """This command uses a key that is no longer in force. It is tried until the end, and must never succeed."""
         self.dead_keys[what] = words

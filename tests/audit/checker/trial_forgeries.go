@@ -36,3 +36,8 @@ func surviveLoss(History) History {
 	return History{{Op: "acquire", Outcome: "done", Token: 1}, {Op: "loss", Sent: 1, Ended: 2},
 		{Op: "renew", Outcome: "done", Presented: 1, Sent: 3, Ended: 3}}
 }
+
+func keepUnknownGrant(History) History {
+	return History{{Op: "acquire", Name: kept, Outcome: "unknown"}, {Op: "demand", Name: "goesOn", Sent: 1},
+		{Op: "census", Sent: 2}, {Op: "get", Name: kept, Outcome: "done", Sent: 2}}
+}

@@ -58,6 +58,7 @@ func judgeTrial(h History) (status int) {
 	}
 	if len(h.all("abandoned")) == 0 {
 		judge(promise{name: "P1 nothing saved is lost", check: nothingLost}, eras[len(eras)-1])
+		judge(promise{"what an unknown call won is given back", unknownIsGivenBack, []forgery{keepUnknownGrant}}, h)
 	}
 	for _, p := range lastingPromises {
 		judge(p, h)
@@ -162,6 +163,22 @@ func lossEndsLeases(h History) error {
 					return broken("a lease outlived a loss", grant, e)
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// The census has no lease from an unknown call, nor one whose release was unknown, if that call's
+// client lived to see the service come back. A command does not live that long.
+func unknownIsGivenBack(h History) error {
+	counts, demands := h.all("census"), h.demanding("goesOn")
+	if len(counts) == 0 || len(demands) == 0 {
+		return nil
+	}
+	counted := h.where(func(e *Event) bool { return e.Op == "get" && e.Sent == counts[0].Sent }).byName()
+	for _, e := range h.where(func(e *Event) bool { return e.Outcome == "unknown" && counted[e.Name] != nil }) {
+		if e.Ended < demands[len(demands)-1].Sent && !strings.HasPrefix(e.Client, "shell") {
+			return broken("a lease was never given back", e, counted[e.Name][0])
 		}
 	}
 	return nil

@@ -171,7 +171,7 @@ async def work(config, steps_file, name, seconds):
 
     async with tidelock.AsyncClient(config) as client:
         with contextlib.suppress(tidelock.Error), open(steps_file, "a") as steps:
-            async with await client.acquire(name, ttl=3, wait=3) as lease, asyncio.TaskGroup() as group:
+            async with await client.acquire(name, ttl=3, wait=50) as lease, asyncio.TaskGroup() as group:
                 task = group.create_task(take_steps(steps, lease.token))
                 with contextlib.suppress(errors.FullError, errors.NotExecutedError, errors.UnknownError):
                     async with await client.acquire(f"{name}/{lease.token}", ttl=5):

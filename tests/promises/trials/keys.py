@@ -110,4 +110,6 @@ def revoked_flood(trial):
                     time.sleep(0.3)
             finally:
                 os._exit(0)
+        time.sleep(1)
+        trial.time_a_handover()
         os.waitpid(flooder, 0)

@@ -22,11 +22,15 @@ def flapping_leader(trial):
         flap(replica_ports(trial.servers.leader()), LASTING, trial.dice, down=(0.02, 0.3), up=0.06)
 
 
-def lossy(trial, what, choose):
+def lossy(trial, what, choose, may_slow_time=False):
     trial.start_clients()
     with trial.fault(f"{what} loses 70% of its datagrams", "goesOn"):
         lose(choose(trial.servers), 70)
-        time.sleep(LASTING)
+        end = time.monotonic() + LASTING
+        time.sleep(2)
+        if not may_slow_time:
+            trial.time_a_handover()
+        time.sleep(max(0, end - time.monotonic()))
 
 
 def lossy_leader(trial):
@@ -40,11 +44,11 @@ def lossy_proxy(trial):
 
 
 def lossy_standby(trial):
-    lossy(trial, "the standby's link to the servers", lambda servers: {7600 + 1 - servers.stamper()})
+    lossy(trial, "the standby's link to the servers", lambda servers: {7600 + 1 - servers.stamper()}, may_slow_time=True)
 
 
 def lossy_sequencer(trial):
-    lossy(trial, "the sequencer", lambda servers: sequencer_ports(servers.stamper()))
+    lossy(trial, "the sequencer", lambda servers: sequencer_ports(servers.stamper()), may_slow_time=True)
 
 
 def large_datagrams(trial):

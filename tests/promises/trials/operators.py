@@ -26,10 +26,8 @@ def failovers(trial):
     with trial.fault("handovers and failovers", "failsNoCall"):
         orders = itertools.cycle(("failover", "handover"))
         operator = trial.repeat(lambda: servers.cli(next(orders)) and time.sleep(0.5), stop)
-        for name in ("duty/first", "duty/second"):
-            servers.must("acquire", name, "--ttl", "3s")
-            waited = trial.take_over(name, 0.1)
-            trial.expect("deadHoldersPassOn", waited and waited < 7, f"a lease of 3 s lasted {waited} s")
+        trial.time_a_handover()
+        trial.time_a_handover()
         stop.set()
         operator.join()
 

@@ -6,6 +6,9 @@ import time
 import lab
 from clients import WORKERS
 from servers import AUDIT, CUT_OFF, cut_off_group
+from share import Share
+
+JOBS = [("run", flags, number) for flags in ((), ("--no-namespace",)) for number in (None, signal.SIGKILL, signal.SIGSTOP)]
 
 
 def forks(trial):
@@ -21,22 +24,55 @@ def forks(trial):
     lab.need(runner.wait(30) == 0, "the runner that forks failed")
 
 
-def deposed_workers(trial):
-    """Each worker would go on for a minute. It is cut off, or its wrapper is killed or frozen, and a rival takes over."""
+def depose(trial, cases, fault=lambda: None, prefix=()):
+    """Each worker would go on for a minute. It gets its case's signal, or else is cut off, and a rival takes over."""
     trial.start_clients()
-    cases = [(kind, (), None) for kind in WORKERS] + [("run", ("--no-namespace",), None)]
-    cases += [("run", flags, number) for flags in ((), ("--no-namespace",)) for number in (signal.SIGKILL, signal.SIGSTOP)]
-    workers = [trial.clients.work(kind, f"duty/{index}", 60, flags, group=0 if number else CUT_OFF)
+    workers = [trial.clients.work(kind, f"duty/worker-{index}", 60, flags, prefix, group=0 if number else CUT_OFF)
                for index, (kind, flags, number) in enumerate(cases)]
     lab.need(lab.within(20, lambda: all(steps.exists() and steps.read_text() for _, steps in workers)), "a worker did not start")
     time.sleep(1)
     with trial.fault("workers are cut off, killed and frozen", "goesOn"):
+        fault()
         cut_off_group()
         for (process, _), (_, _, number) in zip(workers, cases):
             if number:
                 process.send_signal(number)
-        rivals = [threading.Thread(target=trial.take_over, args=(f"duty/{index}", 2)) for index in range(len(cases))]
+        rivals = [threading.Thread(target=trial.take_over, args=(f"duty/worker-{index}", 2)) for index in range(len(cases))]
         for rival in rivals:
             rival.start()
         for rival in rivals:
             rival.join()
+
+
+def deposed_workers(trial):
+    depose(trial, JOBS + [("go-work", (), None), ("python-work", (), None)])
+
+
+def stalled_logs(trial):
+    """The jobs' output goes to a network filesystem, which stops answering."""
+    share = Share(lab.FOLDER / "share")
+    try:
+        depose(trial, JOBS, share.stall, prefix=["sh", "-c", 'exec "$@" >> "$0" 2>&1', share.folder / "log"])
+    finally:
+        share.remove()
+
+
+def waiting_line(trial):
+    """A waiter in each library keeps its place through an outage, and through 20 s in which it is cut off."""
+    servers, files = trial.servers, []
+    trial.start_clients()
+    with servers.client() as client, client.acquire("duty/line"):
+        for kind in trial.dice.sample(WORKERS, len(WORKERS)):
+            files.append(trial.clients.work(kind, "duty/line", 0.3, group=CUT_OFF)[1])
+            lab.need(lab.within(10, lambda: client.get("duty/line").waiter_count == len(files)), f"{kind} did not join the line")
+        with trial.fault("all replicas are paused", outage=True):
+            servers.send(servers.replicas, signal.SIGSTOP)
+            time.sleep(5)
+            servers.send(servers.replicas, signal.SIGCONT)
+        with trial.fault("the waiters are cut off", "goesOn"):
+            cut_off_group()
+            time.sleep(20)
+        time.sleep(4)
+    tokens = lab.within(15, lambda: all(file.exists() and file.read_text() for file in files)
+                        and [int(file.read_text().split()[0]) for file in files])
+    trial.expect("waitersKeepPlaces", tokens and tokens == sorted(tokens), f"the waiters, in order, got the tokens {tokens}")

@@ -61,7 +61,7 @@ func record(config, folder, author, seed string) {
 func work(config, stepsFile, name, seconds string) {
 	client := must(tidelock.Open(config))
 	defer client.Close()
-	waiting, cancel := context.WithTimeout(forever, 3*time.Second)
+	waiting, cancel := context.WithTimeout(forever, 50*time.Second)
 	defer cancel()
 	lease, err := client.Acquire(waiting, name, tidelock.Options{TTL: 3 * time.Second})
 	if err != nil {

@@ -83,13 +83,15 @@ class Trial:
         yield
         self.add(op, began, **fields)
 
-    def demand_service(self):
+    def demand_service(self, after_loss=False):
+        """After a loss, grants rightly wait for the old holders."""
         began = now()
         with self.servers.client() as client:
             served = lab.within(25, lambda: client.acquire(f"demand/{next(NUMBERS)}", ttl=1))
         if not self.expect("goesOn", served, "nothing was granted for 25 s. " + self.servers.cli("status").stdout[:600]):
             self.abandon()
         if self.clients and not self.clients.stopping.is_set():
+            began = now() if after_loss else began
             time.sleep(1)
             self.add("demand", began, name="goesOn")
 

@@ -30,7 +30,7 @@ def earlier_disk(trial):
     servers.status()
     servers.cli("shorten-wait", "--longest-ttl", "1s")  # True: the first set granted nothing.
     servers.open_to_clients()
-    trial.demand_service()
+    trial.demand_service(after_loss=True)
     trial.start_clients()
     with trial.fault("a replica starts on a disk of the earlier set", "goesOn"):
         servers.kill([("replica", old)])
@@ -58,7 +58,7 @@ def second_init(trial):
 
 def replace_clients(trial):
     """The old ones get their chance to meet the new cluster first."""
-    trial.demand_service()
+    trial.demand_service(after_loss=True)
     old, trial.clients = trial.clients, None
     trial.servers.open_to_clients()
     trial.start_clients()
@@ -90,7 +90,7 @@ def accepted_loss(trial):
             trial.abandon()
     servers.must("add-principal", "admins", servers.folder / "admins.key", "--admin", "")
     trial.bar("a revoked key", "get", "payroll", "--key", key)
-    trial.demand_service()
+    trial.demand_service(after_loss=True)
     time.sleep(8)
 
 
@@ -111,7 +111,7 @@ def repeated_losses(trial):
             servers.start(servers.servers)
             if not trial.expect("lossIsAccepted", servers.accept_loss(), "accept-loss did not go ahead in a minute"):
                 trial.abandon()
-        trial.demand_service()
+        trial.demand_service(after_loss=True)
         time.sleep(6)
 
 
@@ -130,7 +130,7 @@ def sleeping_sequencer(trial):
         lab.shell(f"mkdir -m 700 /dev/shm/away; mv /dev/shm/*-replica-{away}-* /dev/shm/away")
         servers.start([("replica", away)])
         lab.need(servers.accept_loss(), "accept-loss did not go ahead")
-    trial.demand_service()
+    trial.demand_service(after_loss=True)
     trial.take_over("duty/both-sides", 0.1)
     with trial.span("return"):
         servers.kill([("sequencer", standby), *(("replica", index) for index in (away, *rest))])
@@ -140,7 +140,7 @@ def sleeping_sequencer(trial):
         servers.start([("replica", away)])
         servers.heal()
         servers.send(sleepers, signal.SIGCONT)
-    trial.demand_service()
+    trial.demand_service(after_loss=True)
     trial.start_clients()
 
 

@@ -56,14 +56,14 @@ class Clients:
         self.trial.add("holder", client=author, holder_count=count)
         self.trial.holders[author] = count
 
-    def work(self, kind, name, seconds, flags=(), prefix=(), **options):
+    def work(self, kind, name, seconds, flags=(), prefix=()):
         """Starts a program that works under a lease. Gives it, and the file in which it notes each step."""
         steps = self.trial.steps(kind, name)
         words = {"run": [lab.BINARY, "run", name, "--ttl", "3s", "--wait", "50s", *flags, "--",
                          *PYTHON, "-IS", RECORDER / "job.py", steps, seconds],
                  "go-work": [GO_RUNNER, "work", self.config, steps, name, seconds],
                  "python-work": [*PYTHON, RECORDER / "runner.py", "work", self.config, steps, name, seconds]}
-        return self.spawn([*prefix, *words[kind]], **options), steps
+        return self.spawn([*prefix, *words[kind]]), steps
 
     def take_duty(self):
         dice = self.trial.dice

@@ -8,6 +8,7 @@ from clients import WORKERS
 from servers import AUDIT, CUT_OFF, cut_off_group
 from share import Share
 
+IN_GROUP = ("setpriv", "--regid", CUT_OFF, "--clear-groups")
 JOBS = [("run", flags, number) for flags in ((), ("--no-namespace",)) for number in (None, signal.SIGKILL, signal.SIGSTOP)]
 
 
@@ -27,7 +28,7 @@ def forks(trial):
 def depose(trial, cases, fault=lambda: None, prefix=()):
     """Each worker would go on for a minute. It gets its case's signal, or else is cut off, and a rival takes over."""
     trial.start_clients()
-    workers = [trial.clients.work(kind, f"duty/worker-{index}", 60, flags, prefix, group=0 if number else CUT_OFF)
+    workers = [trial.clients.work(kind, f"duty/worker-{index}", 60, flags, [*prefix, *(() if number else IN_GROUP)])
                for index, (kind, flags, number) in enumerate(cases)]
     lab.need(lab.within(20, lambda: all(steps.exists() and steps.read_text() for _, steps in workers)), "a worker did not start")
     time.sleep(1)
@@ -63,7 +64,7 @@ def waiting_line(trial):
     trial.start_clients()
     with servers.client() as client, client.acquire("duty/line"):
         for kind in trial.dice.sample(WORKERS, len(WORKERS)):
-            files.append(trial.clients.work(kind, "duty/line", 0.3, group=CUT_OFF)[1])
+            files.append(trial.clients.work(kind, "duty/line", 0.3, prefix=IN_GROUP)[1])
             lab.need(lab.within(10, lambda: client.get("duty/line").waiter_count == len(files)), f"{kind} did not join the line")
         with trial.fault("all replicas are paused", outage=True):
             servers.send(servers.replicas, signal.SIGSTOP)

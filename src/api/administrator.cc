@@ -26,8 +26,8 @@ Result<std::vector<leases::Principal>> Administrator::list() {
   return all;
 }
 
-Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl) {
-  const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl};
+Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone) {
+  const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl, holders_are_gone};
   return plain_call<leases::WaitLeft>(*engine_, shorten).wait();
 }
 

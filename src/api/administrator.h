@@ -24,7 +24,7 @@ class Administrator {
   Result<leases::Principal> change(const leases::Administer& request);
   Result<std::vector<leases::Principal>> list();
   // Returns what is left of the wait. `loss` is the token above which the accepted loss went on.
-  Result<Millis> shorten_wait(Token loss, Millis longest_ttl);
+  Result<Millis> shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone);
 
   Result<Revocation> revoke(const std::string& name, std::optional<Token> token);
   // Ends as many places in the line as it had at first, and returns how many that was.

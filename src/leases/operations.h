@@ -135,6 +135,7 @@ struct Administer {
 struct ShortenWait {
   Token loss;  // The token above which that loss went on. The word is refused for any other.
   Millis longest_ttl{};
+  bool holders_are_gone = false;  // Otherwise it is refused if a longer lease is known.
 };
 
 using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,

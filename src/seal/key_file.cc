@@ -19,7 +19,8 @@
 namespace tidelock::seal {
 namespace {
 
-constexpr std::string_view kClusterLabel = "tidelock-cluster-key-2:";
+constexpr std::string_view kClusterLabel = "tidelock-cluster-key-3:";
+constexpr std::string_view kAnyClusterLabel = "tidelock-cluster-key-";
 constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
 constexpr std::size_t kMaxFileSize = 1024;
 
@@ -77,6 +78,11 @@ Keyring parse_keyring(std::string_view text) {
   if (text.starts_with(kPrincipalLabel)) {
     throw Error("this is a principal's key, but the cluster key is needed");
   }
+  if (text.starts_with(kAnyClusterLabel) && !text.starts_with(kClusterLabel)) {
+    throw Error(
+        "this cluster key is in another release's format; run the release that made it, or see "
+        "\"Upgrades\" in docs/runbook.md");
+  }
   const auto keyring = unlabelled<Keyring>(kClusterLabel, text);
   if (!keyring || keyring->keys.size() > Keyring::kMaxKeys || !keyring->find(keyring->current)) {
     throw Error("this is not a cluster key, or it is damaged; copy it again from a server");
@@ -85,7 +91,7 @@ Keyring parse_keyring(std::string_view text) {
 }
 
 PrincipalKey parse_principal_key(std::string_view text) {
-  if (text.starts_with(kClusterLabel)) {
+  if (text.starts_with(kAnyClusterLabel)) {
     throw Error("this is the cluster key, which is for servers; a client needs a principal's key");
   }
   const auto key = unlabelled<PrincipalKey>(kPrincipalLabel, text);

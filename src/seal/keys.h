@@ -54,6 +54,7 @@ struct Keyring {
   // when its configuration has missed them.
   std::uint64_t tokens_above = 0;
   std::uint64_t grants_after_ms = 0;  // The same, for the wait that follows a restore.
+  std::uint64_t max_ttl_ms = 0;       // Of every set of disks that is made under these keys.
 
   // For a new cluster.
   static Keyring generate();

@@ -170,6 +170,31 @@ class Mounts(Served):
         self.start(*range(5))
         self.assert_nothing_was_lost()
 
+    def test_three_volumes_that_arrive_together_hide_the_newest_disks_until_they_are_unmounted(self):
+        volumes = {}
+        for index in range(3):
+            self.reboot(index)
+            volumes[index] = self.take_volume(index)
+            self.start(index)
+            self.await_voters()
+        self.crash(3, 4)
+        self.must("release", self.printer["handle"], "--timeout", "60s")
+        self.printer = self.acquire("printer")  # Only the directories under the mounts know of it.
+        self.crash(*volumes)
+        for index, volume in volumes.items():
+            self.mount(volume, index)
+        self.start(*range(5))
+        eventually(lambda: [replica.get("trust") for replica in self.status()["replicas"]]
+                   == ["lost"] * 3 + ["verified"] * 2)
+        self.assertEqual(self.tidelock("status").returncode, 3)
+
+        self.crash(*volumes)  # From here on, it is the runbook.
+        for index in volumes:
+            require(libc.umount2(bytes(self.data[index]), MNT_DETACH))
+            self.must("move-in", str(index))
+        self.start(*volumes)
+        self.assert_nothing_was_lost()
+
     def test_a_volume_that_is_unmounted(self):
         self.crash(0)
         volume = self.take_volume(0)

@@ -1,9 +1,12 @@
 // Data directories that are copied, made again or replaced, beside real servers.
+#include <absl/cleanup/cleanup.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "processes/running.h"
 #include "seal/key_file.h"
+#include "server/home.h"
 
 namespace tidelock::server {
 namespace {
@@ -33,6 +36,28 @@ class Disks : public Running {
       files[entry.path().filename()] = entry.last_write_time();
     }
     return files;
+  }
+
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread reads the environment.
+  void start_with_failing_reads(std::uint8_t replica, const char* how) {
+    ::setenv("FAILING_READS", how, 1);
+    ::setenv("LD_PRELOAD", FAILING_READS, 1);
+    ::setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 1);
+    const absl::Cleanup restore = [] { ::unsetenv("LD_PRELOAD"); };
+    cluster->start(replica_member(replica));
+  }
+  // NOLINTEND(concurrency-mt-unsafe)
+
+  void trim_journals_early() {
+    config.layout.segment_bytes = 64 << 10;
+    config.protocol.snapshot_after_bytes = 64 << 10;
+    config.protocol.log_tail_bytes = 0;
+  }
+  void write_several_segments() {
+    for (int i = 0; i < 1000; ++i) {
+      auto lease = client->acquire("scanner", {.value = std::string(250, 'v')}).wait();
+      ASSERT_TRUE(lease && lease->release().wait());
+    }
   }
 
   Handle printer;
@@ -208,6 +233,104 @@ TEST_F(Disks, StatusNamesAReplacedDiskAndWaitsForItsSuccessor) {
 
   swap_machines();
   fs::remove_all(moved.marker_directory.string() + ".other");
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+}
+
+// The first marker would miss that run, and then vouch for a copy from before it.
+TEST_F(Disks, OneDoesNotRunWithASecondMarker) {
+  start();
+  cluster->kill(replica_member(0));
+  config.replicas[0].marker_directory /= "other";
+  write_config();
+  const auto before = files_in(config.replicas[0].data);
+  Shell replica(
+      fmt::format("timeout 20 '{}' replica 0 --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
+  EXPECT_THAT(replica.rest(), HasSubstr("with another marker_directory"));
+  EXPECT_EQ(files_in(config.replicas[0].data), before);
+}
+
+// The markers that they left behind name writes that their journals have since trimmed.
+TEST_F(Disks, OnesThatMoveAwayAndBackAreNotLost) {
+  trim_journals_early();
+  start();
+  const auto move_to = [&](const std::vector<config::Replica>& machines) {
+    stop_replicas();
+    config.replicas = machines;
+    write_config();
+    for (int replica = 0; replica < 5; ++replica) {
+      ASSERT_THAT(tidelock(fmt::format("move-in {}", replica)), Exits(0, "may now run"));
+    }
+    start_replicas();
+    await_health();
+  };
+  const std::vector<config::Replica> old_machines = config.replicas;
+  std::vector<config::Replica> new_machines = old_machines;
+  for (config::Replica& machine : new_machines) machine.marker_directory /= "new";
+  move_to(new_machines);
+  write_several_segments();
+  hold_printer();
+  move_to(old_machines);
+  EXPECT_TRUE(printer_is_held());
+}
+
+// A rebuilt disk numbers its writes from 1, so its marker is behind all that the old one has kept.
+TEST_F(Disks, OldVolumesThatArePutBackAfterARebuildAreLost) {
+  trim_journals_early();
+  start();
+  write_several_segments();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    cluster->kill(replica_member(replica));
+    cluster->back_up(replica);
+    cluster->wipe(replica);
+    cluster->start(replica_member(replica));
+    await_health();
+  }
+  stop_replicas();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->roll_back(replica);
+  start_replicas();
+  cluster->await([](const ClusterStatus& status) {
+    return std::ranges::all_of(status.replicas, [](const auto& report) {
+      return report && report->status.standing.trust == nopaxos::Trust::kLost;
+    });
+  });
+}
+
+TEST_F(Disks, OneFailedReadCondemnsNone) {
+  start();
+  hold_printer();
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1, 2}) start_with_failing_reads(replica, "once");
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+  EXPECT_TRUE(fs::exists(config.replicas[0].data / "last-read-error"));
+}
+
+// After a power cut the others wait for all five, so that replica must not merely exit.
+TEST_F(Disks, OneWithAnUnreadableFileIsRebuiltWithoutAnOperator) {
+  start();
+  hold_printer();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  start_with_failing_reads(0, "always");
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+  EXPECT_TRUE(fs::exists(config.replicas[0].data / "last-read-error"));
+}
+
+TEST_F(Disks, AfterAPowerCutTheGroupResumesBesideACopyFromBeforeARebuild) {
+  if (home_of(config.replicas[1]) == nopaxos::Home{}) GTEST_SKIP() << "this machine has no id";
+  start();
+  hold_printer();
+  cluster->kill(replica_member(1));
+  cluster->back_up(1);
+  cluster->wipe(1);
+  cluster->start(replica_member(1));
+  await_health();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) cluster->reboot(replica);
+  cluster->roll_back(1);
   start_replicas();
   await_health();
   EXPECT_TRUE(printer_is_held());

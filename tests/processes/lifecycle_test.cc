@@ -158,8 +158,11 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   const Instant began = net::now();
   cluster.emplace(new_file, planned, LocalCluster::Options{TIDELOCK_PROGRAM});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  const std::string shorten = "shorten-wait --longest-ttl 3s" + there;
+  cluster->await(&ClusterStatus::serving, 60s);
   ASSERT_TRUE(
-      eventually([&] { return tidelock("shorten-wait --longest-ttl 3s" + there).exit == 0; }));
+      eventually([&] { return tidelock(shorten).exit == 2; }));  // The printer's was longer.
+  ASSERT_TRUE(eventually([&] { return tidelock(shorten + " --holders-are-gone").exit == 0; }));
   Token token{};
   ASSERT_TRUE(eventually([&] {
     auto lease = client->acquire("printer").wait();

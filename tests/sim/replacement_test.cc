@@ -255,6 +255,31 @@ TEST(Replacement, AnOldMachineThatReturnsDoesNotMakeTwoOldCopiesCount) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// It has a former generation, but it is no former machine: its successor cannot be merely down.
+TEST(Replacement, AfterAPowerCutACopyFromBeforeARebuildCountsAsOneForgottenDisk) {
+  for (const bool beside_an_old_copy : {false, true}) {
+    Cluster cluster;
+    ReplicaHost& leader = cluster.leader();
+    ReplicaHost& witness = cluster.follower(0);
+    ReplicaHost& rebuilt = cluster.follower(1);
+    const ReplicaHost::DiskImage before_the_rebuild = rebuilt.copy_disk();
+    rebuilt.wipe();
+    rebuilt.start();
+    cluster.settle();
+    const ReplicaHost::DiskImage old_copy = witness.copy_disk();
+    Trap& unheard = cluster.trap(stamp_of("printer") && !to(leader, witness, rebuilt));
+    const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+
+    for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+    for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+    unheard.lift();
+    rebuilt.roll_back(before_the_rebuild);
+    if (beside_an_old_copy) witness.roll_back(old_copy);
+    cluster.heal();
+    EXPECT_TRUE(still_held(cluster, ada));
+  }
+}
+
 // What `status` advises when a replaced disk answers for a successor that is gone for good.
 TEST(Replacement, AfterAPowerCutAnEmptyDiskInTheOldMachinesPlaceEndsTheWait) {
   Cluster cluster;

@@ -6,6 +6,7 @@
 //   kAccount  a Position and an Account
 //   kChange   a Change; in the order of their revisions
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
+//   kEndedTtl Registrar::ended_ttl(), unless that is zero
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -24,7 +25,8 @@ enum class RecordKind : std::uint8_t {
   kAccount,
   kChange,
   kBound,
-  kLast = kBound
+  kEndedTtl,
+  kLast = kEndedTtl
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

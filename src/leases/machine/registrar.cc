@@ -173,6 +173,13 @@ Result Registrar::shorten_wait(const ShortenWait& request) {
         Failed::Reason::kInvalid,
         "nothing was changed: the cluster has accepted another loss since this was asked"};
   }
+  if (request.longest_ttl < ended_ttl_ && now_ < grants_from_ && !request.holders_are_gone) {
+    return Failed{
+        Failed::Reason::kInvalid,
+        fmt::format("nothing was changed: a lease from before the loss had a TTL of {} ms; give at "
+                    "least that, or stop the holders of such leases and add --holders-are-gone",
+                    ended_ttl_.count())};
+  }
   grants_from_ = std::min(grants_from_, LeaseTime(outlasting(request.longest_ttl)));
   return WaitLeft{std::chrono::ceil<Millis>(std::max(grants_from_, now_) - now_)};
 }

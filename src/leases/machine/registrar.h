@@ -42,6 +42,9 @@ class Registrar {
   // The token above which this history began, which names the loss that it waits out.
   [[nodiscard]] Token loss() const { return loss_; }
   void restore_loss(Token loss) { loss_ = loss; }
+  // The longest TTL among the leases that the loss is known to have ended.
+  [[nodiscard]] Millis ended_ttl() const { return ended_ttl_; }
+  void restore_ended_ttl(Millis ttl) { ended_ttl_ = ttl; }
 
  private:
   Result acquire(const Applicant& who, const Acquire& request);
@@ -68,6 +71,7 @@ class Registrar {
   const Limits& limits_;
   Token revision_;
   LeaseTime grants_from_;
+  Millis ended_ttl_{};
   Token loss_;
 };
 

@@ -32,6 +32,9 @@ void save(Bytes& out, State& state) {
                                 .newest = state.history.newest(),
                                 .grants_from = state.registrar.grants_from(),
                                 .loss = state.registrar.loss()});
+  if (state.registrar.ended_ttl() == Millis{}) return;
+  wire::put(out, RecordKind::kEndedTtl);
+  wire::put(out, state.registrar.ended_ttl());
 }
 
 void save(Bytes& out, const History& history, Revision revision) {
@@ -143,6 +146,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kHeader) return !header_ && read_header(in);
   if (!header_) return false;
   if (kind == RecordKind::kChange) return read_change(in);
+  if (kind == RecordKind::kEndedTtl) return read_ended_ttl(in);
   Position position = 0;
   wire::get(in, position);
   if (kind == RecordKind::kBound) return read_bound(position, in);
@@ -175,6 +179,13 @@ bool SnapshotReader::read_change(wire::Cursor& in) {
   Change change;
   wire::get(in, change);
   return in.ok() && state_.history.restore(change);
+}
+
+bool SnapshotReader::read_ended_ttl(wire::Cursor& in) {
+  Millis ttl{};
+  wire::get(in, ttl);
+  if (in.ok()) state_.registrar.restore_ended_ttl(ttl);
+  return in.ok();
 }
 
 bool SnapshotReader::read_bound(Position run, wire::Cursor& in) {

@@ -60,6 +60,7 @@ class SnapshotReader {
   bool read_record(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
   bool read_change(wire::Cursor& in);
+  bool read_ended_ttl(wire::Cursor& in);
   bool read_bound(Position run, wire::Cursor& in);
   bool read_claim(Position position, wire::Cursor& in);
   bool read_client(Position position, wire::Cursor& in);

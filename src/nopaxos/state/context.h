@@ -16,6 +16,7 @@ namespace tidelock::nopaxos {
 struct Context {
   ReplicaIndex self;
   Incarnation incarnation;
+  Home home;
   Settings settings;
   Network& network;
   Entropy entropy;

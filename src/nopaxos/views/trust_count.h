@@ -16,9 +16,10 @@ class TrustCount {
   }
   // A disk whose place is another's. A former holder counts as absent: its successor may be down
   // with all its data, so the place is not known to have forgotten anything. A disk that has never
-  // been in a view is from a second `init`, and counts like an empty one.
-  void add_replaced(Trust own, const View& last_normal) {
-    if (own == Trust::kLost || last_normal == View{}) add(Trust::kLost);
+  // been in a view is from a second `init`, and counts like an empty one. So does one
+  // that runs at its successor's very home: it is an old copy, which has displaced that successor.
+  void add_replaced(Trust own, const View& last_normal, bool at_successors_home = false) {
+    if (own == Trust::kLost || last_normal == View{} || at_successors_home) add(Trust::kLost);
   }
 
   // A majority must remember everything. At most f disks have forgotten something, and as many of
@@ -29,7 +30,6 @@ class TrustCount {
     return verified_ + unproven_ - hidden >= group.majority();
   }
   [[nodiscard]] bool needs_unproven(Group group) const { return verified_ < group.majority(); }
-  [[nodiscard]] bool has_lost() const { return lost_ > 0; }
 
  private:
   std::size_t verified_ = 0;

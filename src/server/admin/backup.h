@@ -23,7 +23,7 @@ using OnProgress =
 struct BackupLabel {
   Bytes cluster_id;
   leases::Limits limits;
-  std::vector<Bytes> replica_addresses;
+  std::vector<Bytes> server_addresses;
   WallTime taken_at;
   nopaxos::Slot slot;
 };
@@ -35,6 +35,13 @@ struct Backup {
   std::uint64_t bytes = 0;
   std::unique_ptr<leases::LeaseMachine> state;
 };
+
+// The replica whose copy is the most complete; but a follower, if one can do. Throws if none
+// answers.
+[[nodiscard]] std::uint8_t choose_donor(const ClusterStatus& status);
+
+// Where the replicas and sequencers listen for each other: as written, and as resolved now.
+[[nodiscard]] std::vector<Bytes> server_addresses(const config::Config& config);
 
 // These throw Error. `file` appears whole or not at all, and is never overwritten.
 Backup take_backup(const config::Config& config, const ClusterStatus& status,

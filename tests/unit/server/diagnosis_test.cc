@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "server/admin/backup.h"
+
 namespace tidelock::server {
 namespace {
 
@@ -171,6 +173,21 @@ TEST_F(Diagnosing, AnEmptyReplicaIsAdvisedWithItsRiskAndOnlyWhereItWouldEndTheWa
   EXPECT_THAT(first().advice, AllOf(HasSubstr("accept-loss"), Not(HasSubstr("empty replica"))));
 }
 
+// An operator who knows of this one old copy must not be sent to end every lease.
+TEST_F(Diagnosing, ACopyFromBeforeARebuildIsNoReasonToAcceptALoss) {
+  restart_all(Trust::kUnproven);
+  for (auto& replica : status.replicas) {
+    replica->status.standing.last_normal = {{2}};
+    replica->status.standing.generations[1] = {7, {1}};
+  }
+  status.replicas[1]->status.standing = {.last_normal = {{1}}, .trust = Trust::kUnproven};
+  EXPECT_THAT(first().problem, HasSubstr("answers as replica 1"));
+  EXPECT_THAT(first().advice, HasSubstr("no other replica has run on an old copy"));
+
+  status.replicas[1]->status.home = {1};
+  EXPECT_TRUE(status.has_quorum());
+}
+
 TEST_F(Diagnosing, ADiskOfAnotherHistoryIsNamedAndAddsNothingToAQuorum) {
   status.replicas[4]->status = {.standing = {.trust = Trust::kVerified, .origin = {9}},
                                 .session = {.resumed = {9}}};
@@ -179,6 +196,28 @@ TEST_F(Diagnosing, ADiskOfAnotherHistoryIsNamedAndAddsNothingToAQuorum) {
 
   status.replicas[2] = status.replicas[3] = std::nullopt;
   EXPECT_FALSE(status.has_quorum());
+}
+
+TEST_F(Diagnosing, ADiskOfAnEarlierSetIsNamedAndCallsForNoAcceptedLoss) {
+  restart_all(Trust::kUnproven);
+  for (auto& replica : status.replicas) replica->status.birth = {1};
+  status.replicas[4]->status.birth = {2};
+  EXPECT_EQ(status.trust_word(4), "foreign");
+  EXPECT_FALSE(status.has_quorum());
+  const std::vector<Finding> findings = diagnose(status, config);
+  EXPECT_THAT(findings, Contains(Field(&Finding::problem, HasSubstr("set's run as replica 4"))));
+  EXPECT_THAT(findings, Each(Field(&Finding::advice, Not(HasSubstr("accept-loss")))));
+}
+
+// The sync point of an abandoned accepted loss is a date, so it is the highest.
+TEST_F(Diagnosing, ADiskOfAnotherHistoryIsTheLastChoiceForABackup) {
+  restart_all(Trust::kVerified);
+  status.replicas[0]->status.standing = {.sync_point = {9000}, .origin = {9000}};
+  status.replicas[0]->status.session.resumed = {9000};
+  status.replicas[1]->status.standing.sync_point = {50};
+  status.replicas[1]->status.session.resumed = {9500};
+  ASSERT_TRUE(status.foreign(0));
+  EXPECT_EQ(choose_donor(status), 1);
 }
 
 TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {

@@ -216,7 +216,7 @@ TEST(Trust, DamageToAnyEarlierByteOfTheJournalIsCorruptionEvenWithoutAMarker) {
   original.append(9);
   write_to(original.journal(), standing_in(1), original.last, {});
   original.settle();
-  constexpr std::size_t kLastFrameAndPadding = 60;
+  constexpr std::size_t kLastFrameAndPadding = 68;
   for (const std::string& file : original.segments()) {
     const std::size_t used = original.disk.copy()[file].find_last_not_of('\0');
     for (std::size_t offset = 0; offset + kLastFrameAndPadding < used; offset += 7) {

@@ -1,0 +1,243 @@
+// Clusters that are made again, by `init` or `restore`, while someone believes in an old lease.
+#include <fstream>
+
+#include "processes/losing.h"
+#include "seal/key_file.h"
+#include "server/date.h"
+#include "support/known_issue.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Remaking : public Losing {
+ protected:
+  Remaking() { config.limits.max_ttl = 10min; }
+
+  void write_config() { std::ofstream(file) << format(config, file); }
+  Lease grant_to_ada() {
+    ada_client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+    return std::move(
+        ada_client->acquire("printer", {.ttl = config.limits.max_ttl, .auto_renew = false})
+            .wait()
+            .value());
+  }
+  void power_off() {
+    client.reset();
+    cluster.reset();
+  }
+  void delete_disks() {
+    for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  }
+  void delete_keys() {
+    for (const config::Path& key : {config.cluster_key, config.client_key}) fs::remove(key);
+  }
+  // Unlike start(), this does not wait for the first grant.
+  void power_on() {
+    cluster.emplace(file, config, LocalCluster::Options{servers_program});
+    client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+    cluster->await(&ClusterStatus::serving, 60s);
+  }
+  bool grants() { return static_cast<bool>(client->acquire("printer", {.ttl = 1s}).wait()); }
+
+  std::optional<Client> ada_client;
+};
+
+class Init : public Remaking {
+ protected:
+  // Images of the disks are taken before their first start, and put back after Ada's grant.
+  Lease grant_and_put_back_images() {
+    write_config();
+    EXPECT_THAT(tidelock("init --first"), Exits(0, "created"));
+    for (const config::Replica& it : config.replicas) fs::copy(it.data, it.data.string() + ".new");
+    start();
+    Lease ada = grant_to_ada();
+    power_off();
+    delete_disks();
+    for (const config::Replica& it : config.replicas)
+      fs::rename(it.data.string() + ".new", it.data);
+    return ada;
+  }
+};
+
+// As on five machines, where only the first makes its disk together with the keys.
+TEST_F(Init, OneFounderLetsANewClusterGrantAtOnce) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "cluster.key"));
+  for (const int replica : {1, 2, 3, 4}) {
+    fs::remove_all(config.replicas[replica].data);
+    ASSERT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(0, "created"));
+  }
+  power_on();
+  EXPECT_TRUE(grants());
+}
+
+TEST_F(Init, FirstIsRefusedWhereItWouldMakeNoFounder) {
+  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing for its first"));
+  delete_disks();
+  EXPECT_THAT(tidelock("init --first"), Exits(2, "the run that makes the keys"));
+  EXPECT_FALSE(fs::exists(config.replicas[0].data));
+
+  delete_keys();
+  for (std::size_t index = 0; index < config.replicas.size(); ++index) {
+    config.replicas[index].address =
+        net::Address::resolve(fmt::format("240.0.0.{}:7400", index + 1));
+  }
+  write_config();
+  EXPECT_THAT(tidelock("init --first"), Exits(2, "this machine has no replica"));
+  EXPECT_FALSE(fs::exists(config.cluster_key));
+}
+
+TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
+  config.limits.max_ttl = 5s;
+  start();
+  for (const bool new_keys : {false, true}) {
+    const Lease ada = grant_to_ada();
+    power_off();
+    delete_disks();
+    if (new_keys) delete_keys();
+    ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+    power_on();
+    Lease bob = await_grant("printer", 5s);
+    EXPECT_FALSE(ada.safe()) << new_keys;
+    EXPECT_GT(bob.token(), ada.token()) << new_keys;
+    std::ignore = bob.release().wait();
+  }
+}
+
+TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
+  config.limits.max_ttl = 10min;
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  delete_disks();
+  config.limits.max_ttl = 1s;
+  write_config();
+  EXPECT_THAT(tidelock("init"), Exits(2, "made for a max_ttl of 10m"));
+  EXPECT_FALSE(fs::exists(config.replicas[0].data));
+}
+
+TEST_F(Init, ImagesOfAFounderWaitAfterTheFirstDay) {
+  const Lease ada = grant_and_put_back_images();
+  seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+  keyring.made_at -= 25h;
+  seal::write_key_file(config.cluster_key, seal::to_text(keyring));
+  power_on();
+  EXPECT_FALSE(grants());
+}
+
+TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
+  const Lease ada = grant_and_put_back_images();
+  power_on();
+  ASSERT_TRUE(ada.safe());
+  KNOWN_ISSUE(!grants());
+}
+
+TEST_F(Init, NewKeysWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
+  start();
+  const Lease ada = grant_to_ada();
+  power_off();
+  delete_disks();
+  delete_keys();
+  config.limits.max_ttl = 1s;
+  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  power_on();
+  ASSERT_GT(await_grant("printer", 1s).token(), ada.token());
+  KNOWN_ISSUE(!ada.safe());
+}
+
+class Restoring : public Remaking {
+ protected:
+  Restoring() { fs::create_directory(site); }
+
+  void back_up() { ASSERT_THAT(tidelock("backup " + backup), Exits(0, "is whole")); }
+  Ran restore(const std::string& options = "") {
+    if (!fs::exists(new_file)) std::ofstream(new_file) << format(successor, new_file);
+    return tidelock(fmt::format("restore {} --config {} {}", backup, new_file.string(), options));
+  }
+  static void move(auto& address) { address = address.with_port(address.port() + 20); }
+  // Takes a backup, and then the cluster serves on at other addresses.
+  void back_up_and_move(bool sequencers_too) {
+    start();
+    back_up();
+    power_off();
+    for (config::Replica& replica : config.replicas) move(replica.address);
+    for (auto& sequencer : config.sequencers) {
+      if (sequencers_too) move(sequencer.peer_address);
+    }
+    write_config();
+    for (int replica = 0; replica < 5; ++replica) {
+      ASSERT_THAT(tidelock(fmt::format("move-in {}", replica)), Exits(0, "may now run"));
+    }
+    start();
+  }
+
+  const std::string backup = folder.path() / "backup";
+  const config::Path site = folder.path() / "successor";
+  const config::Path new_file = site / "tidelock.toml";
+  config::Config successor = LocalCluster::scratch_config(site);
+};
+
+// A restore numbers the principals anew, so an old key would be another principal's.
+TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
+  start();
+  back_up();
+  power_off();
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  fs::copy(config.cluster_key, successor.cluster_key, fs::copy_options::overwrite_existing);
+  fs::remove_all(successor.replicas[0].data);
+  EXPECT_THAT(restore("--replica 0"), Exits(2, "an earlier cluster's key"));
+  Shell sequencer(fmt::format("timeout 20 '{}' sequencer 0 --config '{}' 2>&1", TIDELOCK_PROGRAM,
+                              new_file.string()));
+  EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
+}
+
+TEST_F(Restoring, IsRefusedBesideAClusterWhoseReplicasHaveMoved) {
+  back_up_and_move(/*sequencers_too=*/false);
+  EXPECT_THAT(restore(), Exits(2, "still runs"));
+}
+
+TEST_F(Restoring, IsRefusedIntoTheAddressesToWhichTheOldClusterHasMoved) {
+  back_up_and_move(/*sequencers_too=*/true);
+  successor.sequencers = config.sequencers;
+  EXPECT_THAT(restore(), Exits(2, "still runs"));
+}
+
+TEST_F(Restoring, IsRefusedBesideAClusterThatHasMovedToUnknownAddresses) {
+  back_up_and_move(/*sequencers_too=*/true);
+  const Ran ran = restore();
+  ASSERT_THAT(ran, testing::AnyOf(Exits(0, "restored"), Exits(2, "still runs")));
+  KNOWN_ISSUE(ran.exit != 0);
+}
+
+TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {
+  start();
+  back_up();
+  power_off();
+  successor.client_key = "/proc/self/client.key";  // Nobody can create that.
+  EXPECT_THAT(restore(), Exits(2, "client.key"));
+  EXPECT_THAT(restore("--replica 0"), Exits(2, "is missing"));
+}
+
+TEST_F(Restoring, MakesNoDiskForTokensThatAWrongClockHasPutAheadOfTheDate) {
+  start();
+  back_up();
+  power_off();
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+
+  // The files as they would be, had that machine been a day ahead.
+  successor = config::load(new_file);
+  successor.limits.counts_from += DateTick(24h).count();
+  std::ofstream(new_file) << format(successor, new_file);
+  seal::Keyring keyring = seal::read_keyring(successor.cluster_key);
+  keyring.tokens_above = successor.limits.counts_from;
+  seal::write_key_file(successor.cluster_key, seal::to_text(keyring));
+
+  fs::remove_all(successor.replicas[0].data);
+  EXPECT_THAT(restore("--replica 0"), Exits(2, "clock is behind the one on which"));
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -44,6 +44,11 @@ TEST_F(KeyFile, TheWrongKindADamagedOneAndAMissingOneAreEachNamed) {
   EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("damaged")));
 }
 
+TEST_F(KeyFile, AClusterKeyOfAnEarlierFormatIsRefusedWithWhatToDo) {
+  write_key_file(file, "tidelock-cluster-key-2:AQID\n");
+  EXPECT_THAT([&] { read_keyring(file); }, ThrowsMessage<Error>(HasSubstr("Upgrades")));
+}
+
 TEST_F(KeyFile, AWatchFollowsAReplacementButKeepsItsKeyThroughDamage) {
   write_key_file(file, to_text(keyring));
   KeyringWatch watch(file);

@@ -81,6 +81,19 @@ TEST_F(DeadWaiters, AClientIsNotKeptOutByAPlaceThatItNeverHeardOf) {
   EXPECT_EQ(reason(bob.write(Confirm{forgotten})), Reason::kGone);
 }
 
+// Another thread of the waiter's client may be the first to get through after a partition.
+TEST_F(DeadWaiters, AskingAgainForANameThatIsTakenDoesNotEndASkippedPlace) {
+  const Handle lease = ada.hold("leader", {1h});
+  const Handle first = bob.queue("leader");
+  const Handle second = cat.queue("leader");
+  service.pass(7s);
+  cat.write(Confirm{second});
+  EXPECT_TRUE(is<Busy>(bob.try_acquire("leader")));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{first})));
+  ada.release(lease);
+  EXPECT_THAT(service.take_called(), ElementsAre(first.token));
+}
+
 TEST_F(DeadWaiters, ClearingALineEndsThePlacesOfTheLongestSilentFirstAndNoLease) {
   const Handle lease = ada.hold("leader", {1h});
   const Handle live = bob.queue("leader");

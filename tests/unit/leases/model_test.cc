@@ -82,13 +82,19 @@ class Model {
     return inside < limit;
   }
 
-  bool asks_twice(const Bytes& name) {
-    std::erase_if(stakes_, [&](const Stake& own) {
-      return own.name == name && own.client == asker_ && own.kind == kWaiting && !in_line(own);
-    });
-    return std::ranges::any_of(stakes_, [&](const Stake& stake) {
+  // A skipped place counts, unless nothing else keeps its client from the name. Then it ends.
+  bool asks_twice(const Bytes& name, int limit) {
+    const auto own = [&](const Stake& stake) {
       return stake.name == name && stake.client == asker_ && stake.kind != kTicket;
-    });
+    };
+    const auto skipped = [&](const Stake& stake) {
+      return stake.kind == kWaiting && !in_line(stake);
+    };
+    const auto current = [&](const Stake& stake) { return own(stake) && !skipped(stake); };
+    if (may_enter(name, limit) && std::ranges::none_of(stakes_, current)) {
+      std::erase_if(stakes_, own);
+    }
+    return std::ranges::any_of(stakes_, own);
   }
 
   void call_waiters() {
@@ -126,7 +132,7 @@ class Model {
 
   Result apply(const Acquire& request) {
     const auto& [name, secret, terms, wait] = request;
-    if (asks_twice(name)) return Busy{get(name, 1)};
+    if (asks_twice(name, terms.limit)) return Busy{get(name, 1)};
     if (may_enter(name, terms.limit)) {
       return Granted{add(name, secret, terms, kHeld, terms.ttl), terms.ttl};
     }
@@ -135,7 +141,8 @@ class Model {
   }
   Result apply(const AcquireAll& request) {
     for (const auto& member : request.members) {
-      if (asks_twice(member.name) || !may_enter(member.name, request.terms.limit)) {
+      if (asks_twice(member.name, request.terms.limit) ||
+          !may_enter(member.name, request.terms.limit)) {
         return Busy{get(member.name, 1)};
       }
     }

@@ -2,6 +2,9 @@ package tidelock
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"net/netip"
@@ -147,6 +150,31 @@ func TestBeliefAndHandleVectors(t *testing.T) {
 		equal(t, fmt.Sprint(believeUntil(0, must(time.ParseDuration(ttl+"ms")))), nanoseconds)
 	}
 	equal(t, must(ParseHandle(vectors("handle")["text"])), Handle{300, 0xff})
+}
+
+func TestAClientGoesOnWithItsOldKeyWhileItsHellosAreRationed(t *testing.T) {
+	v := vectors("seal")
+	channel := seal.NewChannel(must(seal.ParseKey(v["key_file"])), *(*[32]byte)(bytes.Repeat([]byte{1}, 32)), 999)
+	channel.Hello()
+	channel.Open(unhex(v["welcome"]))
+
+	label, text, _ := strings.Cut(strings.TrimSpace(v["key_file"]), ":")
+	rotated := must(base64.RawURLEncoding.DecodeString(text))
+	secret := rotated[len(rotated)-64 : len(rotated)-32]
+	secret[0]++
+	channel.Rekey(must(seal.ParseKey(label + ":" + base64.RawURLEncoding.EncodeToString(rotated))))
+	for i := 0; i < 100; i++ {
+		channel.Hello() // To a dead frontend. These do not count.
+	}
+	for i := 0; i < 4; i++ {
+		equal(t, channel.Ready(), false)
+		challenge := append(channel.Hello()[:12], make([]byte, 16)...)
+		challenge[3] = unhex(v["challenge"])[3]
+		proof := hmac.New(sha256.New, secret)
+		proof.Write(append([]byte("challenge\x00"), challenge...))
+		equal(t, channel.AnswerChallenge(append(challenge, proof.Sum(nil)[:16]...)) != nil, true)
+	}
+	equal(t, channel.Ready() && channel.WantsHello(), true)
 }
 
 func TestHandshakeVectors(t *testing.T) {

@@ -9,7 +9,9 @@ constexpr int kCopiesPerDatagram = nopaxos::kMaxCallsPerDatagram - 1;
 }  // namespace
 
 Flooder::Flooder(Cluster& cluster, Flood flood)
-    : world_(cluster.world()), flood_(std::move(flood)), host_(cluster.add_client()) {
+    : world_(cluster.world()),
+      flood_(std::move(flood)),
+      host_(flood_.host != nullptr ? *flood_.host : cluster.add_client()) {
   while (connections_.size() < flood_.connections) {
     connections_.push_back({world_.random.bits(), world_.random.bits()});
   }

@@ -16,6 +16,7 @@ struct Flood {
   std::size_t connections = 20;
   nopaxos::Credential credential = kDefaultCredential;
   Kind kind = Kind::kNewCalls;
+  const ClientHost* host = nullptr;  // If it is set, the flood has this client's address.
 };
 
 // One host that has a valid key and follows none of a client's rules. It ignores every reply.

@@ -1,7 +1,7 @@
 // Clients and their frontends, when the links of either fail and when frontends come and go.
 #include <gmock/gmock.h>
 
-#include "sim/story.h"
+#include "sim/holders.h"
 
 namespace tidelock::sim {
 namespace {
@@ -10,53 +10,6 @@ using namespace nopaxos;
 using client::Standing;
 
 const Filter kWithClients{[](const Packet& packet) { return !packet.between_servers(); }};
-
-// Clients that each hold one lease, and renew it automatically.
-class Holders {
- public:
-  Holders(Cluster& cluster, int count, leases::Millis ttl = 3s) {
-    for (int i = 0; i < count; ++i) {
-      clients_.push_back(&cluster.add_client({.retry_for = 1h}));
-      calls_.push_back(
-          clients_.back()->acquire(fmt::format("job/{}", i), {.ttl = ttl, .auto_renew = true}));
-      cluster.run_for(Duration(ttl) / 3 / count);
-    }
-    cluster.run_for(ttl);  // By now each follows its route.
-  }
-
-  [[nodiscard]] Standing worst_standing() const {
-    EXPECT_TRUE(std::ranges::all_of(calls_, &Call::granted));
-    return std::ranges::max(calls_, {}, &Call::worst_standing)->worst_standing;
-  }
-  [[nodiscard]] std::vector<Address> frontends() const {
-    std::vector<Address> all;
-    for (const ClientHost* client : clients_) all.push_back(client->frontend());
-    return all;
-  }
-  [[nodiscard]] std::size_t at(const Server& server) const {
-    return std::ranges::count(frontends(), server.address());
-  }
-  [[nodiscard]] ClientHost& one_at(const Server& server) const {
-    return *clients_.at(std::ranges::find(clients_, server.address(), &ClientHost::frontend) -
-                        clients_.begin());
-  }
-  [[nodiscard]] std::uint64_t calls_begun() const {
-    std::uint64_t calls = 0;
-    for (const ClientHost* client : clients_) calls += client->calls_begun();
-    return calls;
-  }
-  [[nodiscard]] std::uint64_t extra_datagrams() const {
-    std::uint64_t extra = 0;
-    for (const ClientHost* client : clients_) {
-      extra += client->datagrams_sent() - std::min(client->calls_begun(), client->datagrams_sent());
-    }
-    return extra;
-  }
-
- private:
-  std::vector<ClientHost*> clients_;
-  std::vector<CallPtr> calls_;
-};
 
 TEST(Frontends, ClientsThatCannotReachTheStampingSequencerKeepTheirLeases) {
   for (const std::uint8_t hosts : {1, 2}) {

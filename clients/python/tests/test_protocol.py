@@ -1,5 +1,6 @@
 """The test vectors in docs/protocol.md, which the C++ and Go clients check too."""
 
+from dataclasses import replace
 from ipaddress import ip_address
 from typing import Any
 
@@ -119,6 +120,23 @@ def test_beliefs_and_handles() -> None:
         assert round(believe_until(0, int(ttl) / 1000) * 1e9) == int(nanoseconds)
     text, handle = vectors("handle")["text"], m.Handle(300, Opaque(0xFF))
     assert (m.Handle.parse(text), handle.text()) == (handle, text)
+
+
+def test_a_client_goes_on_with_its_old_key_while_its_hellos_are_rationed() -> None:
+    old = Key.parse(vectors("seal")["key_file"])
+    new = replace(old, credential=old.credential + 1)
+    channel = Channel(old, b"\1" * 32, 999)
+    channel.hello()
+    channel.open(bytes.fromhex(vectors("seal")["welcome"]))
+    channel.rekey(new)
+    for _ in range(100):
+        channel.hello()  # To a dead frontend. These do not count.
+    for _ in range(4):
+        assert not channel.ready
+        hello = channel.hello()
+        challenge = hello[:3] + b"\6" + hello[4:12] + bytes(16)
+        assert channel.answer_challenge(challenge + new.derive(b"challenge", challenge)[:16])
+    assert channel.ready and channel.wants_hello
 
 
 def test_the_handshake() -> None:

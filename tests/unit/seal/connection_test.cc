@@ -63,6 +63,21 @@ TEST_F(Connections, AClientThatMovesShakesHandsAgainAndKeepsItsIdentity) {
   EXPECT_EQ(gate.seal(caller.connection, "reply", plain), "away");
 }
 
+TEST_F(Connections, JunkCannotHideFromAClientThatItHasMoved) {
+  Bytes forged = request_of(ada);
+  forged.back() ^= 1;
+  Bytes of_another_version = forged;
+  ++of_another_version[offsetof(Prefix, version)];
+  for (const Bytes& junk : {forged, of_another_version}) {
+    for (int i = 0; i < 10'000; ++i) knock(gate, junk, "elsewhere");
+  }
+  ASSERT_EQ(answer, "") << "other rejections are still rationed";
+
+  knock(gate, request_of(ada), "away");
+  ada.open(answer, plain);
+  EXPECT_TRUE(ada.wants_hello());
+}
+
 TEST_F(Connections, NothingCanBeReflectedOrTamperedWith) {
   ClientChannel bob(key);
   const Bytes hello = hello_with_cookie(bob, gate);
@@ -187,6 +202,28 @@ TEST_F(Connections, AClientThatIsGivenABadKeyGoesOnWithTheOneThatWorks) {
   shake_hands(ada);
   ASSERT_TRUE(ada.ready());
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
+}
+
+TEST_F(Connections, AClientGoesOnWithItsOldKeyWhileItsHellosAreRationed) {
+  Gate rationed(keyring, [](nopaxos::Credential, Instant) { return false; });
+  keyring.add_key();
+  keyring.use_newest_key();
+  rationed.rekey(keyring);
+  ada.rekey(keyring.issue(kFirstCredential));
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_FALSE(ada.ready());
+    ASSERT_NE(knock(rationed, hello_with_cookie(ada, rationed)), "welcome");
+  }
+  ASSERT_TRUE(ada.ready());
+  EXPECT_EQ(knock(rationed, request_of(ada)), "request");
+  EXPECT_TRUE(ada.wants_hello());
+}
+
+// The old key may be out of force, and a call under it would then be denied.
+TEST_F(Connections, HellosToADeadFrontendDoNotSendAClientBackToItsOldKey) {
+  ada.rekey(keyring.issue(kFirstCredential + 1));
+  for (int i = 0; i < 100; ++i) hello_of(ada);
+  EXPECT_FALSE(ada.ready());
 }
 
 TEST(ConnectionTable, AFullSetForgetsWhoeverWasSilentLongest) {

@@ -1,0 +1,174 @@
+// P7 and P8 while a runner floods, or the group is slow.
+#include "sim/flooder.h"
+#include "sim/holders.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+using client::Standing;
+using enum Flood::Kind;
+
+void slow_all_disks(Cluster& cluster, Duration extra) {
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(extra);
+}
+
+// A principal has a rate of 1,000, and its holder needs 470. A runner calls every proxy.
+struct SharedRate : testing::Test {
+  Flood flood(Flood::Kind kind) {
+    return {.datagrams_per_second = 400,
+            .targets = addresses_of_proxies(cluster),
+            .connections = 8,
+            .credential = key,
+            .kind = kind};
+  }
+
+  Cluster cluster{{.proxies = 8}};
+  nopaxos::Credential key = add_principal(cluster, {.rate = 1000});
+  Keeper keeper{cluster, 450, key};
+};
+
+TEST_F(SharedRate, AnotherHostsOrdinaryCallsLeaveAHolderSafe) {
+  const Flooder flooder(cluster, flood(kNewCalls));
+  cluster.run_for(10s);
+  EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
+}
+
+TEST_F(SharedRate, AnotherHostsUrgentCallsLeaveAHolderSafe) {
+  const Flooder flooder(cluster, flood(kFalselyUrgent));
+  cluster.run_for(3s);
+  const std::uint64_t before = cluster.count(Event::kRequestStamped);
+  cluster.run_for(7s);
+  EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
+  EXPECT_LE(cluster.count(Event::kRequestStamped) - before, 7 * 2 * 1000);
+}
+
+TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
+  std::deque<Flooder> flooders;
+  for (const Address proxy : addresses_of_proxies(cluster)) {
+    Flood one = flood(kFalselyUrgent);
+    one.datagrams_per_second = 50;
+    one.targets = {proxy};
+    flooders.emplace_back(cluster, one);
+  }
+  cluster.run_for(10s);
+  ASSERT_GT(flooders.front().datagrams_received(), 0);
+  KNOWN_ISSUE(keeper.worst_standing() == Standing::kHeld);
+}
+
+TEST(UrgentFlood, OfOneHostAtEveryProxyStaysWithinItsPrincipalsRate) {
+  constexpr std::uint32_t kRate = 1000;
+  Cluster cluster({.proxies = 8});
+  const Flooder flooder(cluster, {.datagrams_per_second = 400,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .connections = 8,
+                                  .credential = add_principal(cluster, {.rate = kRate}),
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(3s);
+  const std::uint64_t before = cluster.count(Event::kRequestStamped);
+  cluster.run_for(4s);
+  // Half of the calls are renewals, and half are Gets, which cost 2.
+  const double cost = 1.5 * (cluster.count(Event::kRequestStamped) - before);
+  EXPECT_NEAR(cost / 4, kRate, kRate / 10);
+}
+
+// The group is slow enough for one host to fill it.
+TEST(UrgentFlood, OfOneHostAtEveryProxyDoesNotSlowLeaseTime) {
+  Cluster cluster({.settings = {.max_unanswered_slots = 12}, .proxies = 6});
+  slow_all_disks(cluster, 4ms);
+  const Flooder flooder(cluster, {.datagrams_per_second = 3000,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .connections = 6,
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(1s);
+  EXPECT_TRUE(Handover(cluster).is_done_within(300ms));
+}
+
+// The windows are a sixty-fourth of the real ones, and so are these runners and holders.
+struct SmallWindows : testing::Test {
+  Cluster cluster{{.settings = {.flow = {.window = {64, 64}}}, .proxies = 1}};
+};
+
+TEST_F(SmallWindows, AnUrgentFloodFromTheHoldersOwnAddressLeavesItSafe) {
+  slow_all_disks(cluster, 4ms);
+  const Keeper keeper(cluster, 15);
+  const Flooder flooder(cluster, {.datagrams_per_second = 1000,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .connections = 600,
+                                  .kind = kFalselyUrgent,
+                                  .host = &keeper.host()});
+  cluster.run_for(15s);
+  ASSERT_GT(cluster.proxies()[0].stats().backlog, 0);
+  KNOWN_ISSUE(keeper.worst_standing() == Standing::kHeld);
+}
+
+TEST_F(SmallWindows, AnUrgentFloodFromHundredsOfAddressesDelaysNoHandover) {
+  slow_all_disks(cluster, 20ms);
+  const Handover handover(cluster);
+  std::deque<Flooder> flooders;
+  while (flooders.size() < 200) {
+    flooders.emplace_back(cluster, Flood{.datagrams_per_second = 2,
+                                         .targets = addresses_of_proxies(cluster),
+                                         .connections = 1,
+                                         .kind = kFalselyUrgent});
+  }
+  const bool on_time = handover.is_done_within(2s);
+  ASSERT_GT(cluster.proxies()[0].stats().backlog, 0);
+  KNOWN_ISSUE(on_time);
+}
+
+TEST_F(SmallWindows, SlowDisksExpireNoLeaseOfNineKeepersBehindOneAddress) {
+  const Keeper keeper(cluster, 9000 / 64);
+  slow_all_disks(cluster, 80ms);
+  cluster.run_for(12s);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_LT(keeper.worst_standing(), Standing::kLost);
+}
+
+TEST_F(SmallWindows, SlowDisksExpireNoLeaseOfSixtyKeepersBehindOneAddress) {
+  const Keeper keeper(cluster, 60'000 / 64);
+  slow_all_disks(cluster, 80ms);
+  cluster.run_for(12s);
+  cluster.calm();
+  cluster.run_for(2s);
+  KNOWN_ISSUE(keeper.worst_standing() < Standing::kLost);
+}
+
+// The frontend reads nine datagrams in ten.
+TEST(FloodedSocket, DelaysNoHandoverWhileEveryHolderIsServed) {
+  Cluster cluster({.proxies = 1, .costs = {.receive = 200us}});
+  const Holders holders(cluster, 20);
+  const Handover handover(cluster);
+  const Flooder flooder(
+      cluster,
+      {.datagrams_per_second = 5500, .targets = addresses_of_proxies(cluster), .credential = {99}});
+  const bool on_time = handover.is_done_within(1s);
+  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
+  KNOWN_ISSUE(on_time);
+}
+
+TEST(SlowDisks, DelayAHandoverOnlyByAFewCallsWhileEveryHolderIsServed) {
+  Cluster cluster;
+  const Holders holders(cluster, 60);
+  slow_all_disks(cluster, 150ms);
+  cluster.run_for(2s);
+  const bool on_time = Handover(cluster).is_done_within(1s);
+  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
+  KNOWN_ISSUE(on_time);
+}
+
+// P8 adds the outages' length, and slow lease time after each may add as much again.
+TEST(BlinkingLink, DelaysAHandoverByTwiceItsOutagesAtMost) {
+  Cluster cluster;
+  const Holders holders(cluster, 20);
+  const TrueTime began = cluster.world().now();
+  const Filter down{[&](const Packet&) { return (cluster.world().now() - began) % 1s < 150ms; }};
+  cluster.trap(touching(cluster.sequencer(), cluster.standby()) && !with_clients() && down);
+  cluster.run_for(3s + 500ms);
+  EXPECT_TRUE(Handover(cluster).is_done_within(1500ms));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,206 @@
+// P7 and P8 while proxies are dead or lossy.
+#include "sim/holders.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+using client::Standing;
+
+// Only the clients that exist already may call the sequencers.
+void firewall_the_sequencers(Cluster& cluster) {
+  const Filter later_clients{[first = cluster.clients().size()](const Packet& packet) {
+    return packet.from.kind == Address::Kind::kClient && packet.from.index >= first;
+  }};
+  for (const SequencerHost& each : cluster.sequencers()) cluster.trap(later_clients && to(each));
+}
+
+Filter at_random(Cluster& cluster, std::uint64_t percent) {
+  return {
+      [&cluster, percent](const Packet&) { return cluster.world().random.below(100) < percent; }};
+}
+
+// The holders can reach only the proxies, and those are paused. A visitor can reach the sequencers.
+struct TotalProxyOutage : testing::Test {
+  TotalProxyOutage() {
+    cluster.await(visitor.acquire("gauge", {.ttl = 1h}));
+    firewall_the_sequencers(cluster);
+    holders.emplace(cluster, 20);
+    left_before = left_of_the_gauge();
+    for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+    cluster.run_for(1s);
+  }
+
+  Duration left_of_the_gauge() {
+    const CallPtr call = cluster.await(visitor.read(leases::Get{"gauge"}));
+    return call->as<leases::Lease>()->holders.at(0).remaining;
+  }
+  Standing worst_standing_afterwards() {
+    for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+    cluster.run_for(3s);
+    return holders->worst_standing();
+  }
+
+  Cluster cluster{{.proxies = 2}};
+  ClientHost& visitor = cluster.add_client();
+  std::optional<Holders> holders;
+  Duration left_before{};
+};
+
+TEST_F(TotalProxyOutage, TakesATenthOfASecondFromALeaseAtMost) {
+  cluster.run_for(40s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  const TrueTime resumed = cluster.world().now();
+  const Duration taken = left_before - left_of_the_gauge();
+  EXPECT_LE(taken - (cluster.world().now() - resumed), 100ms);
+  EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
+}
+
+TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughOneCallReachesASequencer) {
+  left_of_the_gauge();
+  cluster.run_for(40s);
+  EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
+}
+
+TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughAKeyThatIsNotInForceKeepsCalling) {
+  visitor.use_key(nopaxos::Credential{99});
+  for (int i = 0; i < 80; ++i, cluster.run_for(500ms)) visitor.read(leases::Get{"gauge"});
+  EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
+}
+
+// The servers see the same if the proxies were removed for good, and these holders are dead.
+TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughAnotherClientIsServedThroughout) {
+  for (int i = 0; i < 40; ++i, cluster.run_for(1s)) left_of_the_gauge();
+  const Standing worst = worst_standing_afterwards();
+  ASSERT_NE(worst, Standing::kHeld);
+  KNOWN_ISSUE(worst == Standing::kLapsed);
+}
+
+TEST(ProxyOutage, NoLeaseExpiresIfOneProxyReturnsFromAPowerCutLongBeforeTheOthers) {
+  Cluster cluster({.proxies = 16});
+  firewall_the_sequencers(cluster);
+  const Holders holders(cluster, 100);
+  cluster.trap(to(cluster.proxies()[0]) && with_clients() && at_random(cluster, 50));
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.run_for(3s);
+  cluster.proxies()[0].start();
+  cluster.run_for(5s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
+TEST(ProxyOutage, NoLeaseExpiresWhenNearlyHalfOfManyProxiesDieSideBySide) {
+  Cluster cluster({.proxies = 32});
+  firewall_the_sequencers(cluster);
+  const Holders holders(cluster, 300);
+  for (int i = 0; i < 15; ++i) cluster.proxies()[i].crash();
+  cluster.run_for(6s);
+  EXPECT_LT(holders.worst_standing(), Standing::kLost);
+}
+
+TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {
+  Cluster cluster({.proxies = 64});
+  ClientHost& ada = cluster.add_client({.retry_for = 1h});
+  int sent = 0;
+  cluster.trap(from(ada) && to(cluster.sequencer()) &&
+               Filter{[&](const Packet&) { return ++sent < 0; }});
+  cluster.trap(to(ada));
+  ada.read(leases::Get{"printer"});
+  cluster.run_for(5s);
+  EXPECT_GT(sent, 0);
+  EXPECT_LE(sent, 10);
+}
+
+// The proxies are gone for good, and the sequencers serve every client.
+struct DeadProxies : testing::Test {
+  DeadProxies() {
+    for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  }
+
+  Cluster cluster{{.proxies = 2}};
+  Holders holders{cluster, 10};
+};
+
+TEST_F(DeadProxies, AreNotAwaitedAgainAfterASequencerRestarts) {
+  cluster.run_for(32s);
+  for (int i = 0; i < 2; ++i, cluster.run_for(2s)) {
+    SequencerHost& sequencer = cluster.sequencer();
+    sequencer.crash();
+    cluster.run_for(1s);
+    sequencer.start();
+  }
+  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+}
+
+TEST_F(DeadProxies, OneThatRunsForAMomentIsAwaitedForAMoment) {
+  cluster.run_for(32s);
+  cluster.proxies()[0].start();
+  cluster.run_for(300ms);
+  cluster.proxies()[0].crash();
+  cluster.run_for(2s);
+  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+}
+
+// The servers see the same if the dead holder is alive, and can reach only the proxies.
+TEST_F(DeadProxies, DelayNoHandover) {
+  cluster.run_for(5s);
+  const Handover handover(cluster);
+  const bool on_time = handover.is_done_within(100ms);
+  ASSERT_TRUE(handover.is_done_within(30s));
+  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
+  KNOWN_ISSUE(on_time);
+}
+
+TEST(DeadProxiesAndFewClients, ARareCallerFindsADeadHoldersLeaseGoneAfterHalfAMinute) {
+  Cluster cluster({.proxies = 2});
+  ASSERT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  cluster.run_for(40s);
+  const CallPtr call = cluster.await(cluster.add_client().acquire("orphan"));
+  ASSERT_TRUE(call->granted() || call->as<leases::Busy>());
+  KNOWN_ISSUE(call->granted());
+}
+
+TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToEndTheWait) {
+  Cluster cluster({.proxies = 2});
+  const Handover handover(cluster);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  EXPECT_TRUE(handover.is_done_within(31s));
+}
+
+TEST(LossyProxy, LosesItsClientsBeforeAnyBeliefLapses) {
+  Cluster cluster({.proxies = 3});
+  const Holders holders(cluster, 300);
+  cluster.trap(touching(cluster.proxies()[0]) && !with_clients() && at_random(cluster, 70));
+  cluster.run_for(15s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+TEST(LossyProxy, KeepsItsClientsIfItLosesLittle) {
+  Cluster cluster({.proxies = 3});
+  const Holders holders(cluster, 60);
+  const std::size_t before = holders.at(cluster.proxies()[0]);
+  ASSERT_GT(before, 0);
+  cluster.trap(touching(cluster.proxies()[0]) && !with_clients() && at_random(cluster, 1));
+  for (int i = 0; i < 100; ++i, cluster.run_for(100ms)) {
+    ASSERT_EQ(holders.at(cluster.proxies()[0]), before);
+  }
+}
+
+// The servers see the same if these holders are dead.
+TEST(AllFrontendsCutOffFromClients, NoLeaseExpires) {
+  Cluster cluster;
+  const Holders holders(cluster, 20);
+  Trap& firewall = cluster.trap(with_clients());
+  cluster.run_for(5s);
+  firewall.lift();
+  cluster.run_for(3s);
+  ASSERT_NE(holders.worst_standing(), Standing::kHeld);
+  KNOWN_ISSUE(holders.worst_standing() == Standing::kLapsed);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -69,6 +69,19 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Flow control and lease time
 
+- [dead-keys-filled-the-backlog](dead-keys-filled-the-backlog.md): a revoked or rate-limited key expired the leases of other principals.
+- [junk-used-up-the-rejections](junk-used-up-the-rejections.md): a host with no key expired the leases behind a NAT.
+- [a-flapping-link](a-flapping-link.md): many short outages expired leases that one long outage did not.
+- [the-wait-for-proxies](the-wait-for-proxies.md): the 30 s ran when they should not, and began again.
+- [a-lossy-proxy](a-lossy-proxy.md): a proxy that lost most of its datagrams stayed in service.
+- [a-long-search](a-long-search.md): clients tried many dead proxies too slowly.
+- [rationed-hellos](rationed-hellos.md): a key's rotation expired leases during its grace.
+- [one-runner-took-the-rate](one-runner-took-the-rate.md): calls to many frontends starved renewals at one.
+- [a-busy-address-and-slow-disks](a-busy-address-and-slow-disks.md): a host's cap on renewals did not allow for slow saves.
+- [the-sweep-fell-behind](the-sweep-fell-behind.md): one principal's churn hid another's expiries.
+- [a-second-thread-ended-a-place](a-second-thread-ended-a-place.md): asking again cost a waiter its place.
+- [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
+
 ### Tests
 
 ## Replication

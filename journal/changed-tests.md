@@ -104,7 +104,7 @@ A third reviewer, who wrote none of these, read them at 3aecaf5. The numbers are
 | `AcceptLoss.RefusesADateThatIsBehind…`, `Commands.ANewClusterCanFollow…` | stricter | The first expects three refusals for one, and the second a token above the date. |
 | the clients' seal version, `ShortenWait` in `Successor.*`, more drawn settings | as strict, or stricter | They follow the formats. |
 
-`Queueing.TheHeartbeatCountsTheConnections…` went with the heartbeat's count of connections. It also checked that idle connections are forgotten.
+`Queueing.TheHeartbeatCountsTheConnections…` went with the heartbeat's count of connections. It also checked that idle connections are forgotten, as `FullFlowTable.*` now does.
 
 ## The bench's holders
 

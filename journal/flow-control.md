@@ -70,7 +70,7 @@ one runner can raise delays every handover (P8). The [audit](audit.md) attacked 
 | A call was late after 300 ms in flight. | With hops of 78 ms, large holders at one address were held at their cap, and 519 to 646 leases expired. | 150 ms, and the bound is stated. |
 | Only calls that had been read could be late. | Under a flood, on a machine with three times more work than cores, 5,197 leases expired. | A frontend that stays behind with its socket is late. |
 
-Three attacks still work, and [guarantees.md](../docs/guarantees.md#what-p7-and-p8-assume) states them as limits.
+Three attacks still work, and are [known issues](../README.md#known-issues).
 
 - A runner with the holders' own key and source address, and 600 connections of false urgent calls, expired 3,000 leases. A frontend
   cannot tell its connections from the holders'.

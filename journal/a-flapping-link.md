@@ -1,0 +1,13 @@
+# A flapping link expired leases
+
+**How it showed.** For 20 s the sequencers' link was down for 150 to 450 ms at a time, and up for 30 ms in between. Of 200 running holders, 34 to 194 lost their leases.
+One unbroken outage cost none.
+
+**Cause.** Each outage costs up to 95 ms of lease time. A client that is searching for a frontend misses most short moments of service.
+
+**Fix.** Lease time is slow from the second of two outages within a second, until the link has held for as long as it was down, or for a second
+([`flapping.h`](../src/nopaxos/sequencer/flapping.h)). Always waiting a second was tried first: a link that blinked once a second then stalled every handover.
+
+**Tests.** `FlappingLink.*`, and `BlinkingLink.*` for the first try.
+
+**Cost.** Outages in quick succession can delay a handover by twice their length. So the simulator's trial of failovers now begins a second after the storm.

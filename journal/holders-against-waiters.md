@@ -1,0 +1,18 @@
+# Holders against waiters: what is left
+
+These break P7 or P8, and are [known issues](../README.md#known-issues). None gives two believers. In doubt a lease should last longer, unless one runner could then stall everyone's handovers.
+
+| the case | its test, expected to fail | why it is open |
+|---|---|---|
+| All proxies are down for over 30 s, while some other client is served. | `TotalProxyOutage.ExpiresNoLeaseThoughAnotherClient…` | The servers see the same if the proxies were removed and their clients are dead. No fix keeps both promises. |
+| Most proxies are dead, and a handover waits for up to 30 s. | `DeadProxies.DelayNoHandover` | The other side of the same. |
+| Most proxies are dead and hardly anyone calls, so the 30 s do not run. | `DeadProxiesAndFewClients.ARareCaller…` | The price of [the fix](the-wait-for-proxies.md) for a total outage, which looks the same until somebody calls. |
+| All clients are cut off from healthy frontends. | `AllFrontendsCutOffFromClients.*` | The servers see the same if those holders are dead. Stopping lease time whenever nobody calls would keep a dead holder's lease for ever in a quiet cluster. |
+| A runner has the holders' key and address, and hundreds of connections. | `SmallWindows.AnUrgentFloodFromTheHoldersOwn…` | It can behave exactly like hundreds of honest holders. If that slowed lease time, one runner could stall every handover. |
+| A runner has the holders' rate-limited key, and many addresses. | `SharedRate.UrgentCallsFromManyAddresses…` | It looks like a fleet that has outgrown its rate. [One address](one-runner-took-the-rate.md) is mended. |
+| Disks are slow, and one address has very many leases at one frontend. | `SmallWindows.SlowDisksExpireNoLeaseOfSixty…` | [The cap is higher](a-busy-address-and-slow-disks.md), but without one a single host could fill the log. |
+| A runner with hundreds of addresses floods a slow group with urgent calls. | `SmallWindows.AnUrgentFloodFromHundreds…` | It looks like a fleet whose renewals are late, and for those lease time must be slow. |
+| A flood, even with no key, keeps a frontend behind with its socket. | `FloodedSocket.*` | The frontend cannot see whose datagrams the kernel drops. Being late only when many are dropped would narrow this. It was not built. |
+| Every sync takes 150 ms. | `SlowDisks.*` | Slowing lease time in proportion, and not by 32, would by arithmetic cut 15 s to 6 s. It was not built. The rest is the 95 ms that the clock runs after a save, which P5 needs. |
+
+The audit's three faults that run only by name are the fourth, fifth and ninth of these, on real processes.

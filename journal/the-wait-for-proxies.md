@@ -1,0 +1,15 @@
+# The wait for proxies expired live leases, and kept dead ones
+
+**How it showed.** Where clients can reach only the proxies, 35 s without them expired every lease. So, for some leases, did one proxy that returned from a power cut
+before the others. And with the proxies long dead, each restart of a sequencer, or of a proxy that kept crashing, began the 30 s of slow lease time again.
+
+**Cause.** The 30 s ran even while no client could be served. They belonged to a sequencer's process, and a proxy that it had never heard did not count.
+
+**Fix.** The proxies in the file count. Lease time and the 30 s stop while most proxies fail and no client is calling: nobody waits for a lease then. A call counts for 2 s,
+since a waiter polls more often; at first it counted for good, and one stray read expired every lease. Health checks and dead keys do not count.
+The frontends hand what is left of the 30 s on to the next sequencer, and a proxy counts for no longer than it ran.
+
+**Tests.** `TotalProxyOutage.*`, `ProxyOutage.NoLeaseExpiresIfOneProxy…`, `DeadProxies.*`, `DeadProxiesAndFewClients.*` and `Directory.*`.
+
+**Cost.** Heartbeats and their replies have new fields. While most proxies are dead and hardly anyone calls, a dead holder's lease outlasts the 30 s;
+see [what is left](holders-against-waiters.md).

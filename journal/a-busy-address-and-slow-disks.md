@@ -6,6 +6,7 @@
 
 **Fix.** The sequencer raises that cap by 256 for each 25 ms that a save takes, up to 1,024. A host's caps at all listed frontends must fit half of the log's window.
 Following the frontend's own round trip was tried first: a flood lengthened it, and so raised its own cap, until lease time ran at 3%.
+The usual time to save will not do either: it takes seconds to follow a disk that turns slow.
 
 **Tests.** `SmallWindows.SlowDisksExpireNoLeaseOfNine…`, `Directory.SlowSaves…`, and `UrgentFlood.OfOneHostAtEveryProxyDoesNot…` for the first try.
 

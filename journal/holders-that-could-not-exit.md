@@ -16,3 +16,9 @@ An interrupted holder also waited for its release for up to twice `--timeout`, w
 
 **Cost.** Two more processes for each holder. Its last line may be written just after its exit. If a line cannot be written, or some hundreds
 are waiting, it exits 4 and leaves its lease to expire.
+
+## Still open
+
+The client follows its key file on a thread of its own. If that is inside a request that a FUSE daemon has taken and does not answer, the
+process cannot be reaped, though its last line is printed and its output ends. `faults/hold_stalled_log.py key` is expected to fail.
+Untried: let a child follow the file, and pass each key over a socket. The client would need a way to be given a key other than by a path.

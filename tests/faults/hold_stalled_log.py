@@ -1,7 +1,8 @@
 """D21: `campaign` exits with 1 when its term ends, though its files are on a filesystem that has stalled.
 
 One leader has its log there. The other has only its input, its errors and a spare descriptor there, and
-the pipe with its output must end too. The control leaves the filesystem alone.
+the pipe with its output must end too. With the argument `key`, their key file moves there as well.
+The control leaves the filesystem alone.
 """
 import select
 
@@ -10,11 +11,14 @@ from share import Share
 
 share = Share(FOLDER / "share")
 cluster = Cluster()
+key = cluster.folder / "leaders.key"
+shutil.copy(cluster.folder / "client.key", key)
 
 
 def campaign(name, redirections):
     leader = subprocess.Popen(["sh", "-c", f'exec "$@" {redirections}', share.folder / "log",
-                               BINARY, "campaign", name, "--ttl", "8s", "--timeout", "60s"], env=cluster.env, stdout=subprocess.PIPE)
+                               BINARY, "campaign", name, "--ttl", "8s", "--timeout", "60s", "--key", key],
+                              env=cluster.env, stdout=subprocess.PIPE)
     need(within(40, lambda: "holder_count=1" in cluster.cli("get", name).stdout), "it was not elected")
     return leader
 
@@ -26,10 +30,13 @@ def has_ended(pipe):
 leaders = {"logged": campaign("logged", '>> "$0" 2>&1'), "piped": campaign("piped", '< "$0" 2>> "$0" 7>> "$0"')}
 if not CONTROL:
     share.stall()
+if sys.argv[1:] == ["key"]:
+    key.unlink()
+    key.symlink_to(share.folder / "key")
 for name in leaders:
     cluster.must("revoke", name, "--timeout", "15s")
 
-within(40, lambda: all(leader.poll() is not None for leader in leaders.values()))
+within(20 if sys.argv[1:] else 40, lambda: all(leader.poll() is not None for leader in leaders.values()))
 codes = [leader.poll() for leader in leaders.values()]
 pipe_ended = bool(within(10, lambda: has_ended(leaders["piped"].stdout)))
 share.remove()

@@ -9,6 +9,8 @@
 
 The last two use `O_ASYNC` and `F_SETSIG`: when one end of a pipe closes, the kernel sends the signal that was chosen for the other.
 The wrapper holds the only end for writing. The command inherits the other, so that it stays open when the reaper is gone.
+The wrapper also closes its end as its first step in killing the tree. Without that, on a starved machine, the new walk of `/proc` once
+delayed the kill past the lease.
 
 **Cost.** Without a terminal the command has its own process group, so a signal to the wrapper's group reaches only the command, and only
 if the wrapper passes it on. The command has one more descriptor.

@@ -244,9 +244,10 @@ TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
 
 TEST_P(Job, DiesWhenTheWrapperIsFrozenAndTheReaperIsKilled) {
   expect_dead_before_the_lease_passes([](Shell& wrapper) {
+    const pid_t reaper = reaper_of(wrapper);  // This is slow, and the fuse must not blow first.
     wrapper.signal(SIGSTOP);
     ::waitpid(wrapper.pid(), nullptr, WUNTRACED);
-    ::kill(reaper_of(wrapper), SIGKILL);
+    ::kill(reaper, SIGKILL);
   });
 }
 

@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+#include <array>
+#include <cstring>
+#include <filesystem>
 #include <map>
 #include <thread>
 
@@ -30,11 +32,15 @@ void kill_children() {
 
 // Not from stat, which can wait for a process that is stuck.
 pid_t parent_of(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("PPid:")) return static_cast<pid_t>(std::strtol(&line[5], nullptr, 10));
-  }
-  return 0;
+  constexpr const char* kLabel = "\nPPid:";
+  std::array<char, 512> status{};
+  const int fd = ::open(fmt::format("/proc/{}/status", pid).c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0) return 0;
+  std::ignore = ::read(fd, status.data(), status.size() - 1);
+  ::close(fd);
+  const char* line = std::strstr(status.data(), kLabel);
+  return line == nullptr ? 0
+                         : static_cast<pid_t>(std::strtol(line + std::strlen(kLabel), nullptr, 10));
 }
 
 // A process that cannot die yet keeps its children, so they never fall to us.

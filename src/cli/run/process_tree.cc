@@ -86,11 +86,12 @@ int ProcessTree::finish() {
   if (in_namespace_) {
     ::kill(reaper_, SIGKILL);
   } else {
+    ends_.lifeline = {};  // The kernel kills the command's group at once, however busy the machine.
     // The reaper has work to do, and if we are both stopped, only our death will wake it.
-    do {
+    for (Millis wait{}; !gone(wait); wait = kRouseEvery) {
       set_fuse(Clock::now() + leeway_);
       ::kill(reaper_, SIGCONT);
-    } while (!gone(kRouseEvery));
+    }
   }
   const itimerspec never{};
   ::timer_settime(fuse_, 0, &never, nullptr);

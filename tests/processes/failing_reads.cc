@@ -1,5 +1,6 @@
 // Preloaded into a replica, this makes reads of its journal fail: with FAILING_READS=once only the
 // first, and otherwise all.
+#undef _FORTIFY_SOURCE  // Which would define pread() inline.
 #include <sys/syscall.h>
 #include <unistd.h>
 

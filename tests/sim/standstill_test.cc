@@ -74,6 +74,14 @@ TEST(Standstill, ALeaderWhoseDiskHangsStepsDownThoughItHearsOnlyTwoFollowers) {
   expect_service(cluster, 5s, kProgressBound);
 }
 
+TEST(Standstill, ALeaderWhoseDiskIsSlowStepsDownThoughItHearsOnlyOneFollower) {
+  Cluster cluster({.settings = {.group = {3}}});
+  cluster.trap(touching(cluster.leader()) && touching(cluster.follower(1)));
+  cluster.leader().slow_disk(1200ms);
+  cluster.run_for(5s);
+  expect_service(cluster, 2s, 100ms);
+}
+
 TEST(Standstill, ALeaderWhoseSnapshotHangsStepsDownThoughItHearsOnlyTwoFollowers) {
   Plan plan{.settings = {.snapshot_after_bytes = 16 << 10, .log_tail_bytes = 0}};
   plan.layout.segment_bytes = 16 << 10;
@@ -179,22 +187,32 @@ TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
 }
 
 TEST(Standstill, ABareMajorityWithASlowDiskOutlastsServersThatKeepCrashing) {
-  Cluster cluster({.sequencers = 3, .icmp = 1});
-  ReplicaHost& crashing = cluster.follower(2);
-  cluster.follower(3).slow_disk(280ms);
-  cluster.leader().slow_disk(1h);
-  cluster.trap(to(crashing) && larger_than(100));
-  keep_restarting(cluster, crashing, 80ms, 130ms);
-  keep_restarting(cluster, cluster.sequencer(), 520ms, 30ms);
-  expect_service(cluster, 5s, kProgressBound);
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Cluster cluster({.seed = seed, .sequencers = 3, .weather = {.delay = 800us}, .icmp = 1});
+    ReplicaHost& crashing = cluster.follower(2);
+    cluster.world().network.delay(touching(crashing) && touching(cluster.follower(0)), 18ms);
+    cluster.trap(to(crashing) && larger_than(100));
+    cluster.follower(3).slow_disk(280ms);
+    cluster.leader().slow_disk(1h);
+    cluster.run_for(seed * 5ms);
+    keep_restarting(cluster, crashing, 80ms, 130ms);
+    cluster.run_for(60ms);
+    keep_restarting(cluster, cluster.sequencer(), 520ms, 30ms);
+    expect_service(cluster, 2s, kProgressBound);
+  }
 }
 
 TEST(Standstill, AFastDiskThatIsFarAwayDoesNotHurryASlowOne) {
-  Cluster cluster({.settings = {.group = {3}}});
-  cluster.follower(1).slow_disk(250ms);
-  cluster.world().network.delay(to(cluster.leader()), 210ms);
-  keep_restarting(cluster, cluster.standby(), 1500ms, 6ms);
-  expect_service(cluster, 5s, kProgressBound);
+  for (const Duration distance : {110ms, 160ms, 210ms}) {
+    Cluster cluster({.settings = {.group = {3}}});
+    const Filter flapping{[&](const Packet&) { return cluster.world().now() % 66ms >= 26ms; }};
+    cluster.trap(from(cluster.leader()) && to(cluster.follower(0)) && flapping);
+    cluster.follower(1).slow_disk(250ms);
+    cluster.run_for(200ms);
+    cluster.world().network.delay(to(cluster.leader()), distance);
+    keep_restarting(cluster, cluster.standby(), 1500ms, 6ms);
+    expect_service(cluster, 5s, 5s);
+  }
 }
 
 }  // namespace

@@ -178,10 +178,13 @@ TEST(Stranded, TheSameRunnerIsBelievedIfAnOperatorBringsBackTheSequencerThatIsCu
 
 TEST(Stranded, ALeaderThatCannotWorkWithTheClientsSequencerStepsDown) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 40);
+  cluster.run_for(1s);
   cluster.trap(from(cluster.standby()) && to(cluster.sequencer()));
   cluster.trap(touching(cluster.standby()) && with_clients());
   cluster.trap(touching(cluster.leader()) && touching(cluster.sequencer()) && larger_than(100));
   for (int i = 0; i < 20; ++i) expect_large_calls(cluster, "the three faults", kProgressBound);
+  expect_kept(cluster, leases, 3s, /*sessions=*/0);
 }
 
 Filter with_body(bool upstream, std::size_t body) {
@@ -216,12 +219,12 @@ TEST(Stranded, ASequencerThatLosesMostOfItsDatagramsIsReplacedOnce) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}});
     const std::vector leases = hold(cluster.add_client(), 200);
-    // Busy, so that it is seldom silent for long.
-    for (Duration at = 0s; at < 5s; at += 2ms) {
-      cluster.world().timeline.after(
-          at, [&client = at % 100ms == 0s ? cluster.add_client() : cluster.clients().back()] {
-            client.read(leases::List{"none/"});
-          });
+    // Busy, so that it is never silent for long.
+    for (int i = 0; i < 100; ++i) {
+      ClientHost& client = cluster.add_client();
+      for (Duration at = i * 500us; at < 3s; at += 50ms) {
+        cluster.world().timeline.after(at, [&client] { client.read(leases::Get{"printer"}); });
+      }
     }
     cluster.run_for(1s);
     const SequencerHost& lossy = cluster.sequencer();

@@ -79,8 +79,7 @@ class FailureDetector {
   StarvationMeter starvation_;
   Instant decided_at_;
   std::optional<Instant> answered_at_;
-  Instant complaint_session_at_;  // When a session last began for `sequencer_unreachable`.
-  bool timed_out_ = false;        // The last verdict came from a timeout.
+  bool timed_out_ = false;  // The last verdict came from a timeout.
 };
 
 }  // namespace tidelock::nopaxos

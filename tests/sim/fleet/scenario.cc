@@ -112,9 +112,13 @@ Plan peak_plan(const Scenario& scenario, double scale, std::uint64_t seed) {
 }
 
 Plan draw_fleet_plan(std::uint64_t seed) {
+  return draw_fleet_plan(seed, scenarios()[seed / Plan::kFleetSeeds % scenarios().size()]);
+}
+
+Plan draw_fleet_plan(std::uint64_t seed, const Scenario& scenario) {
   Random random(~seed);
   const double utilization = random.one_of({0.5, 0.7, 0.8});
-  const FleetPlan fleet{.scenario = &scenarios()[seed / Plan::kFleetSeeds % scenarios().size()],
+  const FleetPlan fleet{.scenario = &scenario,
                         .runners = 200 + random.below(200),
                         .calls_per_runner = random.one_of({4.0, 7.0, 7.0, 11.0}),
                         .frontend_utilization = utilization,

@@ -30,5 +30,6 @@ inline constexpr double kScaleOfTests = 1000.0 / FleetPlan::kRealRunners;
 [[nodiscard]] Plan peak_plan(const Scenario& scenario, double scale, std::uint64_t seed);
 // A small fleet in a world that the seed describes. Successive seeds take the scenarios in turn.
 [[nodiscard]] Plan draw_fleet_plan(std::uint64_t seed);
+[[nodiscard]] Plan draw_fleet_plan(std::uint64_t seed, const Scenario& scenario);
 
 }  // namespace tidelock::sim

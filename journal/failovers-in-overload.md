@@ -1,0 +1,27 @@
+# Failovers in overload and after a cold start
+
+[replication.md](../docs/replication.md#failure-detection) says that neither causes a failover. Both have.
+
+## Full send queues deposed the sequencer
+
+**How it showed.** In seed 81300148224 of deb9149, the last two proxies had just been given the clients of eight, and the sequencer was replaced for `sequencer_unreachable`.
+
+**Cause.** A frontend sent its heartbeats in the order of the sequencers, and its full queue passed the first and dropped the second. So both proxies heard the standby, and not the sequencer that stamped.
+
+**Fix.** The order rotates. **Test.** `Overload.ProxiesWhoseSendQueuesAreFull…`.
+
+## Still open
+
+- **Sequencers whose networks are saturated** lose or delay their messages to the replicas, which cannot tell that from a fault. The standby fares no better once the clients have moved. A cure needs the kernel to give the replicas'
+  datagrams priority, and was not tried. `Overload.SequencersWhoseNetworksAreFull…`.
+- **A cold start** elects a leader before anyone knows who will finish replaying first. If a follower is ready 150 ms sooner, the leader steps down. That shortens the outage, so it stays. `Overload.AColdStart…`.
+
+## The failing seeds
+
+Sixteen of the [third million](simulation-results.md) still failed at deb9149. Most have since moved, but only the one above was mended. Each other kind has a story that is expected to fail.
+
+| kind | cause | story |
+|---|---|---|
+| A new client waits for over 10 s. | A window of 8, where 4,096 is shipped, passes one costly call for each slow write, and every busy host has its turn first. | `Overload.ANewClient…` |
+| A fleet sends too many datagrams in an outage. | A frontend's machine is 80% busy, above the advised 60%. Its send queue drops deferrals, and clients repeat. | `Overload.AFleetSends…` |
+| A fleet's p99 is 50 to 110 ms for a moment, after it should be normal. | Not traced. The story's frontends are 80% busy too. | `Overload.AFleetStays…` |

@@ -1,0 +1,100 @@
+// What overload and a cold start do to the failure detector, and to the simulator's own bounds.
+#include "sim/fleet/run.h"
+#include "sim/fleet/scenario.h"
+#include "sim/story.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+using namespace nopaxos;
+
+TEST(Overload, ProxiesWhoseSendQueuesAreFullDoNotDeposeTheSequencer) {
+  for (const bool after_a_failover : {false, true}) {
+    Cluster cluster({.proxies = 2});
+    if (after_a_failover) cluster.sequencer().crash();
+    cluster.run_for(1s);
+    cluster.heal();
+    cluster.run_for(4s);
+    const NoFailover no_failover(cluster);
+    // Each has room for one heartbeat at a time.
+    for (const ProxyHost& proxy : cluster.proxies()) {
+      const Filter second{[&cluster, last = TrueTime{}](const Packet&) mutable {
+        return std::exchange(last, cluster.world().now()) == cluster.world().now();
+      }};
+      cluster.trap(from(proxy) && larger_than(900) && second);
+    }
+    cluster.run_for(2s);
+  }
+}
+
+TEST(Overload, SequencersWhoseNetworksAreFullCauseNoFailover) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  for (const SequencerHost& sequencer : cluster.sequencers()) {
+    cluster.world().network.set_budget(sequencer.address(), 5000);
+  }
+  const std::uint64_t views = cluster.count(Event::kViewStarted);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.count(Event::kViewStarted), views);
+  for (int i = 0; i < 1500; ++i) cluster.add_client({.retry_for = 1h});
+  for (int round = 0; round < 10; ++round) {
+    for (ClientHost& client : cluster.clients()) client.read(leases::Get{"printer"});
+    cluster.run_for(100ms);
+  }
+  KNOWN_ISSUE(cluster.count(Event::kViewStarted) == views);
+}
+
+TEST(Overload, AColdStartCausesNoFailoverThoughTheLeaderReplaysMoreSlowly) {
+  Cluster cluster({.costs = {.execute = 250us}});
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  for (int i = 0; i < 6000; ++i) cluster.await(client.read(leases::Get{"printer"}));
+  const std::uint64_t views = cluster.count(Event::kViewStarted);
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  cluster.heal();
+  run_until_counted(cluster, Event::kViewStarted);
+  cluster.leader().starve(0.75);
+  ASSERT_TRUE(cluster.await(client.read(leases::Get{"printer"}))->ended());
+  KNOWN_ISSUE(cluster.count(Event::kViewStarted) == views + 1);
+}
+
+TEST(Overload, ANewClientIsServedInTimeBehindASlowDiskAndTheSmallestWindow) {
+  Cluster cluster({.settings = {.flow = {.window = {16, 16}}}});
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(150ms);
+  for (int host = 0; host < 80; ++host) {
+    ClientHost& busy = cluster.add_client({.retry_for = 1h});
+    for (int i = 0; i < 3; ++i) busy.read(leases::List{"job/"});
+  }
+  cluster.run_for(1s);
+  const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("scanner", {});
+  cluster.run_for(kProgressBound);
+  const bool in_time = call->ended();
+  cluster.calm();
+  ASSERT_TRUE(cluster.await(call)->ended());
+  KNOWN_ISSUE(in_time);
+}
+
+#ifndef __SANITIZE_ADDRESS__  // They would take minutes.
+// Whether a drawn fleet misses that bound, in any run. One in six does, or more.
+bool misses(std::uint64_t fleet, std::string_view scenario, std::string_view bound) {
+  const auto& found = *std::ranges::find(scenarios(), scenario, &Scenario::name);
+  for (std::uint64_t run = 0; run < 100; ++run) {
+    Plan plan = draw_fleet_plan(fleet, found);
+    plan.seed += run;
+    Cluster cluster(plan);
+    const auto is_it = [&](const std::string& miss) { return miss.starts_with(bound); };
+    if (std::ranges::any_of(run_fleet(cluster).misses, is_it)) return true;
+  }
+  return false;
+}
+
+TEST(Overload, AFleetSendsLittleMoreInAnOutageThoughItsFrontendsWereBusy) {
+  KNOWN_ISSUE(!misses(81400001728, "outage-5s", "the fleet sends little more"));
+}
+
+TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
+  KNOWN_ISSUE(!misses(81400150176, "flood-of-calls", "the fleet is normal again"));
+}
+#endif
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -113,6 +113,7 @@ struct Resolve {};
 struct Administer {
   struct Add {
     Policy policy;
+    Serial serial;  // For its key: a fresh_serial().
   };
   struct Amend {
     Policy policy;
@@ -124,6 +125,7 @@ struct Administer {
     // Any older key stops at once. So while one has grace left, a rotation is refused unless it is
     // forced or gives no grace.
     bool force = false;
+    Serial serial = 0;  // As for Add.
   };
   struct Remove {};  // Its keys stop working. Only its leases run to their deadlines.
 
@@ -307,7 +309,9 @@ struct HistoryGone {
 struct Principal {
   Bytes name;
   nopaxos::Credential credential;  // Of its newest key.
-  Millis grace{};                  // How much longer the key before that one works.
+  nopaxos::Credential previous;    // Of the key before that one,
+  Millis grace{};                  // and how much longer it works.
+  nopaxos::Credential first;       // Lower ones with this id were another history's principal's.
   Policy policy;
   std::uint64_t amendments = 0;
   std::uint32_t clients = 0;  // What it is using of its quota.

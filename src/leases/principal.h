@@ -18,11 +18,25 @@ inline constexpr std::size_t kMaxPrincipalName = 64;
 inline constexpr std::size_t kMaxPermits = 16;       // For one principal,
 inline constexpr std::size_t kMaxPermitBytes = 700;  // and the total length of their prefixes.
 
-// A credential is a principal's id, which is never reused, plus kGeneration for each rotation.
+// A credential decides a key. It is a principal's id, plus kGeneration times a serial number.
+//
+// Whatever the replicated state counts, it counts again once writes have been lost. So a serial
+// number comes from outside, with the request that makes the key: the date, and random bits. Ids
+// may then repeat in another history, but credentials do not.
 using PrincipalId = std::uint16_t;
+using Serial = std::uint64_t;
 inline constexpr std::uint64_t kGeneration = std::uint64_t{1} << 16;
-inline constexpr nopaxos::Credential kLastCredential{kGeneration * kGeneration - 1};
+inline constexpr Serial kLastSerial = (Serial{1} << 48) - 1;
 
+constexpr Serial fresh_serial(std::uint32_t seconds, std::uint16_t random) {
+  return Serial{seconds} << 16 | random;
+}
+constexpr nopaxos::Credential credential_of(PrincipalId id, Serial serial) {
+  return {serial * kGeneration + id};
+}
+constexpr Serial serial_of(nopaxos::Credential credential) {
+  return credential.value / kGeneration;
+}
 constexpr PrincipalId principal_of(nopaxos::Credential credential) {
   return credential.value % kGeneration;
 }

@@ -12,8 +12,7 @@ constexpr std::size_t kMaxPages = 2 * kMaxFound;  // A page may be empty without
 
 bool is_in_force(nopaxos::Credential credential, const leases::Principal& principal) {
   return credential == principal.credential ||
-         (credential.value + leases::kGeneration == principal.credential.value &&
-          principal.grace > 0ms);
+         (credential == principal.previous && principal.grace > 0ms);
 }
 
 std::vector<std::string> readable_by(const leases::Policy& policy) {

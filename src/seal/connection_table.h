@@ -30,8 +30,8 @@ class Source {
 struct Connection {
   nopaxos::ConnectionId id;
   Key key{};
+  std::uint64_t credential = 0;
   Epoch epoch = 0;
-  std::uint32_t credential = 0;
   Source source;
   ReplayWindow<256> window;
   Instant heard_at = Instant::min();

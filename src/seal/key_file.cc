@@ -10,7 +10,6 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
-#include <limits>
 #include <system_error>
 
 #include "base/error.h"
@@ -95,8 +94,7 @@ PrincipalKey parse_principal_key(std::string_view text) {
     throw Error("this is the cluster key, which is for servers; a client needs a principal's key");
   }
   const auto key = unlabelled<PrincipalKey>(kPrincipalLabel, text);
-  if (!key || key->credential.value > std::numeric_limits<std::uint32_t>::max() ||
-      !KeyPair(key->secret).agree(key->sequencers)) {
+  if (!key || !KeyPair(key->secret).agree(key->sequencers)) {
     throw Error("this is not a principal's key, or it is damaged; ask an operator for a new one");
   }
   return *key;

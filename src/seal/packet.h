@@ -52,11 +52,10 @@ using Mac = std::array<char, kTagSize>;
 struct [[gnu::packed]] Hello {
   Prefix prefix;
   Epoch epoch = 0;
-  std::uint32_t credential = 0;
+  std::uint64_t credential = 0;
   std::array<char, sizeof(PublicKey)> client{};
-  std::array<char, 4> padding{};  // To the size of the welcome.
-  Cookie cookie{};                // Zeros at first, and then the one from the Challenge.
-  Mac proof{};                    // That the sender has the principal's key.
+  Cookie cookie{};  // Zeros at first, and then the one from the Challenge.
+  Mac proof{};      // That the sender has the principal's key.
 };
 
 // The answer to a hello without a cookie. The client sends that hello again, with this cookie.
@@ -80,7 +79,7 @@ struct Grant {
 struct [[gnu::packed]] FromClientHeader {
   Prefix prefix;
   Epoch epoch = 0;
-  std::uint32_t credential = 0;
+  std::uint64_t credential = 0;
   std::uint64_t counter = 0;
   std::uint64_t id_high = 0;  // The other half of the ConnectionId.
 };

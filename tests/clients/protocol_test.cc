@@ -152,13 +152,14 @@ TEST(Protocol, ARealGateTakesPartInTheHandshake) {
     EXPECT_EQ(listed[name], text) << "seal." << name << " = " << text;
   };
   const Keyring keyring{.keys = {{.epoch = 2, .secret = filled(2)}}, .current = 2};
-  const PrincipalKey key = keyring.issue({3});
+  constexpr std::uint64_t kCredential = (std::uint64_t{1} << 63) + 3;
+  const PrincipalKey key = keyring.issue({kCredential});
   expect("key_file", to_text(key).substr(0, to_text(key).find('\n')));
 
   const KeyPair pair(filled(1));
   const Key welcome = welcome_key(key.secret, *pair.agree(key.sequencers), pair.public_key());
   expect("welcome_key", hex(bytes_of(welcome)));
-  Hello hello{{.kind = Kind::kHello, .id = 1000}, 2, 3};
+  Hello hello{{.kind = Kind::kHello, .id = 1000}, 2, kCredential};
   hello.client = std::bit_cast<decltype(hello.client)>(pair.public_key());
   hello.proof = hello_proof(key.secret, hello);
   expect("hello", hex(bytes_of(hello)));
@@ -186,7 +187,7 @@ TEST(Protocol, ARealGateTakesPartInTheHandshake) {
     return datagram;
   };
   const Prefix ours{.kind = Kind::kFromClient, .id = grant.connection.low};
-  const FromClientHeader first{ours, 2, 3, 1, grant.connection.high};
+  const FromClientHeader first{ours, 2, kCredential, 1, grant.connection.high};
   const Bytes call = sealed(grant.key, {.counter = 1}, first, "ping");
   expect("from_client", hex(call));
   EXPECT_EQ(std::get<FromClient>(gate.open(call, "here", {}, plain)).messages, "ping");

@@ -23,8 +23,7 @@ void check_entitled(const Callers::Step& step, const Principals& before) {
   const auto* acquire = std::get_if<Acquire>(&std::get<Write>(*step.request).operation);
   if (acquire == nullptr || step.caller.credential == kOperator) return;
   const auto entitled = [&](const Principal& principal) {
-    const bool in_grace =
-        principal.grace > 0ms && step.caller.credential + kGeneration == principal.credential;
+    const bool in_grace = principal.grace > 0ms && step.caller.credential == principal.previous;
     return (step.caller.credential == principal.credential || in_grace) &&
            principal.policy.allows(Right::kHold, acquire->name);
   };

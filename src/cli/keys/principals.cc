@@ -10,13 +10,25 @@
 #include "cli/flags.h"
 #include "cli/keys/policy_flags.h"
 #include "cli/output.h"
+#include "net/entropy.h"
 #include "seal/key_file.h"
+#include "server/date.h"
 
 namespace tidelock::cli {
 namespace {
 
 namespace fs = std::filesystem;
 using leases::Administer;
+
+// The date to a 64th of a second, so that a key from before a loss is always the lower.
+leases::Serial draw_serial() {
+  constexpr std::uint64_t kRandomRange = 1 << 10;
+  const server::DateTick date(server::date_now().value);
+  const std::uint64_t fraction = date % 1s * 64 / 1s;
+  return leases::fresh_serial(
+      static_cast<std::uint32_t>(date / 1s),
+      static_cast<std::uint16_t>(fraction * kRandomRange + net::system_entropy() % kRandomRange));
+}
 
 void show(const Options& options, const leases::Principal& principal) {
   Json fields{{"name", principal.name},       {"clients", principal.clients},
@@ -106,7 +118,8 @@ struct Add : Target {
     const leases::Policy policy = flags.applied_to({.quota = leases::kUsualQuota});
     if (policy.permits.empty()) throw Error("give it a right, with --read, --hold or --admin");
     if (fs::exists(key_file)) throw Error("{} exists; name a new file for the key", key_file);
-    return Session(options, timeout).change({name, Administer::Add{policy}}, key_file);
+    return Session(options, timeout)
+        .change({name, Administer::Add{policy, draw_serial()}}, key_file);
   }
 };
 
@@ -168,7 +181,8 @@ struct Rotate : Target {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     if (fs::exists(key_file)) seal::read_principal_key(key_file);  // Overwrite nothing else.
-    return Session(options, timeout).change({name, Administer::Rotate{grace, force}}, key_file);
+    return Session(options, timeout)
+        .change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file);
   }
 };
 

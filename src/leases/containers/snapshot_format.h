@@ -7,6 +7,7 @@
 //   kChange   a Change; in the order of their revisions
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
 //   kEndedTtl Registrar::ended_ttl(), unless that is zero
+//   kCountedAccount  a Position and a CountedAccount; only in backups of format 6
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -22,11 +23,12 @@ enum class RecordKind : std::uint8_t {
   kHeader,
   kClaim,
   kClient,
-  kAccount,
+  kCountedAccount,
   kChange,
   kBound,
   kEndedTtl,
-  kLast = kEndedTtl
+  kAccount,
+  kLast = kAccount
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

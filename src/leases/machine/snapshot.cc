@@ -150,7 +150,9 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   Position position = 0;
   wire::get(in, position);
   if (kind == RecordKind::kBound) return read_bound(position, in);
-  if (kind == RecordKind::kAccount) return read_account(position, in);
+  if (kind == RecordKind::kAccount || kind == RecordKind::kCountedAccount) {
+    return read_account(kind, position, in);
+  }
   return kind == RecordKind::kClaim ? read_claim(position, in) : read_client(position, in);
 }
 
@@ -225,9 +227,15 @@ bool SnapshotReader::read_client(Position position, wire::Cursor& in) {
   return in.ok() && state_.clients.restore(position, std::move(client));
 }
 
-bool SnapshotReader::read_account(Position position, wire::Cursor& in) {
+bool SnapshotReader::read_account(RecordKind kind, Position position, wire::Cursor& in) {
   Account account;
-  wire::get(in, account);
+  if (kind == RecordKind::kAccount) {
+    wire::get(in, account);
+  } else {
+    CountedAccount counted;
+    wire::get(in, counted);
+    account = counted.upgraded();
+  }
   return in.ok() && account.grace_until < LeaseTime(Duration(kImplausible)) &&
          state_.principals.restore(position, std::move(account));
 }

@@ -64,7 +64,7 @@ class SnapshotReader {
   bool read_bound(Position run, wire::Cursor& in);
   bool read_claim(Position position, wire::Cursor& in);
   bool read_client(Position position, wire::Cursor& in);
-  bool read_account(Position position, wire::Cursor& in);
+  bool read_account(RecordKind kind, Position position, wire::Cursor& in);
 
   State& state_;
   std::optional<SnapshotHeader> header_;

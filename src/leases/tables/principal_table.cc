@@ -15,6 +15,13 @@ namespace {
 
 Policy everything() { return {.permits = {{Right::kAdmin, ""}}}; }
 
+// A principal's serial numbers must rise, even if an earlier one came from a clock that was ahead.
+// Then the step is what is fresh.
+Serial serial_after(Serial present, Serial fresh) {
+  constexpr Serial kLongestStep = Serial{1} << 24;
+  return fresh > present ? fresh : present + 1 + fresh % kLongestStep;
+}
+
 }  // namespace
 
 void save(Bytes& out, Position position, const Account& account) {
@@ -29,15 +36,14 @@ PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& cla
       claims_(claims),
       now_(now),
       operator_{.name = "operator", .credential = kOperator, .policy = everything()} {
-  enroll(Bytes(kDefaultPrincipal), {.permits = {{Right::kHold, ""}}, .quota = kUsualQuota});
+  enroll(Bytes(kDefaultPrincipal), {{.permits = {{Right::kHold, ""}}, .quota = kUsualQuota}});
 }
 
 const Account* PrincipalTable::authenticate(nopaxos::Credential credential) const {
   const auto found = by_id_.find(principal_of(credential));
   if (found == by_id_.end()) return credential == kOperator ? &operator_ : nullptr;
   const Account& account = *found->second;
-  const bool in_grace =
-      credential + kGeneration == account.credential && now_ < account.grace_until;
+  const bool in_grace = credential == account.previous && now_ < account.grace_until;
   return credential == account.credential || in_grace ? &account : nullptr;
 }
 
@@ -51,7 +57,7 @@ Result PrincipalTable::apply(const Administer& request) {
   }
   return std::visit(
       Overloaded{
-          [&](const Administer::Add& add) { return enroll(request.principal, add.policy); },
+          [&](const Administer::Add& add) { return enroll(request.principal, add); },
           [&](const Administer::Amend& change) { return amend(*found->second, change); },
           [&](const Administer::Rotate& change) { return rotate(*found->second, change); },
           [&](Administer::Remove) { return remove(*found->second); },
@@ -73,11 +79,13 @@ Principals PrincipalTable::list(const ListPrincipals& request) const {
   return page;
 }
 
-Result PrincipalTable::enroll(const Bytes& name, const Policy& policy) {
+Result PrincipalTable::enroll(const Bytes& name, const Administer::Add& change) {
   constexpr PrincipalId kLastId = std::numeric_limits<PrincipalId>::max();
   if (size() >= kMaxPrincipals) return full("principals", kMaxPrincipals);
   if (last_id_ == kLastId) return full("principals in its lifetime", kLastId);
-  return describe(index(rows_.add({.name = name, .credential = {++last_id_}, .policy = policy})));
+  const nopaxos::Credential key = credential_of(++last_id_, change.serial);
+  return describe(
+      index(rows_.add({.name = name, .credential = key, .first = key, .policy = change.policy})));
 }
 
 Result PrincipalTable::amend(const Account& account, const Administer::Amend& change) {
@@ -101,22 +109,28 @@ Result PrincipalTable::rotate(const Account& account, const Administer::Rotate& 
                     account.name,
                     std::chrono::ceil<std::chrono::seconds>(account.grace_until - now_).count())};
   }
-  if (account.credential + kGeneration > kLastCredential) {
-    return full("keys for one principal", kGeneration);
+  const Serial serial = serial_after(serial_of(account.credential), change.serial);
+  if (serial > kLastSerial) {
+    return Failed{Failed::Reason::kFull,
+                  fmt::format("{} has no key left; revoke it, and add it again", account.name)};
   }
   Account& rotated = rows_.edit(account);
-  rotated.credential = rotated.credential + kGeneration;
+  rotated.previous =
+      std::exchange(rotated.credential, credential_of(principal_of(account.credential), serial));
   rotated.grace_until = now_ + change.grace;
   return describe(rotated);
 }
 
+// `restore` writes the new client.key before any server runs, so its credential must be known.
 void PrincipalTable::inherit(const PrincipalTable& predecessor) {
-  const Bytes first(kDefaultPrincipal);
-  if (!predecessor.by_name_.contains(first)) apply({first, Administer::Remove{}});
-  for (const auto& [name, account] : predecessor.by_name_) {
-    apply(name == first ? Administer{name, Administer::Amend{account->policy}}
-                        : Administer{name, Administer::Add{account->policy}});
-  }
+  inherit_with_keys(predecessor);
+  const auto found = by_name_.find(Bytes(kDefaultPrincipal));
+  if (found == by_name_.end()) return;
+  constexpr nopaxos::Credential kFirst = credential_of(1, 0);
+  Account renewed{
+      .name = found->first, .credential = kFirst, .first = kFirst, .policy = found->second->policy};
+  remove(*found->second);
+  index(rows_.add(std::move(renewed)));
 }
 
 void PrincipalTable::inherit_with_keys(const PrincipalTable& predecessor) {
@@ -135,8 +149,9 @@ void PrincipalTable::begin_restore(PrincipalId last_id) {
 
 bool PrincipalTable::restore(Position position, Account account) {
   const PrincipalId id = principal_of(account.credential);
-  if (id == principal_of(kOperator) || id > last_id_ || account.credential > kLastCredential ||
-      by_id_.contains(id) || by_name_.contains(account.name) ||
+  if (id == principal_of(kOperator) || id > last_id_ ||
+      (id == 1 && account.name != kDefaultPrincipal) || by_id_.contains(id) ||
+      by_name_.contains(account.name) ||
       find_problem(Administer{account.name, Administer::Add{account.policy}}, kWidestLimits)) {
     return false;
   }
@@ -164,7 +179,9 @@ Principal PrincipalTable::describe(const Account& account) const {
   const PrincipalId id = principal_of(account.credential);
   return {.name = account.name,
           .credential = account.credential,
+          .previous = account.previous,
           .grace = std::chrono::ceil<Millis>(std::max(account.grace_until, now_) - now_),
+          .first = account.first,
           .policy = account.policy,
           .amendments = account.amendments,
           .clients = clients_.by_owner().of(id),

@@ -16,9 +16,30 @@ namespace tidelock::leases {
 struct Account {
   Bytes name;
   nopaxos::Credential credential;  // The newest.
-  LeaseTime grace_until;           // The one before it works until then.
+  nopaxos::Credential previous;    // The one before it,
+  LeaseTime grace_until;           // which works until then.
+  nopaxos::Credential first;
   Policy policy;
   std::uint64_t amendments = 0;
+};
+
+// An account from when a principal's serial numbers were counted from zero.
+struct CountedAccount {
+  Bytes name;
+  nopaxos::Credential credential;
+  LeaseTime grace_until;
+  Policy policy;
+  std::uint64_t amendments = 0;
+
+  [[nodiscard]] Account upgraded() const {
+    return {.name = name,
+            .credential = credential,
+            .previous = {lead(credential, {kGeneration})},
+            .grace_until = grace_until,
+            .first = credential_of(principal_of(credential), 0),
+            .policy = policy,
+            .amendments = amendments};
+  }
 };
 
 void save(Bytes& out, Position position, const Account& account);
@@ -38,10 +59,10 @@ class PrincipalTable {
   [[nodiscard]] PrincipalId last_id() const { return last_id_; }
   [[nodiscard]] Table<Account>& rows() { return rows_; }  // For snapshots.
 
-  // For a new table. The principals get new ids, and `default` keeps the first.
-  void inherit(const PrincipalTable& predecessor);
-  // Likewise, but the principals keep their credentials, and so their keys.
+  // For a new table. The principals keep their credentials, and so their keys.
   void inherit_with_keys(const PrincipalTable& predecessor);
+  // Likewise, under a new cluster key. Only `default` changes: it has the first key again.
+  void inherit(const PrincipalTable& predecessor);
 
   // Takes out the default principal, since a snapshot says for itself whether that is still there.
   void begin_restore(PrincipalId last_id);
@@ -49,7 +70,7 @@ class PrincipalTable {
   [[nodiscard]] bool restore(Position position, Account account);
 
  private:
-  Result enroll(const Bytes& name, const Policy& policy);
+  Result enroll(const Bytes& name, const Administer::Add& change);
   Result amend(const Account& account, const Administer::Amend& change);
   Result rotate(const Account& account, const Administer::Rotate& change);
   const Account& index(const Account& account);

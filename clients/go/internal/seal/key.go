@@ -18,7 +18,8 @@ const keyLabel = "tidelock-principal-key-1:"
 
 // Key is a principal's key.
 type Key struct {
-	epoch, credential  uint32
+	epoch              uint32
+	credential         uint64
 	secret, sequencers [32]byte
 }
 
@@ -46,12 +47,12 @@ func ParseKey(text string) (Key, error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(strings.TrimSpace(strings.TrimPrefix(text, keyLabel)))
 	in := bytes.NewReader(encoded)
 	epoch, _ := binary.ReadUvarint(in)
-	credential, _ := binary.ReadUvarint(in)
+	credential, overflow := binary.ReadUvarint(in)
 	rest, _ := io.ReadAll(in)
 
-	if err == nil && strings.HasPrefix(text, keyLabel) && epoch|credential <= math.MaxUint32 && len(rest) == 64 {
+	if err == nil && overflow == nil && strings.HasPrefix(text, keyLabel) && epoch <= math.MaxUint32 && len(rest) == 64 {
 		if _, err := curve25519.X25519(rest[:32], rest[32:]); err == nil {
-			return Key{uint32(epoch), uint32(credential), *(*[32]byte)(rest), *(*[32]byte)(rest[32:])}, nil
+			return Key{uint32(epoch), credential, *(*[32]byte)(rest), *(*[32]byte)(rest[32:])}, nil
 		}
 	}
 	return Key{}, errors.New("this is not a principal's key, or it is damaged; ask an operator for a new one")

@@ -1,0 +1,89 @@
+// Keys that were issued or ended by writes which the cluster has since lost.
+#include "processes/losing.h"
+#include "support/known_issue.h"
+
+namespace tidelock::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+class LostKeys : public Losing {
+ protected:
+  void SetUp() override { start(); }
+
+  [[nodiscard]] std::string path(const char* name) const { return folder.path() / name; }
+  void must(const std::string& arguments) const {
+    EXPECT_THAT(tidelock(arguments + " --timeout 60s"), Exits(0, ""));
+  }
+  [[nodiscard]] Ran read_with(const std::string& key) const {
+    return tidelock("get x --timeout 60s --key " + key);
+  }
+
+  // Replicas 0 and 1 hear of nothing after this.
+  void leave_two_behind() {
+    const auto known = [](const ClusterStatus& status) {
+      return status.healthy() && status.replicas[0]->status.standing.sync_point > nopaxos::Slot{20};
+    };
+    const nopaxos::Slot end = cluster->await(known, 60s).replicas[0]->status.end;
+    cluster->await(
+        [&](const ClusterStatus& status) {
+          return std::ranges::all_of(status.replicas, [&](const auto& report) {
+            return report && report->status.standing.sync_point > end;
+          });
+        },
+        60s);
+    stop({0, 1});
+  }
+  Ran lose_the_other_three() {
+    for (const std::uint8_t replica : {2, 3, 4}) cluster->wipe(replica);
+    for (const std::uint8_t replica : {0, 1}) cluster->reboot(replica);
+    restart_sequencers();
+    run({0, 1, 2});
+    return accept_loss();
+  }
+};
+
+TEST_F(LostKeys, AreNotIssuedAgainAfterAnAcceptedLoss) {
+  leave_two_behind();
+  must("add-principal guest " + path("guest.key") + " --read x");
+  must("revoke-principal guest");
+  must("rotate-principal default " + path("leaked.key"));
+  must("rotate-principal default " + path("later.key") + " --grace 0s");
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+
+  must("add-principal admins " + path("admins.key") + " --admin x");
+  must("rotate-principal default " + path("later.key"));
+  for (const char* lost : {"guest.key", "leaked.key"}) {
+    EXPECT_THAT(read_with(path(lost)), Exits(2, "this key was revoked")) << lost;
+  }
+  for (const char* good : {"admins.key", "later.key", "client.key"}) {
+    EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
+  }
+}
+
+TEST_F(LostKeys, AreNotIssuedAgainByASecondSetOfDisks) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    cluster->reboot(replica);
+    fs::remove_all(config.replicas[replica].data);
+  }
+  restart_sequencers();
+  ASSERT_THAT(tidelock("init"), Exits(0, ""));
+  run({0, 1, 2, 3, 4});
+
+  must("add-principal admins " + path("admins.key") + " --admin x");
+  EXPECT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
+}
+
+TEST_F(LostKeys, AKeyStaysRevokedThoughItsRevocationWasLost) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  leave_two_behind();
+  must("revoke-principal guest");
+  ASSERT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "WORKS AGAIN"));
+  ASSERT_THAT(read_with(path("client.key")), Exits(0, ""));
+  KNOWN_ISSUE(read_with(path("guest.key")).exit == 2);
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <optional>
 #include <system_error>
 
 #include "base/error.h"
@@ -63,6 +64,25 @@ T read_key_file(const std::filesystem::path& file, T (*parse)(std::string_view))
   }
 }
 
+struct Owner {
+  uid_t user = 0;
+  gid_t group = 0;
+};
+
+// The owner of the file that is there now, if that is another user.
+std::optional<Owner> other_owner(const std::filesystem::path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0 || status.st_uid == ::geteuid()) return std::nullopt;
+  struct stat folder {};
+  if (::stat(absolute(file).parent_path().c_str(), &folder) != 0) fail("write", file);
+  if ((folder.st_mode & S_IWOTH) != 0 && folder.st_uid != status.st_uid) {
+    throw Error(
+        "{} is another user's, in a folder where anyone could have put it; nothing was changed",
+        file.string());
+  }
+  return Owner{status.st_uid, status.st_gid};
+}
+
 }  // namespace
 
 std::string to_text(const Keyring& keyring) {
@@ -108,7 +128,15 @@ PrincipalKey read_principal_key(const std::filesystem::path& file) {
   return read_key_file(file, parse_principal_key);
 }
 
+void require_writable(const std::filesystem::path& file) {
+  if (::access(absolute(file).parent_path().c_str(), W_OK) != 0) {
+    throw Error("cannot write in the folder of {}; nothing was changed", file.string());
+  }
+  other_owner(file);
+}
+
 void write_key_file(const std::filesystem::path& file, std::string_view text) {
+  const std::optional<Owner> owner = other_owner(file);
   std::string draft = file.string() + ".XXXXXX";
   const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);  // Owner-only from the start.
   if (descriptor < 0) fail("create", file);
@@ -116,6 +144,8 @@ void write_key_file(const std::filesystem::path& file, std::string_view text) {
     ::close(descriptor);
     ::unlink(draft.c_str());
   };
+  if (owner && ::fchown(descriptor, owner->user, owner->group) != 0)
+    fail("keep the owner of", file);
   if (::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
       ::fsync(descriptor) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
     fail("write", file);

@@ -20,7 +20,11 @@ PrincipalKey parse_principal_key(std::string_view text);
 Keyring read_keyring(const std::filesystem::path& file);
 PrincipalKey read_principal_key(const std::filesystem::path& file);
 
-// Creates or replaces `file`, atomically and durably. `text` comes from to_text().
+// Throws an Error if write_key_file() is bound to fail.
+void require_writable(const std::filesystem::path& file);
+
+// Creates or replaces `file`, atomically and durably. It keeps its owner, whose programs follow it.
+// `text` comes from to_text().
 void write_key_file(const std::filesystem::path& file, std::string_view text);
 
 }  // namespace tidelock::seal

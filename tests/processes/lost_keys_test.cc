@@ -59,6 +59,8 @@ TEST_F(LostKeys, AreNotIssuedAgainAfterAnAcceptedLoss) {
   for (const char* good : {"admins.key", "later.key", "client.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
+  EXPECT_THAT(tidelock("write-principal-key admins " + path("guest.key") + " --timeout 60s"),
+              Exits(2, "nothing was changed"));
 }
 
 TEST_F(LostKeys, AreNotIssuedAgainByASecondSetOfDisks) {

@@ -1,6 +1,5 @@
 // The commands that say who may use the cluster. They need the cluster key.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -54,9 +53,7 @@ struct Session {
         administrator(config, keyring, timeout) {}
 
   Exit change(const Administer& request, const fs::path& key_file = {}) {
-    if (!key_file.empty() && ::access(absolute(key_file).parent_path().c_str(), W_OK) != 0) {
-      throw Error("cannot write in the folder of {}; nothing was changed", key_file.string());
-    }
+    if (!key_file.empty()) seal::require_writable(key_file);
     return conclude(administrator.change(request), key_file);
   }
 
@@ -68,10 +65,42 @@ struct Session {
     return *found;
   }
 
+  // Running clients follow their file, and with another principal's key would lose their leases
+  // and gain its rights.
+  void require_own_file(const leases::Principal& principal, const fs::path& key_file) const {
+    seal::require_writable(key_file);
+    if (!fs::exists(key_file)) return;
+    const seal::PrincipalKey old = seal::read_principal_key(key_file);
+    const bool same_principal =
+        leases::principal_of(old.credential) == leases::principal_of(principal.credential) &&
+        old.credential >= principal.first;
+    if (same_principal && may_be_ours(old)) return;
+    throw Error(
+        "{} is the key of another principal or cluster, and not one of {}; nothing was changed. "
+        "Name another file, or delete this one if no client uses it",
+        key_file.string(), principal.name);
+  }
+
+  // Nothing can check a key from a retired cluster key, or from before a restore.
+  [[nodiscard]] bool may_be_ours(const seal::PrincipalKey& key) const {
+    if (!config.restored_from.empty() || key.epoch < keyring.keys.front().epoch) return true;
+    const seal::ClusterKey* source = keyring.find(key.epoch);
+    return source != nullptr && source->principal_secret(key.credential) == key.secret;
+  }
+
+  void write_key(const leases::Principal& principal, const fs::path& key_file) const {
+    seal::write_key_file(key_file, to_text(keyring.issue(principal.credential)));
+  }
+
   Exit conclude(Result<leases::Principal> principal, const fs::path& key_file) {
     if (!principal) return report(options, principal.failure());
-    if (!key_file.empty()) {
-      seal::write_key_file(key_file, to_text(keyring.issue(principal->credential)));
+    try {
+      if (!key_file.empty()) write_key(principal.value(), key_file);
+    } catch (const Error& error) {
+      return fail(
+          options, Exit::kUnknown,
+          fmt::format("{} has a new key, but {}; get it with `tidelock write-principal-key`",
+                      principal->name, error.what()));
     }
     show(options, principal.value());
     return Exit::kDone;
@@ -180,9 +209,11 @@ struct Rotate : Target {
     app.add_flag("--force", force, "Rotate though an older key has grace left, which ends it");
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    if (fs::exists(key_file)) seal::read_principal_key(key_file);  // Overwrite nothing else.
-    return Session(options, timeout)
-        .change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file);
+    Session session(options, timeout);
+    Result<leases::Principal> found = session.find(name);
+    if (!found) return report(options, found.failure());
+    session.require_own_file(found.value(), key_file);
+    return session.change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file);
   }
 };
 
@@ -194,9 +225,13 @@ struct WriteKey : Target {
     app.add_option("key-file", key_file, "Where to write its current key")->required();
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    if (fs::exists(key_file)) seal::read_principal_key(key_file);  // Overwrite nothing else.
     Session session(options, timeout);
-    return session.conclude(session.find(name), key_file);
+    Result<leases::Principal> found = session.find(name);
+    if (!found) return report(options, found.failure());
+    session.require_own_file(found.value(), key_file);
+    session.write_key(found.value(), key_file);
+    show(options, found.value());
+    return Exit::kDone;
   }
 };
 

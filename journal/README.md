@@ -49,6 +49,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [keys-issued-twice](keys-issued-twice.md): after a loss, a revoked key became another principal's.
 - [lost-revocations](lost-revocations.md): **open.** A key works again if its revocation was lost.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
+- [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
 
 ### Failure detection
 

@@ -1,74 +1,60 @@
 #include "monitor/http_server.h"
 
-#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <poll.h>
 
+#include <algorithm>
+#include <map>
 #include <string>
 #include <string_view>
+#include <thread>
+#include <vector>
 
 #include "base/error.h"
-#include "net/descriptor.h"
+#include "net/address.h"
+#include "net/clock.h"
 
 namespace tidelock::monitor {
 namespace {
 
-// Its calls block, until the timeouts that the library has set on the socket.
-class Connection final : public httplib::Stream {
+using Stage = Visitor::Stage;
+
+// A request and its response, for the library.
+class Exchange final : public httplib::Stream {
  public:
-  Connection(int socket, SSL_CTX* tls)
-      : socket_(socket, "accept a visitor"), io_(::BIO_new_socket(socket, BIO_NOCLOSE)) {
-    if (tls != nullptr) io_ = ::BIO_push(::BIO_new_ssl(tls, /*client=*/0), io_);
-  }
-  Connection(const Connection&) = delete;
-  Connection& operator=(const Connection&) = delete;
-  ~Connection() override { ::BIO_free_all(io_); }
+  explicit Exchange(std::string_view request) : unread_(request) {}
 
   ssize_t read(char* into, std::size_t size) override {
-    if (unread_.empty() && !read_needed_line()) return -1;
+    if (unread_.empty()) return -1;
     const std::size_t count = unread_.copy(into, size);
     unread_.remove_prefix(count);
     return static_cast<ssize_t>(count);
   }
   ssize_t write(const char* from, std::size_t size) override {
-    const int count = ::BIO_write(io_, from, static_cast<int>(size));
-    return count > 0 || size == 0 ? count : -1;  // After zero, the library would try for ever.
+    response.append(from, size);
+    return static_cast<ssize_t>(size);
   }
 
   [[nodiscard]] bool is_readable() const override { return true; }
   [[nodiscard]] bool is_writable() const override { return true; }
-  [[nodiscard]] int socket() const override { return socket_.get(); }
-  // No answer depends on an address.
+  // No answer depends on these.
+  [[nodiscard]] int socket() const override { return 0; }
   void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
 
+  std::string response;
+
  private:
-  // The library sees only the request line, the one header that we use, and the final empty line.
-  bool read_needed_line() {
-    const bool is_request_line = allowance_ == HttpServer::kMaxRequestBytes;
-    do {
-      if (!read_line()) return false;
-    } while (!is_request_line && line_ != "\r\n" &&
-             !absl::StartsWithIgnoreCase(line_, "Authorization:"));
-    unread_ = line_;
-    return true;
-  }
-
-  bool read_line() {
-    line_.clear();
-    for (char byte = 0; byte != '\n'; --allowance_) {
-      if (allowance_ == 0 || ::BIO_read(io_, &byte, 1) != 1) return false;
-      line_ += byte;
-    }
-    return true;
-  }
-
-  net::Descriptor socket_;
-  BIO* io_;
-  std::size_t allowance_ = HttpServer::kMaxRequestBytes;
-  std::string line_;
-  std::string_view unread_;  // The part of line_ that the library has yet to read.
+  std::string_view unread_;
 };
 
+bool is_with_worker(const Visitor& visitor) { return visitor.stage() == Stage::kAsked; }
+
 }  // namespace
+
+HttpServer::~HttpServer() {
+  if (svr_sock_ >= 0) ::close(svr_sock_);
+}
 
 void HttpServer::use_tls(const std::filesystem::path& certificate,
                          const std::filesystem::path& key) {
@@ -81,10 +67,76 @@ void HttpServer::use_tls(const std::filesystem::path& certificate,
   }
 }
 
-bool HttpServer::process_and_close_socket(int socket) {
-  Connection connection(socket, tls_.get());
-  bool closed = false;
-  return process_request(connection, /*close_connection=*/true, closed, nullptr);
+void HttpServer::serve(const std::stop_token& stop) {
+  const int listener = svr_sock_;
+  ::fcntl(listener, F_SETFL, O_NONBLOCK);
+  ::listen(listener, SOMAXCONN);  // The library's queue holds five.
+  const std::stop_callback wake(stop, [this] { waker_.wake(); });
+  httplib::ThreadPool workers(kWorkers);
+
+  while (!stop.stop_requested()) {
+    std::vector<pollfd> awaited{{waker_.fd(), POLLIN, 0}, {has_room() ? listener : -1, POLLIN, 0}};
+    for (const Visitor& visitor : visitors_) {
+      awaited.push_back({is_with_worker(visitor) ? -1 : visitor.fd(), visitor.awaited_events(), 0});
+    }
+    if (::poll(awaited.data(), awaited.size(), 1000) < 0) {
+      std::this_thread::sleep_for(kPauseAfterError);
+    }
+    waker_.clear();
+
+    auto ready = awaited.begin() + 2;
+    for (Visitor& visitor : visitors_) {
+      if ((ready++)->revents != 0) attend(visitor, workers);
+    }
+    const Instant too_old = net::now() - kLongestVisit;
+    visitors_.remove_if([&](const Visitor& visitor) {
+      return visitor.stage() == Stage::kGone ||
+             (visitor.arrived_at() < too_old && !is_with_worker(visitor));
+    });
+    if (awaited[1].revents != 0) admit(workers);
+  }
+  workers.shutdown();
+}
+
+void HttpServer::attend(Visitor& visitor, httplib::ThreadPool& workers) {
+  visitor.write();
+  if (!visitor.read()) return;
+  workers.enqueue([this, &visitor] {
+    Exchange exchange(visitor.request());
+    bool closed = false;
+    process_request(exchange, /*close_connection=*/true, closed, nullptr);
+    visitor.respond(std::move(exchange.response));
+    waker_.wake();
+  });
+}
+
+void HttpServer::admit(httplib::ThreadPool& workers) {
+  for (std::size_t count = 0; count < kAdmittedPerTurn && has_room(); ++count) {
+    net::Address from;
+    socklen_t size = sizeof from;
+    const int socket = ::accept4(svr_sock_, from.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (socket < 0) {
+      if (errno == EMFILE || errno == ENFILE) std::this_thread::sleep_for(kPauseAfterError);
+      return;
+    }
+    if (visitors_.size() == kMaxVisitors) turn_one_away();
+    attend(visitors_.emplace_back(net::Descriptor(socket, "accept a visitor"), from.ip(),
+                                  tls_.get(), net::now()),
+           workers);
+  }
+}
+
+bool HttpServer::has_room() const {
+  return visitors_.size() < kMaxVisitors || !std::ranges::all_of(visitors_, is_with_worker);
+}
+
+// The oldest of the host that has the most, so that a crowd displaces only itself.
+void HttpServer::turn_one_away() {
+  std::map<ByteView, std::size_t> crowds;
+  for (const Visitor& visitor : visitors_) ++crowds[visitor.host()];
+  visitors_.erase(std::ranges::max_element(visitors_, {}, [&](const Visitor& visitor) {
+    return is_with_worker(visitor) ? 0 : crowds[visitor.host()];
+  }));
 }
 
 }  // namespace tidelock::monitor

@@ -40,29 +40,44 @@ void Lookout::run(const std::stop_token& stop) {
   const auto stopped = [&] { return stop.stop_requested(); };
   while (!alarm.wait_for(lock, stop, draft_.at + kInterval - net::now(), stopped)) {
     follow_config_file();
-    look();
+    try {
+      look();
+    } catch (const Error& error) {  // Such as a lack of descriptors. Sightings go stale meanwhile.
+      log::error("cannot look at the cluster", {{"why", error.what()}});
+    }
   }
 }
 
+// As with a key file, a read that failed is tried again.
 void Lookout::follow_config_file() {
   const auto found = written(config_file_);
-  if (std::exchange(config_written_, found) == found) return;
+  if (std::exchange(config_written_, found) == found && config_problem_.empty()) return;
+  const std::string old_problem = std::exchange(config_problem_, {});
   try {
     line_ = std::make_unique<Line>(config::load(config_file_));
     if (line_->keys.key().cluster() != draft_.keyring.cluster()) draft_.retired_below = 0;
     log::info("configuration changed");
   } catch (const Error& error) {
-    log::error("configuration ignored", {{"why", error.what()}});
+    config_problem_ = error.what();
+    if (config_problem_ != old_problem)
+      log::error("configuration ignored", {{"why", config_problem_}});
   }
+}
+
+void Lookout::follow_key_file() {
+  if (line_->keys.poll(draft_.at)) {
+    const std::string& problem = line_->keys.problem();
+    problem.empty() ? line_->reader.reset() : log::error("key file ignored", {{"why", problem}});
+  }
+  if (line_->reader) return;
+  line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
+  line_->reader.emplace(line_->config, line_->keys.key(), kProbePatience);
 }
 
 void Lookout::look() {
   const bool was_serving = !latest_ || draft_.status.serving();
   draft_.at = net::now();
-  if (line_->keys.poll(draft_.at) || !line_->reader) {
-    line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
-    line_->reader.emplace(line_->config, line_->keys.key(), kProbePatience);
-  }
+  follow_key_file();
   draft_.config = line_->config;
   draft_.keyring = line_->keys.key();
   draft_.status = line_->prober->probe(line_->surveyor.survey(kSurveyPatience));

@@ -57,12 +57,14 @@ class Lookout {
 
   void run(const std::stop_token& stop);
   void follow_config_file();
+  void follow_key_file();
   void look();
   void note_retirement();
   void read_principals();
 
   const config::Path config_file_;
   std::filesystem::file_time_type config_written_;
+  std::string config_problem_;
   std::unique_ptr<Line> line_;
   Sighting draft_;
 

@@ -6,8 +6,6 @@
 namespace tidelock::monitor {
 namespace {
 
-constexpr std::size_t kThreads = 16;
-constexpr Duration kVisitorsPatience = 2s;
 constexpr std::string_view kBearer = "Bearer ";
 
 // The page may load nothing from elsewhere, run no inline script, and be framed by nobody.
@@ -65,8 +63,6 @@ Monitor::Monitor(const Options& options)
       url_(fmt::format("{}://{}/", options.certificate.empty() ? "http" : "https",
                        bind(*http_, options.address).text())),
       lookout_(options.config_file) {
-  http_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  http_->set_read_timeout(kVisitorsPatience);
   http_->set_default_headers({{"Content-Security-Policy", kContentPolicy},
                               {"X-Content-Type-Options", "nosniff"},
                               {"Cache-Control", "no-store"}});
@@ -74,13 +70,9 @@ Monitor::Monitor(const Options& options)
     handle(site_, request, response);
     return httplib::Server::HandlerResponse::Handled;
   });
-  thread_ = std::thread([this] { http_->listen_after_bind(); });
-  while (!http_->is_running()) std::this_thread::yield();  // Until then, stop() would be lost.
+  thread_ = std::jthread([this](const std::stop_token& stop) { http_->serve(stop); });
 }
 
-Monitor::~Monitor() {
-  http_->stop();
-  thread_.join();
-}
+Monitor::~Monitor() = default;
 
 }  // namespace tidelock::monitor

@@ -33,7 +33,7 @@ class Monitor {
   std::string url_;
   Lookout lookout_;
   Site site_{lookout_};
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace tidelock::monitor

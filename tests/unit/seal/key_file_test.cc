@@ -66,10 +66,11 @@ TEST_F(KeyFile, AWatchFollowsAReplacementButKeepsItsKeyThroughDamage) {
 }
 
 TEST_F(KeyFile, AWatchTriesAgainAfterAReadHasFailed) {
-  // So that the sanitizers, which need descriptors at times, have seen all of this once.
-  EXPECT_THROW(read_keyring(file), Error);
   write_key_file(file, to_text(keyring));
   KeyringWatch watch(file);
+  // UBSan needs descriptors the first time that it sees each virtual call.
+  fs::remove(file);
+  ASSERT_TRUE(watch.poll(Instant()));
   Keyring longer = keyring;
   longer.add_key();
   write_key_file(file, to_text(longer));

@@ -1,0 +1,89 @@
+"""Visitors with no pass can neither crash the monitor nor shut others out of it."""
+
+import contextlib
+import os
+import resource
+import socket
+import ssl
+import subprocess
+import threading
+
+from running import PROGRAM, Running, eventually, get
+
+FILES = 512  # The monitor's limit.
+
+
+class Visitors(Running):
+    def start_monitor(self, *flags, scheme="http", tls=None):
+        self.monitor = self.spawn("monitor", "--listen", f"{self.host}:7480", *flags)
+        self.url = f"{scheme}://{self.host}:7480/"
+        eventually(lambda: get(self.url + "readyz", tls=tls)[0] == 200)
+        self.limit_files(FILES)
+
+    def limit_files(self, most):
+        hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.prlimit(self.monitor.pid, resource.RLIMIT_NOFILE, (most, hard))
+
+    def visit(self, source="127.0.0.1"):
+        return self.enterContext(socket.create_connection((self.host, 7480), 60, (source, 0)))
+
+    def dawdle(self, count, opening, source="127.0.0.1"):
+        """Visitors that go on sending a byte now and then, until the test ends."""
+        visitors, ended = [], threading.Event()
+
+        def trickle():
+            while not ended.wait(0.2):
+                for visitor in list(visitors):
+                    with contextlib.suppress(OSError):
+                        visitor.send(b"x")
+
+        thread = threading.Thread(target=trickle)
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(ended.set)
+        for _ in range(count):
+            visitors.append(self.visit(source))
+            with contextlib.suppress(OSError):
+                visitors[-1].send(opening)
+
+    def test_more_slow_ones_than_it_has_descriptors_stop_no_check_and_no_rotation(self):
+        self.start_monitor()
+        self.dawdle(FILES + 100, b"GET /")
+        self.assertEqual(get(self.url + "healthz"), (200, "ok\n"))
+        self.assertLess(len(os.listdir(f"/proc/{self.monitor.pid}/fd")), FILES)
+
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        self.await_answer("api/leases", 200, self.must("pass"))
+        self.await_answer("api/leases", 401, self.operator)
+
+    def test_nor_do_those_that_never_finish_a_tls_handshake(self):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
+                        "-addext", f"subjectAltName=IP:{self.host}", "-keyout", "tls.pem",
+                        "-out", "chain.pem"], cwd=self.folder, check=True, capture_output=True)
+        tls = ssl.create_default_context(cafile=self.folder / "chain.pem")
+        self.start_monitor("--certificate", "chain.pem", "--certificate-key", "tls.pem",
+                           scheme="https", tls=tls)
+        self.dawdle(40, b"\x16\x03\x01\x3f\xff")  # The start of a record of 16 KiB.
+        self.assertEqual(get(self.url + "healthz", tls=tls), (200, "ok\n"))
+
+    def test_a_crowd_from_one_host_does_not_push_out_a_visitor_from_another(self):
+        self.start_monitor()
+        early = self.visit("127.0.0.2")
+        early.sendall(b"GET /healthz HTTP/1.1\r\n")
+        self.dawdle(FILES, b"GET /")
+        self.assertEqual(get(self.url + "healthz")[0], 200)  # So it has seen the whole crowd.
+        early.sendall(b"\r\n")
+        self.assertIn(b" 200 ", early.recv(100))
+
+    def test_it_outlives_a_time_without_descriptors_and_takes_up_what_it_missed(self):
+        if b"__ubsan_" in subprocess.check_output(["readelf", "--wide", "--dyn-syms", PROGRAM]):
+            self.skipTest("UBSan itself needs descriptors to check a virtual call")
+        self.start_monitor()
+        self.limit_files(0)
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        eventually(lambda: "key file ignored" in (self.folder / "monitor.log").read_text())
+        self.limit_files(FILES)
+        self.await_answer("api/leases", 200, self.must("pass"))
+        self.await_answer("api/leases", 401, self.operator)

@@ -50,6 +50,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [lost-revocations](lost-revocations.md): **open.** A key works again if its revocation was lost.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
+- [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.
 
 ### Failure detection
 

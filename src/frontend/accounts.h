@@ -23,6 +23,8 @@ class Accounts {
   [[nodiscard]] Account& of(nopaxos::Credential credential);
   [[nodiscard]] Account& operators() { return by_id(leases::principal_of(leases::kOperator)); }
   [[nodiscard]] bool admit_hello(nopaxos::Credential credential, Instant now);
+  // While the frontend has too many hellos: whether this one is within its principal's share.
+  [[nodiscard]] bool assure_hello(nopaxos::Credential credential, Instant now);
 
   // The ListPrincipals to send now, if any. Each must be followed by on_listed().
   [[nodiscard]] std::optional<leases::ListPrincipals> next_request(Instant now);

@@ -15,10 +15,11 @@ Key connection_key(const ClusterKey& cluster, nopaxos::Caller caller, ByteView s
 
 }  // namespace
 
-Gate::Gate(Keyring keyring, HelloQuota quota)
+Gate::Gate(Keyring keyring, HelloQuota quota, HelloQuota assured)
     : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
              .counter = random_word()},
-      hello_quota_(std::move(quota)) {
+      hello_quota_(std::move(quota)),
+      assured_hellos_(std::move(assured)) {
   rekey(std::move(keyring));
 }
 
@@ -79,11 +80,12 @@ HelloReply Gate::challenge(const Hello& hello, const Key& principal, ByteView so
 }
 
 // A hello that one limit refuses is charged to neither, since its cookie can be presented again.
+// An assured one overdraws the Gate's limit, so those that crowd the Gate pay for it.
 bool Gate::may_welcome(nopaxos::Credential credential, Instant now) {
-  RateLimit charged = hello_limit_;
-  if (!charged.admit(kHellos, now)) return false;
+  const bool crowded = !RateLimit(hello_limit_).admit(kHellos, now);
+  if (crowded && !(assured_hellos_ && assured_hellos_(credential, now))) return false;
   if (hello_quota_ && !hello_quota_(credential, now)) return false;
-  hello_limit_ = charged;
+  hello_limit_.charge(kHellos.per_second, now, 1);
   return true;
 }
 

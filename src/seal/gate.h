@@ -50,7 +50,9 @@ class Gate {
   // this far.
   using HelloQuota = std::function<bool(nopaxos::Credential, Instant now)>;
 
-  explicit Gate(Keyring keyring, HelloQuota quota = {});
+  // A hello passes even while the Gate is over its own limit, if `assured` admits it. That must
+  // admit fewer than kHellos in all.
+  explicit Gate(Keyring keyring, HelloQuota quota = {}, HelloQuota assured = {});
   Gate(Gate&&) = default;  // A copy would repeat nonces.
 
   // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
@@ -86,6 +88,7 @@ class Gate {
   // Every sequencer seals under the same keys, so each Gate counts from its own random 95 bits.
   Nonce nonce_;
   HelloQuota hello_quota_;
+  HelloQuota assured_hellos_;
   RateLimit hello_limit_;
   HelloCookies cookies_;
   Bytes hello_reply_;

@@ -51,6 +51,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
 - [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.
+- [redirected-proxies](redirected-proxies.md): a copy of a proxy's datagram drew its answers away.
 
 ### Failure detection
 

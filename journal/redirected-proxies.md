@@ -1,0 +1,12 @@
+# A copy of a proxy's datagram drew its answers away
+
+**How it showed.** By reading: a sequencer answered a proxy wherever its latest datagram came from. A copy from another address that arrived before the
+original took the answers, until the next original. The threat table said that replies cannot be redirected.
+
+**Fix.** A proxy begins each datagram with a keyed tag of its own address, under the seal. Once the sequencer has heard it from that address, only a datagram with another tag can move it.
+
+**What remains.** Refusing every other source would cut off proxies behind a NAT, so those are followed as before. So is any proxy until its first original arrives first.
+
+**Test.** `Proxies.ACopyFromAnotherAddressDoesNotRedirectTheAnswers`.
+
+**Cost.** Four bytes in each datagram from a proxy, in wire version 4.

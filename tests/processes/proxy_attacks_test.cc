@@ -1,0 +1,50 @@
+// An attacker who copies a proxy's datagrams, and is quicker than the originals.
+#include "net/inbox.h"
+#include "net/udp_socket.h"
+#include "processes/proxies.h"
+
+namespace tidelock::server {
+namespace {
+
+TEST_F(Proxies, ACopyFromAnotherAddressDoesNotRedirectTheAnswers) {
+  configure(0);
+  start_without_failovers();
+  const net::Address sequencer = config.sequencers[0].peer_address.resolve();
+
+  // The test holds back what a new proxy says to sequencer 0, and then takes over its address.
+  const net::UdpSocket attacker(sequencer.with_port(0));
+  config.sequencers[0].peer_address = attacker.address();
+  std::ignore = add_proxy();
+  std::vector<Bytes> captured;
+  net::Inbox inbox;
+  ASSERT_TRUE(eventually([&] {
+    for (const net::Datagram& each : inbox.receive(attacker)) captured.emplace_back(each.bytes);
+    return captured.size() >= 2;
+  }));
+  tethers.clear();
+  const net::Address home = config.proxies[0].peer_address.resolve();
+  ASSERT_TRUE(eventually([&] { return net::UdpSocket::is_free(home); }));
+  const net::UdpSocket proxy(home);
+
+  const auto found_at = [&](const net::Address& address) {
+    std::ifstream log(cluster->log_file(controller_member(0)));
+    for (std::string line; std::getline(log, line);) {
+      if (line.find("server=sequencer-0") != std::string::npos &&
+          line.find(address.text()) != std::string::npos)
+        return true;
+    }
+    return false;
+  };
+  proxy.send(sequencer, captured[0]);
+  ASSERT_TRUE(eventually([&] { return found_at(home); }));
+  attacker.send(sequencer, captured[1]);
+
+  // A second proxy marks the place in the log that the copy has passed.
+  config.sequencers[0].peer_address = sequencer;
+  std::ignore = add_proxy();
+  ASSERT_TRUE(eventually([&] { return found_at(config.proxies[1].peer_address.resolve()); }));
+  EXPECT_FALSE(found_at(attacker.address()));
+}
+
+}  // namespace
+}  // namespace tidelock::server

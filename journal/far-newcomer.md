@@ -9,3 +9,5 @@
 **Test.** `Standstill.ANewcomerThatIsFarAwayIsAdmitted`, and `…TooFarAwayToAdmit…` for the service.
 
 **Cost.** The view that admits a newcomer holds up the service for one round trip to it.
+
+**Still open.** A newcomer that is over eight timeouts away is never admitted. Waiting for it stalled every call for as long, at each renewal. `Standstill.ANewcomerThatIsHalfASecondAway…` is expected to fail.

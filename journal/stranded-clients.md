@@ -16,3 +16,6 @@ deaf runner cause 12 failovers in 20 s, or move the sequencer away from all othe
 **Test.** `Stranded.*`, and `LastingFault.InTheSequencersNetwork` now that `larger_than()` spares nothing.
 
 **Cost.** While the sequencers are cut apart, a deaf runner causes two failovers where it caused none. `FrontendHeartbeat`, `SessionRequest` and `Ping` have a new field each.
+
+**Still open.** With runners on both sides of a cut, only one side can be served, and it is the side of the sequencer that stamped, even if that has one runner. A failed trial is repeated every 64 s for
+the next stranded runner, up to 16 times. Following the greater number was rejected: a machine with many addresses could then take the sequencer from everyone. `Stranded.OneClientBesideASequencer…` is expected to fail.

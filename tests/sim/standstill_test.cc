@@ -124,6 +124,17 @@ TEST(Standstill, ANewcomerThatIsTooFarAwayToAdmitDoesNotHoldUpTheService) {
   EXPECT_LT(seconds(longest_call(cluster, 10s)), 0.15);
 }
 
+TEST(Standstill, ANewcomerThatIsHalfASecondAwayIsAdmitted) {
+  Cluster cluster;
+  ReplicaHost& far = cluster.follower(3);
+  cluster.world().network.delay(touching(far), 250ms);
+  far.wipe();
+  far.start();
+  cluster.run_for(10s);
+  ASSERT_GT(cluster.count(Reason::kReplicaRejoined), 0);
+  KNOWN_ISSUE(far.status().voting);
+}
+
 TEST(Standstill, DisksThatStallTogetherCauseNoFailoverThoughAReplicaIsDead) {
   Cluster cluster;
   cluster.follower(3).crash();

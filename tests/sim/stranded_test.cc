@@ -1,6 +1,7 @@
 // Faults of the stamping sequencer that only frontends and their clients can see.
 #include "sim/lasting_faults.h"
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -112,6 +113,20 @@ TEST(Stranded, OneClientBeyondACutDoesNotCostTheOthersTheirLeases) {
   cluster.run_for(2s);
   cluster.trap(touching(cluster.sequencer(), near) && touching(cluster.standby(), far));
   expect_kept(cluster, leases, 30s, cluster.sequencers().size());
+}
+
+TEST(Stranded, OneClientBesideASequencerThatIsCutOffDoesNotCostTheOthersTheirLeases) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ClientHost& near = cluster.add_client();
+  hold(near, 200);
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 10; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
+  cluster.run_for(2s);
+  ASSERT_EQ(count_worse(leases, client::Standing::kInDoubt), 0);
+  cluster.trap(touching(cluster.standby()) && touching(cluster.sequencer(), near));
+  cluster.trap(touching(cluster.sequencer()) && with_clients() && !touching(near));
+  cluster.run_for(10s);
+  KNOWN_ISSUE(count_worse(leases, client::Standing::kInDoubt) == 0);
 }
 
 TEST(Stranded, OneRunnerCausesTwoFailoversHoweverLongTheCutLasts) {
@@ -230,7 +245,7 @@ TEST(Stranded, ASequencerThatLosesMostOfItsDatagramsIsReplacedOnce) {
     const SequencerHost& lossy = cluster.sequencer();
     const std::uint64_t sessions = cluster.count(Event::kSessionOpened);
     Random& random = cluster.world().random;
-    cluster.trap(touching(lossy) && !with_clients() &&
+    cluster.trap(to(lossy) && !with_clients() &&
                  Filter{[&](const Packet&) { return random.chance(0.7); }});
     cluster.run_for(kBackWithin);
     EXPECT_NE(&cluster.sequencer(), &lossy);

@@ -89,6 +89,7 @@ struct Session {
   }
 
   void write_key(const leases::Principal& principal, const fs::path& key_file) const {
+    // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): it cannot see into a Result.
     seal::write_key_file(key_file, to_text(keyring.issue(principal.credential)));
   }
 

@@ -59,7 +59,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [disk-that-cannot-vote](disk-that-cannot-vote.md): a new disk beside a slow one made the group fail over for ever.
 - [hung-leader](hung-leader.md): a leader whose disk hung never stepped down.
 - [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.
-- [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and five more faults that it found.
+- [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
 - [lossy-sequencer](lossy-sequencer.md): a sequencer that lost 70% of its datagrams stayed in office.
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer; and what overload and a cold start still cause (open).

@@ -8,7 +8,15 @@ It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-t
 | The majority needed a slow disk, and every election or view was given up before that disk had written. | A replica with a fast disk was heard, but kept rebooting or was far away. Patience was a guess, and the same wrong guess each time. | Candidates and new leaders wait for the slowest disk for up to as long as the outage has lasted. | `Standstill.AFastReplicaThatKeepsRebooting…`, `…AFastDiskThatIsFarAway…` |
 | A replica that kept crashing kept standing for election, and overrode those that could win. | A restart erased its backoff. | A leader or candidate that restarts backs off. | `Standstill.ABareMajorityWithASlowDisk…` |
 | A sequencer that crashed every 20 ms got all of 550 sessions. | The standby was 60 ms from the leader, so its offer always named the session before. | For 1 s the leader waits for such an offer. | `Standstill.ASequencerThatKeepsCrashing…` |
+| A leader that heard only a sequencer that kept crashing gave it 680 sessions. | An exit never counted against the leader. | After 1 s without an answer it steps down. | `Standstill.ALeaderThatHearsOnly…` |
 | Clients could use only one sequencer, and the leader only the other. The two took turns for ever. | The leader blamed the sequencer for each stall. | A leader whose trial of a standby ends in a stall steps down. A session that began for a stall does not delay the trial. | `Stranded.ALeaderThatCannotWorkWith…` |
 | Calls took 17 s under a leader with writes of 1.2 s, which was cut off from one of two followers. | The rule for a slow disk needs a majority of followers. | Replicas that only a sequencer hears count too, once in 64 s. | `Standstill.ALeaderWhoseDiskIsSlow…` |
 
 **Cost.** Beside a slow disk, an outage that takes several elections can last about twice as long.
+
+## Results
+
+Of the 1,800 seeds from 7,000,000, 21 failed at deb9149. Two failed afterwards, and one of those, 7000438, led to the fourth fix in the table.
+
+**Still open:** seed 7000464. Clients reach only the standby, and the leader does not hear its complaint. Followers would have to pass the complaint on, so that the leader steps down. That has not been tried.
+`Stranded.ALeaderThatCannotHear…` is expected to fail.

@@ -182,6 +182,14 @@ TEST(Standstill, ASequencerThatKeepsCrashingDoesNotWinEverySession) {
   expect_service(cluster, 3s, kProgressBound);
 }
 
+TEST(Standstill, ALeaderThatHearsOnlyASequencerThatKeepsCrashingStepsDown) {
+  Cluster cluster;
+  cluster.trap(touching(cluster.leader()) && touching(cluster.standby()));
+  cluster.trap(from(cluster.leader()) && to(cluster.sequencer()));
+  keep_restarting(cluster, cluster.sequencer(), 39ms, 20ms);
+  expect_service(cluster, 3s, kProgressBound);
+}
+
 TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
   for (std::size_t place = 0; place < 3; ++place) {
     Cluster cluster({.icmp = 1});

@@ -129,6 +129,17 @@ TEST(Stranded, OneClientBesideASequencerThatIsCutOffDoesNotCostTheOthersTheirLea
   KNOWN_ISSUE(count_worse(leases, client::Standing::kInDoubt) == 0);
 }
 
+TEST(Stranded, ALeaderThatCannotHearTheStandbysComplaintStepsDown) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
+  cluster.trap(touching(cluster.standby()) && touching(cluster.leader(), cluster.sequencer()));
+  cluster.trap(touching(cluster.sequencer()) && with_clients());
+  const CallPtr call = client.acquire("second", {});
+  cluster.run_for(kProgressBound);
+  KNOWN_ISSUE(call->ended());
+}
+
 TEST(Stranded, OneRunnerCausesTwoFailoversHoweverLongTheCutLasts) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   const std::vector leases = hold(cluster.add_client(), 1);

@@ -16,3 +16,7 @@ A short wait for each would not do, since 16 nested blocks would add up. A block
 block. A belief ends in the caller's thread. A copy is the lease itself, and a string is refused as a list of names.
 
 **Test.** `clients/python/tests/test_blocks.py`.
+
+**Another task's release.** A block also worked on, with no error, after another task had released, transferred or detached its lease.
+Now only the block's own task can do that and go on. The caller is noted when `release()` is called, so `wait_for(lease.release(), 5)` still counts as the block's own.
+The cost: a block that runs a whole helper in a new task, which gives the lease up, is cancelled too.

@@ -7,7 +7,7 @@ import copy
 import pytest
 from support import Relay, patient
 
-from tidelock import AsyncClient, Client, Standing, errors, now
+from tidelock import AsyncClient, AsyncLease, Client, Standing, errors, now
 
 LONG = 600
 
@@ -46,6 +46,34 @@ def test_a_block_in_doubt_waits_for_no_release(inner: str) -> None:
 
     with (network := Relay()).carrying(patient()) as remote:
         remote._loop.run(story(remote._client))
+
+
+@pytest.mark.parametrize("how", ["release", "transfer", "detach"])
+def test_a_block_is_cancelled_if_another_task_gives_its_lease_up(name: str, how: str) -> None:
+    async def give_up(lease: AsyncLease) -> object:
+        return lease.detach() if how == "detach" else await getattr(lease, how)()
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG) as lease:
+                    other = asyncio.create_task(give_up(lease))
+                    await asyncio.shield(other)
+                    await asyncio.sleep(0.05)
+                    pytest.fail("it worked on")
+            await other
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("how", ["release", "transfer"])
+def test_a_block_goes_on_if_it_gives_its_lease_up_by_way_of_a_task(name: str, how: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, await client.acquire(name, ttl=LONG) as lease:
+            await asyncio.gather(asyncio.wait_for(getattr(lease, how)(), LONG))
+            await asyncio.sleep(0.2)
+
+    asyncio.run(story())
 
 
 def test_a_lease_has_one_block_at_a_time(name: str) -> None:

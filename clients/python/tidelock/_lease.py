@@ -3,7 +3,8 @@ import contextlib
 import enum
 import math
 import weakref
-from typing import Self
+from collections.abc import Coroutine
+from typing import Any, Self
 
 from . import _messages as m
 from . import errors
@@ -38,12 +39,20 @@ async def transfer(session: Session, lease: m.Handle) -> m.Handle:
     return m.Handle((await session.write(m.Transferred, operation)).ticket, operation.ticket_secret)
 
 
+def _caller() -> object:
+    """The running task, if there is one."""
+    with contextlib.suppress(RuntimeError):
+        return asyncio.current_task()
+    return None
+
+
 class AsyncLease:
     """A name that was granted. If you drop it, it is no longer renewed.
 
     `async with` releases it at the end. If it falls into doubt before then, the block is cancelled
-    and raises InDoubtError. That normally leaves a quarter of the TTL to wind down. A lease has one
-    block at a time, and a block does not begin unless the lease is safe.
+    and raises InDoubtError. That normally leaves a quarter of the TTL to wind down. So it does
+    if another task gives the lease up. A lease has one block at a time, and a block does not begin
+    unless the lease is safe.
     """
 
     def __init__(
@@ -55,6 +64,7 @@ class AsyncLease:
         self._ending: Standing | None = None
         self._ended_at = math.inf
         self._handed_over = False  # It was detached, or its release or transfer has begun.
+        self._handed_over_by: object = None  # The task that asked for that.
         self._detached = self._in_block = False
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
@@ -122,13 +132,21 @@ class AsyncLease:
         if self.standing not in (Standing.LOST, Standing.GIVEN_UP):
             self._until = max(self._until, until)
 
-    async def release(self) -> None:
-        """From the moment that this runs the lease is no longer safe, whatever the result."""
-        await self._session.release(self._give_up())
+    # These two note their caller at once, since `gather` or `wait_for` may run them in a new task.
 
-    async def transfer(self) -> m.Handle:
+    def release(self) -> Coroutine[Any, Any, None]:
+        """From the moment that this runs the lease is no longer safe, whatever the result."""
+        return self._release(_caller())
+
+    def transfer(self) -> Coroutine[Any, Any, m.Handle]:
         """Gives it up for a one-use ticket. For one TTL the name is kept for whoever redeems it."""
-        return await transfer(self._session, self._give_up())
+        return self._transfer(_caller())
+
+    async def _release(self, caller: object) -> None:
+        await self._session.release(self._give_up(caller))
+
+    async def _transfer(self, caller: object) -> m.Handle:
+        return await transfer(self._session, self._give_up(caller))
 
     def detach(self) -> m.Handle:
         """Stops believing and renewing, and leaves the lease to whoever has the handle.
@@ -136,15 +154,18 @@ class AsyncLease:
         From then on `release` and `transfer` do nothing, and raise InvalidError.
         """
         self._session.connection.require_same_process()
-        self._detached = self._handed_over = True
-        self._end(Standing.GIVEN_UP)
-        return self._handle
+        self._detached = True
+        return self._hand_over(_caller())
 
-    def _give_up(self) -> m.Handle:
+    def _give_up(self, caller: object) -> m.Handle:
         self._session.connection.require_same_process()
         if self._detached:  # Whoever has the handle may be believing.
             raise errors.InvalidError("nothing was done: the lease was detached; use its handle")
-        self._handed_over = True
+        return self._hand_over(caller)
+
+    def _hand_over(self, caller: object) -> m.Handle:
+        if not self._handed_over:
+            self._handed_over, self._handed_over_by = True, caller
         self._end(Standing.GIVEN_UP)
         return self._handle
 
@@ -175,7 +196,7 @@ class AsyncLease:
             with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
         else:
-            self._session.give_back(self._give_up())
+            self._session.give_back(self._give_up(_caller()))
             await asyncio.sleep(0)  # The release takes its place ahead of the caller's next call.
 
     def _in_doubt(self) -> errors.InDoubtError:
@@ -199,7 +220,7 @@ class AsyncLease:
         if self.standing is Standing.HELD and not self._session.closing:
             nap = min(self._until - self._ttl / 4 - now(), _LONGEST_NAP)
             self._guard = self._task.get_loop().call_later(nap, self._check_block)
-        elif self._ending is not Standing.GIVEN_UP:
+        elif self._handed_over_by is not self._task:
             self._interrupted = self._task.cancel()
             _winding_down.add(self)
 

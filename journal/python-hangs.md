@@ -15,3 +15,6 @@ one of its own. It does not wait on its own thread, or once the interpreter is f
 safe, because the belief ends first. A value that cannot be encoded is invalid, and closing wakes a watch.
 
 **Tests.** `clients/python/tests/test_hangs.py`, which raises the signal before each line of a call in turn; Go's `TestCloseEndsAWatchBetweenItsReads`.
+
+A finalizer can also run on the thread that rereads the key, or looks up a name, while that holds the lock of its `threading.Event`.
+If it closed the client, that thread and the loop waited for each other. These threads now nap on a `SimpleQueue` too.

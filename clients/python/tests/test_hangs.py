@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 from support import eventually, patient
 
-from tidelock import Client, errors
+from tidelock import Client, _key_follower, _resolver, errors
 from tidelock._window import MAX_IN_FLIGHT
 
 LONG = 600
@@ -71,6 +71,46 @@ def a_signal_handler_closes_at_any_line_of_a_call() -> None:
             return _signal_at_line(line, lambda: client.get("a"))
 
     assert next(line for line in itertools.count() if not attempt(line)) > 10
+
+
+def a_keyboard_interrupt_comes_at_any_line_of_a_call() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+    def attempt(line: int) -> bool:
+        with Client(patient()) as client:
+            with suppress(KeyboardInterrupt):
+                return _signal_at_line(line, lambda: client.revoke("python/hangs/nothing"))
+            return client.revoke("python/hangs/nothing").holders == 0
+
+    assert next(line for line in itertools.count() if not attempt(line)) > 10
+
+
+def a_finalizer_closes_the_client_at_any_line_of_a_helper_threads_nap() -> None:
+    """The garbage collector runs on whichever thread allocates."""
+
+    def attempt(helper: str, line: int) -> None:
+        lines, made, closed = itertools.count(), threading.Event(), threading.Event()
+
+        def trace(frame: FrameType, event: str, _: object) -> Any:
+            if threading.current_thread().name != helper:
+                return None
+            waits = event == "line" and frame.f_code.co_name == "wait"
+            if waits and next(lines) == line:
+                made.wait()
+                client.close()
+                closed.set()
+            return trace
+
+        config = patient()
+        config.sequencers.append("localhost:1")
+        threading.settrace(trace)
+        client = Client(config)
+        made.set()
+        closed.wait()
+
+    _resolver.LOOKUP_INTERVAL = _key_follower.KEY_INTERVAL = 0.01
+    for helper, line in itertools.product(["tidelock-key", "tidelock-resolver"], range(12)):
+        attempt(helper, line)
 
 
 def the_collector_leaves_a_block_on_the_clients_thread() -> None:
@@ -130,6 +170,8 @@ def a_lease_is_passed_for_a_handle() -> None:
     [
         a_signal_handler_releases_at_any_line_of_a_call,
         a_signal_handler_closes_at_any_line_of_a_call,
+        a_keyboard_interrupt_comes_at_any_line_of_a_call,
+        a_finalizer_closes_the_client_at_any_line_of_a_helper_threads_nap,
         the_collector_leaves_a_block_on_the_clients_thread,
         the_collector_closes_the_client_on_its_own_thread,
         a_block_is_still_open_at_exit,

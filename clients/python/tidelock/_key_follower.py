@@ -8,6 +8,7 @@ from pathlib import Path
 from . import errors
 from ._clock import now
 from ._seal import Key
+from ._stop import Stop
 
 KEY_INTERVAL = 0.25
 
@@ -19,7 +20,7 @@ class KeyFollower:
         file = Path(file).absolute()  # The process may change its directory.
         self.key = Key.read(file)
         self.changed_at = -math.inf  # Whatever is sent after this has the present key.
-        self._stopped = threading.Event()
+        self._stopped = Stop()
         arguments = weakref.ref(self), file, self._stopped
         threading.Thread(target=_follow, args=arguments, name="tidelock-key", daemon=True).start()
 
@@ -27,9 +28,7 @@ class KeyFollower:
         self._stopped.set()
 
 
-def _follow(
-    weak: weakref.ref[KeyFollower], file: str | os.PathLike[str], stopped: threading.Event
-) -> None:
+def _follow(weak: weakref.ref[KeyFollower], file: str | os.PathLike[str], stopped: Stop) -> None:
     while not stopped.wait(KEY_INTERVAL) and (follower := weak()):
         with contextlib.suppress(errors.ConfigError):  # The key that we have may still work.
             if (key := Key.read(file)) != follower.key:

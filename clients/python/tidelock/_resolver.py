@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable
 
 from ._frontend_list import Address, KnownFrontends
+from ._stop import Stop
 from .errors import ConfigError
 
 LOOKUP_INTERVAL = 10.0
@@ -36,7 +37,7 @@ class Resolver:
 
     def __init__(self, names: KnownFrontends, on_change: Callable[[], None]) -> None:
         self._on_change, self._loop = on_change, asyncio.get_running_loop()
-        self._names, self._stopped = names, threading.Event()
+        self._names, self._stopped = names, Stop()
         self._found: dict[Address, list[Address]] = {
             name: [] for name in names.proxies + names.sequencers
         }
@@ -84,7 +85,7 @@ class Resolver:
 
     def _record(self, name: Address, found: list[Address], problem: str) -> None:
         self._problems[name] = problem
-        if found and found != self._found[name] and not self._stopped.is_set():
+        if found and found != self._found[name] and not self._stopped.is_set:
             self._found[name] = found
             self.addresses = self._all()
             self._on_change()

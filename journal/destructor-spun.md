@@ -9,3 +9,6 @@ destructor never returned, which breaks D13.
 expected the old code now expect the new one. Closing in Go and Python waits for no callback, so they keep their code.
 
 **Test.** `Api.DestroyingAClientEndsACallbackThatCallsAgainAfterNotExecuted`.
+
+A callback that called again after any failure still spun, or overflowed the stack if it began after the destructor. Such a chain is
+now cut off after 100 calls, and the last call's callback never runs. `Api.DestroyingAClientEndsACallbackThatCallsAgainAfterAnyFailure`.

@@ -51,7 +51,8 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   // Ends all waits, and gives releases and other calls in flight up to a second to finish.
-  // Later calls, as on its leases and watches, fail at once as kInvalid.
+  // Later calls, as on its leases and watches, fail at once as kInvalid. If a callback goes on
+  // calling again even then, its chain is cut off after 100 calls.
   ~Client();
 
   // Names are 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order

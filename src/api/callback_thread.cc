@@ -3,12 +3,25 @@
 #include "base/check.h"
 
 namespace tidelock::api {
+namespace {
+
+// Each call on a closed client fails at once, so a callback that calls again would never end.
+constexpr int kLongestChain = 100;
+
+thread_local const CallbackThread* serving = nullptr;
+thread_local int nested = 0;  // Tasks that are running in their caller's thread.
+
+}  // namespace
 
 void CallbackThread::run(std::function<void()> task) {
   std::unique_lock lock(mutex_);
   if (stopped_) {
     lock.unlock();
-    return task();
+    if (serving == this || nested == kLongestChain) return;
+    ++nested;
+    task();
+    --nested;
+    return;
   }
   tasks_.push_back(std::move(task));
   changed_.notify_one();
@@ -25,11 +38,13 @@ void CallbackThread::stop() {
 }
 
 void CallbackThread::serve() {
+  serving = this;
+  int rounds_left = kLongestChain;
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     changed_.wait(lock, [this] { return stopping_ || !tasks_.empty(); });
     std::deque batch = std::exchange(tasks_, {});
-    stopped_ = batch.empty();
+    stopped_ = batch.empty() || (stopping_ && --rounds_left == 0);
     lock.unlock();
     for (; !batch.empty(); batch.pop_front()) batch.front()();
     lock.lock();

@@ -18,7 +18,8 @@ class CallbackThread final : public detail::Executor {
 
   void run(std::function<void()> task) override;
   [[nodiscard]] bool inherited() const override { return fork_.in_child(); }
-  // Waits for the tasks that it has. Later ones run in their caller's thread.
+  // Waits for the tasks that it has, and for those that they add, but cuts off a chain that does
+  // not end. Later ones run in their caller's thread.
   void stop();
 
  private:

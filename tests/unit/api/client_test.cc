@@ -138,7 +138,7 @@ TEST_F(Api, DestroyingAClientEndsItsCallsAndLeavesItsLeasesTruthful) {
 TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterNotExecuted) {
   std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
   Watch watch = cyd->watch("machine/").wait().value();
-  int patience = 1000;
+  int patience = 50;
   std::function<void()> follow = [&] {
     watch.next().then([&](const Result<Changes>& news) {
       if (news || (news.failure().code == Code::kNotExecuted && --patience > 0)) follow();
@@ -147,6 +147,27 @@ TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterNotExecuted) {
   follow();
   cyd.reset();
   EXPECT_GT(patience, 0);
+}
+
+TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterAnyFailure) {
+  std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
+  Watch watch = cyd->watch("machine/").wait().value();
+  const Clock::time_point limit = Clock::now() + 30s;
+  int refusals = 0;
+  std::function<void()> follow = [&] {
+    watch.next().then([&](const Result<Changes>& news) {
+      if (!news && news.failure().code == Code::kInvalid) ++refusals;
+      if (Clock::now() < limit) follow();
+    });
+  };
+  follow();
+  cyd.reset();
+  EXPECT_TRUE(Clock::now() < limit);
+  EXPECT_GT(refusals, 10) << "a short chain of callbacks runs to its end";
+
+  refusals = 0;
+  follow();  // Now each callback runs inside the call before it.
+  EXPECT_GT(refusals, 10);
 }
 
 TEST_F(Api, BadInputIsExplained) {

@@ -9,3 +9,6 @@ key, and lost its leases when the grace ended. Also, in C++ an empty `key_file`,
 `ClientOptions::key_file` is now a `std::optional`. Code that sets it compiles as before.
 
 **Tests.** `AClientFollowsItsKeyFileAfterAChangeOfDirectory` and `AnEmptyFileName…`, in each language.
+
+At first Go made a name absolute with `filepath.Join`, which drops `link/..` although the kernel would follow the link. It then opened
+another file than the one named. `TestAFileNameMayLeadOutOfASymbolicLink`.

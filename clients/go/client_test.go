@@ -307,6 +307,19 @@ func TestCloseEndsAWatchBetweenItsReads(t *testing.T) {
 	equal(t, fmt.Sprint(errOf(next())), "tidelock: nothing was done: the client is closed")
 }
 
+func TestAFileNameMayLeadOutOfASymbolicLink(t *testing.T) {
+	config, folder, home := patient(t), t.TempDir(), must(os.Getwd())
+	must(0, os.MkdirAll(folder+"/releases/7", 0o700))
+	must(0, os.Symlink("releases/7", folder+"/current"))
+	must(0, os.WriteFile(folder+"/releases/key", must(os.ReadFile(config.KeyFile)), 0o600))
+	must(0, os.WriteFile(folder+"/releases/own.toml", []byte(`client_key = "key"`), 0o600))
+	must(0, os.Chdir(folder))
+	defer func() { must(0, os.Chdir(home)) }()
+	for _, config.KeyFile = range []string{"current/../key", must(LoadConfig("current/../own.toml")).KeyFile} {
+		failsAs(t, errOf(connect(t, config).Get(ctx, "a")), nil)
+	}
+}
+
 func TestALeaseThatIsLeftToExpireKeepsNoMemory(t *testing.T) {
 	const leases = 20_000
 	objects := func() uint64 {

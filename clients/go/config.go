@@ -53,7 +53,8 @@ func LoadConfig(file string) (Config, error) {
 	config := Config{Replicas: count(cluster.Replicas), MaxWait: cluster.Limits.MaxWait,
 		KeyFile: cluster.ClientKey, RetryFor: 5 * time.Second, ResolveFor: 5 * time.Second}
 	if !filepath.IsAbs(config.KeyFile) {
-		config.KeyFile = filepath.Join(filepath.Dir(file), config.KeyFile)
+		folder, _ := filepath.Split(file)
+		config.KeyFile = folder + config.KeyFile
 	}
 	for _, sequencer := range cluster.Sequencers {
 		config.Sequencers = append(config.Sequencers, sequencer.ClientAddress)
@@ -65,7 +66,7 @@ func LoadConfig(file string) (Config, error) {
 }
 
 // absolute makes a name mean the same file after the process has changed its directory. Unlike
-// filepath.Abs, it is right about ".." in a directory that was reached by a symbolic link.
+// filepath.Abs and Join, it leaves ".." to the kernel, which is right about it after a symbolic link.
 func absolute(file, kind string) (string, error) {
 	if file == "" {
 		return "", fmt.Errorf("the name of the %s file is empty", kind)
@@ -74,10 +75,10 @@ func absolute(file, kind string) (string, error) {
 		return file, nil
 	}
 	folder, err := os.Getwd()
-	if err == nil {
+	if err == nil { // It may be $PWD, whose links may change.
 		folder, err = filepath.EvalSymlinks(folder)
 	}
-	return filepath.Join(folder, file), err
+	return folder + string(filepath.Separator) + file, err
 }
 
 func count(value any) int {

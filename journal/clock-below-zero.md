@@ -9,4 +9,4 @@ In C++ keepalives waited until then. Python uses infinities, and was right.
 
 **Fix.** "Long ago" is a time far below any reading of the clock.
 
-**Tests.** `Api.AForkedChildNeitherBelievesNorReleasesNorHangs`, and Go's `TestAClockBelowZeroChangesNothing`.
+**Tests.** `Api.AForkedChildNeitherBelievesNorReleasesNorHangs`, `Client.ItKeepsItsIdentityThoughItsClockIsBelowZero`, and Go's `TestAClockBelowZeroChangesNothing`.

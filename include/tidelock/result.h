@@ -26,7 +26,8 @@ struct Failure {
     kHistoryGone,  // The service no longer has the changes that a watch needs next.
     kNotExecuted,  // The service did not answer in time. Calling again is safe.
 
-    // The grant took longer than its TTL to arrive. The client is releasing it.
+    // The grant took longer than its TTL to arrive. The client is releasing it. After redeem(), the
+    // ticket is spent.
     kTooLate,
     // It may have taken effect, or may yet. While the client lives it goes on asking, and gives
     // back any lease or ticket that turns out to have been granted.

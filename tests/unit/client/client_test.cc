@@ -226,6 +226,18 @@ TEST(Client, ItKeepsItsIdentityWhileItHoldsALeaseAndNoLonger) {
   EXPECT_EQ(world.service.census().clients, 0);
 }
 
+TEST(Client, ItKeepsItsIdentityThoughItsClockIsBelowZero) {
+  World world({.client_idle = 1s}, Instant(-1000h));
+  auto& ada = world.user();
+  const auto ask = [&] { return world.await(ada.write(leases::Acquire{"pool", {7}, {1min, 2}})); };
+  ASSERT_NE(ask().as<Granted>(), nullptr);
+  world.run_for(30s);
+  EXPECT_NE(ask().as<leases::Busy>(), nullptr) << "one client took two places of a semaphore";
+
+  world.run_for(40s);
+  EXPECT_EQ(world.service.census().clients, 0);
+}
+
 TEST(Client, AnIdentityThatTheServiceStillHasIsNotThrownAway) {
   World world({.client_idle = 10s, .max_clients = 1});
   auto& ada = world.user();

@@ -79,8 +79,9 @@ class World {
     std::vector<Standing> changes;
   };
 
-  explicit World(const leases::Limits& limits = {})
-      : service(limits, [this](auto to, ByteView datagram) { answer(to, datagram); }) {
+  explicit World(const leases::Limits& limits = {}, Instant first_reading = Instant(1000h))
+      : start(first_reading),
+        service(limits, [this](auto to, ByteView datagram) { answer(to, datagram); }) {
     tick();
   }
 
@@ -115,7 +116,8 @@ class World {
     return **later;
   }
 
-  Instant now{1000h};
+  const Instant start;
+  Instant now = start;
   std::mt19937_64 random{1};
   nopaxos::Credential credential{1};  // Of all users.
   testing::Service service;
@@ -132,7 +134,7 @@ class World {
     return {.frontends = {.sequencers = {{{10, 0, 0, 1}, 0}, {{10, 0, 0, 1}, 1}}}};
   }
   [[nodiscard]] bool serving() const { return std::ranges::count(sequencers, Mode::kActive) > 0; }
-  [[nodiscard]] Duration clock() const { return now.time_since_epoch() - 1000h; }
+  [[nodiscard]] Duration clock() const { return now - start; }
 
   void tick() {
     if (serving()) service.execute(clock());

@@ -91,6 +91,8 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Tests
 
+- [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
+
 ## Replication
 
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.

@@ -64,8 +64,10 @@ def waiting_line(trial):
     trial.start_clients()
     with servers.client() as client, client.acquire("duty/line"):
         for kind in trial.dice.sample(WORKERS, len(WORKERS)):
-            files.append(trial.clients.work(kind, "duty/line", 0.3, prefix=IN_GROUP)[1])
-            lab.need(lab.within(10, lambda: client.get("duty/line").waiter_count == len(files)), f"{kind} did not join the line")
+            process, file = trial.clients.work(kind, "duty/line", 0.3, prefix=IN_GROUP)
+            files.append(file)
+            if not lab.within(10, lambda: client.get("duty/line").waiter_count == len(files)):
+                lab.need(False, f"{kind} (exit code {process.poll()}) is not waiter {len(files)} of {client.get('duty/line')}")
         with trial.fault("all replicas are paused", outage=True):
             servers.send(servers.replicas, signal.SIGSTOP)
             time.sleep(5)

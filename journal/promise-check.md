@@ -1,0 +1,46 @@
+# The audit passed with every known bug in place
+
+**Cause.** Its faults were short, total and on the servers' side: a link was up or down, and a disk was slow or gone. Only C++ clients contended. It knew nothing of
+forks, `tidelock run`, keys or accepted losses, and those are where the bugs were.
+
+**Fix.** [`tests/promises`](../tests/promises/README.md) adds those clients and faults, and `make promises` gives a verdict for each line of
+[the list](../docs/promises.md). The list gained D55 to D72, and every line now names a check in the project; `tools/docs` fails if a named test or check goes.
+
+## The runs
+
+All were on four cores of a machine with a load of 50 to 150, with three or more trials at once. So a whole run took 14 minutes.
+The time on 32 quiet cores is an estimate.
+
+| code | runs | calls | result |
+|---|---|---|---|
+| deb9149 | 46, seed 1 | 1.6 million | 26 broken, in the table below; 2 more were the check's mistake |
+| deb9149 | 10, seed 4, mostly trials that were added later | | 2 broken; 1 not judged |
+| with the first fixes of histories, failure detection and flow control | 53, seed 2 | | 9 broken, by six bugs of the table that were not yet fixed; 3 more were the check's mistakes |
+| also with those of forks, Python's blocks and rotations | 29, seed 3 | | 3 broken: `healthyMeansSpare`, and `deadKeysStayDead` after a loss; 1 not judged |
+| also with those of the health checks | `audit`, 2 seeds; `steady` with proxies, 1 seed; `stalled_logs` | | `steady` broken, see below |
+| also with the later fixes of histories and flow control | 56, seed 5 | 1.9 million | 2 broken: `deadKeysStayDead` after a loss; 2 not judged, see below |
+| also with keys that are never issued twice | 8, seed 5: those four, and four others | | none broken |
+
+| at deb9149, these trials | broke | promises |
+|---|---|---|
+| `forks` | two believers, with one token | B1, P6a, P6b, P6c |
+| `deposed_workers`, `stalled_logs` | a Python block, and a job, worked in the next holder's lease | B1, D15, D20 |
+| `earlier_disk`, in one run of two | saved writes were lost, and two clients believed | B1, B2, B5, B6, B14, B15, P1b, P1c, P2a, P2b |
+| `second_init`, `sleeping_sequencer` | tokens went down; after `init`, two clients believed | B1, P6c, D37 |
+| `accepted_loss`, `unfinished_rotation` | a revoked or retired key worked | D50, D65 |
+| `sequencer_cut_off`, `hung_leader`, `newcomer_and_slow_disk` | no service for as long as the fault lasted | P5b |
+| `flapping_frontends`, `long_proxy_outage`, `lossy_proxy`, `lossy_standby`, `rotation_at_a_rate`, `revoked_flood` | running holders lapsed, or lost their leases | P5d, P7a, P7b, P7c, D52 |
+| `followers_cut_apart`; `hung_followers`, in one run of two | `wait-healthy` approved a stop that ended the service | D45 |
+| `commands_in_an_outage` | `rotate-cluster-key` exited 3 after it had changed the key file | D22 |
+
+Lines that share a check share its verdict, so the command calls 44 lines broken there. `large_datagrams` does not show its known bug: under
+load the servers' own large datagrams are lost too, and that causes a failover.
+
+## Failures that were not the system's, or not clearly
+
+- **The check's mistakes, mended.** Its attempts with a dead key counted as a use of the old cluster key, so `retire-cluster-key` refused. It demanded grants
+  during the wait after a loss. It objected when a Python wait, in its last millisecond, was truthfully refused as busy. A worker could not open its stalling log.
+- **`steady`: a handover was 0.3 ms over its bound,** 100.3 ms after an outage of 10 s in which all proxies were drained. The machine's load was 150, and its disk spent
+  411 ms in slow syncs meanwhile. In the same run a starved Python holder lost 57 of its 1,000 leases. It was not run again; it needs a quiet machine.
+- **`rotation_at_a_rate` was not judged once.** Its 200 clients had not all started in 30 s, with four trials and a build on its four cores.
+- **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more.

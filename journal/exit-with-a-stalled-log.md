@@ -11,3 +11,6 @@ and then exits with the right code. A crash report or a broken invariant gets a 
 **Tests.** `StalledLog.*`, `LastWords.*`.
 
 **Cost.** With a stalled log the last lines are lost, and a crash shows as SIGALRM, with no core dump.
+
+**Found later: the same with a hung disk** (D68). The half second began only once the replica had joined its disk's threads. It now has one
+for that too, and leaves as in a crash (`HungDisk.*`). That ends a wait that can be killed, as on NFS. No process can exit from one that cannot.

@@ -1,5 +1,9 @@
-// A server that has ended must exit, whatever becomes of its log: a supervisor waits for that.
+// A server that has ended must exit, whatever becomes of its log or disk: a supervisor waits.
 #include "support/stalled_log.h"
+
+#include <sys/ptrace.h>
+
+#include <fstream>
 
 #include "processes/running.h"
 
@@ -50,6 +54,23 @@ TEST_F(StalledLog, AServerThatCannotStartExits) {
     launch(words);
     EXPECT_EQ(exit_code(), 2) << words;
   }
+}
+
+using HungDisk = StalledLog;
+
+TEST_F(HungDisk, AReplicaExitsOnSigterm) {
+  start();
+  cluster->kill(replica_member(4));
+  const std::filesystem::path trigger = folder.path() / "hang";
+  shell.emplace(
+      fmt::format("HANGING_READS='{}' LD_PRELOAD='{}' ASAN_OPTIONS=verify_asan_link_order=0 "
+                  "exec '{}' replica 4 --config '{}' 2>/dev/null",
+                  trigger.string(), HANGING_READS, TIDELOCK_PROGRAM, file.string()));
+  await_health();
+  std::ofstream(trigger) << "now";
+  ASSERT_TRUE(eventually([&] { return !exists(trigger); }));
+  shell->signal(SIGTERM);
+  EXPECT_EQ(exit_code(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <future>
+#include <string>
+#include <thread>
+
+namespace tidelock::server {
+
+// Ends the process with `code`, unless it is destroyed within half a second. A supervisor waits for
+// a server that has ended to exit, so that must not depend on its log or its disk.
+class ExitDeadline {
+ public:
+  explicit ExitDeadline(int code, std::string last_words = {});
+  ExitDeadline(const ExitDeadline&) = delete;
+  ExitDeadline& operator=(const ExitDeadline&) = delete;
+  ~ExitDeadline();
+
+ private:
+  std::promise<void> meet_;
+  std::future<void> met_ = meet_.get_future();
+  std::thread thread_;
+};
+
+}  // namespace tidelock::server

@@ -22,3 +22,7 @@ must refuse while slow disks are all that is wrong (D38).
 
 **Cost.** A new message and four new fields in the reports. Each replica sends 60 kB a second more. Health comes up to 100 ms later after a
 restart, and 2 s later after a replica was a second behind. A script that runs `wait-healthy` on a cluster with one sequencer now sees exit 1.
+
+**Found later: a standby whose path loses large datagrams** was approved, since it exchanged only small ones with the replicas. Each sequencer now
+sends them a full one ten times a second, by the way of its stamps, and reports a link only if that comes back. Its controller reads the same report.
+That costs each sequencer 70 kB a second each way. `faults/standby_large_datagrams.py`.

@@ -1,14 +1,8 @@
 #include "server/replica/link_checker.h"
 
-#include <algorithm>
+#include "server/link_check_interval.h"
 
 namespace tidelock::server {
-namespace {
-
-constexpr int kChecksPerWindow = 10;
-constexpr Duration kLongestInterval = 100ms;  // A restarted replica is healthy no sooner.
-
-}  // namespace
 
 LinkChecker::LinkChecker(nopaxos::ReplicaIndex self, nopaxos::Incarnation incarnation,
                          const nopaxos::Settings& settings)
@@ -19,7 +13,7 @@ LinkChecker::LinkChecker(nopaxos::ReplicaIndex self, nopaxos::Incarnation incarn
 
 void LinkChecker::advance(nopaxos::Network& network, Instant now) {
   if (now < send_at_) return;
-  send_at_ = now + std::min(window_ / kChecksPerWindow, kLongestInterval);
+  send_at_ = now + link_check_interval(window_);
   for (nopaxos::ReplicaIndex peer = 0; peer < group_.replicas; ++peer) {
     if (peer != self_) network.send(nopaxos::replica_node(peer), nopaxos::LinkCheck{heard_[self_]});
   }

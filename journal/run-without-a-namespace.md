@@ -15,11 +15,15 @@ delayed the kill past the lease.
 **Cost.** Without a terminal the command has its own process group, so a signal to the wrapper's group reaches only the command, and only
 if the wrapper passes it on. The command has one more descriptor.
 
+**Found later.** A daemon that forks and exits in a loop outran the search of `/proc`, once for a second. For a child in another session, living or
+not, the reaper now kills the whole process group, which no fork escapes (`Descendants.*`).
+
 ## Still open
 
 A process outside that group is killed only by the reaper or the wrapper, and only if it has their user. That is a daemon, or any
 child of a command with a terminal, which must stay in the group that has the keyboard. If the command closes the descriptor and the
-reaper is killed too, it is the whole group. `Job.LeavesNoDaemonWhenBothAreKilled` is expected to fail. The other ways were only reasoned through:
+reaper is killed too, it is the whole group. `Job.LeavesNoDaemonWhenBothAreKilled` is expected to fail. A process that keeps forking can still outrun the search
+for a while, if it has a new group each time, shares the wrapper's session outside the command's group, or has lost the reaper. The other ways were only reasoned through:
 
 - `PR_SET_PDEATHSIG` is cleared by `fork`, so it reaches one process.
 - `cgroup.kill` needs a living process to write it, and a delegated cgroup.

@@ -19,17 +19,6 @@
 namespace tidelock::cli {
 namespace {
 
-// Not from /proc/self/task/*/children, which some kernels lack. The highest ids come first: they
-// are usually the newest, and a process that keeps forking escapes a list that has had time to age.
-void kill_children() {
-  const std::vector<pid_t> all = numbers_in("/proc");
-  std::for_each(all.rbegin(), all.rend(), [](pid_t pid) {
-    siginfo_t info{};
-    const bool ours = ::waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
-    if (ours) ::kill(pid, SIGKILL);
-  });
-}
-
 // Not from stat, which can wait for a process that is stuck.
 pid_t parent_of(pid_t pid) {
   constexpr const char* kLabel = "\nPPid:";
@@ -65,12 +54,27 @@ bool proc_is_ours() {
   return std::filesystem::read_symlink("/proc/self", ignored) == std::to_string(::getpid());
 }
 
+// Not from /proc/self/task/*/children, which some kernels lack. The highest ids come first: they
+// are usually the newest, and a process that keeps forking escapes a list that has had time to age.
+void kill_children(Killer killer) {
+  const std::vector<pid_t> all = numbers_in("/proc");
+  std::for_each(all.rbegin(), all.rend(), [killer](pid_t pid) {
+    siginfo_t info{};
+    const bool ours = ::waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
+    if (!ours) return;
+    ::kill(pid, SIGKILL);
+    // No fork escapes the kill of a group, and a child that has exited still names its group.
+    const bool is_daemon = killer == Killer::kReaper && ::getsid(pid) != ::getsid(0);
+    if (const pid_t group = is_daemon ? ::getpgid(pid) : 0; group > 1) ::kill(-group, SIGKILL);
+  });
+}
+
 // The children of each one that dies become ours, for the next round.
-void kill_descendants() {
+void kill_descendants(Killer killer) {
   constexpr int kRoundsPerSearch = 8;  // The search is slower, and seldom needed.
   pid_t reaped = 0;
   for (int round = 1; reaped >= 0; ++round, std::this_thread::sleep_for(1ms)) {
-    kill_children();
+    kill_children(killer);
     if (round % kRoundsPerSearch == 0) kill_whole_tree();
     while ((reaped = ::waitpid(-1, nullptr, WNOHANG)) > 0) continue;
   }

@@ -98,7 +98,7 @@ int ProcessTree::finish() {
 
   int status = 0;
   ::waitpid(reaper_, &status, 0);
-  if (!in_namespace_ && WIFSIGNALED(status)) kill_descendants();
+  if (!in_namespace_ && WIFSIGNALED(status)) kill_descendants(Killer::kWrapper);
   return exit_code_.emplace(exit_code_of(status));
 }
 

@@ -21,3 +21,6 @@ cannot escape. `LeaseCommands.NamesAndTokens…` and `RunArguments.*` check the 
 
 **Cost.** These used to work, and now exit 2: `run` without `--`, or with a name that begins with `-`; `--value -x` (write
 `--value=-x`); `-cFILE`; `--hold=true`; `--replica 0 1` (repeat the flag); `--help` beside other arguments; and an empty `TIDELOCK_KEY`.
+
+**Found later.** `--admin=$UNSET`, which CLI11 had refused, now granted every name. A prefix after `=` may not be empty
+(`Arguments.AnEmptyWord…`). `--admin ''` still means all names.

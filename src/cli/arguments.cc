@@ -59,6 +59,10 @@ std::size_t read_flag(CLI::App& command, std::span<const std::string> words) {
     return 1;
   }
   if (joined) {
+    // With an unset variable, --admin=$PREFIX would grant everything.
+    if (equals + 1 == words[0].size() && has_type(*option, {kPrefix})) {
+      refuse(fmt::format("{0} needs a prefix; for all names, write {0} ''", name));
+    }
     give(*option, name, words[0].substr(equals + 1));
     return 1;
   }

@@ -149,10 +149,14 @@ TEST(Arguments, AnEmptyWordNeverStandsForADefault) {
     if (subject.has_type(kPrefix) || subject.has_type(kValue) || subject.has_type(kCommand)) {
       expected = Words{""};
     }
-    EXPECT_EQ(subject.read(subject.spellings("").back()), expected);
     if (subject.option->nonpositional()) {
-      EXPECT_EQ(subject.read({subject.option->get_name(), ""}), expected);
-      EXPECT_EQ(subject.read({subject.option->get_name() + "=", "--json"}), expected);
+      const std::string flag = subject.option->get_name();
+      EXPECT_EQ(subject.read({flag, ""}), expected);
+      if (subject.has_type(kPrefix)) expected.reset();  // It would stand for all names.
+      EXPECT_EQ(subject.read({flag + "="}), expected);
+      EXPECT_EQ(subject.read({flag + "=", "--json"}), expected);
+    } else {
+      EXPECT_EQ(subject.read(subject.spellings("").back()), expected);
     }
     if (const std::string variable = subject.option->get_envname(); !variable.empty()) {
       ::setenv(variable.c_str(), "", 1);

@@ -17,6 +17,9 @@ An interrupted holder also waited for its release for up to twice `--timeout`, w
 **Cost.** Two more processes for each holder. Its last line may be written just after its exit. If a line cannot be written, or some hundreds
 are waiting, it exits 4 and leaves its lease to expire.
 
+**Found later.** Closing the holder's files broke `--key /dev/stdin` and `/dev/fd/3`. Each is now replaced by an `O_PATH` descriptor, which
+still names the file, and has nothing to flush (`holders_test.py`).
+
 ## Still open
 
 The client follows its key file on a thread of its own. If that is inside a request that a FUSE daemon has taken and does not answer, the

@@ -44,6 +44,13 @@ class Holders(Running):
         holder.terminate()
         self.assertIn(holder.wait(30), (1, 4))
 
+    def test_a_holder_reads_a_key_that_it_was_given_as_an_open_file(self):
+        with open(self.folder / "client.key") as key:
+            holder = self.spawn("campaign", "scheduler", "--key", "/dev/stdin", "--timeout", "60s",
+                                stdin=key, stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        self.assertIn(b"token=", holder.stdout.readline())
+
     def test_a_wait_that_begins_in_an_outage_outlasts_it(self):
         replicas = [replica["pid"] for replica in self.status()["replicas"]]
         for pid in replicas:

@@ -32,6 +32,15 @@ bool is_file(int fd) {
   return ::fstat(fd, &status) == 0 && (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode));
 }
 
+// A key may have been given as /dev/stdin or /dev/fd/3. Closing a mere path flushes nothing.
+void keep_only_the_name(int fd) {
+  const int path = ::open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_PATH | O_CLOEXEC);
+  ::close(fd);
+  if (path < 0) return;
+  ::dup2(path, fd);
+  ::close(path);
+}
+
 // Returns errno, or 0.
 int write_whole(int fd, std::string_view text) {
   while (!text.empty()) {
@@ -85,7 +94,7 @@ net::Descriptor hand_over(int stream) {
 Scribes::Scribes() : output_(hand_over(STDOUT_FILENO)), errors_(hand_over(STDERR_FILENO)) {
   std::signal(SIGPIPE, SIG_IGN);  // One thread may write after another has ended the streams.
   for (const int fd : open_descriptors()) {
-    if (is_file(fd)) ::close(fd);
+    if (is_file(fd)) keep_only_the_name(fd);
   }
 }
 

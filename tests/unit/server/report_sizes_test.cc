@@ -57,6 +57,13 @@ TEST(ReportSizes, TheLargestOfASequencerFits) {
   EXPECT_LE(size_of(report), wire::kMaxMessage);
 }
 
+TEST(ReportSizes, TheLargestOfAReplicaFits) {
+  ReplicaReport report;
+  report.status.waiting_for.resize(nopaxos::kMaxReplicas);
+  inflate(report);
+  EXPECT_LE(size_of(report), wire::kMaxMessage);
+}
+
 TEST(ReportSizes, TheLargestOfAProxyFits) {
   ProxyReport report;
   inflate(report);

@@ -38,6 +38,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [a-second-set-of-disks](a-second-set-of-disks.md): one disk of an earlier `init` ended saved leases, and a new cluster repeated token 1.
 - [a-sequencer-that-slept](a-sequencer-that-slept.md): why a session lapses, and counts suspension.
 - [markers-that-missed-a-run](markers-that-missed-a-run.md): an old copy passed for verified, and the newest disks for old copies.
+- [copies-that-voted-twice](copies-that-voted-twice.md): a clone and its original both counted, and why a view names the copy that it verifies.
 - [one-failed-read](one-failed-read.md): one EIO condemned an intact disk.
 - [a-copy-from-before-a-rebuild](a-copy-from-before-a-rebuild.md): one old copy stopped the group after a power cut.
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.

@@ -4,18 +4,20 @@
  * Bounds: REPLICAS, VIEWS, and FAULTS: how many power cuts, wipes and inits there are, at any
  * machines. Besides, one place has a second machine, which is empty at first. Both run for ever. With
  * OLD_COPIES, a fault may be an old copy too, and then at most F places have forgotten at any time.
+ * With CLONE, the second machine begins as a copy of the first, and their place is always one of those.
  *
  * There is one write, which any one view may make. If that view saves it, every later view must
  * start with it. restart.pml shows that the promises which count all stood at one moment, so here a
- * view starts in one step. A generation is named by the view that drew it. */
+ * view starts in one step. A generation, or a copy, is named by the view that drew it. */
 
 mtype = { /* Flaws */
   NoNewGeneration, AdmittedBeforeUpheld, FormerMachineCounts, FormerMachineVotes,
-  GenerationsNotInherited, FreshDiskCounts, CopyRunsElsewhere, FormerMachineCountsAsLost
+  GenerationsNotInherited, FreshDiskCounts, FormerMachineCountsAsLost,
+  SupersededCopyCounts, SupersededCopyVotes, VerifiedWithoutWitnesses, OneWitnessTooFew
 };
 mtype = { /* Goals */
   NewMachineVotes, FailedAdmissionIsForgotten, FormerMachineIsReadmitted, FreshDiskIsAdmitted,
-  OldCopyFollowsReplacement
+  OldCopyFollowsReplacement, OriginalFollowsClone, CloneVotesAfterPowerCut
 };
 mtype = { Verified, Unproven, Lost };
 
@@ -23,6 +25,9 @@ mtype = { Verified, Unproven, Lost };
 #define NONE     0
 #ifndef OLD_COPIES
 #define OLD_COPIES 0
+#endif
+#ifndef CLONE
+#define CLONE 0
 #endif
 
 typedef Replica {
@@ -32,9 +37,11 @@ typedef Replica {
   bool has_write;
   bool voted;                 /* For the write, in the view that made it. That counts for ever. */
   mtype trust = Verified;
-  bool forgot;                /* The truth, which the protocol cannot see. Only with OLD_COPIES. */
+  bool forgot;                /* The truth, which the protocol cannot see. Only with OLD_COPIES or CLONE. */
   byte generation = 1;        /* This disk's. */
   byte holder[VIEWS + 1] = 1; /* The generation that each view gives this place to. */
+  byte copy;                  /* Likewise, for the copies of one disk. Only with CLONE. */
+  byte current[VIEWS + 1];
 
   /* Sets of views. */
   byte upholds;               /* It has voted there. */
@@ -43,7 +50,8 @@ typedef Replica {
 };
 
 typedef View {
-  bool started, upheld, has_write
+  bool started, upheld, has_write;
+  byte witnesses              /* How many must vote before it verifies anyone. Zero once they have. */
 };
 
 #include "group.pml"
@@ -53,7 +61,7 @@ bool begun, saved;
 byte written_in, faults;
 byte next, answering, showing_up; /* A machine and two sets of them, while a view starts. */
 
-hidden byte r, v, count, twins, rank, verified, unproven, lost;
+hidden byte r, v, count, twins, roster, rank, verified, unproven, lost;
 hidden byte saved_write_lost;
 
 #define started(v) view[v].started
@@ -61,6 +69,8 @@ hidden byte saved_write_lost;
 
 /* What a disk counts as, by the generations of view v. */
 #define replaced(r, v)  (v != NONE && replica[r].holder[v] != replica[r].generation)
+#define superseded(r, v) (!replaced(r, v) && replica[r].trust == Verified && \
+                          replica[r].current[v] != replica[r].copy)
 #define trust_in(r, v)  (replaced(r, v) -> Lost : replica[r].trust)
 #define my_trust        trust_in(R, me.last_normal)
 
@@ -85,6 +95,7 @@ inline vote() {
      add(me.upholds, V);
      count_places(has(replica[r].upholds, V));
      view[V].upheld = view[V].upheld || count >= MAJORITY;
+     view[V].witnesses = (count >= view[V].witnesses -> 0 : view[V].witnesses);
      me.voted = me.voted || me.has_write && written_in == V;
      count_places(replica[r].voted);
      if
@@ -112,7 +123,9 @@ inline append() {
 #define present      (FLAW == GenerationsNotInherited -> 1 : best)
 #define is_fresh(r)  (replica[r].last_normal == NONE && replica[r].trust == Unproven)
 #define counts_as(r) (FLAW == FormerMachineCounts || FLAW == FreshDiskCounts && is_fresh(r) -> \
-                        replica[r].trust : trust_in(r, present))
+                        replica[r].trust : \
+                        (superseded(r, present) && FLAW != SupersededCopyCounts -> \
+                           Unproven : trust_in(r, present)))
 
 #define is_absent(r) (replica[r].trust != Lost && replica[r].last_normal != NONE && \
                       FLAW != FormerMachineCountsAsLost)  /* If it is replaced: a former holder. */
@@ -132,7 +145,7 @@ inline tally() {
 #define may_answer  (replica[next].promised < V && is_first_in_place(answering))
 #define may_show_up (replica[next].promised < V && is_first_in_place(showing_up) && \
                      replica[next].last_normal != NONE && \
-                     trust_in(next, replica[next].last_normal) == Lost)
+                     trust_in(next, replica[next].last_normal) != Verified)
 
 inline choose(members, may_join) {
   do
@@ -141,6 +154,27 @@ inline choose(members, may_join) {
   :: next == MACHINES -> break
   od;
   next = 0
+}
+
+#define in_place(members, r) (replica[r].twin -> (members) >> (MACHINES - 2) : has(members, r))
+
+/* The unproven that have promised, or that follow in the best log's view. The lost stay newcomers. */
+inline choose_roster() {
+  roster = 0;
+  each_replica(r) {
+    if
+    :: counts_as(r) == Unproven &&
+       (has(answering, r) || has(showing_up, r) && !in_place(answering, r)) -> add(roster, r)
+    :: else
+    fi;
+    remove_if(showing_up, r, counts_as(r) != Lost)
+  }
+  each_replica(r) {
+    remove_if(roster, r, in_place(showing_up, r) != 0);
+    replica[r].listed = replica[r].listed | has(roster, r) << V
+  }
+  view[V].witnesses = (roster == 0 || FLAW == VerifiedWithoutWitnesses -> 0 :
+                         max(min(verified, MAJORITY) - (FLAW == OneWitnessTooFew), 0))
 }
 
 inline start_view() {
@@ -153,17 +187,17 @@ inline start_view() {
     fi;
     remove_if(showing_up, r, replica[r].last_normal != best)
   }
+  choose_roster();
   printf("    View %d starts from view %d\n", V, best);
   each_replica(r) {
-    add(replica[r].listed, V);
     replica[r].holder[V] = replica[r].holder[present];
+    replica[r].current[V] = (CLONE && in_place(roster, r) -> V : replica[r].current[present]);
     if
     :: has(showing_up, r) -> add(replica[r].named, V); printf("    It names %c\n", NAME(r))
     :: else
     fi;
     if
-    :: (replica[r].twin -> showing_up >> (MACHINES - 2) : has(showing_up, r)) &&
-       FLAW != NoNewGeneration -> replica[r].holder[V] = V
+    :: in_place(showing_up, r) && FLAW != NoNewGeneration -> replica[r].holder[V] = V
     :: else
     fi
   }
@@ -194,14 +228,19 @@ inline install() {
   me.promised = V;
   me.last_normal = V;
   me.has_write = view[V].has_write;
-  if
-  :: my_trust == Unproven && has(me.listed, V) ->
-     probe(OldCopyFollowsReplacement, me.forgot && me.holder[V] == 1 && saved &&
-                                      replica[MACHINES - 1].holder[V] > 1);
-     me.trust = Verified;
-     me.forgot = false
-  :: else
-  fi;
+  me.trust = (superseded(R, V) && FLAW != SupersededCopyVotes -> Unproven : me.trust);
+  vote()
+}
+
+inline verify() {
+  printf("%c is verified\n", NAME(R));
+  probe(OldCopyFollowsReplacement, me.forgot && me.holder[V] == 1 && saved &&
+                                   replica[MACHINES - 1].holder[V] > 1);
+  probe(OriginalFollowsClone, me.twin && saved && V == 3 && view[2].upheld && me.current[2] == 2);
+  probe(CloneVotesAfterPowerCut, me.twin && faults == REPLICAS - 1);
+  me.copy = me.current[V];
+  me.trust = Verified;
+  me.forgot = false;
   vote()
 }
 
@@ -210,6 +249,7 @@ inline admit() {
   probe(FormerMachineIsReadmitted, me.generation == 1 && me.trust == Verified);
   probe(FreshDiskIsAdmitted, me.generation == NONE && !me.twin);
   me.generation = me.holder[V];
+  me.copy = me.current[V];
   me.trust = Verified;
   me.forgot = false;
   me.named = 0;
@@ -239,7 +279,7 @@ inline empty_disk(disk) {
 
 inline lose_disk(looks) {
   empty_disk(me);
-  me.forgot = OLD_COPIES;
+  me.forgot = OLD_COPIES || CLONE;
   restart(looks);
   printf("%c gets a new disk (", NAME(R)); printm(me.trust); printf(")\n")
 }
@@ -254,7 +294,7 @@ inline roll_back() {
   printf("%c is put back to an old copy\n", NAME(R))
 }
 
-#define twins_forgot  (replica[MACHINES - 2].forgot || replica[MACHINES - 1].forgot)
+#define twins_forgot  (CLONE || replica[MACHINES - 2].forgot || replica[MACHINES - 1].forgot)
 #define places_forgot (replica[0].forgot + replica[1].forgot + twins_forgot + \
                        (REPLICAS == 5) * (replica[2].forgot + replica[3].forgot))
 #define may_fail      (V == 1 && faults < FAULTS)
@@ -264,8 +304,9 @@ inline roll_back() {
 inline tidy() {
   for (v : 1 .. VIEWS) {
     each_replica(r) {
-      remove_if(replica[r].listed, v, replica[r].promised > v || replica[r].last_normal == v ||
-                                      replica[r].trust != Unproven || replaced(r, v));
+      remove_if(replica[r].listed, v, replica[r].promised > v || replaced(r, v) ||
+                                      replica[r].trust != Unproven && !superseded(r, v));
+      replica[r].copy = (replica[r].trust == Verified -> replica[r].copy : 0);
       remove_if(replica[r].named, v, replica[r].promised > v);
       remove_if(replica[r].upholds, v, view[v].upheld);
       replica[r].voted = replica[r].voted && !saved
@@ -279,6 +320,7 @@ active [VIEWS * MACHINES] proctype ReplicaInView() provided (begun) {
 
   :: choice(R == 0 && !started(V),                     try_to_start_view())
   :: step(started(V) && me.promised <= V && !normal,   install())
+  :: step(normal && has(me.listed, V) && my_trust == Unproven && view[V].witnesses == 0, verify())
   :: step(normal && has(me.named, V) && (view[V].upheld || FLAW == AdmittedBeforeUpheld), admit())
 
   :: step(may_fail && me.trust == Verified, lose_power())
@@ -297,7 +339,7 @@ init {
     old_machine.twin = true;
     new_machine.twin = true;
     if
-    :: FLAW == CopyRunsElsewhere -> new_machine.trust = Unproven
+    :: CLONE -> new_machine.trust = Unproven
     :: else -> new_machine.trust = Lost; new_machine.forgot = OLD_COPIES; empty_disk(new_machine)
     fi;
     view[1].started = true;

@@ -34,7 +34,7 @@ struct Frame {
 };
 
 // No frame with one entry is larger.
-inline constexpr std::size_t kMaxSmallFrame = nopaxos::kMaxBatch + 160;
+inline constexpr std::size_t kMaxSmallFrame = nopaxos::kMaxBatch + 288;
 
 void put_entry(Bytes& out, const nopaxos::LoggedEntry& entry);
 // Appends the frame that follows `previous`, given what put_entry() made, and returns its link.

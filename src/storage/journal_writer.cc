@@ -30,7 +30,11 @@ void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
   marked_segment_ = end_.segments.back().number;
   last_ = last;
   note_synced_end();
-  if (trust_ == Trust::kVerified) disk_.set_marker(Marker{end_.write, end_.link});
+  if (trust_ == Trust::kVerified) disk_.set_marker(marker_for(standing));
+}
+
+Marker JournalWriter::marker_for(const Standing& standing) const {
+  return {end_.write, end_.link, standing.promised.number, standing.generation};
 }
 
 void JournalWriter::prepare(const std::vector<std::string>& unused) {
@@ -89,7 +93,7 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));
   in_flight_.push_back(
-      {ticket, {end_.write, end_.link}, end_.segments.back().number, trust_ == Trust::kVerified});
+      {ticket, marker_for(standing), end_.segments.back().number, trust_ == Trust::kVerified});
   return end_.write;
 }
 

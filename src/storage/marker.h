@@ -15,6 +15,13 @@ using Link = Opaque<struct LinkTag>;
 struct Marker {
   nopaxos::WriteNumber write;
   Link link;
+  nopaxos::ViewNumber promised{};
+  nopaxos::Generation generation{};
+
+  // Whether the same disk has gone on elsewhere, so that it may have trimmed the marked write.
+  [[nodiscard]] bool is_behind(const nopaxos::Standing& disk) const {
+    return disk.generation.value == generation.value && disk.promised.number > promised;
+  }
 };
 
 }  // namespace tidelock::storage

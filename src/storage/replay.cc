@@ -30,6 +30,9 @@ class Replayer {
       }
     }
     if (!replay_.damage.empty()) replay_.end.tail.reset();
+    if (marker_ && !replay_.has_marked_write && marker_->is_behind(replay_.state.standing)) {
+      replay_.has_unmarked_run = true;
+    }
     return std::move(replay_);
   }
 
@@ -74,12 +77,25 @@ class Replayer {
       nopaxos::Slot& highest = end.segments.back().highest;
       highest = std::max(highest, frame.entries.back().prefix.mark.slot);
     }
-    if (marker_ && marker_->link == frame.link) replay_.has_marked_write = true;
+    compare_with_marker(frame);
 
     unfinished_.push_back(std::move(frame));
     if (!unfinished_.back().head.completes_write) return;
     for (Frame& part : unfinished_) apply(part);
     unfinished_.clear();
+  }
+
+  // A verified run that has this marker moves it after its first frame, before it writes another.
+  void compare_with_marker(const Frame& frame) {
+    const Run run = frame.head.run;
+    if (marker_ && marker_->link == frame.link) {
+      replay_.has_marked_write = true;
+      marked_run_ = run;
+    }
+    if (replay_.has_marked_write && run != marked_run_ && run == last_run_) {
+      replay_.has_unmarked_run = true;
+    }
+    last_run_ = run;
   }
 
   void apply(Frame& frame) {
@@ -94,6 +110,8 @@ class Replayer {
 
   Disk& disk_;
   std::optional<Marker> marker_;
+  Run marked_run_;
+  Run last_run_;
   Replay replay_;
   std::vector<Frame> unfinished_;
 };

@@ -16,6 +16,7 @@ struct Replay {
   nopaxos::Slot snapshot;  // The standing is true only with a snapshot that reaches this slot.
   JournalEnd end;
   bool has_marked_write = false;
+  bool has_unmarked_run = false;       // A later run has written without moving the marker.
   std::string damage;                  // Empty if there is none. A torn tail is none.
   std::vector<std::string> abandoned;  // Segments beyond the damage.
 };

@@ -7,12 +7,12 @@ namespace tidelock::storage {
 using nopaxos::Trust;
 
 Verdict judge(const Evidence& evidence) {
-  const auto& [damage, on_disk, marker, has_marked_write] = evidence;
+  const auto& [damage, on_disk, marker, has_marked_write, has_unmarked_run] = evidence;
   if (!damage.empty()) return {Trust::kLost, damage};
   if (on_disk == Trust::kLost) {
     return {Trust::kLost, "the disk was found empty, corrupt or old at an earlier start"};
   }
-  if (marker && !has_marked_write) {
+  if (marker && !has_marked_write && !has_unmarked_run) {
     return {Trust::kLost, fmt::format("the disk lacks write {}, which this machine synced, so it "
                                       "is an old copy or the end of its journal is corrupt",
                                       marker->write.value)};
@@ -25,6 +25,9 @@ Verdict judge(const Evidence& evidence) {
   if (!marker) {
     return {Trust::kUnproven,
             "there is no marker, as after a reboot, so the disk may be an old copy"};
+  }
+  if (has_unmarked_run) {
+    return {Trust::kUnproven, "the disk has run without this marker, so it may be an old copy"};
   }
   return {Trust::kVerified, ""};
 }

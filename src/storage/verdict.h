@@ -13,6 +13,7 @@ struct Evidence {
   nopaxos::Trust on_disk = nopaxos::Trust::kLost;
   std::optional<Marker> marker;
   bool has_marked_write = false;
+  bool has_unmarked_run = false;
 };
 
 struct Verdict {

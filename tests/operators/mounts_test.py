@@ -191,7 +191,6 @@ class Mounts(Served):
         self.crash(*volumes)  # From here on, it is the runbook.
         for index in volumes:
             require(libc.umount2(bytes(self.data[index]), MNT_DETACH))
-            self.must("move-in", str(index))
         self.start(*volumes)
         self.assert_nothing_was_lost()
 

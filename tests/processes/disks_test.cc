@@ -238,17 +238,37 @@ TEST_F(Disks, StatusNamesAReplacedDiskAndWaitsForItsSuccessor) {
   EXPECT_TRUE(printer_is_held());
 }
 
-// The first marker would miss that run, and then vouch for a copy from before it.
-TEST_F(Disks, OneDoesNotRunWithASecondMarker) {
+// As after a run in a container. The first marker has missed that run, and vouches for the copy.
+TEST_F(Disks, ACopyFromBeforeARunWithASecondMarkerDoesNotPassForVerified) {
   start();
-  cluster->kill(replica_member(0));
-  config.replicas[0].marker_directory /= "other";
-  write_config();
-  const auto before = files_in(config.replicas[0].data);
-  Shell replica(
-      fmt::format("timeout 20 '{}' replica 0 --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
-  EXPECT_THAT(replica.rest(), HasSubstr("with another marker_directory"));
-  EXPECT_EQ(files_in(config.replicas[0].data), before);
+  const config::Path usual = config.replicas[2].marker_directory;
+  const auto use_marker = [&](const config::Path& directory) {
+    config.replicas[2].marker_directory = directory;
+    write_config();
+  };
+  cluster->kill(replica_member(2));
+  cluster->back_up(2);
+  use_marker(usual / "other");
+  cluster->start(replica_member(2));
+  await_health();
+  for (const std::uint8_t replica : {0, 1}) cluster->kill(replica_member(replica));
+  hold_printer();
+
+  stop_replicas();
+  cluster->roll_back(2);
+  use_marker(usual);
+  for (const std::uint8_t replica : {0, 1, 2}) cluster->start(replica_member(replica));
+  cluster->await([](const ClusterStatus& status) {
+    return status.replicas[0] && status.replicas[1] && status.replicas[2];
+  });
+  std::this_thread::sleep_for(1s);
+  const auto status = tidelock("status --json");
+  ASSERT_THAT(status, Exits(3, ""));
+  EXPECT_EQ(nlohmann::json::parse(status.output)["replicas"][2]["trust"], "unproven");
+
+  for (const std::uint8_t replica : {3, 4}) cluster->start(replica_member(replica));
+  await_health();
+  EXPECT_TRUE(printer_is_held());
 }
 
 // The markers that they left behind name writes that their journals have since trimmed.

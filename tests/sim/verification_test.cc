@@ -47,7 +47,9 @@ TEST(Verification, AViewDoesNotVerifyAReplicaThatRebootedAfterItsDecidingRoundBe
   cluster.run_until("it installs the view",
                     [&] { return rebooted.status().standing.last_normal > before; });
   EXPECT_EQ(rebooted.status().standing.trust, Trust::kUnproven);
+  const View installed = rebooted.status().standing.last_normal;
   cluster.run_until("a renewal verifies it", [&] { return rebooted.status().voting; });
+  EXPECT_GT(rebooted.status().standing.last_normal, installed);
 }
 
 // When the latecomer promises, another's confirmation may long have been forgotten.

@@ -186,8 +186,8 @@ struct MoveIn {
     add_index(app, "replica", index);
     app.footer(
         "For a disk that was carried to this machine, or a machine whose address has changed. It\n"
-        "is your word that no copy of this directory will ever run elsewhere. If one does, saved\n"
-        "writes may be lost. While the others serve, prefer an empty directory, which is safe.");
+        "is your word that this is the disk, and not a copy, which would be one of the two disks\n"
+        "that may forget. While the others serve, prefer an empty directory, which is safe.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {

@@ -26,9 +26,11 @@ class Leader {
   [[nodiscard]] bool may_renew() const;
   // Whether some replica can vote again only in a new view.
   [[nodiscard]] bool keeps_someone_out() const;
-  // The lost replicas that have caught up, and that a renewal would admit.
-  [[nodiscard]] Roster newcomers() const;
-  // How long a renewal should wait for them to show up.
+  // Whether the replicas on its roster may take themselves for verified.
+  [[nodiscard]] bool witnessed() const { return start_.witnesses == 0; }
+  // The lost or the unproven replicas that have caught up, and that a renewal would admit.
+  [[nodiscard]] Roster applicants(Trust trust) const;
+  // How long a renewal should wait for the lost ones to show up.
   [[nodiscard]] Duration wait_for_newcomers() const;
   [[nodiscard]] ViewNumber next_view_number() const;
 
@@ -46,7 +48,9 @@ class Leader {
 
   [[nodiscard]] bool supports(ReplicaIndex peer) const;
   [[nodiscard]] bool awaits_verification(ReplicaIndex peer) const;
+  [[nodiscard]] std::size_t voters() const;  // This replica included.
   [[nodiscard]] bool upheld() const;
+  [[nodiscard]] Instant witnesses_heard_at() const;
   [[nodiscard]] bool recently(Instant instant) const;
   [[nodiscard]] std::size_t count_peers(auto counts) const;
   void send_noops(ReplicaIndex peer) const;

@@ -38,7 +38,6 @@ class Ledger {
 
   void promise(const View& view);
   void install(const Generations& generations, ReplicaIndex self);
-  void verify();
   // Verifies it as the holder of its place in the installed view, or in a new history.
   void admit(ReplicaIndex self);
   // The log has been replaced by a snapshot of another history, in which this disk has been in no

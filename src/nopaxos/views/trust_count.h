@@ -30,6 +30,11 @@ class TrustCount {
     return verified_ + unproven_ - hidden >= group.majority();
   }
   [[nodiscard]] bool needs_unproven(Group group) const { return verified_ < group.majority(); }
+  // How many must have voted in the view before it verifies an unproven disk. Then too few are left
+  // that are verified and have not heard of that, even with f superseded copies, to form a view.
+  [[nodiscard]] std::size_t witnesses(Group group) const {
+    return std::min(verified_, group.majority());
+  }
 
  private:
   std::size_t verified_ = 0;

@@ -80,11 +80,11 @@ class Machine {
   Trust restart() { return crash(), start(); }
   Trust reboot() { return cut_power(), start(); }
 
-  // Begins a write of `count` more entries of a thousand bytes.
+  // Begins a write of `count` more entries of nearly a thousand bytes.
   nopaxos::WriteNumber begin_append(std::size_t count, const Standing& standing = standing_in(1)) {
     std::vector<LoggedEntry> entries;
     const Slot keep = last;
-    while (entries.size() < count) entries.push_back(entry_at(++last, noise(1000, entropy_())));
+    while (entries.size() < count) entries.push_back(entry_at(++last, noise(970, entropy_())));
     return write_to(journal(), standing, keep, entries);
   }
   void append(std::size_t writes, const Standing& standing = standing_in(1)) {

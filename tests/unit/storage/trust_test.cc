@@ -64,6 +64,52 @@ TEST(Trust, ACrashBetweenASyncAndItsMarkerIsStillVerified) {
   EXPECT_EQ(machine.last, Slot{2});
 }
 
+// As in a container with a /dev/shm of its own. A copy from now on would match either marker.
+TEST(Trust, AMarkerThatHasMissedARunProvesNothing) {
+  Machine machine;
+  machine.append(1);
+  machine.crash();
+  const std::optional<Marker> usual = machine.disk.marker();
+  machine.disk.set_marker(std::nullopt);
+  ASSERT_EQ(machine.start(), Trust::kUnproven);
+  machine.append(1, standing_in(2));
+  machine.crash();
+
+  machine.disk.set_marker(usual);
+  EXPECT_EQ(machine.start(), Trust::kUnproven);
+  EXPECT_THAT(machine.doubt(), HasSubstr("without this marker"));
+  machine.append(1, standing_in(3));
+  EXPECT_EQ(machine.restart(), Trust::kVerified);
+}
+
+TEST(Trust, AMarkerThatTheDiskHasLeftFarBehindDoesNotCondemnIt) {
+  for (const bool same_disk : {true, false}) {
+    Machine machine;
+    machine.append(1);
+    const std::optional<Marker> usual = machine.disk.marker();
+    ASSERT_EQ(machine.reboot(), Trust::kUnproven);
+    Standing later = standing_in(2);
+    if (!same_disk) later.generation = {7};
+    machine.append(20, later);
+    machine.snapshot({20}, "state");
+    machine.append(20, later);
+    machine.crash();
+
+    machine.disk.set_marker(usual);
+    EXPECT_EQ(machine.start(), same_disk ? Trust::kUnproven : Trust::kLost);
+  }
+}
+
+TEST(Trust, StartsThatCrashBeforeTheyMoveTheMarkerAreStillVerified) {
+  Machine machine;
+  machine.append(1);
+  const std::optional<Marker> marker = machine.disk.marker();
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(machine.restart(), Trust::kVerified);
+    machine.disk.set_marker(marker);
+  }
+}
+
 TEST(Trust, TheMarkedWriteIsNeverTrimmedAway) {
   Machine machine;
   machine.append(3);
@@ -216,7 +262,7 @@ TEST(Trust, DamageToAnyEarlierByteOfTheJournalIsCorruptionEvenWithoutAMarker) {
   original.append(9);
   write_to(original.journal(), standing_in(1), original.last, {});
   original.settle();
-  constexpr std::size_t kLastFrameAndPadding = 68;
+  constexpr std::size_t kLastFrameAndPadding = 76;
   for (const std::string& file : original.segments()) {
     const std::size_t used = original.disk.copy()[file].find_last_not_of('\0');
     for (std::size_t offset = 0; offset + kLastFrameAndPadding < used; offset += 7) {

@@ -51,7 +51,7 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
 
   ClaimState state = draft(who, request.secret, terms);
   if (taken == nullptr) {
-    Name& name = claims_.names().find_or_add(request.name);
+    Name& name = lines_.enter(request.name, who.client);
     return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
   }
   if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
@@ -76,8 +76,8 @@ Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
 
   GrantedAll granted{.ttl = terms.ttl};
   for (const auto& [name, secret] : request.members) {
-    granted.tokens.push_back(issue(claims_.names().find_or_add(name), draft(who, secret, terms),
-                                   Stage::kHeld, terms.ttl));
+    granted.tokens.push_back(
+        issue(lines_.enter(name, who.client), draft(who, secret, terms), Stage::kHeld, terms.ttl));
   }
   return granted;
 }

@@ -94,6 +94,16 @@ TEST_F(DeadWaiters, AskingAgainForANameThatIsTakenDoesNotEndASkippedPlace) {
   EXPECT_THAT(service.take_called(), ElementsAre(first.token));
 }
 
+TEST_F(DeadWaiters, ACallThatIsRefusedForAnotherNameDoesNotEndASkippedPlace) {
+  ada.hold("printer", {1h});
+  const Handle lease = ada.hold("leader", {1h});
+  const Handle place = bob.queue("leader");
+  service.pass(7s);
+  ada.release(lease);
+  EXPECT_TRUE(is<Busy>(bob.write(AcquireAll{{{"leader", {1}}, {"printer", {2}}}, {1s}})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+}
+
 TEST_F(DeadWaiters, ClearingALineEndsThePlacesOfTheLongestSilentFirstAndNoLease) {
   const Handle lease = ada.hold("leader", {1h});
   const Handle live = bob.queue("leader");

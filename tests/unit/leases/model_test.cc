@@ -82,8 +82,8 @@ class Model {
     return inside < limit;
   }
 
-  // A skipped place counts, unless nothing else keeps its client from the name. Then it ends.
-  bool asks_twice(const Bytes& name, int limit) {
+  // A skipped place counts, unless nothing else keeps its client from the name.
+  bool asks_twice(const Bytes& name, int limit) const {
     const auto own = [&](const Stake& stake) {
       return stake.name == name && stake.client == asker_ && stake.kind != kTicket;
     };
@@ -91,10 +91,16 @@ class Model {
       return stake.kind == kWaiting && !in_line(stake);
     };
     const auto current = [&](const Stake& stake) { return own(stake) && !skipped(stake); };
-    if (may_enter(name, limit) && std::ranges::none_of(stakes_, current)) {
-      std::erase_if(stakes_, own);
-    }
-    return std::ranges::any_of(stakes_, own);
+    return may_enter(name, limit) ? std::ranges::any_of(stakes_, current)
+                                  : std::ranges::any_of(stakes_, own);
+  }
+
+  // Only a grant ends a skipped place.
+  Token grant(const Bytes& name, Secret secret, const Terms& terms) {
+    std::erase_if(stakes_, [&](const Stake& stake) {
+      return stake.name == name && stake.client == asker_ && stake.kind == kWaiting;
+    });
+    return add(name, secret, terms, kHeld, terms.ttl);
   }
 
   void call_waiters() {
@@ -134,7 +140,7 @@ class Model {
     const auto& [name, secret, terms, wait] = request;
     if (asks_twice(name, terms.limit)) return Busy{get(name, 1)};
     if (may_enter(name, terms.limit)) {
-      return Granted{add(name, secret, terms, kHeld, terms.ttl), terms.ttl};
+      return Granted{grant(name, secret, terms), terms.ttl};
     }
     if (wait == 0ms) return Busy{get(name, 1)};
     return queued(name, add(name, secret, terms, kWaiting, wait));
@@ -148,7 +154,7 @@ class Model {
     }
     GrantedAll granted{.ttl = request.terms.ttl};
     for (const auto& [name, secret] : request.members) {
-      granted.tokens.push_back(add(name, secret, request.terms, kHeld, granted.ttl));
+      granted.tokens.push_back(grant(name, secret, request.terms));
     }
     return granted;
   }

@@ -72,6 +72,41 @@ TEST(UrgentFlood, OfOneHostAtEveryProxyStaysWithinItsPrincipalsRate) {
   EXPECT_NEAR(cost / 4, kRate, kRate / 10);
 }
 
+// One host calls seven proxies, and another calls the eighth.
+TEST(UrgentFlood, OfTwoHostsStaysWithinTheirPrincipalsRate) {
+  constexpr std::uint32_t kRate = 1000;
+  Cluster cluster({.proxies = 8});
+  Flood flood{.datagrams_per_second = 400,
+              .targets = addresses_of_proxies(cluster),
+              .connections = 7,
+              .credential = add_principal(cluster, {.rate = kRate}),
+              .kind = kFalselyUrgent};
+  const Flooder spread(cluster, flood);
+  flood.targets = {flood.targets.back()};
+  const Flooder other(cluster, flood);
+  cluster.run_for(3s);
+  const std::uint64_t before = cluster.count(Event::kRequestStamped);
+  cluster.run_for(4s);
+  const double rate = 1.5 * (cluster.count(Event::kRequestStamped) - before) / 4;
+  ASSERT_GT(rate, 0.9 * kRate);
+  ASSERT_LT(rate, 2.1 * kRate);
+  KNOWN_ISSUE(rate < 1.1 * kRate);
+}
+
+// A slow save raises each host's urgent cap, and the flood must not be able to feed on that.
+TEST(UrgentFlood, OfOneHostLeavesHoldersSafeWhileDisksAreSlow) {
+  Cluster cluster({.proxies = 3});
+  const Holders holders(cluster, 30);
+  slow_all_disks(cluster, 80ms);
+  const Flooder flooder(cluster, {.datagrams_per_second = 1500,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .connections = 30,
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(5s);
+  EXPECT_GT(cluster.proxies()[0].stats().backlog, 0);
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
 // The group is slow enough for one host to fill it.
 TEST(UrgentFlood, OfOneHostAtEveryProxyDoesNotSlowLeaseTime) {
   Cluster cluster({.settings = {.max_unanswered_slots = 12}, .proxies = 6});

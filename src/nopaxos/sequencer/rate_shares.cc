@@ -21,14 +21,35 @@ std::optional<std::uint32_t> fair_share(std::uint32_t limit, std::vector<Demand>
   return std::nullopt;
 }
 
-std::vector<std::uint16_t> spread_hosts(const std::vector<Demand>& demands) {
-  absl::btree_map<std::uint16_t, int> frontends;
-  std::vector<std::uint16_t> hosts;
+using ByHost = absl::btree_map<std::uint16_t, std::vector<Demand>>;
+
+// Takes out the demands of the hosts that are the sole host of several frontends.
+ByHost take_spread_hosts(std::vector<Demand>& demands) {
+  const auto has_sole_host = [](const Demand& each) {
+    return each.sole_host != 0 && each.urgent_rate > 0;
+  };
+  ByHost spread;
   for (const Demand& each : demands) {
-    if (each.sole_host == 0 || each.urgent_rate == 0) continue;
-    if (++frontends[each.sole_host] == 2) hosts.push_back(each.sole_host);
+    if (has_sole_host(each)) spread[each.sole_host].push_back(each);
   }
-  return hosts;
+  absl::erase_if(spread, [](const auto& host) { return host.second.size() < 2; });
+  std::erase_if(demands, [&](const Demand& each) { return spread.contains(each.sole_host); });
+  return spread;
+}
+
+std::uint32_t urgent_share(std::uint32_t limit, std::vector<Demand>& demands) {
+  return fair_share(limit, demands, &Demand::urgent_rate).value_or(limit);
+}
+
+// The urgent share if each spread host counts as one frontend.
+std::uint32_t host_share(std::uint32_t limit, const ByHost& spread, std::vector<Demand> others) {
+  for (const auto& [host, demands] : spread) {
+    std::uint64_t sum = 0;
+    for (const Demand& each : demands) sum += each.urgent_rate;
+    others.push_back(
+        {.urgent_rate = static_cast<std::uint32_t>(std::min<std::uint64_t>(sum, limit))});
+  }
+  return urgent_share(limit, others);
 }
 
 }  // namespace
@@ -42,12 +63,14 @@ RateShares::RateShares(std::span<const Demand> of_all_frontends) {
     if (!rate || by_principal_.size() == kMaxAllowances) continue;
     Shares& shares = by_principal_[principal];
     shares.rate = *rate;
-    shares.urgent_rate = fair_share(limit, demands, &Demand::urgent_rate).value_or(limit);
-    shares.spread_hosts = spread_hosts(demands);
-    std::erase_if(demands, [&](const Demand& each) {
-      return std::ranges::count(shares.spread_hosts, each.sole_host) > 0;
-    });
-    shares.urgent_rate_of_others = fair_share(limit, demands, &Demand::urgent_rate).value_or(limit);
+    shares.urgent_rate = urgent_share(limit, demands);
+    ByHost spread = take_spread_hosts(demands);
+    shares.urgent_rate_of_others = urgent_share(limit, demands);
+    const std::uint32_t for_each_host = host_share(limit, spread, demands);
+    for (auto& [host, its_demands] : spread) {
+      shares.urgent_rate_of_spread[host] =
+          std::max(shares.urgent_rate, urgent_share(for_each_host, its_demands));
+    }
   }
 }
 
@@ -55,10 +78,13 @@ std::vector<Allowance> RateShares::allowances(std::span<const Demand> own) const
   std::vector<Allowance> all;
   for (const auto& [principal, shares] : by_principal_) {
     const auto demand = std::ranges::find(own, principal, &Demand::principal);
-    const bool is_other = demand != own.end() && demand->urgent_rate > 0 &&
-                          std::ranges::count(shares.spread_hosts, demand->sole_host) == 0;
-    all.push_back(
-        {principal, shares.rate, is_other ? shares.urgent_rate_of_others : shares.urgent_rate});
+    std::uint32_t urgent_rate = shares.urgent_rate;
+    if (demand != own.end() && demand->urgent_rate > 0) {
+      const auto spread = shares.urgent_rate_of_spread.find(demand->sole_host);
+      const bool is_spread = spread != shares.urgent_rate_of_spread.end();
+      urgent_rate = is_spread ? spread->second : shares.urgent_rate_of_others;
+    }
+    all.push_back({principal, shares.rate, urgent_rate});
   }
   return all;
 }

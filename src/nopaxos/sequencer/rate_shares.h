@@ -13,7 +13,8 @@ namespace tidelock::nopaxos {
 //
 // Each frontend gets a max-min fair share, and urgent calls are shared out by themselves. But a
 // host must not be able to take the others' part by calling many frontends. So the frontends whose
-// urgent calls all come from one and the same host do not lower the other frontends' share.
+// urgent calls all come from one and the same host do not lower the other frontends' share,
+// and the frontends of each such host get at least one host's share between them.
 class RateShares {
  public:
   RateShares() = default;
@@ -27,7 +28,8 @@ class RateShares {
     std::uint32_t rate = 0;
     std::uint32_t urgent_rate = 0;
     std::uint32_t urgent_rate_of_others = 0;
-    std::vector<std::uint16_t> spread_hosts;  // Each is the sole host of several frontends.
+    // For each host that is the sole host of several frontends: the share of each of those.
+    absl::btree_map<std::uint16_t, std::uint32_t> urgent_rate_of_spread;
   };
 
   absl::btree_map<std::uint16_t, Shares> by_principal_;

@@ -93,6 +93,7 @@ One file each: how it showed, its cause, the fix, and the test.
 ### Tests
 
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
+- [review-of-flow](review-of-flow.md): the same for flow control and lease time.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.
 

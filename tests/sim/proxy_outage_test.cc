@@ -164,6 +164,31 @@ TEST(DeadProxiesAndFewClients, ARareCallerFindsADeadHoldersLeaseGoneAfterHalfAMi
   KNOWN_ISSUE(call->granted());
 }
 
+TEST(DeadProxiesAndFewClients, EachCallCountsForTwoSecondsOfTheWait) {
+  Cluster cluster({.proxies = 2});
+  ASSERT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  ClientHost& caller = cluster.add_client();
+  for (int i = 0; i < 17; ++i, cluster.run_for(3s)) cluster.await(caller.read(leases::Get{"x"}));
+  EXPECT_TRUE(cluster.await(caller.acquire("orphan"))->granted());
+}
+
+// A grace is measured in lease time.
+TEST(DeadProxiesAndFewClients, AKeysGraceEndsAtMostHalfAMinuteLate) {
+  Cluster cluster({.proxies = 2});
+  ClientHost& thief = cluster.add_client();
+  thief.use_key(add_principal(cluster, {}));
+  ClientHost& admin = cluster.add_client();
+  admin.use_key(leases::kOperator);
+  const leases::Administer rotation{"runners", leases::Administer::Rotate{.grace = 3s}};
+  ASSERT_TRUE(cluster.await(admin.write(rotation))->as<leases::Principal>());
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  cluster.run_for(40s);
+  const CallPtr call = cluster.await(thief.read(leases::Get{"printer"}));
+  ASSERT_TRUE(call->as<leases::Lease>() || call->as<leases::Failed>());
+  KNOWN_ISSUE(call->as<leases::Failed>() != nullptr);
+}
+
 TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToEndTheWait) {
   Cluster cluster({.proxies = 2});
   const Handover handover(cluster);

@@ -14,6 +14,9 @@
 - By reading: the bench's flat 30 s for dead proxies is right for it, since its clients never stop calling. The audit excuses only the outages that it inflicts.
 - Without proxies, a searching client sometimes sends a sequencer over 3 datagrams a second. When its only call times out, the next begins a new search with quick copies (rule 6). deb9149 does the same.
 
+**Tests that had never been seen to fail.** Each failed with a planted bug: `FullFlowTable.*`, `*SkipsAPauseOfTheSequencer`, `BlinkingLink.*`, `ProxyOutage.ASearchAmong…`,
+`Connections.HellosToADeadFrontend…`, `LossyProxy.Keeps…`, and both `UrgentFlood.OfOneHostAtEveryProxy…`.
+
 **Changed tests.**
 
 | test | the author's reason | verdict |

@@ -10,3 +10,7 @@ In C++ keepalives waited until then. Python uses infinities, and was right.
 **Fix.** "Long ago" is a time far below any reading of the clock.
 
 **Tests.** `Api.AForkedChildNeitherBelievesNorReleasesNorHangs`, `Client.ItKeepsItsIdentityThoughItsClockIsBelowZero`, and Go's `TestAClockBelowZeroChangesNothing`.
+
+**The sequencer had the same fault, and worse.** An offer is a random number plus that clock's milliseconds, unsigned. Below zero, almost any number passed for one of its own
+offers, so a restarted sequencer took over its predecessor's session, with its counter and its clock back at the start (B11). It now counts from its own start.
+The test is `Sequencer.TakesNoSessionOfItsPredecessor…`.

@@ -36,6 +36,7 @@ One file each: how it showed, its cause, the fix, and the test.
 ### Disks and histories
 
 - [a-second-set-of-disks](a-second-set-of-disks.md): one disk of an earlier `init` ended saved leases, and a new cluster repeated token 1.
+- [images-of-a-founder](images-of-a-founder.md): images of unused disks skipped a new cluster's wait.
 - [a-sequencer-that-slept](a-sequencer-that-slept.md): why a session lapses, and counts suspension.
 - [markers-that-missed-a-run](markers-that-missed-a-run.md): an old copy passed for verified, and the newest disks for old copies.
 - [copies-that-voted-twice](copies-that-voted-twice.md): a clone and its original both counted, and why a view names the copy that it verifies.
@@ -96,6 +97,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [review-of-flow](review-of-flow.md): the same for flow control and lease time.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.
+- [review-of-histories](review-of-histories.md): an independent attack on the fixes to disks and histories, and on the arguments that no fix can exist.
 
 ## Replication
 

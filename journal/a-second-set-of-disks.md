@@ -9,7 +9,7 @@ sessions from 1, so nothing told them apart.
 
 **Fix.** [Five rules for the first view](../docs/replication.md#the-first-view). The name is in the log, and not in `Standing`, because an empty disk takes entries and snapshots before it
 installs any view. `is_new_cluster()` and `has_predecessor` are gone. Two holes were then narrowed. The key records `max_ttl`, so a second set cannot
-wait less than the first one's leases last. And a founder counts only on the keys' first day, so later images of one wait. [What is left](what-no-server-can-know.md).
+wait less than the first one's leases last. And a founder counts only on the keys' first day, and [its images not at all](images-of-a-founder.md). [What is left](what-no-server-can-know.md).
 
 `--first` is refused where it would make no founder. In a first version it was ignored there, and the documented set-up granted nothing for ten minutes.
 

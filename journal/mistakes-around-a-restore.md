@@ -8,6 +8,7 @@
 | A `restore` that stopped between its keys left a cluster with no `client.key`. | The cluster key came first. | It comes last. | `Restoring.ThatFailsBetweenItsKeys…` |
 | A `restore` on a clock that was ahead put the tokens ahead of the date, where no later session protects them. | Nothing checked that clock. | Each `restore --replica` does. A clock that is behind is harmless, now that the first session is dated. | `Restoring.MakesNoDiskForTokens…` |
 | `shorten-wait` took a TTL below a lease that the backup or the remaining disks held. | The new state kept no trace of them. | It keeps their longest TTL, and refuses less without `--holders-are-gone`. | `Successor.AWordThatAKnownLeaseBelies…` |
+| With a short `max_ttl`, or after `shorten-wait`, an old cluster that was only paused woke in its old session, and issued lower tokens. | Only `accept-loss` waited for that session to lapse. | `restore` waits at least 10 s too. | `Restoring.IssuesNoTokenBefore…` |
 
 Counting from the backup's last token, with no clock at all, was considered. But that date also names the restore: it ties the key to the configuration, and `shorten-wait` to one loss.
 

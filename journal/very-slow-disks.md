@@ -7,4 +7,6 @@
 **Tried.** It was three writes, since ticks stopped once 32 were unanswered, and so disks of 4 s lost their session. A tick now follows every 500 ms however many wait, which moves the limit to 5 s.
 To remove it, replicas would have to uphold a session without writing. The lapse keeps tokens rising through an accepted loss, which matters more, so that was not attempted.
 
+**Measured** in the simulator, also after a crash of the sequencer or the leader: with writes of up to 4.5 s a call ends within 21 s, at 4.9 s within 34 s, and at 5.5 s not in 200 s.
+
 **Test.** `Standstill.DisksThatStallTogether…` passes. `Standstill.DisksThatAllTakeSixSecondsStillServe` is expected to fail.

@@ -1,7 +1,8 @@
 # What no server can know
 
 Each case below has a twin: another run in which every running server and command sees exactly the same, and in which a promise makes it serve. So no rule can refuse one
-and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). All but the last keep the tokens growing.
+and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
+An independent reader [tried to refute each argument](review-of-histories.md), and broke one, of which little is left.
 
 **Three disks forget unnoticed.** After a power cut, two empty disks, two that were behind, and an old copy answer. In the twin the copy is current, since the last
 write never happened. P1c and P1d make the twin serve with its leases. Only ending every lease at every power cut would be safe. Files that are overwritten in place on three
@@ -14,8 +15,8 @@ would see if the old were dead, which is what the command is for. It was narrowe
 **A `shorten-wait` that is too short.** If only the lost writes knew of the longest lease, the twin is the run in which it was never granted, and the operator's word is true. It was narrowed to
 that case: a lease that the remaining disks or the backup know refutes the word.
 
-**A new cluster beside old holders.** Images of unused founder disks, on machines that have rebooted, are byte for byte the disks at their first start, which must grant at once. It was narrowed
-to the keys' first day. A cluster with new keys shares nothing with its predecessor, so no wait that it could choose is sure to be long enough, and `--first` is only the operator's word. It was narrowed: it
+**A new cluster beside old holders.** If a founder ran with another marker, its image and the note that `init` left are just as they were before its first start, which must grant at once.
+[Other images wait](images-of-a-founder.md). A cluster with new keys shares nothing with its predecessor, so no wait that it could choose is sure to be long enough, and `--first` is only the operator's word. It was narrowed: it
 waits its own `max_ttl`, and under the same keys that cannot change.
 
 **Two wrong clocks.** With three replicas up, two clocks that are a day ahead look like a day that has passed and one clock that is behind. The first must not move the tokens, and the second must

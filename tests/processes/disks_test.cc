@@ -7,6 +7,7 @@
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -326,6 +327,35 @@ TEST_F(Disks, OneFailedReadCondemnsNone) {
   await_health();
   EXPECT_TRUE(printer_is_held());
   EXPECT_TRUE(fs::exists(config.replicas[0].data / "last-read-error"));
+}
+
+TEST_F(Disks, APathThatWritesButCannotReadCondemnsNone) {
+  start();
+  hold_printer();
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1, 2}) {
+    start_with_failing_reads(replica, "everywhere");
+    ASSERT_TRUE(eventually([&] { return cluster->pid(replica_member(replica)) == 0; }));
+    EXPECT_THAT(cluster->last_words(replica_member(replica)), HasSubstr("cannot read"));
+  }
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, OneFileThatIsUnreadableForOneStartCondemnsNone) {
+  start();
+  hold_printer();
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1, 2}) start_with_failing_reads(replica, "always");
+  const auto answer = [](const ClusterStatus& status) {
+    return status.replicas[0] && status.replicas[1] && status.replicas[2];
+  };
+  cluster->await(answer, 60s);
+  stop_replicas();
+  start_replicas();
+  const ClusterStatus status = cluster->await(answer, 60s);
+  KNOWN_ISSUE(status.replicas[0]->status.standing.trust != nopaxos::Trust::kLost);
 }
 
 // After a power cut the others wait for all five, so that replica must not merely exit.

@@ -1,5 +1,5 @@
 // Preloaded into a replica, this makes reads of its journal fail: with FAILING_READS=once only the
-// first, and otherwise all.
+// first, and otherwise all. With FAILING_READS=everywhere, so do those of its probe.
 #undef _FORTIFY_SOURCE  // Which would define pread() inline.
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,12 +13,12 @@
 
 namespace {
 
-bool is_journal(int descriptor) {
+bool is_named(int descriptor, const char* name) {
   std::array<char, 64> link{};
   std::array<char, 4096> path{};
   return std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor) > 0 &&
          ::readlink(link.data(), path.data(), path.size() - 1) > 0 &&
-         std::strstr(path.data(), "/journal-000") != nullptr;
+         std::strstr(path.data(), name) != nullptr;
 }
 
 }  // namespace
@@ -27,8 +27,11 @@ bool is_journal(int descriptor) {
 extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
   static std::atomic<bool> has_failed;
   const char* how = std::getenv("FAILING_READS");  // NOLINT(concurrency-mt-unsafe)
-  if (how != nullptr && is_journal(descriptor) &&
-      !(has_failed.exchange(true) && std::strcmp(how, "once") == 0)) {
+  const bool chosen =
+      how != nullptr &&
+      (is_named(descriptor, "/journal-000") ||
+       (std::strcmp(how, "everywhere") == 0 && is_named(descriptor, "/last-read-error")));
+  if (chosen && !(has_failed.exchange(true) && std::strcmp(how, "once") == 0)) {
     errno = EIO;
     return -1;
   }

@@ -118,8 +118,9 @@ TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
   EXPECT_FALSE(fs::exists(config.replicas[0].data));
 }
 
-TEST_F(Init, ImagesOfAFounderWaitAfterTheFirstDay) {
-  const Lease ada = grant_and_put_back_images();
+TEST_F(Init, AFounderWaitsAfterTheFirstDay) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
   seal::Keyring keyring = seal::read_keyring(config.cluster_key);
   keyring.made_at -= 25h;
   seal::write_key_file(config.cluster_key, seal::to_text(keyring));
@@ -130,8 +131,47 @@ TEST_F(Init, ImagesOfAFounderWaitAfterTheFirstDay) {
 TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
   const Lease ada = grant_and_put_back_images();
   power_on();
-  ASSERT_TRUE(ada.safe());
+  EXPECT_FALSE(grants());
+}
+
+// As when the replicas first ran in containers, so that the machine's own memory missed it.
+TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  const std::vector<config::Replica> on_the_host = config.replicas;
+  for (config::Replica& it : config.replicas) {
+    fs::copy(it.data, it.data.string() + ".new");
+    it.marker_directory /= "container";
+  }
+  write_config();
+  power_on();
+  ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
+  const Lease ada = await_grant("printer", 10min);
+  cluster.reset();
+  delete_disks();
+  config.replicas = on_the_host;
+  for (const config::Replica& it : config.replicas) fs::rename(it.data.string() + ".new", it.data);
+  write_config();
+  power_on();
   KNOWN_ISSUE(!grants());
+}
+
+TEST_F(Init, AFounderThatIsRestartedBeforeItsFirstViewStillGrantsAtOnce) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  for (int replica = 0; replica < 5; ++replica) {
+    Shell alone(fmt::format("timeout -s KILL 0.5 '{}' replica {} --config '{}' 2>&1",
+                            TIDELOCK_PROGRAM, replica, file.string()));
+    alone.rest();
+  }
+  power_on();
+  EXPECT_TRUE(grants());
+}
+
+TEST_F(Init, SaysThatItWillWaitWhereNoMarkerCanBeKept) {
+  for (config::Replica& replica : config.replicas) replica.marker_directory = "/proc";
+  write_config();
+  EXPECT_THAT(tidelock("init --first"), Exits(0, "will grant nothing for its first"));
 }
 
 TEST_F(Init, NewKeysWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
@@ -210,6 +250,43 @@ TEST_F(Restoring, IsRefusedBesideAClusterThatHasMovedToUnknownAddresses) {
   const Ran ran = restore();
   ASSERT_THAT(ran, testing::AnyOf(Exits(0, "restored"), Exits(2, "still runs")));
   KNOWN_ISSUE(ran.exit != 0);
+}
+
+// A paused server answers no probe, and its session lasts for 10 s.
+TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
+  config.limits.max_ttl = successor.limits.max_ttl = 1s;
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+  start();
+  back_up();
+  for (const std::uint8_t index : {0, 1}) cluster->pause(controller_member(index));  // First.
+  for (const Member member : members_of(config)) cluster->pause(member);
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  LocalCluster restored(new_file, successor, {servers_program});
+  client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  const std::string shorten = "shorten-wait --longest-ttl 100ms --config " + new_file.string();
+  ASSERT_TRUE(eventually([&] { return tidelock(shorten).exit == 0; }));
+  const Token newer = await_grant("printer", 1s).token();
+
+  for (const Member member : members_of(config)) cluster->resume(member);
+  client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+  EXPECT_GT(await_grant("scanner", 1s).token(), newer);
+}
+
+// The old side never stops saving, so its session never lapses.
+TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
+  config.limits.max_ttl = successor.limits.max_ttl = 1s;
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+  back_up_and_move(/*sequencers_too=*/true);
+  const nopaxos::Session session = await_health().replicas[0]->status.session;
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  const LocalCluster restored(new_file, successor, {servers_program});
+  client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  const Token newer = await_grant("printer", 1s).token();
+
+  client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+  const Token later = await_grant("printer", 1s).token();
+  if (await_health().replicas[0]->status.session != session) GTEST_SKIP() << "a failover hid it";
+  KNOWN_ISSUE(later > newer);
 }
 
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "nopaxos/lapse.h"
 
 namespace tidelock::server {
 
@@ -30,7 +31,10 @@ leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
   }
   // The old cluster may itself have been waiting out an older one. And a cluster may have run with
   // `next` since the backup, and have been lost in its turn.
-  next.grants_from = leases::outlasting(std::max({old.max_ttl, old.grants_from, next.max_ttl}));
+  const leases::Millis longest = std::max({old.max_ttl, old.grants_from, next.max_ttl});
+  // And a sequencer that is only paused can go on with its old tokens until its session lapses.
+  next.grants_from =
+      leases::outlasting(std::max<leases::Millis>(longest, nopaxos::kSessionLapsesAfter));
   return next;
 }
 

@@ -60,6 +60,7 @@ struct MarkerFile::Contents {
   std::uint64_t boot;
   std::atomic<std::uint64_t> version;  // Zero if there is no marker.
   std::array<Marker, 2> places;
+  std::atomic<std::uint64_t> unused;  // Not zero from `init` until the replica is first verified.
 };
 
 MarkerFile::MarkerFile(const std::filesystem::path& directory, const Owner& owner) {
@@ -108,9 +109,16 @@ std::optional<Marker> MarkerFile::get() const {
 
 void MarkerFile::set(const std::optional<Marker>& marker) {
   if (contents_ == nullptr) return;
+  contents_->unused.store(0, std::memory_order_relaxed);
   const std::uint64_t version = marker ? contents_->version + 1 : 0;
   if (marker) contents_->places[version % 2] = *marker;
   contents_->version = version;
 }
+
+void MarkerFile::note_unused() {
+  if (contents_ != nullptr) contents_->unused = 1;
+}
+
+bool MarkerFile::notes_unused() const { return contents_ != nullptr && contents_->unused != 0; }
 
 }  // namespace tidelock::storage

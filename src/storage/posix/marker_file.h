@@ -23,6 +23,9 @@ class MarkerFile {
   [[nodiscard]] const std::string& problem() const { return problem_; }
   [[nodiscard]] std::optional<Marker> get() const;
   void set(const std::optional<Marker>& marker);
+  // The note lasts until the next set(), or a reboot.
+  void note_unused();
+  [[nodiscard]] bool notes_unused() const;
 
  private:
   struct Contents;

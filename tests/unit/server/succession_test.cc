@@ -19,6 +19,10 @@ TEST(Succession, TheWaitCoversWhatTheOldClusterWasStillWaitingFor) {
   EXPECT_EQ(successor_limits(old, old, 0).grants_from, 101s);
 }
 
+TEST(Succession, TheWaitCoversTheLapseOfASession) {
+  EXPECT_EQ(successor_limits({.max_ttl = 1s}, {.max_ttl = 1s}, 0).grants_from, 10100ms);
+}
+
 TEST(Succession, TheDefaultWaitIsMinutes) {
   EXPECT_LT(successor_limits({}, {}, 0).grants_from, 11min);
 }

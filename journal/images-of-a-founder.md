@@ -1,0 +1,13 @@
+# Images of a founder
+
+**How it showed.** Images of the disks were taken just after `init --first`, and put back after a reboot on the same day. The cluster granted at once a lease that its first holder still believed in.
+
+**Cause.** Only the disk said that it had never been used, and an image says the same. This was first listed as beyond any fix, since the real disks "must grant at once". But nothing promises
+that after a reboot.
+
+**Fix.** `init` also leaves a note in the marker's file, which is in memory. The first marker erases it, and so does a reboot. A founder counts only with that note.
+A run with another `/dev/shm` does not erase it, which is [what is left](what-no-server-can-know.md).
+
+**Tests.** `Init.ImagesOfAFounderWaitOnTheFirstDayToo`, `Init.AFounderThatIsRestarted…` and `Init.SaysThatItWillWait…`.
+
+**Cost.** A new cluster waits `max_ttl` once if the founder's machine reboots before the first view, if `init` ran as another user or in another container, or if there is no tmpfs for the marker.

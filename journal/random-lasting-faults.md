@@ -14,6 +14,9 @@ It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-t
 
 **Cost.** Beside a slow disk, an outage that takes several elections can last about twice as long.
 
+At first all of an outage earned that patience, even if no view was tried in it. After 30 s without a sequencer, a faulty standby then stayed for 10 s, where deb9149 replaced it in 0.3 s.
+Now each view can only double the patience, and add a second, so it stays for 1.3 s. `Standstill.AnOutageWithoutElections…` failed before.
+
 ## Results
 
 Of the 1,800 seeds from 7,000,000, 21 failed at deb9149. Two failed afterwards, and one of those, 7000438, led to the fourth fix in the table.

@@ -106,6 +106,48 @@ TEST(Standstill, ANewcomerThatIsFarAwayIsAdmitted) {
   EXPECT_TRUE(far.status().voting);
 }
 
+TEST(Standstill, TheWaitForANewcomerIsNotTakenForAStall) {
+  for (const Duration round_trip : {150ms, 200ms, 300ms, 390ms}) {
+    SCOPED_TRACE(fmt::format("round trip {} ms", round_trip / 1ms));
+    Cluster cluster;
+    ReplicaHost& far = cluster.follower(3);
+    cluster.world().network.delay(touching(far), round_trip / 2);
+    cluster.run_for(1s);
+    const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});
+    far.wipe();
+    far.start();
+    EXPECT_LT(seconds(longest_call(cluster, 10s)), 1);
+    EXPECT_TRUE(far.status().voting);
+  }
+}
+
+TEST(Standstill, ANewcomerThatNeverShowsUpDoesNotShieldAStuckLeader) {
+  Cluster cluster;
+  ReplicaHost& far = cluster.follower(3);
+  cluster.world().network.delay(touching(far), 190ms);
+  cluster.trap(to(far) && carrying<StartViewChange>());
+  far.wipe();
+  far.start();
+  cluster.run_for(5s);
+  ASSERT_GT(cluster.count(Reason::kReplicaRejoined), 1);
+  cluster.leader().block_executor(true);
+  EXPECT_LT(seconds(longest_call(cluster, 3s)), 2);
+}
+
+TEST(Standstill, AnOutageWithoutElectionsEarnsASlowDiskNoPatience) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  cluster.follower(3).slow_disk(5s);
+  longest_call(cluster, 12s);
+  const SequencerHost& first = cluster.sequencer();
+  const SequencerHost& second = cluster.standby();
+  Trap& outage = cluster.trap(touching(first, second) && !with_clients() &&
+                              !(touching(first) && touching(second)));
+  cluster.run_for(30s);
+  cluster.trap(to(second) && carrying<Votes>());
+  outage.lift();
+  EXPECT_LT(seconds(longest_call(cluster, 3s)), 2);
+}
+
 TEST(Standstill, OneFollowersSlowDiskDoesNotShieldAStuckLeader) {
   Cluster cluster;
   cluster.follower(3).slow_disk(10s);

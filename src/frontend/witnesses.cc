@@ -22,6 +22,14 @@ void Witnesses::on_reply(std::uint8_t from, SessionNumber session, Instant now) 
   }
 }
 
+Instant Witnesses::first_refused(const CallKey& key, Instant now) {
+  Refused& refused = refused_[(key.connection.low + key.id.value) % refused_.size()];
+  if (refused.last_at < now - kLongestLap) refused = {key, now};
+  if (refused.key != key) return now;
+  refused.last_at = now;
+  return refused.first_at;
+}
+
 void Witnesses::on_stranded(const Runner& runner, Instant now) {
   stranded_at_ = now;
   if (std::none_of(links_.begin(), links_.begin() + settings_.sequencers,

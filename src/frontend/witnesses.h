@@ -21,12 +21,24 @@ class Witnesses {
 
   // Any sequencer has replied, and named the latest session.
   void on_reply(std::uint8_t from, nopaxos::SessionNumber session, Instant now);
+  // The window of a frontend that is cut off fills for good, and it then refuses every new call. It
+  // remembers a sample of those, to know when one comes back. For any other, this returns `now`.
+  [[nodiscard]] Instant first_refused(const CallKey& key, Instant now);
   void on_stranded(const Runner& runner, Instant now);
   [[nodiscard]] nopaxos::Stranded verdict(Instant now) const;
 
  private:
   // For each fault. This bounds the failovers that a machine with many addresses can cause.
   static constexpr std::size_t kMostWitnesses = 16;
+
+  // A client's search is back at each frontend within this long.
+  static constexpr Duration kLongestLap = 2s;
+
+  struct Refused {
+    CallKey key;
+    Instant first_at;
+    Instant last_at = Instant::min();
+  };
 
   struct Link {
     Instant heard_at = Instant::min();
@@ -42,6 +54,7 @@ class Witnesses {
 
   const nopaxos::Settings& settings_;
   std::array<Link, nopaxos::kMaxSequencers> links_;
+  std::array<Refused, 256> refused_{};
   Instant stranded_at_ = Instant::min();
   Runner witness_;  // The latest whose word is new.
   Instant witnessed_at_ = Instant::min();

@@ -79,6 +79,18 @@ TEST(Stranded, ACutBetweenTheSequencersAloneCausesNoFailover) {
   for (int i = 0; i < 20; ++i) expect_large_calls(cluster, "the cut", 1s);
 }
 
+TEST(Stranded, ClientsAreBelievedThoughTheWindowIsFullOfCallsThatOthersLeftBehind) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  for (int i = 0; i < 400; ++i) cluster.add_client();
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  // Half of them try the standby first.
+  for (ClientHost& client : cluster.clients()) {
+    for (int i = 0; i < 3; ++i) client.read(leases::List{"job/"});
+  }
+  cluster.run_for(15s);
+  expect_holder_safe(cluster, [&] { return touching(cluster.sequencer()) && with_clients(); });
+}
+
 TEST(Stranded, ADeafClientAndABrokenStandbyCauseNoFailover) {
   for (const std::uint8_t sequencers : {2, 3}) {
     for (std::uint8_t place = 1; place < sequencers; ++place) {

@@ -94,6 +94,7 @@ One file each: how it showed, its cause, the fix, and the test.
 ### Tests
 
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
+- [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.
 - [review-of-flow](review-of-flow.md): the same for flow control and lease time.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.

@@ -41,6 +41,12 @@ void ConnectionTable::note_heard(Connection& connection, Instant now) {
   connection.heard_at = std::max(now, period_start_);
 }
 
+void ConnectionTable::forget_keys(Epoch epoch) {
+  for (Connection& connection : connections_) {
+    if (connection.epoch == epoch) connection.epoch = 0;
+  }
+}
+
 std::size_t ConnectionTable::recent(Instant now) const {
   if (now < period_start_ + kPeriod) return heard_in_period_ + heard_in_period_before_;
   return now < period_start_ + 2 * kPeriod ? heard_in_period_ : 0;

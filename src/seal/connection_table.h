@@ -31,7 +31,7 @@ struct Connection {
   nopaxos::ConnectionId id;
   Key key{};
   std::uint64_t credential = 0;
-  Epoch epoch = 0;
+  Epoch epoch = 0;  // Zero if it has no key.
   Source source;
   ReplayWindow<256> window;
   Instant heard_at = Instant::min();
@@ -49,6 +49,7 @@ class ConnectionTable {
   Connection& add(nopaxos::ConnectionId id);
 
   void note_heard(Connection& connection, Instant now);
+  void forget_keys(Epoch epoch);  // Their connections keep their replay windows.
 
   [[nodiscard]] std::size_t size() const { return connections_.size(); }
   // Clients leave without a word, so this counts those heard in this period or the one before.

@@ -24,6 +24,9 @@ Gate::Gate(Keyring keyring, HelloQuota quota, HelloQuota assured)
 }
 
 void Gate::rekey(Keyring keyring) {
+  for (const ClusterKey& key : keyring_.keys) {
+    if (!keyring.has(key)) table_.forget_keys(key.epoch);
+  }
   keyring_ = std::move(keyring);
   identities_.clear();
   for (const ClusterKey& key : keyring_.keys) {

@@ -24,6 +24,10 @@ const ClusterKey* Keyring::find(Epoch epoch) const {
   return found == keys.end() ? nullptr : &*found;
 }
 
+bool Keyring::has(const ClusterKey& key) const {
+  return std::ranges::find(keys, key) != keys.end();
+}
+
 Fingerprint Keyring::fingerprint() const {
   return {derive(naming, "fingerprint", {wire::encode(*this)})[0].value};
 }

@@ -60,6 +60,8 @@ struct Keyring {
   static Keyring generate();
 
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
+  // A rotation that begins again from an old file gives another key the same epoch.
+  [[nodiscard]] bool has(const ClusterKey& key) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
   [[nodiscard]] Fingerprint fingerprint() const;
   [[nodiscard]] Fingerprint cluster() const;   // Tells clusters apart. No rotation changes it.

@@ -29,12 +29,12 @@ PeerChannel::PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self)
 }
 
 void PeerChannel::rekey(Keyring keyring) {
+  for (auto& runs : runs_) {
+    std::erase_if(runs, [&](const Run& run) { return !keyring.has(*keyring_.find(run.epoch)); });
+  }
   keyring_ = std::move(keyring);
   own_.epoch = keyring_.current;
   own_key_ = run_key(*keyring_.find(keyring_.current), own_);
-  for (auto& runs : runs_) {
-    std::erase_if(runs, [&](const Run& run) { return !keyring_.find(run.epoch); });
-  }
 }
 
 PeerChannel::Party PeerChannel::party(std::optional<nopaxos::Node> node) {

@@ -197,6 +197,21 @@ TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {
   EXPECT_EQ(ada.open(reply_from(gate), plain), "reply");
 }
 
+TEST_F(Connections, EndWithTheirClusterKeyThoughAnotherGetsItsNumber) {
+  Keyring abandoned = keyring;
+  abandoned.add_key();
+  abandoned.use_newest_key();
+  gate.rekey(abandoned);
+  ada.rekey(abandoned.issue(kFirstCredential));
+  shake_hands(ada);
+  ASSERT_EQ(knock(gate, request_of(ada)), "request");
+
+  keyring.add_key();
+  gate.rekey(keyring);
+  EXPECT_EQ(knock(gate, request_of(ada)), "forged");
+  EXPECT_EQ(reply_from(gate), "");
+}
+
 TEST_F(Connections, AClientThatIsGivenABadKeyGoesOnWithTheOneThatWorks) {
   ada.rekey(Keyring::generate().issue(kFirstCredential));
   shake_hands(ada);

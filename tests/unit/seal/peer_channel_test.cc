@@ -128,5 +128,23 @@ TEST_F(Peers, ServersOneStageApartInARotationStillHearEachOther) {
   EXPECT_EQ(heard(replica, sealed(thief, replica_node(0))), "unknown_epoch");
 }
 
+TEST_F(Peers, ForgetAClusterKeyThoughAnotherGetsItsNumber) {
+  const auto rotated = [&] {
+    Keyring next = keyring;
+    next.add_key();
+    next.use_newest_key();
+    return next;
+  };
+  const Keyring abandoned = rotated(), fresh = rotated();
+  PeerChannel thief(abandoned, sequencer_node(0));
+  for (PeerChannel* channel : {&sequencer, &replica}) channel->rekey(abandoned);
+  ASSERT_EQ(heard(replica, sealed(thief, replica_node(0))), "message");
+  ASSERT_EQ(heard(replica, sealed(sequencer, replica_node(0))), "message");
+
+  for (PeerChannel* channel : {&sequencer, &replica}) channel->rekey(fresh);
+  EXPECT_EQ(heard(replica, sealed(thief, replica_node(0))), "forged");
+  EXPECT_EQ(heard(replica, sealed(sequencer, replica_node(0))), "message");
+}
+
 }  // namespace
 }  // namespace tidelock::seal

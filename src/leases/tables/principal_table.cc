@@ -124,6 +124,8 @@ Result PrincipalTable::rotate(const Account& account, const Administer::Rotate& 
 // `restore` writes the new client.key before any server runs, so its credential must be known.
 void PrincipalTable::inherit(const PrincipalTable& predecessor) {
   inherit_with_keys(predecessor);
+  // Nobody has an older key to give grace to, and a grace would hold up the first rotation.
+  for (const auto& [name, account] : by_name_) rows_.edit(*account).grace_until = now_;
   const auto found = by_name_.find(Bytes(kDefaultPrincipal));
   if (found == by_name_.end()) return;
   constexpr nopaxos::Credential kFirst = credential_of(1, 0);

@@ -18,3 +18,9 @@ Only the first `client.key` has a fixed one, since it is written before any serv
 
 **Cost.** A credential has 64 bits, in wire version 4. A client's datagram is 4 bytes longer, and a request in the log up to 8. A snapshot
 has a new record for a principal, in backup format 7. The old record is still read.
+
+**A lost rotation's key still spent its principal's rate.** A frontend took every key above the oldest in force for a current one. Now it takes only the listed keys, and a higher one until a list that was
+asked for afterwards lacks it. The tests are `Rates.AKeyFromALostRotation…`.
+
+**A restore kept the graces with the credentials.** So its last step, `rotate-principal`, was refused for any principal that had been rotated in the day before the backup. A restore now ends them.
+`OldBackup.*` found that.

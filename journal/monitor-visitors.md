@@ -12,3 +12,10 @@ logged and tried again, and so is a configuration that could not be read.
 **Tests.** `tests/operators/visitors_test.py`.
 
 **Cost.** TLS handshakes share one thread. A flood from the very address of a health check can still displace that check, if it opens 256 connections before the check is answered.
+
+**TLS could still hold the one thread.** One visitor that sent 400,000 key updates held up a health check for 5.6 s, since OpenSSL reads on until it finds data. A flood of hellos from another host held
+each check for 11 s, since each had its handshake as it left the listener's queue. Now a read returns after each record, a visitor may send 64 KiB in all, and each host has 1 ms of each turn, so its crowd
+is turned away unserved. The tests are `test_one_that_sends_tls_key_updates…` and `test_a_check_does_not_wait_for_all_the_handshakes…`.
+
+**Still open.** Until a request is whole, only its address tells a check from a crowd. So a crowd from the check's own address, or from hundreds, can push it out. Keeping the oldest instead would let
+idle visitors shut everyone out. Expected to fail: `test_a_crowd_does_not_push_out_a_visitor_from_its_own_host`.

@@ -65,6 +65,8 @@ void HttpServer::use_tls(const std::filesystem::path& certificate,
     throw Error("cannot use {} with {}; they must be a readable certificate and its key, in PEM",
                 certificate.string(), key.string());
   }
+  // Or a read would not return for as long as a visitor sent records with no data, as key updates.
+  SSL_CTX_clear_mode(tls_.get(), SSL_MODE_AUTO_RETRY);
 }
 
 void HttpServer::serve(const std::stop_token& stop) {
@@ -83,6 +85,7 @@ void HttpServer::serve(const std::stop_token& stop) {
       std::this_thread::sleep_for(kPauseAfterError);
     }
     waker_.clear();
+    spent_.clear();
 
     auto ready = awaited.begin() + 2;
     for (Visitor& visitor : visitors_) {
@@ -93,14 +96,20 @@ void HttpServer::serve(const std::stop_token& stop) {
       return visitor.stage() == Stage::kGone ||
              (visitor.arrived_at() < too_old && !is_with_worker(visitor));
     });
-    if (awaited[1].revents != 0) admit(workers);
+    if (awaited[1].revents != 0) admit();
   }
   workers.shutdown();
 }
 
+// One host's handshakes must not keep the others waiting, least of all in the listener's queue.
 void HttpServer::attend(Visitor& visitor, httplib::ThreadPool& workers) {
+  Duration& spent = spent_[visitor.host()];
+  if (spent >= kTimePerTurn) return;
+  const Instant began = net::now();
   visitor.write();
-  if (!visitor.read()) return;
+  const bool has_asked = visitor.read();
+  spent += net::now() - began;
+  if (!has_asked) return;
   workers.enqueue([this, &visitor] {
     Exchange exchange(visitor.request());
     bool closed = false;
@@ -110,7 +119,7 @@ void HttpServer::attend(Visitor& visitor, httplib::ThreadPool& workers) {
   });
 }
 
-void HttpServer::admit(httplib::ThreadPool& workers) {
+void HttpServer::admit() {
   for (std::size_t count = 0; count < kAdmittedPerTurn && has_room(); ++count) {
     net::Address from;
     socklen_t size = sizeof from;
@@ -120,9 +129,8 @@ void HttpServer::admit(httplib::ThreadPool& workers) {
       return;
     }
     if (visitors_.size() == kMaxVisitors) turn_one_away();
-    attend(visitors_.emplace_back(net::Descriptor(socket, "accept a visitor"), from.ip(),
-                                  tls_.get(), net::now()),
-           workers);
+    visitors_.emplace_back(net::Descriptor(socket, "accept a visitor"), from.ip(), tls_.get(),
+                           net::now());
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <list>
+#include <map>
 #include <memory>
 #include <stop_token>
 
@@ -28,17 +29,19 @@ class HttpServer final : public httplib::Server {
   static constexpr std::size_t kWorkers = 16;
   static constexpr std::size_t kMaxVisitors = 256;  // Well within the usual 1,024 descriptors.
   static constexpr std::size_t kAdmittedPerTurn = 16;
+  static constexpr Duration kTimePerTurn = 1ms;  // For each host. A TLS handshake can take as long.
   static constexpr Duration kLongestVisit = 2min;
   static constexpr Duration kPauseAfterError = 100ms;
 
   void attend(Visitor& visitor, httplib::ThreadPool& workers);
-  void admit(httplib::ThreadPool& workers);
+  void admit();
   [[nodiscard]] bool has_room() const;
   void turn_one_away();
 
   std::unique_ptr<SSL_CTX, decltype(&::SSL_CTX_free)> tls_{nullptr, ::SSL_CTX_free};
   net::Waker waker_;
-  std::list<Visitor> visitors_;  // Oldest first. One that a worker has is never removed.
+  std::list<Visitor> visitors_;      // Oldest first. One that a worker has is never removed.
+  std::map<Bytes, Duration> spent_;  // On each host, in this turn.
 };
 
 }  // namespace tidelock::monitor

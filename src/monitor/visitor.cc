@@ -26,6 +26,10 @@ bool Visitor::read() {
   while (stage_ == Stage::kAsking) {
     ::ERR_clear_error();  // Or another visitor's error would be taken for ours.
     const int count = ::BIO_read(io_, piece.data(), piece.size());
+    if (BIO* raw = ::BIO_next(io_); raw != nullptr && ::BIO_number_read(raw) > kMaxTlsBytes) {
+      stage_ = Stage::kGone;
+      break;
+    }
     if (count <= 0) {
       pause_or_end();
       break;

@@ -20,6 +20,7 @@ namespace tidelock::monitor {
 class Visitor {
  public:
   static constexpr std::size_t kMaxRequestBytes = 32 << 10;
+  static constexpr std::size_t kMaxTlsBytes = 2 * kMaxRequestBytes;  // With the handshake.
 
   enum class Stage : std::uint8_t { kAsking, kAsked, kListening, kGone };
 

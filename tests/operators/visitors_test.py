@@ -1,16 +1,25 @@
 """Visitors with no pass can neither crash the monitor nor shut others out of it."""
 
 import contextlib
+import ctypes
 import os
 import resource
+import signal
 import socket
 import ssl
 import subprocess
 import threading
+import unittest
 
 from running import PROGRAM, Running, eventually, get
 
 FILES = 512  # The monitor's limit.
+
+
+def first_byte(visitor):
+    with contextlib.suppress(ConnectionResetError):
+        return visitor.recv(1)
+    return b""
 
 
 class Visitors(Running):
@@ -19,6 +28,15 @@ class Visitors(Running):
         self.url = f"{scheme}://{self.host}:7480/"
         eventually(lambda: get(self.url + "readyz", tls=tls)[0] == 200)
         self.limit_files(FILES)
+
+    def start_with_tls(self):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
+                        "-addext", f"subjectAltName=IP:{self.host}", "-keyout", "tls.pem",
+                        "-out", "chain.pem"], cwd=self.folder, check=True, capture_output=True)
+        tls = ssl.create_default_context(cafile=self.folder / "chain.pem")
+        self.start_monitor("--certificate", "chain.pem", "--certificate-key", "tls.pem",
+                           scheme="https", tls=tls)
+        return tls
 
     def limit_files(self, most):
         hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -58,18 +76,63 @@ class Visitors(Running):
         self.await_answer("api/leases", 401, self.operator)
 
     def test_nor_do_those_that_never_finish_a_tls_handshake(self):
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
-                        "-addext", f"subjectAltName=IP:{self.host}", "-keyout", "tls.pem",
-                        "-out", "chain.pem"], cwd=self.folder, check=True, capture_output=True)
-        tls = ssl.create_default_context(cafile=self.folder / "chain.pem")
-        self.start_monitor("--certificate", "chain.pem", "--certificate-key", "tls.pem",
-                           scheme="https", tls=tls)
+        tls = self.start_with_tls()
         self.dawdle(40, b"\x16\x03\x01\x3f\xff")  # The start of a record of 16 KiB.
         self.assertEqual(get(self.url + "healthz", tls=tls), (200, "ok\n"))
 
+    def test_one_that_sends_tls_key_updates_without_end_is_turned_away(self):
+        self.start_with_tls()
+        library = ctypes.CDLL("libssl.so.3")  # Python's module cannot update a key.
+        for function in (library.TLS_client_method, library.SSL_CTX_new, library.SSL_new):
+            function.restype = ctypes.c_void_p
+        context = library.SSL_CTX_new(ctypes.c_void_p(library.TLS_client_method()))
+        session = ctypes.c_void_p(library.SSL_new(ctypes.c_void_p(context)))
+        visitor = self.visit()
+        visitor.setblocking(True)
+        library.SSL_set_fd(session, visitor.fileno())
+        self.assertEqual(library.SSL_connect(session), 1)
+        for _ in range(4000):  # Of 27 bytes each.
+            library.SSL_key_update(session, 0)
+            library.SSL_do_handshake(session)
+        request, response = b"GET /healthz HTTP/1.1\r\n\r\n", ctypes.create_string_buffer(100)
+        library.SSL_write(session, request, len(request))
+        self.assertLessEqual(library.SSL_read(session, response, len(response)), 0)
+
+    def queue_hellos(self, tls, source, count):
+        """They wait in the listener's queue, if the monitor is paused."""
+        hello = ssl.MemoryBIO()
+        with contextlib.suppress(ssl.SSLWantReadError):
+            tls.wrap_bio(ssl.MemoryBIO(), hello, server_hostname=self.host).do_handshake()
+        opening, visitors = hello.read(), [self.visit(source) for _ in range(count)]
+        for visitor in visitors:
+            visitor.sendall(opening)
+        return visitors
+
+    @contextlib.contextmanager
+    def paused(self):
+        self.monitor.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.monitor.send_signal(signal.SIGCONT)
+
+    def test_a_check_does_not_wait_for_all_the_handshakes_that_another_host_has_queued(self):
+        tls = self.start_with_tls()
+        with self.paused():
+            crowd = self.queue_hellos(tls, "127.0.0.2", 500)
+        self.assertEqual(get(self.url + "healthz", tls=tls), (200, "ok\n"))
+        self.assertIn(b"", map(first_byte, crowd), "every one of the crowd had its handshake")
+
+    @unittest.expectedFailure  # A known issue. The test below is its control.
+    def test_a_crowd_does_not_push_out_a_visitor_from_its_own_host(self):
+        self.assert_outlasts_a_crowd("127.0.0.1")
+
     def test_a_crowd_from_one_host_does_not_push_out_a_visitor_from_another(self):
+        self.assert_outlasts_a_crowd("127.0.0.2")
+
+    def assert_outlasts_a_crowd(self, source):
         self.start_monitor()
-        early = self.visit("127.0.0.2")
+        early = self.visit(source)
         early.sendall(b"GET /healthz HTTP/1.1\r\n")
         self.dawdle(FILES, b"GET /")
         self.assertEqual(get(self.url + "healthz")[0], 200)  # So it has seen the whole crowd.

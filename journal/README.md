@@ -54,6 +54,8 @@ One file each: how it showed, its cause, the fix, and the test.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
 - [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.
 - [redirected-proxies](redirected-proxies.md): a copy of a proxy's datagram drew its answers away.
+- [two-keys-with-one-number](two-keys-with-one-number.md): a stolen cluster key lived on when a rotation began again from an old file.
+- [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): **open.** A server that starts on an old file takes the retired key.
 
 ### Failure detection
 
@@ -93,6 +95,7 @@ One file each: how it showed, its cause, the fix, and the test.
 
 ### Tests
 
+- [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
 - [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.
 - [review-of-flow](review-of-flow.md): the same for flow control and lease time.

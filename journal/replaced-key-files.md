@@ -12,3 +12,7 @@ If the principal has changed and the file then cannot be written, the command ex
 **Tests.** `KeyFiles.*`. Two of them need root.
 
 **Cost.** `rotate-principal` lists the principals first. The file of a principal that was revoked must be deleted before another can take its place.
+
+**Still open.** A principal's key file does not name its cluster. So one from before a retirement or a restore can be judged only by its credential, and every cluster's first `client.key`
+has the same. Refusing all such files would refuse the ordinary step after a restore. A fix needs a new format of key file, in three libraries, and was not tried. The overwritten key can be had again
+from its own cluster, with `write-principal-key`. Expected to fail: `KeyFiles.AnotherClustersIsNotReplacedAfterARetirement`.

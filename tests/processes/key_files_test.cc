@@ -4,6 +4,7 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -41,6 +42,16 @@ TEST_F(KeyFiles, AnotherClustersIsNotReplaced) {
   const nopaxos::Credential same = seal::read_principal_key(key).credential;
   seal::write_key_file(key, to_text(seal::Keyring::generate().issue(same)));
   expect_refused(key);
+}
+
+TEST_F(KeyFiles, AnotherClustersIsNotReplacedAfterARetirement) {
+  ASSERT_THAT(patiently("rotate-cluster-key"), Exits(0, ""));
+  ASSERT_THAT(patiently("retire-cluster-key --force"), Exits(0, ""));
+  const seal::PrincipalKey theirs = seal::Keyring::generate().issue(seal::kFirstCredential);
+  seal::write_key_file(key, to_text(theirs));
+  ASSERT_THAT(patiently("write-principal-key default " + key),
+              testing::AnyOf(Exits(0, ""), Exits(2, "nothing was changed")));
+  KNOWN_ISSUE(seal::read_principal_key(key) == theirs);
 }
 
 TEST_F(KeyFiles, ThatOfARevokedNamesakeIsNotReplaced) {

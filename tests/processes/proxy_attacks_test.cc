@@ -2,11 +2,18 @@
 #include "net/inbox.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
 
-TEST_F(Proxies, ACopyFromAnotherAddressDoesNotRedirectTheAnswers) {
+class CopiedProxy : public Proxies {
+ protected:
+  void race(bool behind_nat);
+  bool redirected = false;
+};
+
+void CopiedProxy::race(bool behind_nat) {
   configure(0);
   start_without_failovers();
   const net::Address sequencer = config.sequencers[0].peer_address.resolve();
@@ -24,7 +31,7 @@ TEST_F(Proxies, ACopyFromAnotherAddressDoesNotRedirectTheAnswers) {
   tethers.clear();
   const net::Address home = config.proxies[0].peer_address.resolve();
   ASSERT_TRUE(eventually([&] { return net::UdpSocket::is_free(home); }));
-  const net::UdpSocket proxy(home);
+  const net::UdpSocket proxy(behind_nat ? home.with_port(0) : home);
 
   const auto found_at = [&](const net::Address& address) {
     std::ifstream log(cluster->log_file(controller_member(0)));
@@ -36,14 +43,24 @@ TEST_F(Proxies, ACopyFromAnotherAddressDoesNotRedirectTheAnswers) {
     return false;
   };
   proxy.send(sequencer, captured[0]);
-  ASSERT_TRUE(eventually([&] { return found_at(home); }));
+  ASSERT_TRUE(eventually([&] { return found_at(proxy.address()); }));
   attacker.send(sequencer, captured[1]);
 
   // A second proxy marks the place in the log that the copy has passed.
   config.sequencers[0].peer_address = sequencer;
   std::ignore = add_proxy();
   ASSERT_TRUE(eventually([&] { return found_at(config.proxies[1].peer_address.resolve()); }));
-  EXPECT_FALSE(found_at(attacker.address()));
+  redirected = found_at(attacker.address());
+}
+
+TEST_F(CopiedProxy, KeepsItsAnswers) {
+  race(/*behind_nat=*/false);
+  EXPECT_FALSE(redirected);
+}
+
+TEST_F(CopiedProxy, KeepsItsAnswersBehindANat) {
+  ASSERT_NO_FATAL_FAILURE(race(/*behind_nat=*/true));
+  KNOWN_ISSUE(!redirected);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
 #include "processes/proxies.h"
 #include "seal/key_file.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -70,6 +71,21 @@ TEST_F(Rotation, AForcedRetirementSucceedsOnlyOnceNoServerTakesTheOldKey) {
   EXPECT_THAT(tidelock("retire-cluster-key --force --timeout 1s"), Exits(3, "MAY STILL WORK"));
   EXPECT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
   EXPECT_NE(tidelock(thief).exit, 0);
+}
+
+TEST_F(Rotation, ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey) {
+  const seal::Keyring stolen = keyring();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
+  ASSERT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
+  no_failover.reset();
+  client.reset();
+  tethers.clear();
+  cluster.reset();
+
+  seal::write_key_file(config.cluster_key, to_text(stolen));
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+  KNOWN_ISSUE(tidelock("principals --timeout 60s").exit != 0);
 }
 
 }  // namespace

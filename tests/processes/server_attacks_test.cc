@@ -2,6 +2,7 @@
 #include "nopaxos/messages.h"
 #include "processes/attacks.h"
 #include "seal/key_file.h"
+#include "support/known_issue.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
@@ -156,6 +157,23 @@ TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
   EXPECT_EQ(dropped_as(Drop::kReplayed, standby, address_of(standby, config).resolve(), {order}),
             1);
   for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
+}
+
+TEST_F(Attacks, ACopyThatOutrunsAnOrderDoesNotGetTheReport) {
+  seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
+  const net::Address replica = config.replicas[0].address.resolve();
+  const net::UdpSocket home(replica.with_port(0));
+  Bytes order;
+  tool.seal(nopaxos::replica_node(0), wire::encode(Numbered<Order>{{}, Inquire{}}), order);
+  stranger.send(replica, order);
+  home.send(replica, order);
+
+  bool redirected = false;
+  ASSERT_TRUE(eventually([&] {
+    redirected = !receive_all(stranger).empty();
+    return redirected || !receive_all(home).empty();
+  }));
+  KNOWN_ISSUE(!redirected);
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+# An independent review of the fixes to keys
+
+**The procedures, followed to the letter** on real processes, with a key file of its own for each server, the proxy, the monitor and the operator. Each time the stolen key or pass was first seen to work.
+
+| stolen | also tried | afterwards |
+|---|---|---|
+| a principal's key, and its pass | with a replica down; after `accept-loss`; after `restore`; `revoke-principal` | The key was refused at exit 0, and the pass within 5 s. |
+| the cluster key, its pass, and an admin that the thief added | during an unfinished rotation; with a replica down; with the proxy down; with the thief's own proxy; after `accept-loss`; after `restore` | No command, backup, derived key or pass worked. The cluster was healthy. |
+| a key whose rotation was lost | | It worked until step 5 of accepting the loss ([known](lost-revocations.md)), and not after. |
+| every key from before a `restore` | | None worked. |
+
+**Found and fixed.** [Two cluster keys with one number](two-keys-with-one-number.md), [two ways to hold the monitor with TLS](monitor-visitors.md), and [a lost key's use of its principal's rate, and graces that held up a restore](keys-issued-twice.md).
+
+**Now known issues.** [Old copies of the cluster key](old-copies-of-the-cluster-key.md) and [copies that win a race](redirected-proxies.md), which had stood as limits; [another cluster's key file](replaced-key-files.md);
+and [a crowd from a check's own address](monitor-visitors.md).
+
+`OldBackup.*` now restores a backup that deb9149 took.
+
+| changed test | the author's reason | verdict |
+|---|---|---|
+| `Access.ARotationWaitsForEveryServer` expects another message | A rotation that waits for a server no longer changes the file. | As strict. `Rotation.NeverSucceeds…` checks the old message. |
+| The protocol's vectors | Credentials have 64 bits. | Stricter: the top bit is set. |
+| The operations fuzzer's oracle | The key in grace is no longer the current one less a constant. | Needed, since a damaged request can carry any serial. It now trusts the table's own `previous`. `LostKeys.*` and `Access.*` check that from outside. |

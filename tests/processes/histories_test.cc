@@ -289,6 +289,23 @@ TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   KNOWN_ISSUE(later > newer);
 }
 
+// What it has executed is ahead of what is saved, and nothing more can be saved.
+TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+  const std::uint8_t leader = start().leader().value();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    if (replica != leader) cluster->kill(replica_member(replica));
+  }
+  const ClusterStatus status = cluster->await(
+      [&](const ClusterStatus& now) { return now.replicas[leader] && !now.leader(); }, 60s);
+  const nopaxos::ReplicaStatus& alone = status.replicas[leader]->status;
+  if (alone.executed <= alone.standing.sync_point) GTEST_SKIP() << "a failover hid it";
+  Shell taking(fmt::format("timeout 10 '{}' backup {} --config '{}' 2>&1", TIDELOCK_PROGRAM, backup,
+                           file.string()));
+  ASSERT_THAT(taking.rest(), HasSubstr("the cluster is not serving"));
+  KNOWN_ISSUE(fs::exists(backup));
+}
+
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {
   start();
   back_up();

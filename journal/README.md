@@ -67,6 +67,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
 - [lossy-sequencer](lossy-sequencer.md): a sequencer that lost 70% of its datagrams stayed in office.
+- [hopeless-candidate](hopeless-candidate.md): a replica lost four elections in a row while two sound ones backed off.
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer; and what overload and a cold start still cause (open).
 - [very-slow-disks](very-slow-disks.md): sessions lapse faster than disks of over 5 s can uphold them (open).
 

@@ -296,6 +296,30 @@ TEST_F(Disks, OnesThatMoveAwayAndBackAreNotLost) {
   EXPECT_TRUE(printer_is_held());
 }
 
+// Nothing in such a disk shows that it is newer than the marker that its machine has kept.
+TEST_F(Disks, OnesThatWereRebuiltElsewhereAndMoveInAreNotLost) {
+  start();
+  hold_printer();
+  const std::vector<config::Replica> old_machines = config.replicas;
+  for (const std::uint8_t replica : {0, 1, 2}) {
+    cluster->kill(replica_member(replica));
+    cluster->wipe(replica);
+    config.replicas[replica].marker_directory /= "new";
+    write_config();
+    cluster->start(replica_member(replica));
+    await_health();
+  }
+  stop_replicas();
+  config.replicas = old_machines;
+  write_config();
+  for (const int replica : {0, 1, 2}) {
+    ASSERT_THAT(tidelock(fmt::format("move-in {}", replica)), Exits(0, "may now run"));
+  }
+  start_replicas();
+  await_health();
+  EXPECT_TRUE(printer_is_held());
+}
+
 // A rebuilt disk numbers its writes from 1, so its marker is behind all that the old one has kept.
 TEST_F(Disks, OldVolumesThatArePutBackAfterARebuildAreLost) {
   trim_journals_early();

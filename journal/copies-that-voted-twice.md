@@ -27,3 +27,8 @@ that run at once would put each other out in view after view, so a leader now re
 
 **Cost.** Up to 40 bytes in each journal frame. A rebooted replica votes one round trip and one sync later, unless all rebooted. It cannot stand in for a witness that
 promises the view and then fails: until it is verified it counts as rebooted, and the group [may wait](../docs/guarantees.md#what-they-assume).
+Nor can it stand in for a witness that is slow or far behind. If three reboot, the group waits for one more write on the slower of the other two disks, and for the whole of its
+catch-up, where it used to serve at once. `status` names a witness that fetches a snapshot.
+
+**Found later.** `move-in` had stopped clearing the marker. A disk that was rebuilt on another machine has a new generation, so the marker of its place's earlier disk
+condemned it, and three such disks stopped the group until an accepted loss. `move-in` clears it again (`Disks.OnesThatWereRebuiltElsewhere…`).

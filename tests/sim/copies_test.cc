@@ -137,6 +137,27 @@ TEST(Copies, AViewWhoseWitnessRebootsGivesWayToAnother) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// No view is witnessed until it has a snapshot, and the leaders give up on it again and again.
+TEST(Copies, TheGroupResumesOnceAWitnessThatIsFarBehindHasCaughtUp) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 16 << 10,
+                                .log_tail_bytes = 0,
+                                .catch_up_bytes_per_second = 50 << 10}});
+  const std::array rebooted{&cluster.leader(), &cluster.follower(0), &cluster.follower(1)};
+  ReplicaHost& witness = cluster.follower(3);
+  witness.crash();
+  ClientHost& ada = cluster.add_client();
+  CallPtr last;
+  for (int i = 0; i < 200; ++i) {
+    const std::string name = fmt::format("job/{}", i);
+    last = cluster.await(ada.acquire(name, {.ttl = 1h, .value = Bytes(200, 'v')}));
+  }
+  for (ReplicaHost* replica : rebooted) reboot(*replica);
+  witness.start();
+  cluster.run_until("it fetches", [&] { return witness.status().phase == Phase::kCatchingUp; });
+  cluster.settle();
+  EXPECT_TRUE(still_held(cluster, last));
+}
+
 // The two empty disks use up all that may be forgotten, so the rebooted one must count in full.
 TEST(Copies, APowerCutAtAnyMomentOfAVerificationCostsNoDisk) {
   for (Duration delay = 0ms; delay < 12ms; delay += 500us) {

@@ -60,7 +60,7 @@ TEST(Restart, AViewDoesNotStartFromAPromiseThatWasWiped) {
   view_does_not_start_from_a_forgotten_promise(/*by_old_copy=*/false);
 }
 
-// An old copy keeps its generation, so only the confirming round can tell.
+// An old copy keeps its generation, though it is verified under a new name.
 TEST(Restart, AViewDoesNotStartFromAPromiseThatWasRolledBack) {
   view_does_not_start_from_a_forgotten_promise(/*by_old_copy=*/true);
 }

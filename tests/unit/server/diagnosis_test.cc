@@ -137,6 +137,20 @@ TEST_F(Diagnosing, SlowDisksAreNamedAndAreNoReasonToAcceptALoss) {
   }
 }
 
+// The rebooted ones are verified only once it has voted.
+TEST_F(Diagnosing, AVerifiedReplicaThatMustCatchUpFirstIsNamed) {
+  restart_all(Trust::kUnproven);
+  status.replicas[4]->status.phase = Phase::kCatchingUp;
+  EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
+
+  for (const int index : {3, 4}) status.replicas[index]->status.standing.trust = Trust::kVerified;
+  EXPECT_THAT(first().problem, HasSubstr("waits for replica 4 to catch up"));
+  EXPECT_THAT(first().advice, Not(HasSubstr("accept-loss")));
+
+  for (const int index : {1, 2}) status.replicas[index]->status.standing.trust = Trust::kVerified;
+  EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
+}
+
 TEST_F(Diagnosing, ABareMajorityIsAWarning) {
   const auto warning = testing::Field(&Finding::problem, HasSubstr("only 3 of 5 replicas vote"));
   status.replicas[4].reset();

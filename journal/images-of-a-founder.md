@@ -8,6 +8,8 @@ that after a reboot.
 **Fix.** `init` also leaves a note in the marker's file, which is in memory. The first marker erases it, and so does a reboot. A founder counts only with that note.
 A run with another `/dev/shm` does not erase it, which is [what is left](what-no-server-can-know.md).
 
+`move-in` keeps the note, or a new cluster whose addresses were edited would wait; `operators.proxies` shows that.
+
 **Tests.** `Init.ImagesOfAFounderWaitOnTheFirstDayToo`, `Init.AFounderThatIsRestarted…` and `Init.SaysThatItWillWait…`.
 
 **Cost.** A new cluster waits `max_ttl` once if the founder's machine reboots before the first view, if `init` ran as another user or in another container, or if there is no tmpfs for the marker.

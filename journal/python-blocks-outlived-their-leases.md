@@ -20,3 +20,7 @@ block. A belief ends in the caller's thread. A copy is the lease itself, and a s
 **Another task's release.** A block also worked on, with no error, after another task had released, transferred or detached its lease.
 Now only the block's own task can do that and go on. The caller is noted when `release()` is called, so `wait_for(lease.release(), 5)` still counts as the block's own.
 The cost: a block that runs a whole helper in a new task, which gives the lease up, is cancelled too.
+
+That left two blocks that ended with no error, as if all their work had been safe: one whose last step was due before its cancellation, and a blocking one whose
+lease another thread gave up. Both now raise `InDoubtError` (`test_a_block_that_ends_before…`, `test_a_block_raises_if_another_thread…`).
+The cost: a program that stops a worker by releasing its lease from another thread now sees that error too.

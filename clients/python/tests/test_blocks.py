@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import Relay, patient
@@ -64,6 +65,33 @@ def test_a_block_is_cancelled_if_another_task_gives_its_lease_up(name: str, how:
             await other
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("how", ["release", "transfer", "detach"])
+def test_a_block_that_ends_before_that_cancellation_raises_too(name: str, how: str) -> None:
+    async def give_up(lease: AsyncLease, wake: asyncio.Event) -> object:
+        wake.set()  # So the block's last step is due before its cancellation.
+        return lease.detach() if how == "detach" else await getattr(lease, how)()
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            wake = asyncio.Event()
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG) as lease:
+                    other = asyncio.create_task(give_up(lease, wake))
+                    await wake.wait()
+            await other
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("how", ["release", "transfer", "detach"])
+def test_a_block_raises_if_another_thread_gave_its_lease_up(name: str, how: str) -> None:
+    with Client(patient()) as client, ThreadPoolExecutor() as others:
+        with client.acquire(name + "/own", ttl=LONG) as lease:
+            getattr(lease, how)()
+        with pytest.raises(errors.InDoubtError), client.acquire(name, ttl=LONG) as lease:
+            others.submit(getattr(lease, how)).result()
 
 
 @pytest.mark.parametrize("how", ["release", "transfer"])

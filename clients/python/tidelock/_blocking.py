@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import threading
 from collections.abc import Coroutine, Iterable
 from typing import Any, Self, TypeVar
 
@@ -27,6 +28,7 @@ class Lease:
 
     def __init__(self, loop: Loop, lease: AsyncLease) -> None:
         self._loop, self._lease = loop, lease
+        self._given_up_by: int | None = None  # A thread.
 
     @property
     def token(self) -> int:
@@ -75,6 +77,7 @@ class Lease:
 
     def _give_up(self, work: Coroutine[Any, Any, T]) -> T:
         """The belief ends even if the loop never runs `work`."""
+        self._given_up_by = self._given_up_by or threading.get_ident()
         self._lease._stop_believing(Standing.GIVEN_UP)
         return self._loop.run(work)
 
@@ -87,8 +90,9 @@ class Lease:
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         standing = self.standing
+        taken_away = self._given_up_by not in (None, threading.get_ident())
         self._leave_block()
-        if kind is None and standing in (Standing.LAPSED, Standing.LOST):
+        if kind is None and (taken_away or standing in (Standing.LAPSED, Standing.LOST)):
             raise self._lease._in_doubt()
 
     def _leave_block(self) -> None:

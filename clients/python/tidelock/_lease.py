@@ -226,6 +226,7 @@ class AsyncLease:
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         standing, self._in_block = self.standing, False
+        taken_away = self._handed_over and self._handed_over_by is not self._task
         _winding_down.discard(self)
         if self._guard:
             self._guard.cancel()
@@ -236,7 +237,8 @@ class AsyncLease:
         own_or_inner = self._interrupted or kind is errors.InDoubtError
         outer = _winding_down and self._task.cancelling()
         await self._release_after_block(wait=not (own_or_inner or outer))
-        if interrupted or (kind is None and standing in (Standing.LAPSED, Standing.LOST)):
+        unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
+        if interrupted or (kind is None and unsafe):
             raise self._in_doubt()
 
 

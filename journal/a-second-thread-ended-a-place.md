@@ -12,3 +12,6 @@ the libraries route notices by token, and the first thread would still have lost
 
 **Cost.** A log replays to a different state. A place that its client never heard of keeps it out of that line for up to 33 s, where it was 3 s. It still gets a name that is free.
 The libraries do not wait for that: they release what an unknown call won as soon as they get through (`ForgottenPlace.*`).
+
+**Still open.** The place now stays until the grant, so it still counts when the quota is checked. If the principal is exactly at its `--max-leases`, the free name is refused as `full` until the place ends.
+`DeadWaiters.AForgottenPlaceKeepsNobodyOut…` is expected to fail. No fix has been tried: the check should leave out the places that the grant would end.

@@ -1,4 +1,5 @@
 // P8: the first live waiter gets a dead holder's lease soon, however many dead waiters are ahead.
+#include "support/known_issue.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -79,6 +80,18 @@ TEST_F(DeadWaiters, AClientIsNotKeptOutByAPlaceThatItNeverHeardOf) {
   service.pass(Limits{}.confirm_within);
   EXPECT_TRUE(is<Granted>(bob.try_acquire("leader")));
   EXPECT_EQ(reason(bob.write(Confirm{forgotten})), Reason::kGone);
+}
+
+TEST_F(DeadWaiters, AForgottenPlaceKeepsNobodyOutThoughItFillsTheQuota) {
+  const Administer::Add one_lease{{{{Right::kHold, ""}}, {.leases = 1}}};
+  User runner(service, as<Principal>(ada.write(Administer{"runners", one_lease})).credential);
+  const Handle lease = ada.hold("leader");
+  runner.queue("leader");
+  ada.release(lease);
+  service.pass(Limits{}.confirm_within);
+  const Result result = runner.try_acquire("leader");
+  ASSERT_TRUE(is<Granted>(result) || reason(result) == Reason::kFull);
+  KNOWN_ISSUE(is<Granted>(result));
 }
 
 // Another thread of the waiter's client may be the first to get through after a partition.

@@ -43,6 +43,7 @@ One file each: how it showed, its cause, the fix, and the test.
 - [one-failed-read](one-failed-read.md): one EIO condemned an intact disk.
 - [a-copy-from-before-a-rebuild](a-copy-from-before-a-rebuild.md): one old copy stopped the group after a power cut.
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.
+- [a-code-that-kept-changing](a-code-that-kept-changing.md): views that failed kept `accept-loss` from being confirmed.
 - [backup-from-a-lone-leader](backup-from-a-lone-leader.md): without a majority, the last leader gives no backup (open).
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters for which no fix can exist, with the arguments.
 

@@ -10,6 +10,9 @@ A run with another `/dev/shm` does not erase it, which is [what is left](what-no
 
 `move-in` keeps the note, or a new cluster whose addresses were edited would wait; `operators.proxies` shows that.
 
+The note also says when it was left, and counts for a day. At first that day went by the date. A replica whose date was wrong at its start then made a new cluster wait, so
+`Servers.ADateThatLeapsAbout…` failed whenever all five read a late date. It now goes by the time since boot. `Init.AFounderWaitsAfterTheFirstDay` ages the note, where it used to age the key.
+
 **Tests.** `Init.ImagesOfAFounderWaitOnTheFirstDayToo`, `Init.AFounderThatIsRestarted…` and `Init.SaysThatItWillWait…`.
 
 **Cost.** A new cluster waits `max_ttl` once if the founder's machine reboots before the first view, if `init` ran as another user or in another container, or if there is no tmpfs for the marker.

@@ -25,8 +25,4 @@ inline constexpr std::string_view kCharterRule =
     "cluster_id, the number of replicas and [limits] must be the same on all servers, and as they "
     "were at `tidelock init`";
 
-// Disks are made, and a founder is believed, only on the day that the keys were made. After that an
-// unused disk is more likely an image of one, and the cluster has granted leases.
-[[nodiscard]] bool is_first_day(const seal::Keyring& keyring);
-
 }  // namespace tidelock::server

@@ -1,9 +1,11 @@
 // Clusters that are made again, by `init` or `restore`, while someone believes in an old lease.
 #include <fstream>
 
+#include "net/clock.h"
 #include "processes/losing.h"
 #include "seal/key_file.h"
 #include "server/date.h"
+#include "server/disk_options.h"
 #include "support/known_issue.h"
 
 namespace tidelock::server {
@@ -121,9 +123,11 @@ TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
 TEST_F(Init, AFounderWaitsAfterTheFirstDay) {
   write_config();
   ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
-  seal::Keyring keyring = seal::read_keyring(config.cluster_key);
-  keyring.made_at -= 25h;
-  seal::write_key_file(config.cluster_key, seal::to_text(keyring));
+  for (std::size_t index = 0; index < config.replicas.size(); ++index) {
+    storage::PosixDisk disk(disk_options(config, index));
+    ASSERT_TRUE(disk.is_known_unused());
+    disk.note_unused(net::now_counting_suspend() - 25h);
+  }
   power_on();
   EXPECT_FALSE(grants());
 }

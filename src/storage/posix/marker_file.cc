@@ -60,7 +60,7 @@ struct MarkerFile::Contents {
   std::uint64_t boot;
   std::atomic<std::uint64_t> version;  // Zero if there is no marker.
   std::array<Marker, 2> places;
-  std::atomic<std::uint64_t> unused;  // Not zero from `init` until the replica is first verified.
+  std::atomic<std::int64_t> unused;  // The time of `init`, until it is first verified. Then zero.
 };
 
 MarkerFile::MarkerFile(const std::filesystem::path& directory, const Owner& owner) {
@@ -115,10 +115,13 @@ void MarkerFile::set(const std::optional<Marker>& marker) {
   contents_->version = version;
 }
 
-void MarkerFile::note_unused() {
-  if (contents_ != nullptr) contents_->unused = 1;
+void MarkerFile::note_unused(Instant since) {
+  if (contents_ != nullptr) contents_->unused = since.time_since_epoch().count() | 1;
 }
 
-bool MarkerFile::notes_unused() const { return contents_ != nullptr && contents_->unused != 0; }
+std::optional<Instant> MarkerFile::unused_since() const {
+  if (contents_ == nullptr || contents_->unused == 0) return std::nullopt;
+  return Instant(Duration(contents_->unused.load()));
+}
 
 }  // namespace tidelock::storage

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/time.h"
 #include "net/descriptor.h"
 #include "storage/marker.h"
 #include "storage/owner.h"
@@ -24,8 +25,8 @@ class MarkerFile {
   [[nodiscard]] std::optional<Marker> get() const;
   void set(const std::optional<Marker>& marker);
   // The note lasts until the next set(), or a reboot.
-  void note_unused();
-  [[nodiscard]] bool notes_unused() const;
+  void note_unused(Instant since);
+  [[nodiscard]] std::optional<Instant> unused_since() const;
 
  private:
   struct Contents;

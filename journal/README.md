@@ -7,7 +7,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 ## Bugs found since deb9149
 
-One file each: how it showed, its cause, the fix, and the test.
+One file each: how it showed, its cause, the fix, and the test. [costs-since-deb9149](costs-since-deb9149.md) sums up the changes of format, behaviour and speed.
 
 ### Commands
 

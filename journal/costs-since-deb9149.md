@@ -1,0 +1,40 @@
+# What the fixes since deb9149 cost
+
+Each bug's own file has its costs in full. This is the sum, for an operator of an older cluster.
+
+## Formats
+
+| | at deb9149 | now | an older one |
+|---|---|---|---|
+| wire | 3 | 4 | is told both versions |
+| disk | 9 | 10 | is refused untouched |
+| cluster key | 2 | 3 | is refused untouched |
+| backup | 6 | 7 | can still be restored |
+
+So there is no rolling upgrade. Take a backup with the old release, stop the old cluster, and [restore](../docs/lifecycle.md#restore) it with the new one.
+Every lease ends, every principal needs a new key, and every client needs the new library.
+
+## Behaviour
+
+- Tokens have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
+- A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take over 5 s for a write**.
+- A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
+- The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
+- A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.
+- With one sequencer, `wait-healthy` exits 1.
+- In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
+- A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.
+- A frontend's backlog can be twice as large, and a principal can exceed its rate with urgent calls.
+- A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
+
+## Speed
+
+`build/tidelock bench bench/workloads/peak-loss.toml`, alternately, on one otherwise idle machine of 32 virtual cores. These are all the runs, in order.
+
+| commit | p50 ms | p99 ms | p99.9 ms | servers' CPU for an operation, us |
+|---|---|---|---|---|
+| deb9149 | 1.32, 1.17, 1.07, 1.03 | 11.0, 3.8, 2.5, 2.4 | 19.8, 9.8, 4.5, 4.5 | 42.9, 42.2, 42.3, 42.3 |
+| a5f3826 | 1.23, 1.07, 1.16, 1.13 | 19.7, 2.7, 4.0, 2.7 | 39.2, 9.1, 13.0, 7.4 | 43.0, 42.8, 42.6, 42.7 |
+
+Each completed all of its 251,000 operations a second, with no violation, no lost lease and no view change. In the first pair the machine's CPUs waited about 6 s for their host,
+and in the others 1.3 s at most. The medians of p99, 3.2 and 3.4 ms, are within the runs' spread. The CPU time is about 1% higher, and the p99.9 may be higher too.

@@ -14,3 +14,5 @@ and then exits with the right code. A crash report or a broken invariant gets a 
 
 **Found later: the same with a hung disk** (D68). The half second began only once the replica had joined its disk's threads. It now has one
 for that too, and leaves as in a crash (`HungDisk.*`). That ends a wait that can be killed, as on NFS. No process can exit from one that cannot.
+
+**Later.** The alarm never came if SIGALRM was blocked, as it is in every handler under ThreadSanitizer, and `LastWords.ACrashOfTheStateMachine…` hung there. The thread now unblocks it first.

@@ -8,8 +8,8 @@ forks, `tidelock run`, keys or accepted losses, and those are where the bugs wer
 
 ## The runs
 
-All were on four cores of a machine with a load of 50 to 150, with three or more trials at once. So a whole run took 14 minutes.
-The time on 32 quiet cores is an estimate.
+All but the last two were on four cores of a machine with a load of 50 to 150, with three or more trials at once. So a whole run took 14 minutes.
+The last two had 32 quiet cores, where a whole run took 7 minutes, without the build.
 
 | code | runs | calls | result |
 |---|---|---|---|
@@ -20,6 +20,8 @@ The time on 32 quiet cores is an estimate.
 | also with those of the health checks | `audit`, 2 seeds; `steady` with proxies, 1 seed; `stalled_logs` | | `steady` broken, see below |
 | also with the later fixes of histories and flow control | 56, seed 5 | 1.9 million | 2 broken: `deadKeysStayDead` after a loss; 2 not judged, see below |
 | also with keys that are never issued twice | 8, seed 5: those four, and four others | | none broken |
+| with all the fixes up to the founder's note by boot time | all 60, seed 112476 | 5.1 million | none broken, and all judged: 75 promises kept, and 36 left to other tests |
+| the same | `steady` with proxies, seed 6, which had missed its bound | | not broken |
 
 | at deb9149, these trials | broke | promises |
 |---|---|---|
@@ -36,11 +38,13 @@ The time on 32 quiet cores is an estimate.
 Lines that share a check share its verdict, so the command calls 44 lines broken there. `large_datagrams` does not show its known bug: under
 load the servers' own large datagrams are lost too, and that causes a failover.
 
+A clean run does not clear the [known issues](../README.md#known-issues). Their own tests show them, and their promises are still broken.
+
 ## Failures that were not the system's, or not clearly
 
 - **The check's mistakes, mended.** Its attempts with a dead key counted as a use of the old cluster key, so `retire-cluster-key` refused. It demanded grants
   during the wait after a loss. It objected when a Python wait, in its last millisecond, was truthfully refused as busy. A worker could not open its stalling log.
 - **`steady`: a handover was 0.3 ms over its bound,** 100.3 ms after an outage of 10 s in which all proxies were drained. The machine's load was 150, and its disk spent
-  411 ms in slow syncs meanwhile. In the same run a starved Python holder lost 57 of its 1,000 leases. It was not run again; it needs a quiet machine.
+  411 ms in slow syncs meanwhile. In the same run a starved Python holder lost 57 of its 1,000 leases. That seed was run once more, on later code and a quiet machine, and kept every bound. That fits starvation, but does not prove it.
 - **`rotation_at_a_rate` was not judged once.** Its 200 clients had not all started in 30 s, with four trials and a build on its four cores.
 - **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more.

@@ -33,3 +33,19 @@ The reader wrote none of them. Most were only read, and not run.
 | `Init.ImagesOfAFounderWaitAfterTheFirstDay` is now `AFounderWaitsAfterTheFirstDay`. | Images now wait on any day. | Stricter. With images it would pass without the rule of the first day, and `…OnTheFirstDayToo` now demands their wait. |
 | The frontend fuzzer's sample reply | The reply has new fields. | As strict. The old values are in their old fields, and the new fields are set. |
 | `Failover.AFollowerWhoseDiskHangsDoesNotCountAsAVoter` was dropped. | The replica's own flag no longer tells of a hung disk. | Sound. deb9149 had no such test, and the same flag. `Health.FollowersWhoseDisksHangAreNotVoters` checks what an operator sees. |
+
+## The last fixes
+
+Another reader, who wrote none of them, found no lost data and no wrong answer. Only the changed test was run; the rest is by reading.
+
+| Fix | Verdict |
+|---|---|
+| [The code of `accept-loss`](a-code-that-kept-changing.md) ignores sessions that are not saved. | Held. A code that was used is dead, since the new origin is above every date and slot in it. An unused one ends when a replica that it names restarts, learns that a new session is saved, or saves more before an unsaved one. As before, it outlives an incident that ends with none of those. No test shows that the history alone changes the code. |
+| [A founder's note](images-of-a-founder.md) ages by boot time. | Held. It does not age while a virtual machine is paused, or in a snapshot of its memory, which [security.md](../docs/security.md) forbids. A note from the future, as from another time namespace, counted as fresh. |
+| `move-in` clears the marker, and keeps the note. | Held. Every marker erases the note, so a note that is kept is of a replica that was never verified there. An image that moves in beside it is the known issue of another `/dev/shm`. A cleared marker is no worse than a reboot. |
+| [A candidate that fails twice](hopeless-candidate.md) goes to the back. | Held. The longest backoff is unchanged, and among equals the last candidate stands last. A won election does not break the row, so a leader that then fails to renew its view within 3.2 s also gets all eight timeouts. |
+| `status` names a witness that catches up. | Held. It changes only advice, and only while a needed replica fetches a snapshot. |
+| A Python block raises if another task or thread gave its lease up. | Held. A signal handler on the block's own thread counts as the block, so its release raises nothing. |
+
+`Init.AFounderWaitsAfterTheFirstDay` now ages the note, and not the key. It expects the same, and fails if the limit of a day is removed. But it overwrites the time that `init` wrote,
+where it used to subtract from it. So it passed when `init` was made to write the date there, which never ages. It is as strict only if a note from the future is refused too; it then fails with that planted bug.

@@ -48,3 +48,14 @@ A clean run does not clear the [known issues](../README.md#known-issues). Their 
   411 ms in slow syncs meanwhile. In the same run a starved Python holder lost 57 of its 1,000 leases. That seed was run once more, on later code and a quiet machine, and kept every bound. That fits starvation, but does not prove it.
 - **`rotation_at_a_rate` was not judged once.** Its 200 clients had not all started in 30 s, with four trials and a build on its four cores.
 - **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more.
+
+## The bugs' first reproductions
+
+At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or guard against a bad fix, held. At deb9149, 13 did.
+
+| the other ten | |
+|---|---|
+| two wrong clocks; a flood from the holders' address; clients cut off; a flood with no key; a busy Python process; drained proxies; syncs of 150 ms | [Known issues](../README.md#known-issues). |
+| a rotation that is left at its first stop | Its set-up no longer leaves one, since exit 3 now changes nothing. [Set up again](review-of-keys.md), it holds. |
+| `wait-healthy` with one sequencer | Its set-up needs the exit 0 that was the bug. |
+| 9,000 leases behind one address | Not judged: a Python holder did not report its leases within 60 s, before any fault, and that was not traced. Run once more by itself, it held, as did its control; deb9149 lost all 9,000. |

@@ -48,4 +48,4 @@ Another reader, who wrote none of them, found no lost data and no wrong answer. 
 | A Python block raises if another task or thread gave its lease up. | Held. A signal handler on the block's own thread counts as the block, so its release raises nothing. |
 
 `Init.AFounderWaitsAfterTheFirstDay` now ages the note, and not the key. It expects the same, and fails if the limit of a day is removed. But it overwrites the time that `init` wrote,
-where it used to subtract from it. So it passed when `init` was made to write the date there, which never ages. It is as strict only if a note from the future is refused too; it then fails with that planted bug.
+where it used to subtract from it. So it passed when `init` was made to write the date there, which never ages. It is as strict only if a note from the future is refused too; it then fails with that planted bug. Such a note is now refused.

@@ -8,4 +8,7 @@ that sequencer had answered, but the running one's answers counted.
 **Fix.** An exit counts only if a report had that process's pid. The controller still tries twice a second, and logs why that fails, so it
 takes charge as soon as the old sequencer is gone.
 
+At first the pid alone decided. But the two namespaces can each have a process with that id, and the test then failed, in 2 runs of 24. The kernel must now also name that
+process as the one that has the sequencer's address.
+
 **Test.** `tests/faults/controller_cannot_adopt.py`.

@@ -61,7 +61,10 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
     const auto found = wards_.find(index);
     if (found == wards_.end() || !found->second.process) return;
     Ward& ward = found->second;
-    ward.has_answered |= std::cmp_equal(ward.process->pid(), report.process.pid);
+    if (ward.has_answered || std::cmp_not_equal(ward.process->pid(), report.process.pid)) return;
+    // A process in another PID namespace may have the same id, so ask who has the address.
+    const std::optional owner = Nameplate::find(setup_.config.sequencers[index].peer_address);
+    ward.has_answered = owner && owner->pid() == ward.process->pid();
   }
 
   void keep_running(std::uint8_t index, Ward& ward) {

@@ -24,3 +24,11 @@ The cost: a block that runs a whole helper in a new task, which gives the lease 
 That left two blocks that ended with no error, as if all their work had been safe: one whose last step was due before its cancellation, and a blocking one whose
 lease another thread gave up. Both now raise `InDoubtError` (`test_a_block_that_ends_before…`, `test_a_block_raises_if_another_thread…`).
 The cost: a program that stops a worker by releasing its lease from another thread now sees that error too.
+
+**A cancellation that was lost.** A block was cancelled once. Python 3.11's `wait_for` drops a cancellation that comes just as its work ends, so a loop
+of such steps worked on for ever, under the next holder, in 10 runs of 10. A block is now watched until it ends. It is cancelled at each new doubt, and in successive turns of the loop
+once the lease is no longer safe (`test_a_block_is_cancelled_again…`, `test_a_block_that_dropped…`). The cost: a `finally` that is still
+waiting then is cancelled too. It has at least an eighth of the TTL, and `asyncio.shield` gives it more.
+
+**Still open,** since asyncio gives no other way to stop a task (`test_a_block_stops_though…`). If the work of each `wait_for` is ready at once, 3.11 drops every
+cancellation; the repeats were tried, and all are lost. And if a helper task enters the lease into an `AsyncExitStack`, nothing says which task runs the block.

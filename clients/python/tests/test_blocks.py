@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import copy
+import time
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -100,6 +102,88 @@ def test_a_block_goes_on_if_it_gives_its_lease_up_by_way_of_a_task(name: str, ho
         async with AsyncClient(patient()) as client, await client.acquire(name, ttl=LONG) as lease:
             await asyncio.gather(asyncio.wait_for(getattr(lease, how)(), LONG))
             await asyncio.sleep(0.2)
+
+    asyncio.run(story())
+
+
+def _works_on(name: str, step: Callable[[], Awaitable[object]], patience: float = 30) -> bool:
+    """Does a block still take steps long after its lease has run out?"""
+
+    async def story() -> bool:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                async with lease:
+                    lease._ttl, lease._until = 0.4, now() + 0.4
+                    while now() < lease._until + patience:
+                        await step()
+            assert asyncio.current_task().cancelling() == 0  # type: ignore[union-attr]
+            return now() >= lease._until + patience
+
+    return asyncio.run(story())
+
+
+def test_a_block_is_cancelled_again_if_its_cancellation_was_lost(name: str) -> None:
+    """Python 3.11's `wait_for` drops a cancellation that comes just as its work ends."""
+
+    async def step() -> None:
+        await asyncio.sleep(0)
+        time.sleep(0.02)  # noqa: ASYNC251 - so every timer falls due just then.
+
+    assert not _works_on(name, lambda: asyncio.wait_for(step(), LONG))
+
+
+def test_a_block_that_dropped_a_cancellation_is_cancelled_at_its_next_doubt(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    lease._until = now() + LONG / 5
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await asyncio.sleep(LONG)
+                    await lease.renew()
+                    await asyncio.sleep(0.3)
+                    lease._until = now() + LONG / 5
+                    await asyncio.sleep(30)
+
+    asyncio.run(story())
+
+
+def test_a_block_has_time_to_wind_down_though_its_lease_has_lapsed(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    try:
+                        lease._until = now()
+                        await asyncio.sleep(LONG)
+                    finally:
+                        wound_down.append(await asyncio.sleep(0.3, True))
+
+    wound_down: list[bool] = []
+    asyncio.run(story())
+    assert wound_down
+
+
+@pytest.mark.xfail(reason="a known issue: Python 3.11's wait_for drops every cancellation here")
+def test_a_block_stops_though_all_that_it_waits_for_is_ready(name: str) -> None:
+    async def ready() -> None:
+        pass
+
+    assert not _works_on(name, lambda: asyncio.wait_for(ready(), LONG), patience=1)
+
+
+@pytest.mark.xfail(reason="a known issue: only the task that entered a block can be cancelled")
+def test_a_block_stops_though_another_task_entered_it(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with pytest.raises(errors.InDoubtError):
+                async with contextlib.AsyncExitStack() as blocks:
+                    await asyncio.gather(blocks.enter_async_context(lease))
+                    lease._until = now()
+                    await asyncio.sleep(1)
+                    pytest.fail("it worked on")
 
     asyncio.run(story())
 

@@ -13,6 +13,7 @@ from ._session import Session, at_most, expect
 
 # asyncio's timers are slewed by NTP and stand still in a suspension, so a lease reads `now` often.
 _LONGEST_NAP = 0.1
+_CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
 # The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
 _winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
@@ -51,8 +52,8 @@ class AsyncLease:
 
     `async with` releases it at the end. If it falls into doubt before then, the block is cancelled
     and raises InDoubtError. That normally leaves a quarter of the TTL to wind down. So it does
-    if another task gives the lease up. A lease has one block at a time, and a block does not begin
-    unless the lease is safe.
+    if another task gives the lease up. A block that outlasts the lease is cancelled again until it
+    ends. A lease has one block at a time, and a block does not begin unless the lease is safe.
     """
 
     def __init__(
@@ -210,7 +211,8 @@ class AsyncLease:
             self._in_block = False
             await self._release_after_block(wait=False)
             raise self._in_doubt()
-        self._task, self._cancels_before, self._interrupted = task, task.cancelling(), False
+        self._task, self._cancels_before, self._cancels = task, task.cancelling(), 0
+        self._cancelled_at: float | None = None  # In the present spell of doubt.
         self._guard = task.get_loop().call_soon(self._check_block)
         return self
 
@@ -218,11 +220,22 @@ class AsyncLease:
         """A callback, since a task would need more turns of the loop, and the block gets each."""
         self._guard = None
         if self.standing is Standing.HELD and not self._session.closing:
-            nap = min(self._until - self._ttl / 4 - now(), _LONGEST_NAP)
-            self._guard = self._task.get_loop().call_later(nap, self._check_block)
-        elif self._handed_over_by is not self._task:
-            self._interrupted = self._task.cancel()
-            _winding_down.add(self)
+            self._cancelled_at, nap = None, self._until - self._ttl / 4 - now()
+        elif self._handed_over_by is self._task or self._task.done():
+            return
+        elif self._cancelled_at is None:
+            self._cancelled_at, nap = now(), self._cancel_block()
+        # A cancellation can be lost, as in Python 3.11's `wait_for`, and we cannot tell that from
+        # a block that is winding down. So that has a limit.
+        elif (nap := max(self.safe_until, self._cancelled_at + self._ttl / 8) - now()) <= 0:
+            nap = self._cancel_block()
+        self._guard = self._task.get_loop().call_later(min(nap, _LONGEST_NAP), self._check_block)
+
+    def _cancel_block(self) -> float:
+        """Gives the time until the next check."""
+        self._cancels += self._task.cancel()
+        _winding_down.add(self)
+        return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         standing, self._in_block = self.standing, False
@@ -231,10 +244,12 @@ class AsyncLease:
         if self._guard:
             self._guard.cancel()
             self._guard = None
-        only_by_us = self._interrupted and self._task.uncancel() <= self._cancels_before
+        for _cancel in range(self._cancels):
+            self._task.uncancel()
+        only_by_us = self._cancels > 0 and self._task.cancelling() <= self._cancels_before
         interrupted = only_by_us and kind is asyncio.CancelledError
         # Work that must stop, under this lease or another, cannot wait out a partition here.
-        own_or_inner = self._interrupted or kind is errors.InDoubtError
+        own_or_inner = self._cancels > 0 or kind is errors.InDoubtError
         outer = _winding_down and self._task.cancelling()
         await self._release_after_block(wait=not (own_or_inner or outer))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)

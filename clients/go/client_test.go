@@ -276,6 +276,18 @@ func TestADetachedLeaseAnswersOnlyToItsHandle(t *testing.T) {
 	failsAs(t, c.Release(ctx, handle), nil)
 }
 
+func TestALeaseIsTransferredUnderItsOwnContext(t *testing.T) {
+	c := connect(t, patient(t))
+	lease := must(c.TryAcquire(ctx, t.Name(), long))
+	work, cancel := context.WithTimeout(lease.Context(), time.Minute)
+	defer cancel()
+	ticket, err := lease.Transfer(work)
+	failsAs(t, err, nil)
+	failsAs(t, work.Err(), context.Canceled)
+	lease = must(c.Redeem(ctx, ticket, long))
+	failsAs(t, lease.Release(lease.Context()), nil)
+}
+
 func TestAClientFollowsItsKeyFileAfterAChangeOfDirectory(t *testing.T) {
 	config, folder, home := patient(t), t.TempDir(), must(os.Getwd())
 	good, file := must(os.ReadFile(config.KeyFile)), filepath.Join(folder, "key")

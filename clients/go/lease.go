@@ -141,19 +141,17 @@ func (l *Lease) renew(ctx context.Context, ttl time.Duration, dueAt Instant) err
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
 // After Detach it does nothing and fails as ErrInvalid, so it may always be deferred.
 func (l *Lease) Release(ctx context.Context) error {
-	if err := l.giveUp(); err != nil {
-		return err
-	}
-	return l.client.Release(ctx, l.handle)
+	return l.giveUpBy(ctx, func(ctx context.Context) error { return l.client.Release(ctx, l.handle) })
 }
 
 // Transfer gives the lease up, as Release does, for a one-use ticket. For one TTL the name is kept
-// for whoever passes that to Client.Redeem.
-func (l *Lease) Transfer(ctx context.Context) (Handle, error) {
-	if err := l.giveUp(); err != nil {
-		return Handle{}, err
-	}
-	return l.client.Transfer(ctx, l.handle)
+// for whoever passes that to Client.Redeem. ctx may come from the lease's own Context.
+func (l *Lease) Transfer(ctx context.Context) (ticket Handle, err error) {
+	err = l.giveUpBy(ctx, func(ctx context.Context) error {
+		ticket, err = l.client.Transfer(ctx, l.handle)
+		return err
+	})
+	return ticket, err
 }
 
 // Detach stops believing and renewing, and leaves the lease to whoever has the handle.
@@ -163,6 +161,25 @@ func (l *Lease) Detach() Handle {
 	l.detached = true
 	l.end(GivenUp)
 	return l.handle
+}
+
+// giveUpBy ends the belief, and then makes the call. Ending it cancels the lease's context. If ctx
+// comes from that, the call would cancel itself, so it keeps only the deadline.
+func (l *Lease) giveUpBy(ctx context.Context, call func(context.Context) error) error {
+	hadEnded := ctx.Err() != nil
+	if err := l.giveUp(); err != nil {
+		return err
+	}
+	if hadEnded || ctx.Err() == nil {
+		return call(ctx)
+	}
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		return call(context.Background())
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return call(ctx)
 }
 
 // giveUp ends the belief. It fails after Detach, since whoever has the handle may be believing.

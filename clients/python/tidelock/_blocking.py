@@ -4,7 +4,7 @@ import contextlib
 import math
 import os
 import threading
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Self, TypeVar
 
 from . import errors
@@ -16,6 +16,11 @@ from ._messages import Change, Handle, NameInfo, Page, Revocation, Validity
 from ._session import at_most
 
 T = TypeVar("T")
+
+
+def _give_back(*leases: AsyncLease) -> None:
+    for lease in leases:
+        lease._session.give_back(lease._give_up(None))
 
 
 class Lease:
@@ -67,7 +72,7 @@ class Lease:
         self._give_up(self._lease.release())
 
     def transfer(self) -> Handle:
-        return self._give_up(self._lease.transfer())
+        return self._give_up(self._lease.transfer(), self._lease._session.give_back)
 
     def detach(self) -> Handle:
         async def detach() -> Handle:
@@ -75,11 +80,11 @@ class Lease:
 
         return self._give_up(detach())
 
-    def _give_up(self, work: Coroutine[Any, Any, T]) -> T:
+    def _give_up(self, work: Coroutine[Any, Any, T], undo: Callable[[T], None] | None = None) -> T:
         """The belief ends even if the loop never runs `work`."""
         self._given_up_by = self._given_up_by or threading.get_ident()
         self._lease._stop_believing(Standing.GIVEN_UP)
-        return self._loop.run(work)
+        return self._loop.run(work, undo)
 
     def __enter__(self) -> Self:
         self._lease._claim_block()
@@ -113,7 +118,9 @@ class Watch:
         return self._watch.revision
 
     def next(self, wait: float = math.inf) -> list[Change]:
-        return self._loop.run(self._watch.next(wait))
+        news = self._loop.run(self._watch._peek(wait))
+        self._watch.revision = news.through
+        return news.changes
 
 
 class Client:
@@ -152,7 +159,7 @@ class Client:
         call = self._client.acquire(
             name, ttl=ttl, wait=wait, limit=limit, value=value, auto_renew=auto_renew
         )
-        return Lease(self._loop, self._loop.run(call))
+        return Lease(self._loop, self._loop.run(call, _give_back))
 
     def acquire_all(
         self,
@@ -166,13 +173,14 @@ class Client:
         call = self._client.acquire_all(
             names, ttl=ttl, limit=limit, value=value, auto_renew=auto_renew
         )
-        return [Lease(self._loop, lease) for lease in self._loop.run(call)]
+        leases = self._loop.run(call, lambda won: _give_back(*won))
+        return [Lease(self._loop, lease) for lease in leases]
 
     def redeem(
         self, ticket: Handle, *, ttl: float = 10, value: bytes = b"", auto_renew: bool = True
     ) -> Lease:
         call = self._client.redeem(ticket, ttl=ttl, value=value, auto_renew=auto_renew)
-        return Lease(self._loop, self._loop.run(call))
+        return Lease(self._loop, self._loop.run(call, _give_back))
 
     def get(self, name: str, after: int = 0) -> NameInfo:
         return self._loop.run(self._client.get(name, after))
@@ -197,4 +205,4 @@ class Client:
         self._loop.run(self._client.release(handle))
 
     def transfer(self, lease: Handle) -> Handle:
-        return self._loop.run(self._client.transfer(lease))
+        return self._loop.run(self._client.transfer(lease), self._client._session.give_back)

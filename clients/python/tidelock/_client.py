@@ -30,6 +30,12 @@ class AsyncWatch:
         After NotExecutedError, call it again: nothing is lost. It raises HistoryGoneError if it has
         fallen too far behind.
         """
+        news = await self._peek(wait)
+        self.revision = news.through
+        return news.changes
+
+    async def _peek(self, wait: float) -> m.Changes:
+        """Moves `revision` past no change, since the caller may yet be interrupted."""
         until = now() + wait
         while True:
             async with at_most(max(0, min(self._read_at, until) - now())):
@@ -38,10 +44,10 @@ class AsyncWatch:
             if self._session.closing:
                 raise errors.NotExecutedError("nothing was done: the client is closed")
             news = await self._session.read(m.Changes, m.Watch(self._prefix, self.revision))
-            self.revision = news.through
             self._read_at = now() + (0 if news.more else self._interval)
             if news.changes or now() >= until:
-                return news.changes
+                return news
+            self.revision = news.through
 
 
 class AsyncClient:

@@ -33,7 +33,8 @@ class Loop:
     def inherited(self) -> bool:
         return self._fork.in_child
 
-    def run(self, work: Coroutine[Any, Any, T]) -> T:
+    def run(self, work: Coroutine[Any, Any, T], undo: Callable[[T], None] | None = None) -> T:
+        """If the caller is interrupted, `work` is cancelled, or else `undo` gets its result."""
         if self.inherited:
             work.close()
             raise RuntimeError("a Tidelock client does not survive a fork; make a new one")
@@ -51,10 +52,16 @@ class Loop:
             task.add_done_callback(self._forget)
             task.add_done_callback(wake)
 
+        def abandon() -> None:
+            for task in started:
+                succeeded = not (task.cancel() or task.cancelled() or task.exception())
+                if succeeded and undo and self._open:
+                    undo(task.result())
+
         try:
             waited = self._call(start)
         except BaseException:  # Such as a KeyboardInterrupt.
-            self._post(lambda: [task.cancel() for task in started])
+            self._post(abandon)
             raise
         if not waited:
             raise errors.UnknownError("a finalizer made this call, so it goes on without a result")

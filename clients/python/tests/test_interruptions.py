@@ -1,0 +1,59 @@
+"""A blocking call that is interrupted just as it ends loses nothing, on a real cluster."""
+
+from collections.abc import Callable
+from queue import SimpleQueue
+
+import pytest
+from support import eventually, patient
+
+from tidelock import Client, _loop
+
+LONG = 600
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+def _interrupt(call: Callable[[], object]) -> object:
+    """As by a signal whose handler is slow to raise. Keep the result, as a handler would."""
+
+    class Interrupted(SimpleQueue[object]):
+        def get(self, block: bool = True, timeout: float | None = None) -> object:
+            super().get()
+            raise KeyboardInterrupt
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt) as caught:
+        patch.setattr(_loop, "SimpleQueue", Interrupted)
+        call()
+    return caught
+
+
+def test_a_watch_skips_nothing(name: str) -> None:
+    with Client(patient()) as client:
+        watch = client.watch(name)
+        lease = client.acquire(name, ttl=LONG)
+        _interrupt(watch.next)
+        resumed = client.watch(name, after=watch.revision)
+        lease.release()
+        assert watch.next()[0].kind.name == resumed.next()[0].kind.name == "GRANTED"
+
+
+@pytest.mark.parametrize("how", ["acquire", "acquire_all", "redeem", "transfer", "transfer-handle"])
+def test_what_the_call_won_is_given_back(name: str, how: str) -> None:
+    with Client(patient()) as client:
+        if how == "acquire":
+            caught = _interrupt(lambda: client.acquire(name, ttl=LONG))
+        elif how == "acquire_all":
+            caught = _interrupt(lambda: client.acquire_all([name + "/other", name], ttl=LONG))
+        elif how == "redeem":
+            ticket = client.acquire(name, ttl=LONG).transfer()
+            caught = _interrupt(lambda: client.redeem(ticket, ttl=LONG))
+        elif how == "transfer":
+            caught = _interrupt(client.acquire(name, ttl=LONG).transfer)
+        else:
+            handle = client.acquire(name, ttl=LONG).detach()
+            caught = _interrupt(lambda: client.transfer(handle))
+        eventually(lambda: client.get(name).holder_count == 0)
+        assert caught

@@ -87,12 +87,4 @@ net::Address client_address_of(Member member, const config::Config& config) {
       .client_address.resolve_local();
 }
 
-std::optional<Member> member_with(const net::Address& address, const config::Config& config) {
-  std::optional<Member> found;
-  each_member(config, [&](Member member) {
-    if (address_of(member, config).literal() == address) found = member;
-  });
-  return found;
-}
-
 }  // namespace tidelock::server

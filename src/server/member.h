@@ -68,8 +68,4 @@ void require_member(Member member, const config::Config& config);  // Throws Err
 // Where a sequencer or a proxy listens for clients. It may wait for a name server, and throw Error.
 [[nodiscard]] net::Address client_address_of(Member member, const config::Config& config);
 
-// Finds only a member whose address is written as an IP address. AddressBook knows the others.
-[[nodiscard]] std::optional<Member> member_with(const net::Address& address,
-                                                const config::Config& config);
-
 }  // namespace tidelock::server

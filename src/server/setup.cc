@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 
 namespace tidelock::server {
 
@@ -27,12 +28,18 @@ Setup::Setup(const Invocation& given)
 }
 
 Intake Setup::peer_intake() const {
-  return {faults(), station_of(self()), 0,
-          [this](const net::Address& sender) {
-            const auto member = member_with(sender, config);
-            return member ? std::optional(station_of(*member)) : std::nullopt;
-          },
-          net::Inbox::for_trains()};
+  std::multimap<std::uint16_t, Member> by_port;  // It is asked for every datagram.
+  for (const Member member : members_of(config)) {
+    if (const auto& its = address_of(member, config).literal())
+      by_port.emplace(its->port(), member);
+  }
+  const auto locate = [this, by_port](const net::Address& sender) -> std::optional<net::Station> {
+    for (auto [at, end] = by_port.equal_range(sender.port()); at != end; ++at) {
+      if (address_of(at->second, config).literal() == sender) return station_of(at->second);
+    }
+    return std::nullopt;
+  };
+  return {faults(), station_of(self()), 0, locate, net::Inbox::for_trains()};
 }
 
 ProcessReport Setup::report(const Drops& drops, const seal::Keyring& keyring) const {

@@ -212,6 +212,36 @@ TEST_P(Job, IsKilledByTheWrapperThoughItsLogIsStalled) {
   EXPECT_EQ(wrapper.exit_code(), kLeaseEnding) << "it was not left to the fuse";
 }
 
+TEST_P(Job, IsWarnedThoughNobodyReadsTheWrappersLog) {
+  const fs::path fifo = home.path() / "log";
+  ASSERT_EQ(::mkfifo(fifo.c_str(), 0600), 0);
+  net::Descriptor log(::open(fifo.c_str(), O_RDWR | O_CLOEXEC), "open a FIFO");
+  become = "env --default-signal=PIPE " + become;
+  Shell wrapper = run("--ttl 10s 2>log", R"(
+    trap "sleep 0.2; echo wound down; exit" TERM; echo ready; while :; do sleep 0.05; done)");
+  wrapper.line();
+  log = {};
+
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
+  EXPECT_EQ(wrapper.line(), "wound down");
+  EXPECT_EQ(wrapper.exit_code(), kLeaseEnding);
+}
+
+// timeout(1), for one, leaves the process group that has the keyboard.
+TEST_P(Job, GetsCtrlCInAnyProcessGroup) {
+  become = "env --default-signal=INT setsid --ctty " + become;
+  for (const char* prefix : {"", "setsid"}) {
+    const net::Descriptor keyboard(::posix_openpt(O_RDWR | O_NOCTTY | O_CLOEXEC), "open a pty");
+    ASSERT_EQ(::unlockpt(keyboard.get()), 0);
+    Shell wrapper = run(fmt::format("<{}", ::ptsname(keyboard.get())),
+                        fmt::format(R"(exec {} sh -c "echo ready; exec sleep 20")", prefix));
+    ASSERT_EQ(wrapper.line(), "ready");
+    ASSERT_EQ(::write(keyboard.get(), "\3", 1), 1);
+    EXPECT_EQ(wrapper.exit_code(), 128 + SIGINT) << prefix;
+    client->acquire("job", {.wait = 1min}).wait().value().release().wait().value();
+  }
+}
+
 TEST_P(Job, GoesOnWaitingAfterAHangupUnderNohup) {
   Lease lease = client->acquire("job").wait().value();
   become = "nohup " + become;

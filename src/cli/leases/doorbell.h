@@ -16,7 +16,7 @@ class Doorbell {
  public:
   struct Signal {
     int number = 0;
-    bool from_keyboard = false;  // So every process in the foreground has had it.
+    bool from_keyboard = false;  // So every process in our group has had it.
   };
 
   explicit Doorbell(std::initializer_list<int> signals = {SIGINT, SIGTERM, SIGHUP});

@@ -31,6 +31,9 @@ class ProcessTree {
   void signal(int number) {
     order({Order::Kind::kSignal, static_cast<std::uint64_t>(number)});
   }  // To the command alone.
+  void pass_on_keystroke(int signal) {
+    order({Order::Kind::kKeystroke, static_cast<std::uint64_t>(signal)});
+  }
 
   [[nodiscard]] int fd() const { return handle_.get(); }  // Readable once gone() is true.
   [[nodiscard]] bool gone(Millis wait = {}) const;

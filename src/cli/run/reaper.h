@@ -23,6 +23,8 @@ struct Order {
     kDeadline,  // Kill them all at this time, in nanoseconds of Clock, unless another comes first.
     kStart,     // Start the command, with this token.
     kSignal,    // Send the command this signal.
+    // The terminal sent our process group this signal. Send it to the command's, if it has its own.
+    kKeystroke,
   };
   Kind kind = Kind::kDeadline;
   std::uint64_t value = 0;

@@ -24,6 +24,9 @@ class Stderr {
  public:
   void say(const char* line) {
     writers_.emplace_back([line = std::string_view(line)] {
+      sigset_t all;  // Or SIGPIPE would kill the wrapper, and the command with it.
+      ::sigfillset(&all);
+      ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
       std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
     });
   }
@@ -61,7 +64,8 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
       log.say("tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
     }
     const std::optional signal = doorbell.wait(net::now() + std::min(left, ttl / 16));
-    if (signal && !signal->from_keyboard) tree.signal(signal->number);
+    if (!signal) continue;
+    signal->from_keyboard ? tree.pass_on_keystroke(signal->number) : tree.signal(signal->number);
   }
   const int code = tree.finish();
   return in_doubt ? EX_TEMPFAIL : code;

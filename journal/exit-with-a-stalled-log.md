@@ -16,3 +16,5 @@ and then exits with the right code. A crash report or a broken invariant gets a 
 for that too, and leaves as in a crash (`HungDisk.*`). That ends a wait that can be killed, as on NFS. No process can exit from one that cannot.
 
 **Later.** The alarm never came if SIGALRM was blocked, as it is in every handler under ThreadSanitizer, and `LastWords.ACrashOfTheStateMachine…` hung there. The thread now unblocks it first.
+
+Nor did it end process 1 of a container, for which the kernel discards a signal that has no handler. That one now has a handler, and exits 142 (`LastWords.OfAContainersFirstProcess…`).

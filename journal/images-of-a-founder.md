@@ -16,3 +16,5 @@ The note also says when it was left, and counts for a day. At first that day wen
 **Tests.** `Init.ImagesOfAFounderWaitOnTheFirstDayToo`, `Init.AFounderThatIsRestarted…` and `Init.SaysThatItWillWait…`.
 
 **Cost.** A new cluster waits `max_ttl` once if the founder's machine reboots before the first view, if `init` ran as another user or in another container, or if there is no tmpfs for the marker.
+
+A note from the future was written by another clock, so its age is unknown. At first only one that was over a day ahead was refused. Now a second is enough (`Init.AFoundersNoteFromTheFuture…`).

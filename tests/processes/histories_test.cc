@@ -132,6 +132,16 @@ TEST_F(Init, AFounderWaitsAfterTheFirstDay) {
   EXPECT_FALSE(grants());
 }
 
+// It was written by another clock, as in a time namespace, so its age is unknown.
+TEST_F(Init, AFoundersNoteFromTheFutureIsRefused) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  storage::PosixDisk disk(disk_options(config, 0));
+  ASSERT_TRUE(disk.is_known_unused());
+  disk.note_unused(net::now_counting_suspend() + 1h);
+  EXPECT_FALSE(disk.is_known_unused());
+}
+
 TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
   const Lease ada = grant_and_put_back_images();
   power_on();

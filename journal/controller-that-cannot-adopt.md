@@ -12,3 +12,6 @@ At first the pid alone decided. But the two namespaces can each have a process w
 process as the one that has the sequencer's address.
 
 **Test.** `tests/faults/controller_cannot_adopt.py`.
+
+**Later.** Each look for a sequencer left a connection in a queue that nobody emptied. After 4,096 looks, which is 34 minutes of such a controller, no
+controller could adopt it any more. A sequencer now takes one off whenever it is asked for its report (`Controller.FindsASequencerHoweverOften…`).

@@ -1,4 +1,5 @@
 #include "processes/running.h"
+#include "server/process/nameplate.h"
 
 namespace tidelock::server {
 namespace {
@@ -47,6 +48,16 @@ TEST_F(Controller, IsNotNeededForAFailoverAndItsSuccessorTidiesUp) {
 
   await_successor(stamping, frozen);
   EXPECT_EQ(cluster->pid(standby), survivor);
+}
+
+// One that cannot adopt it looks twice a second.
+TEST_F(Controller, FindsASequencerHoweverOftenItWasLookedFor) {
+  start();
+  for (int look = 0; look < 5000; ++look) {
+    std::ignore = Nameplate::find(config.sequencers[0].peer_address);
+  }
+  EXPECT_TRUE(
+      eventually([&] { return Nameplate::find(config.sequencers[0].peer_address).has_value(); }));
 }
 
 TEST_F(Controller, BlamesNobodyForItsOwnPauseOrIsolation) {

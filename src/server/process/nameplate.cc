@@ -29,6 +29,11 @@ Nameplate::Nameplate(const net::HostPort& served) : socket_(local_socket()) {
   net::require(::listen(socket_.get(), SOMAXCONN), "listen on a local socket");
 }
 
+void Nameplate::forget_finders() const {
+  const int finder = ::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC);
+  if (finder >= 0) ::close(finder);
+}
+
 std::optional<Process> Nameplate::find(const net::HostPort& served) {
   const net::Descriptor socket = local_socket();
   ucred owner{};

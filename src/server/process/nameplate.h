@@ -16,6 +16,9 @@ class Nameplate {
 
   [[nodiscard]] static std::optional<Process> find(const net::HostPort& served);
 
+  // Call it now and then. Each find() waits in the socket's queue, and a full one refuses the next.
+  void forget_finders() const;
+
  private:
   net::Descriptor socket_;
 };

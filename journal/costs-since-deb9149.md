@@ -21,6 +21,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
 - A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.
+- `campaign` and `--hold` have three child processes, which do their reading and writing.
 - With one sequencer, `wait-healthy` exits 1.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL.

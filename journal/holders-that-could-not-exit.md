@@ -20,8 +20,18 @@ are waiting, it exits 4 and leaves its lease to expire.
 **Found later.** Closing the holder's files broke `--key /dev/stdin` and `/dev/fd/3`. Each is now replaced by an `O_PATH` descriptor, which
 still names the file, and has nothing to flush (`holders_test.py`).
 
-## Still open
+## A stalled key file, or `/etc/hosts`
 
-The client follows its key file on a thread of its own. If that is inside a request that a FUSE daemon has taken and does not answer, the
-process cannot be reaped, though its last line is printed and its output ends. `faults/hold_stalled_log.py key` is expected to fail.
-Untried: let a child follow the file, and pass each key over a socket. The client would need a way to be given a key other than by a path.
+**How it showed.** With its key file on a stalled FUSE filesystem, the holder printed its last line, but could not be reaped.
+
+**Cause.** The client follows its key file, and looks up host names, on threads of its own. No signal ends a request that a FUSE daemon has taken.
+
+**Fix.** The process whose exit is the signal touches no file once it has asked for a lease. The client's only two ways to one are now named
+([`api::Sources`](../src/api/setup.h)), and a holder has a third child, the [reader](../src/cli/leases/reader.h), take them. The reader has none of the holder's
+streams, and nobody waits for it. The configuration is read only at the start. `run` needs no reader: its reaper kills the command even if the wrapper cannot die.
+
+**Tests.** `faults/hold_stalled_log.py key` and `hosts`. `holders_test.py` checks that a rotated key and a host name still get through.
+
+**Cost.** One more process for each holder. If the reader is killed, the holder keeps the key and the addresses that it has, and exits 1 if they stop working.
+
+The program's own pages are still read on demand, so install `tidelock` on a local disk.

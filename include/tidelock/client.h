@@ -48,6 +48,7 @@ class Client {
  public:
   // Sends nothing yet. Throws std::runtime_error if the configuration or the key is unusable.
   explicit Client(const ClientOptions& options);
+  explicit Client(std::shared_ptr<api::Engine> engine);  // Internal.
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   // Ends all waits, and gives releases and other calls in flight up to a second to finish.

@@ -2,7 +2,6 @@
 
 #include "api/calls.h"
 #include "api/lease_state.h"
-#include "base/error.h"
 
 namespace tidelock {
 namespace {
@@ -11,22 +10,8 @@ using api::Engine;
 using leases::Operation;
 
 std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
-  for (const Millis timeout : {options.retry_for, options.resolve_for}) {
-    if (timeout >= 1ms && timeout <= leases::kWidestLimits.max_wait) continue;
-    throw Error("a timeout is {} ms; it must be from 1 ms to a year", timeout.count());
-  }
-  if (options.config_file.empty()) throw Error("the name of the configuration file is empty");
-  if (options.key_file && options.key_file->empty()) {
-    throw Error("the name of the key file is empty");
-  }
-  const config::Config config = config::load_for_client(options.config_file);
-  // The process may change its directory.
-  const seal::PrincipalKeyWatch file(absolute(options.key_file.value_or(config.client_key)));
-  return std::make_shared<Engine>(config,
-                                  client::Settings{.retry_for = options.retry_for,
-                                                   .resolve_for = options.resolve_for,
-                                                   .max_wait = config.limits.max_wait},
-                                  file.key(), file);
+  const api::Setup setup = api::read_setup(options);
+  return std::make_shared<Engine>(setup.config, setup.settings, setup.key, setup.sources);
 }
 
 client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
@@ -80,6 +65,8 @@ Pending<T> refuse_to_wait(Engine& engine) {
 }  // namespace
 
 Client::Client(const ClientOptions& options) : engine_(start_engine(options)) {}
+
+Client::Client(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {}
 
 Client::~Client() { engine_->close(); }
 

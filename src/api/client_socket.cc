@@ -10,22 +10,13 @@
 #include "config/endpoints.h"
 
 namespace tidelock::api {
-namespace {
 
-std::vector<net::HostPort> names_in(const config::Config& config) {
-  std::vector<net::HostPort> names;
-  for (const auto* servers : {&config.proxies, &config.sequencers}) {
-    for (const config::Sequencer& server : *servers) names.push_back(server.client_address);
-  }
-  return names;
-}
-
-}  // namespace
-
-ClientSocket::ClientSocket(const config::Config& config, net::Poller& poller, net::Waker& waker)
+ClientSocket::ClientSocket(const config::Config& config, const Sources& sources,
+                           net::Poller& poller, net::Waker& waker)
     : poller_(poller),
       proxies_(config.proxies.size()),
-      resolver_(names_in(config), {.wake = [&waker] { waker.wake(); }}),
+      resolver_(frontend_names(config),
+                {.wake = [&waker] { waker.wake(); }, .look_up = sources.look_up}),
       destinations_(resolver_.all_addresses()),
       socket_(net::wildcard_for(destinations_)) {
   poller_.watch(socket_.fd());

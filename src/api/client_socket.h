@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "api/setup.h"
 #include "client/frontend_list.h"
 #include "config/config.h"
 #include "net/poller.h"
@@ -15,7 +16,8 @@ namespace tidelock::api {
 class ClientSocket {
  public:
   // Has `poller` watch the socket. `waker` is woken when poll() has news.
-  ClientSocket(const config::Config& config, net::Poller& poller, net::Waker& waker);
+  ClientSocket(const config::Config& config, const Sources& sources, net::Poller& poller,
+               net::Waker& waker);
 
   // True if frontends() has changed. It never waits for a name server.
   bool poll();

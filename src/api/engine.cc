@@ -25,15 +25,15 @@ void set_alarm(const net::Descriptor& alarm, Instant when) {
 }  // namespace
 
 Engine::Engine(const config::Config& config, const client::Settings& settings,
-               const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file,
-               client::Routes routes)
+               const seal::PrincipalKey& key, const Sources& sources, client::Routes routes)
     : alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
-      socket_(config, poller_, waker_),
+      socket_(config, sources, poller_, waker_),
       connection_({config.protocol.group, socket_.frontends(), routes}, key, *this,
                   net::system_entropy),
       client_(connection_.connection(), settings),
       acquirer_(client_) {
-  if (file) key_file_.emplace(*file, [this] { waker_.wake(); });
+  if (sources.new_key)
+    key_file_.emplace(KeyFile{.new_key = sources.new_key}, [this] { waker_.wake(); });
   for (const int fd : {waker_.fd(), alarm_.get()}) poller_.watch(fd);
   thread_ = std::thread([this] { serve(); });
 }

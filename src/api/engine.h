@@ -26,9 +26,9 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
  public:
   using Job = std::function<void(Instant now)>;
 
-  // With a `file` that the key came from, it moves to whatever key replaces it there.
+  // It moves to each new key that `sources` gives.
   Engine(const config::Config& config, const client::Settings& settings,
-         const seal::PrincipalKey& key, const std::optional<seal::PrincipalKeyWatch>& file = {},
+         const seal::PrincipalKey& key, const Sources& sources = {},
          client::Routes routes = client::Routes::kFollow);
 
   // True in a forked child. The core may have been copied in the middle of a change, so there it is
@@ -67,6 +67,16 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   [[nodiscard]] Failure explain_silence(bool may_have_effect) const;
 
  private:
+  // Sources::new_key, as a KeyFollower takes it.
+  struct KeyFile {
+    static constexpr Duration kInterval = seal::PrincipalKeyWatch::kInterval;
+    [[nodiscard]] bool poll(Instant) { return (latest = new_key()).has_value(); }
+    [[nodiscard]] const seal::PrincipalKey& key() const { return latest.value(); }
+
+    decltype(Sources::new_key) new_key;
+    std::optional<seal::PrincipalKey> latest;
+  };
+
   void send(const nopaxos::Endpoint& to, ByteView datagram) override;
   void serve();
   [[nodiscard]] Instant step();
@@ -83,7 +93,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
 
   // Recursive, since after close() a job runs in its caller's thread, and so may its callback.
   std::recursive_mutex core_mutex_;
-  std::optional<seal::PrincipalKeyFollower> key_file_;
+  std::optional<seal::KeyFollower<KeyFile>> key_file_;
   client::SealedConnection connection_;
   client::Client client_;
   client::Acquirer acquirer_;

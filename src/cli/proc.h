@@ -1,8 +1,10 @@
 #pragma once
 
 #include <dirent.h>
+#include <sys/select.h>
 
 #include <charconv>
+#include <numeric>
 #include <string_view>
 #include <vector>
 
@@ -19,6 +21,14 @@ namespace tidelock::cli {
     if (std::from_chars(name.begin(), name.end(), number).ec == std::errc{}) all.push_back(number);
   }
   ::closedir(entries);
+  return all;
+}
+
+[[nodiscard]] inline std::vector<int> open_descriptors() {
+  std::vector<int> all = numbers_in("/proc/self/fd");
+  if (!all.empty()) return all;
+  all.resize(FD_SETSIZE);  // There is no /proc.
+  std::iota(all.begin(), all.end(), 0);
   return all;
 }
 

@@ -63,7 +63,7 @@ api::Engine& Prober::client_of(const net::Address& address) {
     only_this.sequencers.clear();
     clients_.emplace(endpoint,
                      std::make_shared<api::Engine>(only_this, client::Settings{timeout_, timeout_},
-                                                   key_, std::nullopt, client::Routes::kIgnore));
+                                                   key_, api::Sources{}, client::Routes::kIgnore));
   }
   return *clients_.at(endpoint);
 }

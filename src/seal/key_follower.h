@@ -84,6 +84,5 @@ class KeyFollower {
 };
 
 using KeyringFollower = KeyFollower<KeyringWatch>;
-using PrincipalKeyFollower = KeyFollower<PrincipalKeyWatch>;
 
 }  // namespace tidelock::seal

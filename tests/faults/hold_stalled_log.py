@@ -2,6 +2,7 @@
 
 One leader has its log there. The other has only its input, its errors and a spare descriptor there, and
 the pipe with its output must end too. With the argument `key`, their key file moves there as well.
+With `hosts`, they name the sequencers by a host name, and /etc/hosts moves there.
 The control leaves the filesystem alone.
 """
 import select
@@ -13,6 +14,15 @@ share = Share(FOLDER / "share")
 cluster = Cluster()
 key = cluster.folder / "leaders.key"
 shutil.copy(cluster.folder / "client.key", key)
+if sys.argv[1:] == ["hosts"]:
+    etc, named = FOLDER / "etc", cluster.folder / "named.toml"
+    named.write_text(cluster.config.read_text().replace('client_address = "127.0.0.1:', 'client_address = "sequencer:'))
+    need("sequencer:" in named.read_text(), "the sequencers were not renamed")
+    etc.mkdir()
+    (etc / "hosts").write_text("127.0.0.1 sequencer\n")
+    shutil.copy("/etc/ld.so.cache", etc)
+    shell(f"mount --bind {etc} /etc")
+    cluster.env["TIDELOCK_CONFIG"] = str(named)
 
 
 def campaign(name, redirections):
@@ -33,10 +43,15 @@ if not CONTROL:
 if sys.argv[1:] == ["key"]:
     key.unlink()
     key.symlink_to(share.folder / "key")
+if sys.argv[1:] == ["hosts"]:
+    cluster.env["TIDELOCK_CONFIG"] = str(cluster.config)
+    (etc / "hosts").unlink()
+    (etc / "hosts").symlink_to(share.folder / "hosts")
+    time.sleep(13)  # The longest time between two lookups.
 for name in leaders:
     cluster.must("revoke", name, "--timeout", "15s")
 
-within(20 if sys.argv[1:] else 40, lambda: all(leader.poll() is not None for leader in leaders.values()))
+within(40, lambda: all(leader.poll() is not None for leader in leaders.values()))
 codes = [leader.poll() for leader in leaders.values()]
 pipe_ended = bool(within(10, lambda: has_ended(leaders["piped"].stdout)))
 share.remove()

@@ -9,7 +9,7 @@ import struct
 import subprocess
 import time
 
-from running import Running
+from running import Running, eventually
 
 SO_TIMESTAMPNS = 35
 
@@ -50,6 +50,33 @@ class Holders(Running):
                                 stdin=key, stdout=subprocess.PIPE)
         self.addCleanup(holder.kill)
         self.assertIn(b"token=", holder.stdout.readline())
+
+    def test_a_holder_follows_its_key_file_and_a_host_name(self):
+        self.must("add-principal", "runners", "runners.key", "--hold", "scheduler", "--timeout", "60s")
+        config = self.folder / "named.toml"
+        # The resolver takes this spelling of an address, but to Tidelock it is a name.
+        name = "0x" + socket.inet_aton(self.host).hex()
+        config.write_text(f"""
+            client_key = "runners.key"
+            replicas = 5
+            sequencers = [{{ client_address = "{name}:7405" }}, {{ client_address = "{name}:7407" }}]
+            """)
+        holder = self.spawn("campaign", "scheduler", "--ttl", "24s", "--timeout", "60s",
+                            "--config", config, stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        self.assertIn(b"token=", holder.stdout.readline())
+        self.must("rotate-principal", "runners", "runners.key", "--grace", "0s", "--timeout", "60s")
+
+        left = []
+
+        def was_renewed():
+            found = json.loads(self.must("get", "scheduler", "--json", "--timeout", "60s"))
+            left.append(found["holders"][0]["remaining_ms"])
+            return left[-1] > min(left)
+
+        eventually(was_renewed)
+        holder.terminate()
+        self.assertEqual(holder.wait(60), 0)
 
     def test_a_wait_that_begins_in_an_outage_outlasts_it(self):
         replicas = [replica["pid"] for replica in self.status()["replicas"]]

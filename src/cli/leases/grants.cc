@@ -8,6 +8,7 @@
 
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
+#include "cli/leases/reader.h"
 #include "cli/leases/scribes.h"
 #include "cli/output.h"
 #include "net/clock.h"
@@ -144,7 +145,12 @@ struct Granting {
       doorbell.ring();
     };
 
-    std::optional<Client> client(std::in_place, access.client_options(options));
+    std::optional<Client> client;
+    if (hold) {
+      client.emplace(start_engine_with_reader(access.client_options(options)));
+    } else {
+      client.emplace(access.client_options(options));
+    }
     Result<T> result = doorbell.await(ask(*client, asked));
     if (!result && spends_ticket && result.failure().code == Failure::Code::kTooLate) {
       return report(options, {Failure::Code::kUnknown,

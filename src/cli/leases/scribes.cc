@@ -8,7 +8,6 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
-#include <numeric>
 
 #include "cli/output.h"
 #include "cli/proc.h"
@@ -17,14 +16,6 @@
 
 namespace tidelock::cli {
 namespace {
-
-std::vector<int> open_descriptors() {
-  std::vector<int> all = numbers_in("/proc/self/fd");
-  if (!all.empty()) return all;
-  all.resize(FD_SETSIZE);  // There is no /proc.
-  std::iota(all.begin(), all.end(), 0);
-  return all;
-}
 
 // Closing anything else does not wait for a filesystem.
 bool is_file(int fd) {

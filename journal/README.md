@@ -13,7 +13,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 - [the-parser-guessed](the-parser-guessed.md): changed arguments, swallowed flags and octal tokens, and the one rule that replaced them.
 - [run-with-a-stalled-log](run-with-a-stalled-log.md): the command outlived its lease while the reaper closed a file.
-- [run-without-a-namespace](run-without-a-namespace.md): four ways for work to outlive its lease, and one that is still open.
+- [run-without-a-namespace](run-without-a-namespace.md): the ways for work to outlive its lease, and why the reaper now traces the command.
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 

@@ -22,6 +22,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
 - A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.
 - `campaign` and `--hold` have three child processes, which do their reading and writing.
+- `run --no-namespace` [traces its command](run-without-a-namespace.md), which can no longer use `sudo`, a debugger or LeakSanitizer. Where `ptrace` is forbidden, it refuses to start.
 - With one sequencer, `wait-healthy` exits 1.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL.

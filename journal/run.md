@@ -14,11 +14,11 @@ All but the last two of these were only reasoned about:
 | A subreaper that kills its descendants | it is killed along with the wrapper |
 | A SIGKILL timer in the wrapper, whose death kills a PID namespace | namespaces are forbidden |
 
-The last is the default, and the one before it is `--no-namespace`. We chose not to fall back in
-silence, since the promise differs. `tests/jobs/run_test.cc` runs both, as root and as `nobody`, against
+The last is the default. The one before it was `--no-namespace`, as described here, until [tracing replaced it](run-without-a-namespace.md). We chose not to fall back in
+silence, since the two differ. `tests/jobs/run_test.cc` runs both, as root and as `nobody`, against
 a command that ignores SIGTERM and leaves a daemon that keeps forking. Its processes share a file lock,
-which the test tries the moment that it is granted the lease. One test shows the difference: with both
-of our processes killed, the tree dies in a namespace and survives without one.
+which the test tries the moment that it is granted the lease. One test showed the difference: with both
+of our processes killed, the tree died in a namespace and survived without one.
 
 A frozen wrapper is killed rather than left to wake, so Ctrl-Z ends a job within a TTL. Sparing it
 would have taken a third process, only to hold the timer.
@@ -40,11 +40,11 @@ for each generation: 4 ms of CPU, which took up to 350 ms to come by, and meanwh
 | and the newest processes are killed first | 0 of 8 | 1 of 20 |
 
 Blowing early costs nothing, since a wrapper that woke then would end the job anyway. We had guessed that it
-would be enough. No margin is, at every load, so `--no-namespace` remains the weaker promise.
+would be enough. No margin is, at every load, so `--no-namespace` remained the weaker promise.
 
 A run with 20 clusters on those two cores, which were otherwise useless, showed a second fault. The wrapper put
 the timer out as soon as it had *told* the reaper to kill. If both were stopped just then, the command ran on for
-good. Now the timer burns until the reaper has exited.
+good. Now the wrapper kills the reaper first.
 
 ## A wrapper that cannot die
 

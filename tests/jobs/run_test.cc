@@ -9,7 +9,6 @@
 
 #include "jobs/wire_to_cut.h"
 #include "processes/running.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -38,6 +37,13 @@ constexpr const char* kWithAWorker = R"(
 constexpr const char* kWithADaemon = R"(
   exec 9>lock; flock 9
   setsid sh -c "echo ready; while [ -e lock ]; do sleep 0.05; done" & wait)";
+
+// Each of its processes has a session of its own, and lives only until it has started the next.
+constexpr const char* kWithAHoppingDaemon = R"(
+  exec 9>lock; flock 9
+  echo "[ -e lock ] && exec setsid -f sh hop" >hop
+  sh hop; echo ready
+  while [ -e lock ] && [ ! -e enough ]; do sleep 0.05; done)";
 
 struct Way {
   bool as_root;
@@ -95,16 +101,17 @@ class Job : public Running, public testing::WithParamInterface<Way> {
     return wrapper.exit_code();
   }
 
-  // At one stroke, through their process group. Returns when the lease has passed on.
+  // Neither gets to act on the other's death. Returns when the lease has passed on.
   void kill_both_under(const char* script) {
     become = "setsid " + become;
     Shell wrapper = run("--ttl 4s", script);
     EXPECT_EQ(wrapper.line(), "ready");
     EXPECT_FALSE(tree_is_dead());
-    for (const pid_t pid : {wrapper.pid(), reaper_of(wrapper)}) {
-      EXPECT_EQ(::getpgid(pid), wrapper.pid());
-    }
-    ::kill(-wrapper.pid(), SIGKILL);
+    const pid_t reaper = reaper_of(wrapper);
+    wrapper.signal(SIGSTOP);
+    ::waitpid(wrapper.pid(), nullptr, WUNTRACED);
+    ::kill(reaper, SIGKILL);
+    wrapper.signal(SIGKILL);
     client->acquire("job", {.wait = 1min}).wait().value();
   }
 
@@ -252,9 +259,9 @@ TEST_P(Job, GoesOnWaitingAfterAHangupUnderNohup) {
   EXPECT_EQ(wrapper.line(), "ran");
 }
 
-TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
-  if (GetParam().in_namespace) GTEST_SKIP() << "there the kernel does the reaper's work";
-  Shell wrapper = run("--ttl 2s", kStubborn);
+TEST_P(Job, DiesWhenItsLeaseIsRevokedThoughTheReaperCannotRun) {
+  if (GetParam().in_namespace) GTEST_SKIP() << "there the reaper's death is what kills them";
+  Shell wrapper = run("--ttl 4s", kStubborn);
   wrapper.line();
   const pid_t reaper = reaper_of(wrapper);
   if (::ptrace(PTRACE_ATTACH, reaper, nullptr, nullptr) != 0) GTEST_SKIP() << "this needs ptrace";
@@ -262,14 +269,9 @@ TEST_P(Job, KeepsItsFuseWhileItWaitsForTheReaperToFinish) {
 
   EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
   const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
-  wrapper.signal(SIGSTOP);
-  siginfo_t death{};
-  EXPECT_TRUE(eventually([&] {
-    ::waitid(P_PID, wrapper.pid(), &death, WEXITED | WNOHANG | WNOWAIT);
-    return death.si_status == SIGKILL;
-  }));
-  ::ptrace(PTRACE_DETACH, reaper, nullptr, nullptr);
-  EXPECT_TRUE(eventually([&] { return tree_is_dead(); }));
+  EXPECT_TRUE(tree_is_dead());
+  ::kill(reaper, SIGKILL);
+  ::waitpid(reaper, nullptr, 0);
 }
 
 TEST_P(Job, DiesWhenTheWrapperIsFrozenAndTheReaperIsKilled) {
@@ -303,8 +305,57 @@ TEST_P(Job, DiesWithItsWorkersWhenBothAreKilled) {
 
 TEST_P(Job, LeavesNoDaemonWhenBothAreKilled) {
   kill_both_under(kWithADaemon);
-  if (!GetParam().in_namespace) KNOWN_ISSUE(tree_is_dead());
   EXPECT_TRUE(tree_is_dead());
+}
+
+TEST_P(Job, LeavesNoHoppingDaemonWhenBothAreKilled) {
+  kill_both_under(kWithAHoppingDaemon);
+  EXPECT_TRUE(tree_is_dead());
+}
+
+TEST_P(Job, LeavesNoHoppingDaemonWhenItExits) {
+  Shell wrapper = run("", kWithAHoppingDaemon);
+  EXPECT_EQ(wrapper.line(), "ready");
+  std::ofstream(home.path() / "enough");
+  EXPECT_EQ(wrapper.exit_code(), 0);
+  EXPECT_TRUE(tree_is_dead());
+}
+
+// The wrapper could not kill a process of another user.
+TEST_P(Job, GainsNoRightsFromASetuidProgram) {
+  if (GetParam().as_root || ::geteuid() != 0) GTEST_SKIP() << "this needs root and another user";
+  fs::copy("/usr/bin/id", home.path() / "id");
+  ASSERT_EQ(::chmod((home.path() / "id").c_str(), 04755), 0);
+  EXPECT_EQ(run("", "./id -u").line(), std::to_string(kNobody));
+}
+
+TEST_P(Job, StopsAndContinuesItsOwnChildren) {
+  Shell wrapper = run("", R"sh(
+    sh -c "kill -STOP \$\$; echo continued" &
+    until grep -q "^State:.[Tt]" /proc/$!/status; do sleep 0.01; done
+    sleep 0.2; echo stopped
+    while kill -CONT $! 2>/dev/null; do sleep 0.05; done)sh");
+  EXPECT_EQ(wrapper.rest(), "stopped\ncontinued\n");
+}
+
+TEST_P(Job, TakesAnInnerRunWithItWhenBothAreKilled) {
+  kill_both_under(R"(
+    exec 9>lock; flock 9
+    setsid ./tidelock run inner -c tidelock.toml --no-namespace -- \
+      setsid -w sh -c "echo ready; while [ -e lock ]; do sleep 0.05; done" & wait)");
+  EXPECT_TRUE(tree_is_dead());
+}
+
+TEST_P(Job, LeavesTheWrappersEarlierChildrenAlone) {
+  become += R"( sh -c 'sleep 600 >/dev/null & echo $!; exec "$@"' -)";
+  Shell wrapper = run("--ttl 4s", kStubborn);
+  const pid_t earlier = std::stoi(wrapper.line());
+  wrapper.line();
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  EXPECT_TRUE(tree_is_dead());
+  EXPECT_EQ(wrapper.exit_code(), kLeaseEnding);
+  EXPECT_EQ(::kill(earlier, SIGKILL), 0);
 }
 
 TEST_P(Job, StartsAfterAWaitThatWasSuspended) {

@@ -1,6 +1,5 @@
 #include "cli/run/process_tree.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -10,28 +9,31 @@
 
 #include <array>
 #include <cstring>
+#include <thread>
 
 #include "base/error.h"
-#include "cli/run/descendants.h"
 #include "net/clock.h"
 
 namespace tidelock::cli {
 namespace {
 
-constexpr Millis kRouseEvery = 5ms;
+bool has_children() {
+  siginfo_t info{};
+  return ::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
 
 Error cannot_contain(const Job& job, std::string_view why) {
   if (!job.in_namespace) return Error("cannot prepare to run the command: {}", why);
   return Error(
       "cannot give the command a PID namespace ({}); allow user namespaces, or pass "
-      "--no-namespace for a weaker guarantee",
+      "--no-namespace to trace it instead",
       why);
 }
 
 }  // namespace
 
 ProcessTree::ProcessTree(const Job& job, Duration leeway)
-    : in_namespace_(job.in_namespace), leeway_(leeway) {
+    : in_namespace_(job.in_namespace), leeway_(leeway), has_other_children_(has_children()) {
   if (::getpid() == 1) {
     throw Error("no timer can kill process 1; run this under an init, as with `docker run --init`");
   }
@@ -45,19 +47,15 @@ ProcessTree::ProcessTree(const Job& job, Duration leeway)
   std::array<int, 2> sockets{};
   net::require(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()),
                "make a socket");
-  std::array<int, 2> pipe{};
-  net::require(::pipe2(pipe.data(), O_CLOEXEC), "make a pipe");
-  ends_ = {{sockets[0], "make a socket"}, {pipe[1], "make a pipe"}};
-  reaper_ = fork_reaper(job, ends_, {{sockets[1], "make a socket"}, {pipe[0], "make a pipe"}});
+  socket_ = {sockets[0], "make a socket"};
+  reaper_ = fork_reaper(job, socket_.get(), net::Descriptor(sockets[1], "make a socket").get());
   if (reaper_ < 0) throw cannot_contain(job, std::strerror(errno));
   handle_ =
       net::Descriptor(static_cast<int>(::syscall(SYS_pidfd_open, reaper_, 0)), "watch a child");
 
   std::array<char, 256> message{};
-  ::recv(ends_.socket.get(), message.data(), message.size() - 1, 0);
+  ::recv(socket_.get(), message.data(), message.size() - 1, 0);
   if (message.data() != kReady) throw cannot_contain(job, message.data());
-  // If the reaper is killed its work falls to us, and so we must wake even if we were stopped.
-  if (!in_namespace_) signal_on_hangup(ends_.socket.get(), ::getpid(), SIGCONT);
 }
 
 ProcessTree::~ProcessTree() {
@@ -71,35 +69,40 @@ void ProcessTree::set_fuse(Clock::time_point when) {
   net::require(::timer_settime(fuse_, TIMER_ABSTIME, &setting, nullptr), "set a timer");
 }
 
-void ProcessTree::order(Order order) const {
-  ::send(ends_.socket.get(), &order, sizeof order, MSG_NOSIGNAL | MSG_DONTWAIT);
+void ProcessTree::start(Token token) {
+  started_ = true;
+  order({Order::Kind::kStart, token});
 }
 
-bool ProcessTree::gone(Millis wait) const {
+void ProcessTree::order(Order order) const {
+  ::send(socket_.get(), &order, sizeof order, MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+bool ProcessTree::gone() const {
   pollfd exited{.fd = fd(), .events = POLLIN};
-  return ::poll(&exited, 1, static_cast<int>(wait.count())) > 0;
+  return ::poll(&exited, 1, 0) > 0;
 }
 
 int ProcessTree::finish() {
   if (exit_code_) return *exit_code_;
-  ::shutdown(ends_.socket.get(), SHUT_WR);
-  if (in_namespace_) {
-    ::kill(reaper_, SIGKILL);
-  } else {
-    ends_.lifeline = {};  // The kernel kills the command's group at once, however busy the machine.
-    // The reaper has work to do, and if we are both stopped, only our death will wake it.
-    for (Millis wait{}; !gone(wait); wait = kRouseEvery) {
-      set_fuse(Clock::now() + leeway_);
-      ::kill(reaper_, SIGCONT);
-    }
-  }
+  ::kill(reaper_, SIGKILL);
   const itimerspec never{};
   ::timer_settime(fuse_, 0, &never, nullptr);
 
   int status = 0;
   ::waitpid(reaper_, &status, 0);
-  if (!in_namespace_ && WIFSIGNALED(status)) kill_descendants(Killer::kWrapper);
+  if (!in_namespace_ && started_) await_orphans(WIFSIGNALED(status));
   return exit_code_.emplace(exit_code_of(status));
+}
+
+// The reaper's death has killed its tracees, and made them our children. We cannot tell them from
+// other children, which may never end. A reaper that exited has waited for its tracees itself.
+void ProcessTree::await_orphans(bool reaper_was_killed) const {
+  if (!has_other_children_) {
+    while (::waitpid(-1, nullptr, 0) > 0) continue;
+  } else if (reaper_was_killed) {
+    std::this_thread::sleep_for(leeway_);
+  }
 }
 
 }  // namespace tidelock::cli

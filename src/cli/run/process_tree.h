@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "cli/run/reaper.h"
+#include "net/descriptor.h"
 #include "tidelock/types.h"
 
 namespace tidelock::cli {
@@ -14,20 +15,21 @@ namespace tidelock::cli {
 //   fuse: a kernel timer --SIGKILL--> this process --SIGKILL at its death--> the reaper, which is
 //   the first process of a PID namespace --SIGKILL at its death--> everything else in there
 //
+// Without a namespace the reaper is a Tracer, whose death does the same.
 // The kernel takes each of those steps, so none needs any of our processes to be running. In case
 // this process cannot die, the reaper is told each time of the fuse, and then kills the tree by
 // itself.
 class ProcessTree {
  public:
   // Gets all ready but the command. Make it in the main thread, before any other. Throws Error.
-  // While it finishes, this process may stand still for `leeway` before the fuse blows.
+  // Killed processes get `leeway` to die in, if there is no telling when they have.
   ProcessTree(const Job& job, Duration leeway);
   ProcessTree(const ProcessTree&) = delete;
   ProcessTree& operator=(const ProcessTree&) = delete;
   ~ProcessTree();
 
   void set_fuse(Clock::time_point when);  // Kills this process then, unless it is set again.
-  void start(Token token) { order({Order::Kind::kStart, token}); }
+  void start(Token token);
   void signal(int number) {
     order({Order::Kind::kSignal, static_cast<std::uint64_t>(number)});
   }  // To the command alone.
@@ -36,17 +38,20 @@ class ProcessTree {
   }
 
   [[nodiscard]] int fd() const { return handle_.get(); }  // Readable once gone() is true.
-  [[nodiscard]] bool gone(Millis wait = {}) const;
+  [[nodiscard]] bool gone() const;
   // Kills whatever is left, and waits until it is gone. Returns the command's exit code.
   int finish();
 
  private:
   void order(Order order) const;
+  void await_orphans(bool reaper_was_killed) const;
 
   bool in_namespace_;
   Duration leeway_;
+  bool has_other_children_;  // From before this program was executed.
+  bool started_ = false;
   timer_t fuse_{};
-  Ends ends_;
+  net::Descriptor socket_;
   pid_t reaper_ = 0;
   net::Descriptor handle_;
   std::optional<int> exit_code_;

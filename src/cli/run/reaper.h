@@ -6,8 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "net/descriptor.h"
-
 namespace tidelock::cli {
 
 struct Job {
@@ -33,15 +31,9 @@ struct Order {
 // The reaper's one message, if it is not what went wrong.
 inline constexpr std::string_view kReady = "ready";
 
-// One side of what joins the wrapper and the reaper.
-struct Ends {
-  net::Descriptor socket;
-  net::Descriptor lifeline;  // A pipe that carries nothing. The wrapper has the end for writing.
-};
-
-// Forks the reaper, which closes the wrapper's ends. It exits, with the command's code, only when
-// it has no descendants left. Returns -1 and sets errno if it cannot.
-[[nodiscard]] pid_t fork_reaper(const Job& job, const Ends& wrapper, const Ends& reaper);
+// Forks the reaper, given the two ends of a socket. It exits with the command's code, and none of
+// its descendants outlives it. Returns -1 and sets errno if it cannot.
+[[nodiscard]] pid_t fork_reaper(const Job& job, int wrappers_end, int reapers_end);
 
 // As a shell gives it, for a status from wait().
 [[nodiscard]] int exit_code_of(int status);

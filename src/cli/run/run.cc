@@ -86,9 +86,8 @@ struct Run {
     terms.wait = LeaseOptions::kForever;
     add_sharing(app, terms);
     add_terms(app, terms);
-    app.add_flag(
-        "!--no-namespace", job.in_namespace,
-        "Do without a PID namespace. Killing both tidelock processes then frees its daemons");
+    app.add_flag("!--no-namespace", job.in_namespace,
+                 "Trace it instead of giving it a PID namespace. It cannot use sudo or a debugger");
     access.declare(app);
     app.footer(
         "Exits with the command's code, or 75 if it was stopped because the lease was ending.\n"

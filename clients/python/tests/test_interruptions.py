@@ -1,12 +1,13 @@
-"""A blocking call that is interrupted just as it ends loses nothing, on a real cluster."""
+"""Calls that meet a signal or a cancellation, on a real cluster."""
 
+import asyncio
 from collections.abc import Callable
 from queue import SimpleQueue
 
 import pytest
 from support import eventually, patient
 
-from tidelock import Client, _loop
+from tidelock import AsyncClient, Client, _loop, errors
 
 LONG = 600
 
@@ -57,3 +58,20 @@ def test_what_the_call_won_is_given_back(name: str, how: str) -> None:
             caught = _interrupt(lambda: client.transfer(handle))
         eventually(lambda: client.get(name).holder_count == 0)
         assert caught
+
+
+def test_a_clean_up_after_a_cancellation_can_wait(name: str) -> None:
+    """Until Python 3.11.3, a timeout in a task that is being cancelled raised CancelledError."""
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, AsyncClient(patient()) as rival:
+            await client.acquire(name, ttl=LONG)
+            asyncio.current_task().cancel()  # type: ignore[union-attr]
+            try:
+                await asyncio.sleep(LONG)
+            except asyncio.CancelledError:
+                with pytest.raises(errors.BusyError):
+                    await rival.acquire(name, wait=0.5)
+                assert await (await client.watch(name)).next(wait=0.3) == []
+
+    asyncio.run(story())

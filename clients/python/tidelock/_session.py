@@ -52,9 +52,18 @@ def expect(kind: type[T], result: m.Result) -> T:
 @contextlib.asynccontextmanager
 async def at_most(seconds: float | None) -> AsyncIterator[None]:
     """Leaves the block, with no error, when the time is up."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(seconds):
+    task, limit = asyncio.current_task(), asyncio.timeout(seconds)
+    assert task
+    cancels_before = task.cancelling()
+    try:
+        async with limit:
             yield
+    except TimeoutError:
+        pass
+    except asyncio.CancelledError:
+        # Before 3.11.3, this is how the time is up in a task that has been cancelled earlier.
+        if not limit.expired() or task.cancelling() > cancels_before:
+            raise
 
 
 @dataclasses.dataclass

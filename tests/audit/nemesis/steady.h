@@ -59,6 +59,7 @@ class Steady {
   void flood(const bench::FloodPlan& plan);
   void attack(const HostileRunner::Plan& plan, std::size_t threads = 1);
   void kill_a_crowded_proxy();
+  void make_a_proxy_lossy();
   void starve_the_standby();
   void kill(const Members& victims, Duration length);
   void drain(const Members& proxies, Duration length);
@@ -67,6 +68,7 @@ class Steady {
   void slow_disks(const Members& replicas, Duration length);
   void slow_network(const Members& victims, Duration length);
   void isolate(const Members& victims, Duration length);
+  void flap(const Members& victims, Duration length);
   void cut_off_clients(const Members& victims, Duration length);
   void deafen_to_sequencers(const Members& proxies, Duration length);
   void block_from_sequencers(const Members& proxies, bool on);

@@ -4,6 +4,7 @@
 #include "audit/nemesis/steady.h"
 #include "bench/run/starver.h"
 #include "leases/operations.h"
+#include "net/clock.h"
 #include "wire/codec.h"
 
 namespace tidelock::audit {
@@ -14,6 +15,7 @@ using Role = server::Member::Role;
 constexpr Duration kFaultLasts = 3500ms;  // Longer than a TTL, so that its end saves no lease.
 constexpr Duration kAttackLasts = 6s;
 constexpr Duration kOutageLasts = 10s;
+constexpr Duration kFlappingLasts = 20s;  // The moments between outages add up to over a TTL.
 constexpr bench::FloodPlan kFlood{
     .datagrams_per_second = 5'000, .calls_per_datagram = 20, .connections = 20};
 constexpr std::string_view kHoldersAddress = "127.0.0.1:0";
@@ -39,6 +41,7 @@ std::vector<Steady::Fault> Steady::failures() {
   }
   if (!all(Role::kProxy).empty()) {
     faults.push_back({"kill a crowded proxy", Kind::kAttack, [this] { kill_a_crowded_proxy(); }});
+    faults.push_back({"make a proxy lossy", Kind::kAttack, [this] { make_a_proxy_lossy(); }});
   } else {
     faults.push_back({"starve the standby", Kind::kAttack, [this] { starve_the_standby(); }});
   }
@@ -100,6 +103,7 @@ std::vector<Steady::Fault> Steady::outages() {
   add("slow all disks", &Steady::slow_disks, all(Role::kReplica), kOutageLasts);
   add("slow the network", &Steady::slow_network, all(Role::kReplica), kOutageLasts);
   add("pause all sequencers", &Steady::pause, sequencers, 5s);
+  add("flap the links of all frontends", &Steady::flap, frontends(), kFlappingLasts);
   add("pause all proxies", &Steady::pause, all(Role::kProxy), kOutageLasts);
   add("kill all proxies", &Steady::kill, all(Role::kProxy), kOutageLasts);
   if (Members proxies = all(Role::kProxy); !proxies.empty()) {
@@ -180,6 +184,27 @@ void Steady::kill_a_crowded_proxy() {
   kill({server::proxy_member(0)}, kOutageLasts);
 }
 
+// Its link to the sequencers loses 70% in each direction. The board can only block a link, so the
+// dice are thrown for each moment, and not for each datagram.
+void Steady::make_a_proxy_lossy() {
+  const Member proxy = machine_of_one(Role::kProxy).front();
+  const Members sequencers = all(Role::kSequencer);
+  const auto block = [&](bool inward, bool outward, bool on) {
+    for (const Member sequencer : sequencers) {
+      if (inward) cluster_.block(sequencer, proxy, on);
+      if (outward) cluster_.block(proxy, sequencer, on);
+    }
+  };
+  Dice dice(weather_.seed);  // The number of throws varies, and must not change the later faults.
+  for (const Instant end = net::now() + kOutageLasts; net::now() < end;) {
+    const bool inward = dice.below(100) < 70;
+    const bool outward = dice.below(100) < 70;
+    block(inward, outward, true);
+    std::this_thread::sleep_for(200us);
+    block(inward, outward, false);
+  }
+}
+
 // Without proxies, the standby's frontends are half of all frontends.
 void Steady::starve_the_standby() {
   const std::uint8_t active = await_health().active_sequencer().value_or(0);
@@ -234,6 +259,15 @@ void Steady::isolate(const Members& victims, Duration length) {
   for (const Member member : victims) cluster_.isolate(member, true);
   std::this_thread::sleep_for(length);
   for (const Member member : victims) cluster_.isolate(member, false);
+}
+
+// Whenever the service works at all, every client can reach it.
+void Steady::flap(const Members& victims, Duration length) {
+  Dice dice(weather_.seed);
+  for (const Instant end = net::now() + length; net::now() < end;) {
+    isolate(victims, dice.between(150ms, 450ms));
+    std::this_thread::sleep_for(30ms);
+  }
 }
 
 void Steady::cut_off_clients(const Members& victims, Duration length) {

@@ -95,6 +95,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-busy-address-and-slow-disks](a-busy-address-and-slow-disks.md): a host's cap on renewals did not allow for slow saves.
 - [the-sweep-fell-behind](the-sweep-fell-behind.md): one principal's churn hid another's expiries.
 - [a-second-thread-ended-a-place](a-second-thread-ended-a-place.md): asking again cost a waiter its place.
+- [late-expiry](late-expiry.md): **open.** A busy frontend slows lease time though it serves every holder.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
 
 ### Tests
@@ -105,6 +106,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-flow](review-of-flow.md): the same for flow control and lease time.
 - [review-of-copies](review-of-copies.md): the same for the rule that a disk and its copy never count together.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
+- [review-of-mutants](review-of-mutants.md): four refreshed mutants had become easier to catch.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.
 - [results-that-were-dropped](results-that-were-dropped.md): Go's `Transfer` cancelled itself, and an interrupted Python call lost what it had won.
 - [signals-that-run-mishandled](signals-that-run-mishandled.md): Ctrl-C was swallowed, and a broken log killed the command unwarned.

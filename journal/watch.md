@@ -37,3 +37,5 @@ and 44 and 40 us a batch when none expires, which is within the noise. When most
 **Left open.** The search is bounded by how many bounds have come due, not by a budget, since a budget
 would make its result depend on the bounds. A million leases that all first fall due in one slot, and
 have all been renewed since, would cost one pause of some tens of milliseconds.
+It has [since been given a budget](bounded-work.md), and that tick now takes under a millisecond. The test is
+`BoundedWork.AnExpiryBehindManyRenewedLeases…`, which the mutant `expiry-search-without-budget` fails.

@@ -49,6 +49,22 @@ A clean run does not clear the [known issues](../README.md#known-issues). Their 
 - **`rotation_at_a_rate` was not judged once.** Its 200 clients had not all started in 30 s, with four trials and a build on its four cores.
 - **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more.
 
+## At 0053776
+
+By a reader who wrote none of the code. All 93 lines of the first list still have their words and their assumptions. The runs were three at a time on four cores, on a machine with a load of 80 to 120.
+
+| runs | result |
+|---|---|
+| all 60, seed 931236 | 56 kept, 4 broken, all judged. No wrong answer and no second believer. The four are below. |
+| the ten trials of `known.py`, seed 11 | Each showed its known issue. With syncs of 200 ms, a lease of 3 s had not passed on after 40 s. Servers on an old key file also reject the new keys, so running holders lose their leases. |
+| `large_requests`, which spares the replicas' datagrams | Kept. At deb9149 there was no service and leases expired, which `large_datagrams` could not show. |
+| `steady`'s new faults, a lossy proxy and flapping links | Kept, in 11 runs of the first and 2 of the second. At deb9149 they cost 966 leases together, and the flapping alone cost 2. |
+
+- **`steady`, both layouts: the Python holder of 1,000 leases lost 256 and 175.** In the 3 s before each loss it had waited 2.1 to 2.4 s for a CPU. No other holder lost any. The checker looks for
+  starvation only before a lapse, and these lapses were in outages, so it did not excuse them. It was left so.
+- **`steady`: a handover in a flood took 100.9 ms,** while the disk spent 177 ms in slow syncs. That fits a busy machine, but does not prove it.
+- **`mixtures` and `flapping_frontends`: the Python holder lapsed before any fault,** during a start that took 25 s. The trials did not yet record starvation at that time, so the cause is not proved. They now do.
+
 ## The bugs' first reproductions
 
 At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or guard against a bad fix, held. At deb9149, 13 did.

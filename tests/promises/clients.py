@@ -55,6 +55,7 @@ class Clients:
         author = self.record(kind, program, *more, config=config)
         self.trial.add("holder", client=author, holder_count=count)
         self.trial.holders[author] = count
+        self.trial.pids[author] = self.recorders[author].pid  # Its beliefs count from its first lease, so its starvation does too.
 
     def work(self, kind, name, seconds, flags=(), prefix=()):
         """Starts a program that works under a lease. Gives it, and the file in which it notes each step."""

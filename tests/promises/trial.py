@@ -35,6 +35,10 @@ class Trial:
         self.verdicts[check] = self.verdicts.get(check) or (None if holds else " ".join(otherwise.split()))
         return holds
 
+    def may_break(self, *checks):
+        """A known issue breaks these checks in this trial."""
+        print("may break:", *checks, flush=True)
+
     def repeat(self, turn, stop, after=0):
         def loop():
             stop.wait(after)
@@ -54,8 +58,7 @@ class Trial:
             return all(len(list_all(client, f"held/{author}.")) == count for author, count in self.holders.items())
         with self.servers.client() as client:
             lab.need(lab.within(30, lambda: time.sleep(0.5) or all_hold()), "the holders got no leases")
-        self.pids = {f"{role}-{index}": pid for (role, index), pid in self.servers.pids().items()}
-        self.pids |= {author: self.clients.recorders[author].pid for author in self.holders}
+        self.pids |= {f"{role}-{index}": pid for (role, index), pid in self.servers.pids().items()}
         time.sleep(2)  # The service promises more once it has been healthy for some seconds.
 
     def stop_clients(self):

@@ -73,21 +73,28 @@ def come_and_go(trial, name):
     return key
 
 
-def accepted_loss(trial):
-    """Three disks are gone. The other two missed the last writes, among them a principal that came and went."""
+def accept_three_empty_disks(trial, write):
+    """The other two missed the last writes. Gives what `write` gave."""
     servers = trial.servers
-    trial.start_clients()
-    time.sleep(5)
     survivors = trial.dice.sample(range(5), 2)
     with trial.span("loss"):
         servers.kill([("replica", index) for index in survivors])
-        key = come_and_go(trial, "guest")
+        written = write()
         servers.cut_power()
         for index in set(range(5)) - set(survivors):
             servers.swap_disk(index)
         servers.start(servers.servers)
         if not trial.expect("lossIsAccepted", servers.accept_loss(), "accept-loss did not go ahead in a minute"):
             trial.abandon()
+    return written
+
+
+def accepted_loss(trial):
+    """Among the lost writes is a principal that came and went."""
+    servers = trial.servers
+    trial.start_clients()
+    time.sleep(5)
+    key = accept_three_empty_disks(trial, lambda: come_and_go(trial, "guest"))
     servers.must("add-principal", "admins", servers.folder / "admins.key", "--admin", "")
     trial.bar("a revoked key", "get", "payroll", "--key", key)
     trial.demand_service(after_loss=True)

@@ -4,7 +4,7 @@ import signal
 import time
 
 import lab
-from servers import flap, lose, proxy_ports, replica_ports, sequencer_ports
+from servers import firewall, flap, lose, proxy_ports, replica_ports, sequencer_ports
 
 LASTING = 13  # Seconds. Longer than the 10 s in which service must go on.
 
@@ -61,6 +61,16 @@ def large_datagrams(trial):
             lab.drop(*((ports, ()) if "from" in what else ((), ports)), longer_than=700)
             time.sleep(6)
         time.sleep(3)
+
+
+def large_requests(trial):
+    """The replicas' large datagrams still arrive, so only the clients notice."""
+    trial.start_clients()
+    stamper = trial.servers.stamper()
+    with trial.fault("large datagrams from clients and frontends to the sequencer are lost", "backInTwoSeconds"):
+        firewall("th sport 7400-7404 accept")
+        lab.drop((), sequencer_ports(stamper), longer_than=700)
+        time.sleep(8)
 
 
 def sequencer_cut_off(trial):

@@ -58,6 +58,16 @@ def stalled_logs(trial):
         share.remove()
 
 
+def killed_reaper(trial):
+    trial.start_clients()
+    process, steps = trial.clients.work("run", "duty/daemon", 60, ["--no-namespace"])
+    lab.need(lab.within(20, lambda: steps.exists() and steps.read_text()), "the job did not start")
+    with trial.fault("both processes of `run --no-namespace` are killed", "goesOn"):
+        both = f"{process.pid} {lab.shell(f'cat /proc/{process.pid}/task/*/children')}"
+        lab.shell(f"kill -STOP {both}; kill -KILL {both}")
+        trial.take_over("duty/daemon", 2)
+
+
 def waiting_line(trial):
     """A waiter in each library keeps its place through an outage, and through 20 s in which it is cut off."""
     servers, files = trial.servers, []

@@ -1,0 +1,145 @@
+"""The faults behind the README's known issues. Each trial names the checks that its issue breaks. All others must hold."""
+import shutil
+import signal
+import time
+
+import lab
+from servers import CUT_OFF, firewall, replica_ports, sequencer_ports
+from trials.histories import accept_three_empty_disks
+from trials.keys import rotate_all
+from trials.links import LASTING
+from trials.runners import IN_GROUP
+
+LOST_LEASES = ("holdersStaySafe", "noLeaseExpires", "observersAgree")
+
+
+def admit_one_runner(trial, ports):
+    """It holds a lease, and is the only client that reaches these ports."""
+    _, steps = trial.clients.work("go-work", "duty/visitor", 60, prefix=IN_GROUP)
+    lab.need(lab.within(20, lambda: steps.exists() and steps.read_text()), "the visitor did not start")
+    firewall(f"meta mark {CUT_OFF} accept")
+    lab.drop(receivers=ports)
+
+
+def clients_cut_off(trial):
+    trial.may_break(*LOST_LEASES)
+    trial.start_clients()
+    with trial.fault("no client reaches a frontend", outage=True):
+        lab.cut({7500, 7501, 8000, 8001, 8002})
+        time.sleep(8)
+
+
+def one_visitor(trial):
+    servers = trial.servers
+    trial.may_break(*LOST_LEASES)
+    trial.start_clients()
+    with trial.fault("the proxies are paused, and only one client may reach the sequencers", outage=True):
+        admit_one_runner(trial, {7500, 7501})
+        servers.send(servers.proxies, signal.SIGSTOP)
+        time.sleep(36)
+        servers.send(servers.proxies, signal.SIGCONT)
+
+
+def stranded_at_the_standby(trial):
+    trial.may_break("goesOn", *LOST_LEASES)
+    trial.start_clients()
+    leader, _, stamper, standby = trial.servers.roles()
+    with trial.fault("clients reach only the standby, and it reaches neither the sequencer nor the leader", "goesOn", outage=True):
+        lab.cut(sequencer_ports(standby), sequencer_ports(stamper) | replica_ports(leader))
+        lab.cut({7500 + stamper})
+        time.sleep(LASTING)
+
+
+def runners_on_both_sides(trial):
+    trial.may_break("goesOn", *LOST_LEASES)
+    trial.start_clients()
+    _, _, stamper, standby = trial.servers.roles()
+    with trial.fault("the sequencers are cut apart, and one client reaches only the one that stamps", "goesOn", outage=True):
+        firewall(f"meta mark {CUT_OFF} th dport {7500 + standby} drop")
+        admit_one_runner(trial, {7500 + stamper})
+        lab.cut(sequencer_ports(stamper), sequencer_ports(standby))
+        time.sleep(LASTING)
+
+
+def dead_proxies(trial):
+    trial.may_break("passesOnInTime")
+    trial.start_clients()
+    with trial.fault("two proxies of three are dead", "goesOn", outage=True):
+        trial.servers.kill(trial.servers.proxies[:2])
+        trial.time_a_handover()
+        trial.servers.start_missing()
+
+
+def slow_all_disks(trial, seconds):
+    for replica in range(5):
+        trial.servers.slow_disk(replica, seconds)
+
+
+def slow_disks(trial):
+    trial.may_break("passesOnInTime", "deadHoldersPassOn")
+    trial.start_clients()
+    with trial.fault("every sync takes 200 ms", "goesOn", outage=True):
+        slow_all_disks(trial, 0.2)
+        trial.time_a_handover()
+        slow_all_disks(trial, 0)
+
+
+def very_slow_disks(trial):
+    trial.may_break("goesOn")
+    trial.start_clients()
+    with trial.fault("every sync takes 6 s", outage=True):
+        slow_all_disks(trial, 6)
+        time.sleep(12)
+        answered = trial.servers.cli("get", "anything", "--timeout", "40s", seconds=45).returncode in (0, 1)
+        trial.expect("goesOn", answered, "a read was not answered in 40 s")
+        slow_all_disks(trial, 0)
+        time.sleep(6)
+
+
+def three_disks_forget(trial):
+    """Nobody notices, so this is no accepted loss."""
+    servers = trial.servers
+    trial.may_break("nothingLost", "oneOrder", "oneBeliever", "watchersAgree", "mirrorIsExact", "atMostOnce",
+                    "executedOrNot", "unknownIsGivenBack", *LOST_LEASES)
+    trial.start_clients()
+    copied, *emptied = trial.dice.sample(range(5), 3)
+    unaware = sorted({*range(5)} - {copied, *emptied})
+    with trial.fault("three replicas serve alone, and after a power cut have an old copy and two empty disks", outage=True):
+        servers.kill([("replica", index) for index in (copied, *unaware)])
+        copy = servers.copy_disk(copied)
+        servers.start([("replica", copied)])
+        trial.demand_service(after_loss=True)
+        time.sleep(4)
+        servers.cut_power()
+        servers.swap_disk(copied, copy)
+        for replica in emptied:
+            servers.swap_disk(replica)
+        servers.start(servers.servers)
+
+
+def lost_revocation(trial):
+    servers, key = trial.servers, lab.FOLDER / "guest.key"
+    trial.may_break("deadKeysStayDead")
+    trial.start_clients()
+    servers.must("add-principal", "guest", key, "--read", "public/")
+    time.sleep(5)
+    accept_three_empty_disks(trial, lambda: servers.must("revoke-principal", "guest"))
+    trial.demand_service(after_loss=True)
+    trial.bar("a key whose revocation was lost", "list", "public/", "--key", key)
+    time.sleep(4)
+
+
+def old_cluster_key(trial):
+    servers = trial.servers
+    trial.may_break("deadKeysStayDead", "refusalsHaveCause", *LOST_LEASES)
+    trial.start_clients()
+    old = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "old.key")
+    with trial.fault("every key is rotated", "goesOn"):
+        lab.need(rotate_all(trial, "thief"), "a step of the rotation refused")
+    new = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "new.key")
+    with trial.fault("all servers start on the old key file, and then on the new", outage=True):
+        for file in (old, new):
+            servers.cut_power()
+            shutil.copy(file, servers.folder / "cluster.key")
+            servers.start(servers.servers)
+            time.sleep(6)

@@ -72,6 +72,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer; and what overload and a cold start still cause (open).
 - [heartbeats-kept-the-sequencer-behind](heartbeats-kept-the-sequencer-behind.md): one slow save made every heartbeat costly, and the sequencer fell silent.
 - [very-slow-disks](very-slow-disks.md): sessions lapse faster than disks of over 5 s can uphold them (open).
+- [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer, a cold start had two elections; and what overload still causes (open).
+- [very-slow-disks](very-slow-disks.md): sessions lapsed faster than disks of over 5 s could uphold them (open from 10 s); and late votes undid a lapse.
 
 ### Operations
 

@@ -15,4 +15,4 @@ its own offer at the replicas, so a lone sequencer on slow disks got no session 
 `AcceptLoss.IsNotShortenedBelowTheLapse…`, `Failover.ALoneSequencerWhoseSession…`, and the model's `SessionNeverLapses`. The two removed tests are back, as
 `Resumption.TokensMoveUpToTheDateAfterALong…`. Their outage is now 10.1 s and not 4 s: that is the least that `accept-loss` waits, so no shorter one can hide a grant.
 
-**Cost.** One more view after an outage of 10 s. No service while writes take over about 5 s on most disks, where it used to crawl.
+**Cost.** One more view after an outage of 10 s. No service while writes take [10 s or more](very-slow-disks.md) on most disks, where it used to crawl.

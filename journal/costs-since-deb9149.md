@@ -17,7 +17,8 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 ## Behaviour
 
 - Tokens have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
-- A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take over 5 s for a write**.
+- A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**.
+- After a cold start, the election waits until one replica has replayed its log.
 - A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
 - A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.

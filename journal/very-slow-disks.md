@@ -1,12 +1,28 @@
-# Sessions lapse faster than very slow disks can uphold them (open)
+# Sessions lapsed faster than very slow disks could uphold them (open from 10 s)
 
-**How it shows.** Every write takes 6 s on all disks. Nothing is answered until they recover, against P5. At deb9149, before sessions lapsed, calls took three writes.
+**How it showed.** Every write took 6 s on all disks. Nothing was answered until they recovered, against P5. At deb9149, before sessions lapsed, calls took three writes.
 
-**Cause.** A session lapses 10 s after the last saved slot was stamped (`nopaxos/lapse.h`). That slot is up to two writes old when the next is saved.
+**Cause.** A session lapsed 10 s after the last saved slot was *stamped* (`nopaxos/lapse.h`). That slot is up to two writes old when the next is saved.
+Safety needs only the time at which the majority *voted*, but the sequencer did not know it, since votes can wait in a socket.
 
-**Tried.** It was three writes, since ticks stopped once 32 were unanswered, and so disks of 4 s lost their session. A tick now follows every 500 ms however many wait, which moves the limit to 5 s.
-To remove it, replicas would have to uphold a session without writing. The lapse keeps tokens rising through an accepted loss, which matters more, so that was not attempted.
+**Fix.** Votes echo the clock of the sequencer's latest stamp or heartbeat. When a slot is saved, the session is upheld from the time that a majority, with the leader, has echoed.
+The entry that opens the session counts as its first slot; otherwise the first stamp would have to be saved within two writes of the offer.
+So the rule is what [guarantees.md](../docs/guarantees.md#when-saved-writes-are-lost) says: 10 s in which nothing was saved. A replica that gets its stamps only from peers echoes nothing, and then the stamp's time counts as before.
 
-**Measured** in the simulator, also after a crash of the sequencer or the leader: with writes of up to 4.5 s a call ends within 21 s, at 4.9 s within 34 s, and at 5.5 s not in 200 s.
+**Tests.** `Standstill.DisksThatAllTakeSixSeconds…` and `…NineSeconds…`. `Resumption.TokensMoveUpToTheDateAfterTheDisksHung` shows that an echo without a save upholds nothing.
 
-**Test.** `Standstill.DisksThatStallTogether…` passes. `Standstill.DisksThatAllTakeSixSecondsStillServe` is expected to fail.
+**Cost.** Up to 9 bytes in each message of votes.
+
+## Late votes undid a lapse
+
+Found by reading. The replicas were paused, and the sequencer stamped on for 9.9 s before it was paused too. When all woke 5 s later, it read the votes for those last stamps before it looked at the time,
+and went on in its session. A loss accepted in those 15 s could have granted higher tokens (P6c). Now votes count only if the session has not lapsed by the time that they are read.
+`Resumption.VotesThatComeAfterTheLapseDoNotUndoIt`.
+
+## Still open
+
+Writes of 10 s or more give no service. `Standstill.DisksThatAllTakeElevenSeconds…` is expected to fail. Two designs were rejected on paper:
+
+- **Echoes uphold a session without any save.** Such disks cannot be told from ones that have hung, which is just when an operator accepts a loss. If they recovered later, they would issue lower tokens.
+- **A stamp carries a date,** in place of a new session. A session's date is one write old when it is saved, so nothing less would do. But the date must be the median of a majority's clocks, and must reach
+  the log's `resumed`, on which invitations rest. That is a second way to move tokens, and a new batch format, for calls that would take 20 to 30 s.

@@ -200,15 +200,29 @@ TEST(Standstill, EquallySlowDisksAndLossCauseNoFailover) {
   }
 }
 
-TEST(Standstill, DisksThatAllTakeSixSecondsStillServe) {
+bool serves_with_disks_that_take(Duration write_time, auto fault) {
   Cluster cluster;
   ClientHost& client = cluster.add_client({.retry_for = 1h});
   cluster.await(client.acquire("first", {}));
-  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(6s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(write_time);
   cluster.run_for(30s);
+  fault(cluster);
   const CallPtr call = client.acquire("second", {});
   cluster.run_for(90s);
-  KNOWN_ISSUE(call->ended());
+  return call->ended();
+}
+
+TEST(Standstill, DisksThatAllTakeSixSecondsStillServe) {
+  EXPECT_TRUE(serves_with_disks_that_take(6s, [](Cluster&) {}));
+}
+
+TEST(Standstill, DisksThatAllTakeNineSecondsServeThroughAFailover) {
+  EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) { it.sequencer().crash(); }));
+  EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) { it.leader().crash(); }));
+}
+
+TEST(Standstill, DisksThatAllTakeElevenSecondsStillServe) {
+  KNOWN_ISSUE(serves_with_disks_that_take(11s, [](Cluster&) {}));
 }
 
 void keep_restarting(Cluster& cluster, Server& server, Duration up, Duration down) {

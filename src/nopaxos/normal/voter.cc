@@ -14,6 +14,10 @@ Slot back_from(Slot slot, std::uint64_t steps) {
 
 }  // namespace
 
+void Voter::note(const Heartbeat& heartbeat) {
+  if (heartbeat.session == ledger_.log().session().number) heard_ = heartbeat;
+}
+
 void Voter::advance(Slot saved) {
   const Log& log = ledger_.log();
   const Slot last = ledger_.durable_end();
@@ -27,8 +31,12 @@ void Voter::advance(Slot saved) {
   const Slot repeat_after = back_from(std::min(voted_.slot, last), kVotesRepeated);
   Slot slot = std::max({saved.next(), repeat_after, log.trimmed(), log.session().opened_at.next(),
                         back_from(last, context_.settings.max_unanswered_slots)});
+  const SessionNumber session = log.session().number;
+  const Duration heard = heard_.session == session ? heard_.clock : Duration{};
+  // Until the first stamp is on disk, it vouches for the entry that opened the session.
+  if (repeat_ && heard_.session == session && last == log.session().opened_at) slot = last;
   while (slot <= last) {
-    Votes votes{ledger_.view(), log.session().number, slot, {}, ledger_.journal_space()};
+    Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard};
     for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
       votes.digests.push_back(log.prefix(slot).mark.digest);
     }

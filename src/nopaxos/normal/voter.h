@@ -12,6 +12,7 @@ class Voter {
 
   // Votes for what is new. The sequencer needs no more votes up to `saved`.
   void advance(Slot saved);
+  void note(const Heartbeat& heartbeat);
   // The sequencer is still waiting, so the last votes may have been lost.
   void repeat() { repeat_ = true; }
 
@@ -20,6 +21,7 @@ class Voter {
   const Ledger& ledger_;
   View view_;
   Mark voted_;
+  Heartbeat heard_;  // The latest, of any session that the log has ended in.
   bool repeat_ = false;
 };
 

@@ -13,4 +13,17 @@
 
 **Cost.** The view that admits a newcomer holds up the service for one round trip to it.
 
-**Still open.** A newcomer that is over eight timeouts away is never admitted. Waiting for it stalled every call for as long, at each renewal. `Standstill.ANewcomerThatIsHalfASecondAway…` is expected to fail.
+## Over eight timeouts away
+
+Such a newcomer was still never admitted, and the leader kept renewing its view for it. To wait for it would stall every call for as long.
+
+**Fix.** The rule is that a newcomer [shows up for the very view](generations.md#not-unseating-the-innocent) that admits it, not that the service stops meanwhile. So the leader asks a far one to promise
+its *next* view, and serves on. It stands for that view once the answer comes. To the models this is a candidate whose own promise comes late.
+
+The place's old machine may now return and vote between that answer and the view, and would be put out for a newcomer that has gone. So the answer counts only within a round trip of the last question,
+and only if no other process has answered in that place since. And as ever, a report from the newcomer must arrive while the leader stands.
+
+**Tests.** `Standstill.ANewcomerThatIsHalfASecondAway…`, `Standstill.FarNewcomersTakeOneViewEach…` (up to 4.5 s), and `Replacement.AFarNewcomerThatHasGone…`.
+
+**A sibling.** The leader took a replica to have caught up if its reported log was within 1,024 slots of the sync point *now*. At 5,000 slots a second, one that was 300 ms away never was, whether it was
+replaced or only rebooted. A report now names the leader's end that it answers. `Standstill.AFarReplicaIsVerifiedThoughTheLogGrowsFast`.

@@ -158,6 +158,40 @@ TEST(Replacement, ANewcomerThatHasGoneIsNotAdmittedThoughTheOldMachineIsNotHeard
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// A far newcomer shows up for a view before that begins, so the old machine may serve in between.
+TEST(Replacement, AFarNewcomerThatHasGoneIsNotAdmittedOnAnOldAnswer) {
+  for (const bool old_machine_is_heard : {false, true}) {
+    Cluster cluster;
+    ReplicaHost& moved = cluster.follower(0);
+    const View view = cluster.leader().status().standing.promised;
+    Trap& answers = cluster.trap(from(moved) && carrying<SyncReply>([=](const SyncReply& it) {
+                                   return it.promised > view;
+                                 }));
+    Trap& distance = cluster.world().network.delay(touching(moved), 250ms);
+    move_to_other_machine(moved);
+    run_until_sprung(cluster, answers);
+    cluster.run_for(100ms);
+    distance.lift();
+    Trap& silence = cluster.trap(touching(moved) && !carrying<SyncReply>());
+    move_to_other_machine(moved);
+    if (old_machine_is_heard) {
+      cluster.run_for(200ms);
+    } else {
+      moved.pause();
+      cluster.run_for(2s);
+    }
+    answers.release();
+    cluster.run_for(1ms);
+    answers.replay();
+    cluster.run_for(100ms);
+
+    silence.lift();
+    cluster.heal();
+    cluster.settle();
+    EXPECT_EQ(cluster.count(Event::kFoundReplaced), 0U) << old_machine_is_heard;
+  }
+}
+
 TEST(Replacement, TheServiceDoesNotWaitForANewcomersDisk) {
   Cluster cluster;
   const NoFailover no_failover(cluster, {Reason::kReplicaRejoined});

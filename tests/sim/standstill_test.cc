@@ -174,7 +174,41 @@ TEST(Standstill, ANewcomerThatIsHalfASecondAwayIsAdmitted) {
   far.start();
   cluster.run_for(10s);
   ASSERT_GT(cluster.count(Reason::kReplicaRejoined), 0);
-  KNOWN_ISSUE(far.status().voting);
+  EXPECT_TRUE(far.status().voting);
+}
+
+TEST(Standstill, FarNewcomersTakeOneViewEachAndDoNotHoldUpTheService) {
+  for (const Duration round_trip : {410ms, 500ms, 1000ms, 3000ms}) {
+    SCOPED_TRACE(fmt::format("round trip {} ms", round_trip / 1ms));
+    Cluster cluster;
+    const std::array far{&cluster.follower(2), &cluster.follower(3)};
+    cluster.world().network.delay(touching(*far[0]), round_trip / 2);
+    cluster.world().network.delay(touching(*far[1]) && !touching(*far[0]), round_trip * 3 / 4);
+    cluster.run_for(2 * round_trip);
+    const NoFailover no_failover(cluster, {Reason::kReplicaRejoined, Reason::kReplicaRejoined});
+    for (ReplicaHost* replica : far) {
+      replica->wipe();
+      replica->start();
+    }
+    EXPECT_LT(seconds(longest_call(cluster, 5s + 15 * round_trip)), 0.15);
+    for (const ReplicaHost* replica : far) EXPECT_TRUE(replica->status().voting);
+  }
+}
+
+// The log grows by thousands of slots during each round trip, as it does at the peak.
+TEST(Standstill, AFarReplicaIsVerifiedThoughTheLogGrowsFast) {
+  for (const Duration round_trip : {300ms, 500ms}) {
+    for (const bool wiped : {false, true}) {
+      SCOPED_TRACE(fmt::format("round trip {} ms, wiped: {}", round_trip / 1ms, wiped));
+      Cluster cluster({.settings = {.tick_interval = 200us}});
+      ReplicaHost& far = cluster.follower(3);
+      cluster.world().network.delay(touching(far), round_trip / 2);
+      wiped ? far.wipe() : far.cut_power();
+      far.start();
+      cluster.eventually(
+          "it votes", [&] { return far.status().voting; }, 20s);
+    }
+  }
 }
 
 TEST(Standstill, DisksThatStallTogetherCauseNoFailoverThoughAReplicaIsDead) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "nopaxos/normal/gap_repair.h"
 #include "nopaxos/state/context.h"
@@ -41,6 +42,8 @@ class Leader {
     Instant supported_at;
     Instant answered_sync;  // When the latest sync that it has answered was sent.
     Duration round_trip{};  // Of that sync.
+    // When this incarnation was last asked to promise the next view.
+    std::optional<Instant> invited_at;
     Slot matched;
     Slot told_saved;
     bool voted = false;
@@ -48,6 +51,11 @@ class Leader {
 
   [[nodiscard]] bool supports(ReplicaIndex peer) const;
   [[nodiscard]] bool awaits_verification(ReplicaIndex peer) const;
+  [[nodiscard]] bool applies(ReplicaIndex peer) const;
+  [[nodiscard]] bool is_far_newcomer(ReplicaIndex peer) const;
+  [[nodiscard]] bool accepted_invitation(ReplicaIndex index) const;
+  [[nodiscard]] View next_view() const;
+  void invite(ReplicaIndex peer);
   [[nodiscard]] std::size_t voters() const;  // This replica included.
   [[nodiscard]] bool upheld() const;
   [[nodiscard]] Instant witnesses_heard_at() const;

@@ -10,11 +10,19 @@
 
 **Fix.** The order rotates. **Test.** `Overload.ProxiesWhoseSendQueuesAreFull…`.
 
+## A cold start had two elections
+
+**Cause.** It elected a leader before anyone knew who would finish replaying first. If a follower was ready 150 ms sooner, the leader stepped down.
+
+**Fix.** No leader can answer before it has replayed its log, so the election waits for the first that has. A pre-vote says whether its sender still replays. A laggard counts as replaying, or its short log would always win.
+The rule holds only while none in the pre-vote has been in a view since it started. It delays nobody else for over four timeouts once one is ready.
+
+**Tests.** `Overload.AColdStart…`. **Cost.** With a long log, the election's writes come after the replay, and not during it. Meanwhile `status` shows no leader.
+
 ## Still open
 
 - **Sequencers whose networks are saturated** lose or delay their messages to the replicas, which cannot tell that from a fault. The standby fares no better once the clients have moved. A cure needs the kernel to give the replicas'
   datagrams priority, and was not tried. `Overload.SequencersWhoseNetworksAreFull…`.
-- **A cold start** elects a leader before anyone knows who will finish replaying first. If a follower is ready 150 ms sooner, the leader steps down. That shortens the outage, so it stays. `Overload.AColdStart…`.
 
 ## The failing seeds
 

@@ -54,7 +54,34 @@ TEST(Overload, AColdStartCausesNoFailoverThoughTheLeaderReplaysMoreSlowly) {
   run_until_counted(cluster, Event::kViewStarted);
   cluster.leader().starve(0.75);
   ASSERT_TRUE(cluster.await(client.read(leases::Get{"printer"}))->ended());
-  KNOWN_ISSUE(cluster.count(Event::kViewStarted) == views + 1);
+  EXPECT_EQ(cluster.count(Event::kViewStarted), views + 1);
+}
+
+TEST(Overload, AColdStartHasOneElectionWhoeverReplaysFirstAndWhoeverLags) {
+  for (std::size_t fast = 0; fast < 5; ++fast) {
+    for (const bool power_cut : {false, true}) {
+      SCOPED_TRACE(fmt::format("replica {}, power cut: {}", fast, power_cut));
+      Cluster cluster({.costs = {.execute = 250us}});
+      ClientHost& client = cluster.add_client({.retry_for = 1h});
+      ReplicaHost& laggard = cluster.replicas()[(fast + 1) % 5];
+      laggard.crash();
+      for (int i = 0; i < 4000; ++i) cluster.await(client.read(leases::Get{"printer"}));
+      const auto elections = [&] {
+        return cluster.count(Event::kStoodForElection) - cluster.count(Event::kViewRenewed);
+      };
+      const std::uint64_t before = elections();
+      for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+      for (ReplicaHost& replica : cluster.replicas()) {
+        power_cut ? replica.cut_power() : replica.crash();
+      }
+      cluster.heal();
+      for (std::size_t i = 0; i < 5; ++i) {
+        if (i != fast) cluster.replicas()[i].starve(0.5);
+      }
+      ASSERT_TRUE(cluster.await(client.read(leases::Get{"printer"}))->ended());
+      EXPECT_EQ(elections(), before + 1);
+    }
+  }
 }
 
 TEST(Overload, ANewClientIsServedInTimeBehindASlowDiskAndTheSmallestWindow) {

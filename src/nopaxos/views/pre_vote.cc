@@ -5,6 +5,13 @@
 #include "nopaxos/views/trust_count.h"
 
 namespace tidelock::nopaxos {
+namespace {
+
+bool is_ready(const Suspicion& suspicion) {
+  return suspicion.trust != Trust::kLost && !suspicion.replays;
+}
+
+}  // namespace
 
 void PreVote::record(ReplicaIndex from, const Suspicion& suspicion) {
   heard_[from] = {suspicion, context_.now()};
@@ -17,20 +24,39 @@ std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay)
   TrustCount tally;
   tally.add(own.trust);
   ViewNumber highest = own.promised.number;
+  bool cold_start = !own.has_served;
+  bool one_is_ready = is_ready(own);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Suspicion* suspicion = recent(peer);
     if (suspicion == nullptr) return;
     tally.add(suspicion->trust);
     highest = std::max(highest, suspicion->promised.number);
+    cold_start = cold_start && !suspicion->has_served;
+    one_is_ready = one_is_ready || is_ready(*suspicion);
   });
-  if (!tally.is_quorum(context_.settings.group)) {
+  // In a cold start, nobody can tell who will be the first to have replayed its log.
+  if (!tally.is_quorum(context_.settings.group) || (cold_start && !one_is_ready)) {
     stand_at_.reset();
     return std::nullopt;
   }
   if (!stand_at_) stand_at_ = context_.now() + delay;
   if (own.trust == Trust::kLost) return std::nullopt;  // Only another's view can admit it.
-  if (!context_.agenda.reached(*stand_at_)) return std::nullopt;
+  // The one that is ready may be the last leader, which backs off after its restart.
+  const Timing& timing = context_.timing();
+  const Duration yields = cold_start && own.replays ? timing.leader_backoff + timing.backoff : 0s;
+  if (!context_.agenda.reached(*stand_at_ + yields)) return std::nullopt;
   return highest.next();
+}
+
+Slot PreVote::highest_sync_point() const {
+  Slot highest;
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const Suspicion* suspicion = recent(peer);
+    if (suspicion != nullptr && suspicion->trust != Trust::kLost) {
+      highest = std::max(highest, suspicion->saved);
+    }
+  });
+  return highest;
 }
 
 void PreVote::withdraw() {

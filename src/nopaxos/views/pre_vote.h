@@ -16,12 +16,13 @@ class PreVote {
 
   void record(ReplicaIndex from, const Suspicion& suspicion);
   // Announces `own`. Once a quorum has agreed for `delay`, returns a view number that is above
-  // every known promise.
+  // every known promise. In a cold start the delay begins when one has replayed its log.
   [[nodiscard]] std::optional<ViewNumber> advance(const Suspicion& own, Duration delay);
   // This replica has a leader, or a candidate, again.
   void withdraw();
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
+  [[nodiscard]] Slot highest_sync_point() const;  // Of the peers that could lead.
 
  private:
   struct Heard {

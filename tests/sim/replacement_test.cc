@@ -171,11 +171,13 @@ TEST(Replacement, AFarNewcomerThatHasGoneIsNotAdmittedOnAnOldAnswer) {
     move_to_other_machine(moved);
     run_until_sprung(cluster, answers);
     cluster.run_for(100ms);
+    moved.crash();
     distance.lift();
     Trap& silence = cluster.trap(touching(moved) && !carrying<SyncReply>());
+    cluster.run_for(260ms);  // So that the old machine gets no question.
     move_to_other_machine(moved);
     if (old_machine_is_heard) {
-      cluster.run_for(200ms);
+      cluster.run_for(100ms);
     } else {
       moved.pause();
       cluster.run_for(2s);

@@ -5,6 +5,14 @@ Someone who did not write [the fix](copies-that-voted-twice.md) tried to break i
 **Found,** and told there: `move-in` left a marker that condemned intact disks; and the group waits for a witness that is far behind, which neither the documents nor `status` said.
 With a catch-up slowed to 10 KiB a second, that wait was 19 s and 41 views, against 0.03 s before. It ends by itself.
 
+**Is that wait needed?** Some wait is. If the rebooted disks are clones, their two originals and a witness that has only promised are a verified majority, and lack what the clones have saved.
+So the witness must first *write* something, but it need not have the log. Two ways to spare the catch-up were worked out on paper, and neither was built:
+
+- The witness records the copies' names without the log. Names then no longer come with the best log, and the argument for copies and its model must be made again.
+- The witness makes itself unproven. That is safe, since any replica may reboot. But the group then needs all five for one more election, and if three were verified it gives up its only majority.
+
+No promise is broken: [guarantees.md](../docs/guarantees.md#what-they-assume) names the wait, and three verified replicas of which one is behind have always had it.
+
 **What held.**
 
 - The simulator, with late replays, slow lanes, interrupted recoveries and mixed old copies added, and seven times the changes of machine: 2,900 seeds.

@@ -57,7 +57,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.
 - [redirected-proxies](redirected-proxies.md): a copy of a proxy's datagram drew its answers away.
 - [two-keys-with-one-number](two-keys-with-one-number.md): a stolen cluster key lived on when a rotation began again from an old file.
-- [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): **open.** A server that starts on an old file takes the retired key.
+- [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): servers that started on an old file took the retired key. One with no disk is still open.
 
 ### Failure detection
 

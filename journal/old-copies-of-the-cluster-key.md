@@ -1,11 +1,22 @@
-# A server that starts on an old cluster key takes it (open)
+# A server that started on an old cluster key took it
 
-**How it shows.** After `retire-cluster-key` has exited 0, something puts an old `cluster.key` back. Running servers ignore it, but one that starts takes it. Alone, it is cut off from the rest, and obeys the thief.
-If all restart, the thief is an operator again. A monitor that never got the new key is in the same position: it takes old passes, and shows what it last saw.
+**How it showed.** After `retire-cluster-key` had exited 0, something put an old `cluster.key` back. Running servers ignored it, but if all restarted, the thief was an operator again.
+One proxy was enough if its copy had both keys: it spoke to the sequencers under the new key, and let the thief in under the old. A monitor that never got the new key took old passes, and showed what it last saw.
 
-**Cause.** The file is a process's only record of which keys are in force.
+**Cause.** The file was a process's only record of which keys are in force.
 
-**What was considered.** The others cannot tell it. They share no key with it that the thief lacks, so the thief could send the same word and stop any server. Sequencers, proxies and monitors have no disk.
-Replicas could save the oldest epoch in force, and refuse an older file. That would end the worst case, changes the disk's format, and **is left to try**.
+**Fix.**
 
-**Test.** `Rotation.ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey`, expected to fail.
+- A replica saves the oldest key in force, and refuses to start on a file with an older one. It reports the new file only once that is durable, so `retire-cluster-key` waits for it.
+- Each datagram between servers says which keys its sender takes. A server ignores a process that takes a retired key, unless it knew that process before the retirement, which waits for all of those.
+  Teaching the newcomer instead would not do: by then it could have queued the thief's calls.
+- Whoever hears that a key is retired stops opening peers' datagrams under it. Only a later key can say so, so the thief cannot.
+- A monitor whose key is turned away takes no pass from that key, until a replica answers it again.
+
+**Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
+
+**Cost.** A byte in each datagram between servers. A server that restarts in the middle of step 3 can be cut off until all have the file. While no replica answers a monitor, a rejection, even a forged one, ends its passes.
+
+**Still open.** A process with no disk and only the retired key shares no key with the others that the thief lacks. So the thief could send whatever they send, and a word that stopped it would stop any server.
+It reaches no state, but it answers the thief, and a controller believes the thief's reports. With both keys, a proxy or a sequencer believes a thief who poses as its peer until the first datagram from a real one, or from an operator.
+A monitor that hears no server at all cannot tell a retirement from an outage. Expected to fail: `Rotation.AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief`.

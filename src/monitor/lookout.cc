@@ -105,6 +105,12 @@ void Lookout::note_retirement() {
     const server::ProcessReport* process = draft_.status.process(member);
     if (process && process->keys == trimmed.fingerprint()) draft_.retired_below = trimmed.current;
   }
+  // One that lacks the new key hears only rejections. Anyone on the path can forge those, so the
+  // word of any replica overrules them.
+  const std::optional<seal::Complaint>& complaint = draft_.status.complaint;
+  if (complaint && complaint->why != seal::Drop::kOtherVersion) draft_.key_refused = true;
+  const auto answered = [](const auto& report) { return report.has_value(); };
+  if (std::ranges::any_of(draft_.status.replicas, answered)) draft_.key_refused = false;
 }
 
 // Listing the principals takes the same path as any client's call, and says whose passes are good.

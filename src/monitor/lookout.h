@@ -20,6 +20,7 @@ struct Sighting {
   config::Config config;
   seal::Keyring keyring;
   seal::Epoch retired_below = 0;  // What the servers have shown, which `keyring` may lag behind.
+  bool key_refused = false;       // The servers do not take the keyring's current key.
   server::ClusterStatus status;
   std::optional<Duration> probe;  // How long a read through the log took, if it was answered.
   std::vector<leases::Principal> principals;  // As of the last probe that was answered.

@@ -59,7 +59,10 @@ Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes
 
 std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, WallTime now) {
   seal::Keyring keyring = sighting.keyring;
-  std::erase_if(keyring.keys, [&](const auto& key) { return key.epoch < sighting.retired_below; });
+  std::erase_if(keyring.keys, [&](const seal::ClusterKey& key) {
+    return key.epoch < sighting.retired_below ||
+           (sighting.key_refused && key.epoch <= keyring.current);
+  });
   const std::optional<Bearer> bearer = verify(pass, keyring, now);
   if (!bearer) return std::nullopt;
   const auto [credential, scope] = std::pair(bearer->credential, bearer->pass.scope);

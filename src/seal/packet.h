@@ -91,6 +91,7 @@ struct [[gnu::packed]] PeerHeader {
   Prefix prefix;
   std::uint64_t salt = 0;  // With the id, 128 random bits that make the key this run's own.
   Epoch epoch = 0;
+  std::uint8_t older_keys = 0;  // How many keys before `epoch` the sender's file still has.
   std::uint8_t from = 0;
   std::uint8_t to = 0;
   std::uint64_t counter = 0;

@@ -19,6 +19,10 @@ Key run_key(const ClusterKey& cluster, const PeerHeader& header) {
 
 Nonce nonce(const PeerHeader& header) { return {.lane = header.to, .counter = header.counter}; }
 
+Epoch oldest_epoch(const PeerHeader& header) {
+  return header.epoch - std::min<Epoch>(header.older_keys, header.epoch);
+}
+
 }  // namespace
 
 PeerChannel::PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self)
@@ -34,6 +38,7 @@ void PeerChannel::rekey(Keyring keyring) {
   }
   keyring_ = std::move(keyring);
   own_.epoch = keyring_.current;
+  own_.older_keys = keyring_.current - keyring_.keys.front().epoch;
   own_key_ = run_key(*keyring_.find(keyring_.current), own_);
 }
 
@@ -103,7 +108,7 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
 std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView datagram,
                                               Instant now, Bytes& plain) {
   const ClusterKey* cluster = keyring_.find(header.epoch);
-  if (!cluster) return Drop::kUnknownEpoch;
+  if (!cluster || header.epoch < retired_below_) return Drop::kUnknownEpoch;
   std::vector<Run>& runs = runs_[header.from];
   auto run = std::ranges::find_if(runs, [&](const Run& each) {
     return each.id == header.prefix.id && each.salt == header.salt && each.epoch == header.epoch;
@@ -112,7 +117,15 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
   const Key key = known ? run->key : run_key(*cluster, header);
   if (!decrypt(key, nonce(header), sizeof header, datagram, plain)) return Drop::kForged;
 
+  retired_below_ = std::max(retired_below_, oldest_epoch(header));
+
   if (!known) {
+    // It would let in clients of a key that we have retired. A run that we know is from before the
+    // retirement, and `retire-cluster-key` waits for those.
+    const bool has_old_file = oldest_epoch(header) < oldest_epoch(own_);
+    if (has_old_file && header.from != kOperator && own_.from != kOperator) {
+      return Drop::kUnknownEpoch;
+    }
     if (runs.size() == kMaxRunsPerSender) {
       runs.erase(std::ranges::min_element(runs, {}, &Run::heard_at));
     }

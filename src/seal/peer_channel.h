@@ -82,7 +82,8 @@ class PeerChannel {
   std::variant<FromPeer, Dropped, Complaint> unwrap(const PeerHeader& header, ByteView plain) const;
 
   Keyring keyring_;
-  PeerHeader own_;  // The fields that all our datagrams share.
+  Epoch retired_below_ = 0;  // By the word of a holder of a later key. Our file may be an old copy.
+  PeerHeader own_;           // The fields that all our datagrams share.
   Key own_key_{};
   std::array<std::uint64_t, kAllReplicas + 1> sent_{};  // By destination.
   std::array<std::vector<Run>, kOperator + 1> runs_;    // By sender.

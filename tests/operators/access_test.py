@@ -125,6 +125,20 @@ class Access(Running):
         self.await_answer("api/leases", 401, self.operator)
         self.await_answer("api/leases", 200, self.must("pass"))
 
+    def test_old_passes_end_even_at_a_monitor_that_missed_the_whole_rotation(self):
+        shutil.copy(self.folder / "cluster.key", self.folder / "copy.key")
+        (self.folder / "copy.toml").write_text(
+            self.config.read_text().replace("cluster.key", "copy.key"))
+        self.spawn("monitor", "--listen", f"{self.host}:7480", "--config", "copy.toml")
+        self.url = f"http://{self.host}:7480/"
+        self.await_answer("api/overview", 200, self.operator)
+
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        self.await_answer("api/overview", 401, self.operator)
+        shutil.copy(self.folder / "cluster.key", self.folder / "copy.key")
+        self.await_answer("api/overview", 200, self.must("pass"))
+
     def test_nothing_shows_a_handle_or_a_key(self):
         runners = self.principal("runners", "--hold", "machine/")
         handle = self.acquire("machine/1", "--key", "runners.key")["handle"]

@@ -1,4 +1,5 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
+#include "net/udp_socket.h"
 #include "processes/proxies.h"
 #include "seal/key_file.h"
 #include "support/known_issue.h"
@@ -43,6 +44,21 @@ class Rotation : public Proxies {
     ASSERT_THAT(step("rotate-cluster-key --resume"), Exits(4, "the key file has changed"));
     ASSERT_THAT(finish("rotate-cluster-key --resume"), Exits(0, "use the new cluster key"));
   }
+  void retire() const {
+    ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
+    ASSERT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
+  }
+  void restart_proxy_on(const seal::Keyring& old) {
+    tethers.clear();
+    for (const net::HostPort& at :
+         {config.proxies[0].peer_address, config.proxies[0].client_address}) {
+      ASSERT_TRUE(eventually([&] { return net::UdpSocket::is_free(at.resolve()); }));
+    }
+    seal::write_key_file(remote_key, to_text(old));
+    config::Config remote = config;
+    remote.cluster_key = remote_key;
+    run_proxy(0, remote);
+  }
 
   const config::Path remote_key = folder.path() / "remote.key";
 };
@@ -74,18 +90,58 @@ TEST_F(Rotation, AForcedRetirementSucceedsOnlyOnceNoServerTakesTheOldKey) {
 }
 
 TEST_F(Rotation, ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey) {
-  const seal::Keyring stolen = keyring();
+  const seal::Keyring first = keyring();
   ASSERT_NO_FATAL_FAILURE(rotate());
-  ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
-  ASSERT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
+  const seal::Keyring both = keyring();
+  ASSERT_NO_FATAL_FAILURE(retire());
+  const seal::Keyring newest = keyring();
   no_failover.reset();
   client.reset();
   tethers.clear();
   cluster.reset();
 
-  seal::write_key_file(config.cluster_key, to_text(stolen));
+  for (const seal::Keyring& old : {first, both}) {
+    seal::write_key_file(config.cluster_key, to_text(old));
+    for (std::size_t replica = 0; replica < config.replicas.size(); ++replica) {
+      Shell shell(fmt::format("timeout 60 '{}' replica {} -c '{}' 2>&1", TIDELOCK_PROGRAM, replica,
+                              file.string()));
+      ASSERT_THAT(shell.rest(), HasSubstr("is an old copy"));
+      EXPECT_EQ(shell.exit_code(), 2);
+    }
+  }
+  seal::write_key_file(config.cluster_key, to_text(newest));
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
-  KNOWN_ISSUE(tidelock("principals --timeout 60s").exit != 0);
+  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
+TEST_F(Rotation, AProxyThatStartsOnAFileWithBothKeysLetsNoThiefIn) {
+  config::Config stolen = config;
+  stolen.cluster_key = folder.path() / "stolen.key";
+  seal::write_key_file(stolen.cluster_key, to_text(keyring()));
+  const std::string thief = "principals -c " + save(stolen, "stolen.toml").string();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  const seal::Keyring both = keyring();
+  ASSERT_NO_FATAL_FAILURE(retire());
+
+  ASSERT_NO_FATAL_FAILURE(restart_proxy_on(both));
+  std::ignore = stats_of(proxy_member(0));
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  EXPECT_NE(tidelock(thief + " --timeout 3s").exit, 0);
+
+  copy_to_proxy();
+  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
+TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
+  const seal::Keyring first = keyring();
+  config::Config stolen = config;
+  stolen.cluster_key = folder.path() / "stolen.key";
+  seal::write_key_file(stolen.cluster_key, to_text(first));
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_NO_FATAL_FAILURE(retire());
+  ASSERT_NO_FATAL_FAILURE(restart_proxy_on(first));
+  const auto answered = [](const ClusterStatus& status) { return status.proxies[0].has_value(); };
+  KNOWN_ISSUE(!answered(Operator(stolen).await(answered, 60s)));
 }
 
 }  // namespace

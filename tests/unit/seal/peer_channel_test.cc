@@ -128,6 +128,24 @@ TEST_F(Peers, ServersOneStageApartInARotationStillHearEachOther) {
   EXPECT_EQ(heard(replica, sealed(thief, replica_node(0))), "unknown_epoch");
 }
 
+TEST_F(Peers, AServerThatStartsWithARetiredKeyIsNotHeardAndStopsHearingThatKey) {
+  PeerChannel thief(keyring, replica_node(0));
+  keyring.add_key();
+  keyring.use_newest_key();
+  PeerChannel stale(keyring, sequencer_node(0)), stale_tool(keyring, std::nullopt);
+  keyring.drop_older_keys();
+  replica.rekey(keyring);
+
+  EXPECT_EQ(heard(replica, sealed(stale, replica_node(0))), "unknown_epoch");
+  EXPECT_EQ(heard(replica, sealed(stale_tool, replica_node(0))), "message");
+  EXPECT_EQ(heard(stale, sealed(thief, sequencer_node(0))), "message");
+  EXPECT_EQ(heard(stale, sealed(replica, sequencer_node(0))), "message");
+  EXPECT_EQ(heard(stale, sealed(thief, sequencer_node(0))), "unknown_epoch");
+
+  stale.rekey(keyring);
+  EXPECT_EQ(heard(replica, sealed(stale, replica_node(0))), "message");
+}
+
 TEST_F(Peers, ForgetAClusterKeyThoughAnotherGetsItsNumber) {
   const auto rotated = [&] {
     Keyring next = keyring;

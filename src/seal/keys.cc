@@ -5,6 +5,13 @@
 #include "wire/codec.h"
 
 namespace tidelock::seal {
+namespace {
+
+KeyId id_of(const PublicKey& sequencers) {
+  return {derive({}, "key id", {bytes_of(sequencers)})[0].value};
+}
+
+}  // namespace
 
 Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
   return derive(secret, "principal", {bytes_of(credential)});
@@ -26,6 +33,26 @@ const ClusterKey* Keyring::find(Epoch epoch) const {
 
 bool Keyring::has(const ClusterKey& key) const {
   return std::ranges::find(keys, key) != keys.end();
+}
+
+bool Keyring::once_issued(const PrincipalKey& key) const {
+  const ClusterKey* source = find(key.epoch);
+  return (source != nullptr && source->principal_secret(key.credential) == key.secret) ||
+         std::ranges::count(former, id_of(key.sequencers)) > 0;
+}
+
+std::vector<KeyId> Keyring::lineage() const {
+  std::vector<KeyId> ids = former;
+  for (const ClusterKey& key : keys) ids.push_back(id_of(key.sequencer_identity().public_key()));
+  if (ids.size() > kMaxFormer) ids.erase(ids.begin(), ids.end() - kMaxFormer);
+  return ids;
+}
+
+void Keyring::drop_older_keys() {
+  const ClusterKey newest = keys.back();
+  keys.pop_back();
+  former = lineage();
+  keys = {newest};
 }
 
 Fingerprint Keyring::fingerprint() const {

@@ -16,6 +16,9 @@ using Epoch = std::uint32_t;  // Counts rotations of the cluster key, from 1.
 // The credential of the principal that a new cluster starts with.
 inline constexpr nopaxos::Credential kFirstCredential{1};
 
+// Names a cluster key. It is a hash of the public half, which every key made from it has.
+using KeyId = Opaque<struct KeyIdTag>;
+
 // What a client holds. It cannot pass for a server's key, or for another principal's.
 struct PrincipalKey {
   Epoch epoch = 0;
@@ -43,6 +46,7 @@ using Fingerprint = Opaque<struct FingerprintTag>;  // Tells rings apart, and re
 // current, and drop the old one.
 struct Keyring {
   static constexpr std::size_t kMaxKeys = 2;
+  static constexpr std::size_t kMaxFormer = 64;
 
   std::vector<ClusterKey> keys;  // Oldest first.
   Epoch current = 0;
@@ -55,6 +59,7 @@ struct Keyring {
   std::uint64_t tokens_above = 0;
   std::uint64_t grants_after_ms = 0;  // The same, for the wait that follows a restore.
   std::uint64_t max_ttl_ms = 0;       // Of every set of disks that is made under these keys.
+  std::vector<KeyId> former;  // Retired keys, and those from before a restore. Oldest first.
 
   // For a new cluster.
   static Keyring generate();
@@ -63,6 +68,8 @@ struct Keyring {
   // A rotation that begins again from an old file gives another key the same epoch.
   [[nodiscard]] bool has(const ClusterKey& key) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
+  [[nodiscard]] bool once_issued(const PrincipalKey& key) const;  // It may be dead by now.
+  [[nodiscard]] std::vector<KeyId> lineage() const;  // What `former` would be with no key left.
   [[nodiscard]] Fingerprint fingerprint() const;
   [[nodiscard]] Fingerprint cluster() const;   // Tells clusters apart. No rotation changes it.
   [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
@@ -70,7 +77,7 @@ struct Keyring {
   // The three changes.
   void add_key() { keys.push_back({keys.back().epoch + 1, random_key()}); }
   void use_newest_key() { current = keys.back().epoch; }
-  void drop_older_keys() { keys = {keys.back()}; }
+  void drop_older_keys();
 
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };

@@ -4,7 +4,6 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -49,9 +48,28 @@ TEST_F(KeyFiles, AnotherClustersIsNotReplacedAfterARetirement) {
   ASSERT_THAT(patiently("retire-cluster-key --force"), Exits(0, ""));
   const seal::PrincipalKey theirs = seal::Keyring::generate().issue(seal::kFirstCredential);
   seal::write_key_file(key, to_text(theirs));
-  ASSERT_THAT(patiently("write-principal-key default " + key),
-              testing::AnyOf(Exits(0, ""), Exits(2, "nothing was changed")));
-  KNOWN_ISSUE(seal::read_principal_key(key) == theirs);
+  EXPECT_THAT(patiently("write-principal-key default " + key), Exits(2, "nothing was changed"));
+  EXPECT_TRUE(seal::read_principal_key(key) == theirs);
+}
+
+TEST_F(KeyFiles, AfterARestoreOnlyThePredecessorsAreReplaced) {
+  ASSERT_THAT(patiently("rotate-cluster-key"), Exits(0, ""));
+  ASSERT_THAT(patiently("retire-cluster-key --force"), Exits(0, ""));
+  const std::string backup = folder.path() / "backup", other = folder.path() / "other.key";
+  ASSERT_THAT(tidelock("backup " + backup), Exits(0, ""));
+  no_failover.reset();
+  client.reset();
+  cluster.reset();
+  for (const config::Path& old : {config.cluster_key, config.client_key}) fs::remove(old);
+  for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  ASSERT_THAT(tidelock("restore " + backup), Exits(0, "restored"));
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+
+  const nopaxos::Credential same = seal::read_principal_key(key).credential;
+  seal::write_key_file(other, to_text(seal::Keyring::generate().issue(same)));
+  expect_refused(other);
+  EXPECT_THAT(patiently("rotate-principal ops " + key), Exits(0, ""));
+  EXPECT_THAT(patiently("get x --key " + key), Exits(0, "holder_count=0"));
 }
 
 TEST_F(KeyFiles, ThatOfARevokedNamesakeIsNotReplaced) {

@@ -74,18 +74,11 @@ struct Session {
     const bool same_principal =
         leases::principal_of(old.credential) == leases::principal_of(principal.credential) &&
         old.credential >= principal.first;
-    if (same_principal && may_be_ours(old)) return;
+    if (same_principal && keyring.once_issued(old)) return;
     throw Error(
-        "{} is the key of another principal or cluster, and not one of {}; nothing was changed. "
-        "Name another file, or delete this one if no client uses it",
+        "{} is not known to be a key of {}, and may be another principal's or cluster's; nothing "
+        "was changed. Name another file, or delete this one if no client uses it",
         key_file.string(), principal.name);
-  }
-
-  // Nothing can check a key from a retired cluster key, or from before a restore.
-  [[nodiscard]] bool may_be_ours(const seal::PrincipalKey& key) const {
-    if (!config.restored_from.empty() || key.epoch < keyring.keys.front().epoch) return true;
-    const seal::ClusterKey* source = keyring.find(key.epoch);
-    return source != nullptr && source->principal_secret(key.credential) == key.secret;
   }
 
   void write_key(const leases::Principal& principal, const fs::path& key_file) const {

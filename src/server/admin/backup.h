@@ -1,5 +1,5 @@
-// A backup is one file: a line that names the format, a BackupLabel, a snapshot, and a checksum of
-// all those.
+// A backup is one file: a line that names the format, a BackupLabel, the ids of the cluster keys, a
+// snapshot, and a checksum of all those.
 #pragma once
 
 #include <chrono>
@@ -31,6 +31,7 @@ struct BackupLabel {
 // A backup that has been read through, and found whole.
 struct Backup {
   BackupLabel label;
+  std::vector<seal::KeyId> key_ids;  // The cluster key's lineage.
   std::string checksum;
   std::uint64_t bytes = 0;
   std::unique_ptr<leases::LeaseMachine> state;

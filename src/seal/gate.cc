@@ -112,7 +112,6 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   if (!connection) connection = &table_.add(caller.connection);
   connection->window.record(header->counter);
   table_.note_heard(*connection, now);
-  if (header->epoch != keyring_.current) old_key_used_at_ = now;
   // Replies follow the newest datagram, so a straggler cannot bring back an old key or address.
   if (!cached && header->counter == connection->window.highest()) {
     connection->key = key;
@@ -120,7 +119,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
-  return FromClient{caller, plain, connection->pace};
+  return FromClient{caller, plain, connection->pace, header->epoch != keyring_.current};
 }
 
 std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {

@@ -31,7 +31,8 @@ constexpr std::size_t thread_of(nopaxos::ConnectionId connection, std::size_t th
 struct FromClient {
   nopaxos::Caller caller;
   ByteView messages;
-  RateLimit& pace;  // Kept with the connection, for the frontend's use.
+  RateLimit& pace;       // Kept with the connection, for the frontend's use.
+  bool old_key = false;  // It came under a cluster key other than the current one.
 };
 
 // A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
@@ -66,8 +67,6 @@ class Gate {
   void rekey(Keyring keyring);
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
-  // When a client last used a cluster key other than the current one.
-  [[nodiscard]] std::optional<Instant> old_key_used_at() const { return old_key_used_at_; }
 
  private:
   using Opened = std::variant<FromClient, HelloReply, Dropped>;
@@ -93,7 +92,6 @@ class Gate {
   HelloCookies cookies_;
   Bytes hello_reply_;
   Rejector rejector_;
-  std::optional<Instant> old_key_used_at_;
 };
 
 }  // namespace tidelock::seal

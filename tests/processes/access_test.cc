@@ -189,6 +189,23 @@ TEST_F(Access, TheClusterKeyIsRotatedWithoutOneFailedCall) {
   await_health();
 }
 
+TEST_F(Access, ARevokedKeyThatKeepsTryingDoesNotHoldUpARetirement) {
+  add_runners("--hold jobs/");
+  Client revoked = runner(1s);
+  ASSERT_TRUE(eventually([&] { return static_cast<bool>(revoked.get("jobs/1").wait()); }));
+  client.reset();
+  ASSERT_THAT(patiently("revoke-principal runners"), Exits(0, ""));
+  const std::jthread caller([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(20ms)) {
+      EXPECT_FALSE(revoked.get("jobs/1").wait());
+    }
+  });
+  ASSERT_THAT(patiently("rotate-cluster-key"), Exits(0, ""));
+  std::this_thread::sleep_for(1s);  // For it to call under what is now the old key.
+  EXPECT_TRUE(
+      eventually([&] { return patiently("retire-cluster-key --unused-for 2s").exit == 0; }));
+}
+
 TEST_F(Access, ARotationWaitsForEveryServer) {
   cluster->kill(replica_member(3));
   EXPECT_THAT(tidelock("rotate-cluster-key --timeout 1s"), Exits(3, "replica 3"));

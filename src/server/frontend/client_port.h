@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "frontend/frontend.h"
 #include "net/outbox.h"
@@ -58,6 +59,7 @@ class ClientPort final : frontend::Outlet {
   seal::Gate gate_;
 
   Instant now_;
+  std::optional<Instant> old_key_used_at_;  // By a client that its retirement would cut off.
   Drops drops_;
   Bytes opened_, sealed_;  // Kept for their capacity.
 };

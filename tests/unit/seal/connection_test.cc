@@ -183,7 +183,7 @@ TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {
   const Bytes under_old_key = request_of(ada);
   EXPECT_EQ(knock(gate, request_of(ada)), "request");
   const Bytes late_reply = reply_from(gate);
-  EXPECT_EQ(gate.old_key_used_at(), now);
+  EXPECT_TRUE(std::get<FromClient>(gate.open(request_of(ada), "home", now, plain)).old_key);
   ada.rekey(keyring.issue(kFirstCredential));
   EXPECT_FALSE(ada.ready());
   shake_hands(ada);

@@ -26,6 +26,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - `run --no-namespace` [traces its command](run-without-a-namespace.md), which can no longer use `sudo`, a debugger or LeakSanitizer. Where `ptrace` is forbidden, it refuses to start.
 - A server that restarts during a retirement of the cluster key can be cut off until all have the file. A monitor that the servers turn away takes no pass.
 - `rotate-principal` does not replace a key file from before a restore of a format 6 backup. Delete it first.
+- When a NAT moves a proxy, its answers follow only after a frontend timeout.
 - With one sequencer, `wait-healthy` exits 1.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL.

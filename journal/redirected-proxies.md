@@ -5,10 +5,14 @@ original took the answers, until the next original. The threat table said that r
 
 **Fix.** A proxy begins each datagram with a keyed tag of its own address, under the seal. Once the sequencer has heard it from that address, only a datagram with another tag can move it.
 
-**Still open.** Refusing every other source would cut off proxies behind a NAT, so those are followed as before. So is any proxy until its first original arrives first. An operator's order is
-answered where its first copy came from. Neither sender knows the address that the server sees, so neither can name it under the seal. Answering every copy would let
-any replay draw a report. A fix needs a round trip that proves the address, as clients make, and so a change of the wire. That was not tried.
+**That left three cases:** a proxy behind a NAT, any proxy whose originals never came first, and an operator's order. Each time the original was dropped as a replay. Now a replay counts as a claim to the answer:
 
-**Test.** `CopiedProxy.KeepsItsAnswers`. Expected to fail: `CopiedProxy.KeepsItsAnswersBehindANat` and `Attacks.ACopyThatOutrunsAnOrderDoesNotGetTheReport`.
+- A server keeps its last 256 sealed reports, and sends one again to any other source of the same order. That amplifies nothing, since orders are padded, and only the operator can open it.
+- A proxy whose heartbeats have an echo moves only to the address that it names. Without an echo, each heartbeat tries one source of the heartbeat before: the one that it names, or else one drawn from all the copies.
+  A rule such as "the first" or "the last" would let the attacker choose. So the proxy's own word proves the address, and the wire is unchanged.
 
-**Cost.** Four bytes in each datagram from a proxy, in wire version 4.
+Someone who also passes the answers on to the proxy is, for that long, a NAT, and can drop them like anyone on the path. A deaf proxy behind a NAT needs about one try for each copy of a heartbeat, so enough copies are a flood.
+
+**Tests.** `CopiedProxy.*`, `ProxysAddress.*` and `Attacks.ACopyThatOutrunsAnOrder…`.
+
+**Cost.** Four bytes in each datagram from a proxy, in wire version 4. When a NAT moves a proxy, its answers follow after one frontend timeout, and not at once.

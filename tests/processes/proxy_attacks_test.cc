@@ -2,7 +2,6 @@
 #include "net/inbox.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -59,8 +58,35 @@ TEST_F(CopiedProxy, KeepsItsAnswers) {
 }
 
 TEST_F(CopiedProxy, KeepsItsAnswersBehindANat) {
-  ASSERT_NO_FATAL_FAILURE(race(/*behind_nat=*/true));
-  KNOWN_ISSUE(!redirected);
+  race(/*behind_nat=*/true);
+  EXPECT_FALSE(redirected);
+}
+
+// The test is the NAT, and the attacker too, whose copy of every datagram is the first to arrive.
+TEST_F(CopiedProxy, IsAnsweredBehindANatThoughEveryCopyIsFirstAndTheNatMovesIt) {
+  start_with(0);
+  const net::Address sequencer = config.sequencers[0].peer_address.resolve();
+  const net::UdpSocket inside(sequencer.with_port(0)), attacker(sequencer.with_port(0));
+  config.sequencers[0].peer_address = inside.address();
+  std::ignore = add_proxy();
+  const net::Address proxy = config.proxies[0].peer_address.resolve();
+
+  net::Inbox inbox;
+  for (int mapping = 0; mapping < 2; ++mapping) {
+    const net::UdpSocket outside(sequencer.with_port(0));
+    std::size_t answers = 0;
+    ASSERT_TRUE(eventually([&] {
+      for (const net::Datagram& each : inbox.receive(inside)) {
+        attacker.send(sequencer, each.bytes);
+        outside.send(sequencer, each.bytes);
+      }
+      for (const net::Datagram& each : inbox.receive(outside)) {
+        inside.send(proxy, each.bytes);
+        ++answers;
+      }
+      return answers >= 20;
+    }));
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include "nopaxos/messages.h"
 #include "processes/attacks.h"
 #include "seal/key_file.h"
-#include "support/known_issue.h"
 #include "wire/codec.h"
 
 namespace tidelock::server {
@@ -159,7 +158,7 @@ TEST_F(Attacks, AnOrderToTakeOverCannotBeReplayed) {
   for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
 }
 
-TEST_F(Attacks, ACopyThatOutrunsAnOrderDoesNotGetTheReport) {
+TEST_F(Attacks, ACopyThatOutrunsAnOrderDoesNotKeepTheReportFromItsSender) {
   seal::PeerChannel tool(seal::read_keyring(config.cluster_key), std::nullopt);
   const net::Address replica = config.replicas[0].address.resolve();
   const net::UdpSocket home(replica.with_port(0));
@@ -168,12 +167,11 @@ TEST_F(Attacks, ACopyThatOutrunsAnOrderDoesNotGetTheReport) {
   stranger.send(replica, order);
   home.send(replica, order);
 
-  bool redirected = false;
-  ASSERT_TRUE(eventually([&] {
-    redirected = !receive_all(stranger).empty();
-    return redirected || !receive_all(home).empty();
-  }));
-  KNOWN_ISSUE(!redirected);
+  std::vector<Bytes> reports;
+  ASSERT_TRUE(eventually([&] { return !(reports = receive_all(home)).empty(); }));
+  Bytes plain;
+  EXPECT_TRUE(std::holds_alternative<seal::FromPeer>(tool.open(reports[0], net::now(), plain)));
+  for (const Bytes& report : receive_all(stranger)) EXPECT_LE(report.size(), order.size());
 }
 
 }  // namespace

@@ -1,15 +1,23 @@
-# A revocation that was itself lost (open)
+# A revocation that was itself lost (partly open)
 
-**How it shows.** A key is revoked while two replicas are down, and the other three disks are lost. After `accept-loss` the key works again, with the
-rights that it had. The same goes for a key that was rotated out, and for the first `client.key` after a second `init` under the same keys.
+**How it showed.** A key was revoked while two replicas were down, and the other three disks were lost. After `accept-loss` the key worked again, with the
+rights that it had. The same went for a key that was rotated out, and for the first `client.key` after a second `init` under the same keys.
 
-**Why it stays.** The surviving disks are byte for byte what they would be had nobody revoked anything, and then the key must work: after an accepted loss, keys stay
-valid (D39). So no rule on the servers keeps both promises.
+**Cause.** The surviving disks are byte for byte what they would be had nobody revoked anything. Only the operator's machine took part in the revocation and is left.
 
-- Ending every key at a loss breaks D39, and stops the whole fleet until it has new files. An operator who wants that can rotate the cluster key.
+**Fix.** `revoke-principal` and `rotate-principal` add a line to `cluster.key.revoked` before they exit 0. `accept-loss` compares that record with the new history's principals, and repeats what was lost before it exits 0.
+Until then a revived key finds no lease and can acquire none. A rotation is repeated with a fresh key, since the one that it issued may have leaked too, and with what is left of its grace.
+`init` and `restore --replica` refuse to make disks that would revive a key in the record.
+
+**Tests.** `LostKeys.AKeyStaysRevokedThoughItsRevocationWasLost` and `LostKeys.TheFirstClientKeyIsNotRevived…`.
+
+**Cost.** One more file, which grows by a line for each change. If it cannot be written, the command warns. `accept-loss` exits 4 if the record has lines and it cannot reach a frontend.
+
+**Still open:** a revocation from another machine, or one whose command did not learn that it had succeeded. If that machine is lost too, no fix exists. Take two runs that differ only in the revocation, and lose all
+that took part in it. What is left is the same in both, and the key must be dead in one (D50) and valid in the other (D39).
+
+- Ending every key at a loss, or each until an operator confirms it, breaks D39 and stops the fleet. The operator has no more to go on than the servers.
+- A revocation that waits for all five disks fails while one is down, which leaves the key working in a far more common case.
 - Frontends know the list of principals, but only in memory, and a power cut is the usual start of a loss.
-- A record on the operator's machine would be one more disk that can be lost, and another operator would not have it.
 
-`accept-loss` now says that such keys work again. They can acquire nothing until its wait is over.
-
-**Test.** `LostKeys.AKeyStaysRevokedThoughItsRevocationWasLost` is expected to fail.
+Expected to fail: `LostKeys.AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo`.

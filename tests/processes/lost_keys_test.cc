@@ -53,10 +53,10 @@ TEST_F(LostKeys, AreNotIssuedAgainAfterAnAcceptedLoss) {
 
   must("add-principal admins " + path("admins.key") + " --admin x");
   must("rotate-principal default " + path("later.key"));
-  for (const char* lost : {"guest.key", "leaked.key"}) {
+  for (const char* lost : {"guest.key", "leaked.key", "client.key"}) {
     EXPECT_THAT(read_with(path(lost)), Exits(2, "this key was revoked")) << lost;
   }
-  for (const char* good : {"admins.key", "later.key", "client.key"}) {
+  for (const char* good : {"admins.key", "later.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
   EXPECT_THAT(tidelock("write-principal-key admins " + path("guest.key") + " --timeout 60s"),
@@ -77,10 +77,44 @@ TEST_F(LostKeys, AreNotIssuedAgainByASecondSetOfDisks) {
   EXPECT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
 }
 
+TEST_F(LostKeys, TheFirstClientKeyIsNotRevivedByASecondSetOfDisks) {
+  must("rotate-principal default " + path("later.key") + " --grace 0s");
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    cluster->reboot(replica);
+    fs::remove_all(config.replicas[replica].data);
+  }
+  EXPECT_THAT(tidelock("init"), Exits(2, "would revive"));
+  for (const config::Path& key : {config.cluster_key, config.client_key}) fs::remove(key);
+  EXPECT_THAT(tidelock("init"), Exits(0, "created"));
+}
+
 TEST_F(LostKeys, AKeyStaysRevokedThoughItsRevocationWasLost) {
+  for (const std::string name : {"guest", "leaked", "graced", "again"}) {
+    must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));
+  }
+  must("revoke-principal again");
+  must("add-principal again " + path("namesake.key") + " --read x");
+  must("rotate-principal again " + path("namesake.key") + " --grace 0s");
+  leave_two_behind();
+  must("revoke-principal guest");
+  must("rotate-principal leaked " + path("new.key") + " --grace 0s");
+  must("rotate-principal graced " + path("newer.key") + " --grace 1h");
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "guest was revoked again"));
+
+  for (const char* dead : {"guest.key", "leaked.key", "again.key", "new.key"}) {
+    EXPECT_THAT(read_with(path(dead)), Exits(2, "this key was revoked")) << dead;
+  }
+  must("write-principal-key leaked " + path("new.key"));
+  for (const char* good : {"client.key", "graced.key", "namesake.key", "new.key"}) {
+    EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
+  }
+}
+
+TEST_F(LostKeys, AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo) {
   must("add-principal guest " + path("guest.key") + " --read x");
   leave_two_behind();
   must("revoke-principal guest");
+  ASSERT_TRUE(fs::remove(config.cluster_key.string() + ".revoked"));
   ASSERT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
   ASSERT_THAT(lose_the_other_three(), Exits(0, "WORKS AGAIN"));
   ASSERT_THAT(read_with(path("client.key")), Exits(0, ""));

@@ -9,25 +9,14 @@
 #include "cli/flags.h"
 #include "cli/keys/policy_flags.h"
 #include "cli/output.h"
-#include "net/entropy.h"
+#include "cli/revocations.h"
 #include "seal/key_file.h"
-#include "server/date.h"
 
 namespace tidelock::cli {
 namespace {
 
 namespace fs = std::filesystem;
 using leases::Administer;
-
-// The date to a 64th of a second, so that a key from before a loss is always the lower.
-leases::Serial draw_serial() {
-  constexpr std::uint64_t kRandomRange = 1 << 10;
-  const server::DateTick date(server::date_now().value);
-  const std::uint64_t fraction = date % 1s * 64 / 1s;
-  return leases::fresh_serial(
-      static_cast<std::uint32_t>(date / 1s),
-      static_cast<std::uint16_t>(fraction * kRandomRange + net::system_entropy() % kRandomRange));
-}
 
 void show(const Options& options, const leases::Principal& principal) {
   Json fields{{"name", principal.name},       {"clients", principal.clients},
@@ -54,7 +43,9 @@ struct Session {
 
   Exit change(const Administer& request, const fs::path& key_file = {}) {
     if (!key_file.empty()) seal::require_writable(key_file);
-    return conclude(administrator.change(request), key_file);
+    Result<leases::Principal> changed = administrator.change(request);
+    if (changed) remember_revocation(config, request, changed.value());
+    return conclude(std::move(changed), key_file);
   }
 
   Result<leases::Principal> find(const std::string& name) {

@@ -1,0 +1,26 @@
+// The keys that commands on this machine have revoked or rotated out. The replicas know that too,
+// but a revocation can be among the writes that they lose. The record lies beside the cluster key.
+#pragma once
+
+#include <vector>
+
+#include "config/config.h"
+#include "leases/principal.h"
+#include "server/date.h"
+
+namespace tidelock::server {
+
+struct EndedKeys {
+  static constexpr nopaxos::Credential kAll{UINT64_MAX};
+
+  nopaxos::Credential first;  // Names the principal, in any history.
+  nopaxos::Credential below = kAll;
+  nopaxos::Credential in_grace{};  // This one of them works
+  nopaxos::Date until{};           // until then.
+};
+
+// These throw Error.
+void record_ended_keys(const config::Config& config, const EndedKeys& ended);  // Durably.
+[[nodiscard]] std::vector<EndedKeys> read_ended_keys(const config::Config& config);
+
+}  // namespace tidelock::server

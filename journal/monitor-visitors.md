@@ -17,5 +17,14 @@ logged and tried again, and so is a configuration that could not be read.
 each check for 11 s, since each had its handshake as it left the listener's queue. Now a read returns after each record, a visitor may send 64 KiB in all, and each host has 1 ms of each turn, so its crowd
 is turned away unserved. The tests are `test_one_that_sends_tls_key_updates…` and `test_a_check_does_not_wait_for_all_the_handshakes…`.
 
-**Still open.** Until a request is whole, only its address tells a check from a crowd. So a crowd from the check's own address, or from hundreds, can push it out. Keeping the oldest instead would let
-idle visitors shut everyone out. Expected to fail: `test_a_crowd_does_not_push_out_a_visitor_from_its_own_host`.
+**Still open.** Until a request is whole, only its address tells a check from a crowd. So a crowd from the check's own address, or from hundreds, can push it out. No order of eviction can help: a crowd that sends the check's own first bytes from its address
+is the same as the check, and the monitor must drop all but 256. Three other orders were tried, with 3,000 silent connections a second. Of 40 checks from the crowd's address, these were answered:
+
+| who is turned away | request whole at once | after 50 ms | after 200 ms |
+|---|---|---|---|
+| the oldest, as now | 40 | 40 | 0 |
+| one at random | 40 | 23 | 4 |
+| the oldest of the newer half | 40 | 0 | 0 |
+| nobody under 1 s old; newcomers wait in the listener's queue | 3 | 0 | 0 |
+
+The third would pass the test, and be worse. The fourth also failed 37 of 40 checks from another host. Expected to fail: `test_a_crowd_does_not_push_out_a_visitor_from_its_own_host`.

@@ -31,7 +31,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
 - [go-kept-expired-leases](go-kept-expired-leases.md): 500 bytes each, until `Close`.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
-- [busy-python](busy-python.md): threads that compute starve the renewals (open).
+- [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 
 ### Disks and histories
 

@@ -1,7 +1,9 @@
 """P7a: a Python process with 1,000 leases of 3 s stays safe while eight of its threads compute.
 
 The cluster is healthy. In the control the threads sleep instead.
+With the argument `native`, they call a C function that keeps the interpreter's lock for 4 s.
 """
+import ctypes
 import threading
 
 from lab import *
@@ -15,6 +17,8 @@ end = time.monotonic() + 12
 
 def work(mine):
     while time.monotonic() < end and not lapsed:
+        if sys.argv[1:] == ["native"] and not CONTROL:
+            ctypes.PyDLL(None).sleep(4)
         lapsed.update(lease for lease in mine if not lease.safe)
         time.sleep(0.01) if CONTROL else sum(number * number for number in range(400_000))
 

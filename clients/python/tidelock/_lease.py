@@ -9,10 +9,9 @@ from typing import Any, Self
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
+from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
 
-# asyncio's timers are slewed by NTP and stand still in a suspension, so a lease reads `now` often.
-_LONGEST_NAP = 0.1
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
 # The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
@@ -69,8 +68,7 @@ class AsyncLease:
         self._detached = self._in_block = False
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
-        if auto_renew:
-            session.spawn(_keep_renewing(weakref.ref(self), session))
+        self._entry = session.renewer.add(self) if auto_renew else None
 
     def __copy__(self) -> Self:
         return self  # A real copy would stay safe after a release.
@@ -106,7 +104,7 @@ class AsyncLease:
     async def wait_for_doubt(self) -> None:
         """Returns as soon as it is anything but HELD, or its client is closed."""
         while self.standing is Standing.HELD and not self._session.closing:
-            async with at_most(min(self._until - self._ttl / 4 - now(), _LONGEST_NAP)):
+            async with at_most(min(self._until - self._ttl / 4 - now(), LONGEST_NAP)):
                 await self._doomed.wait()
 
     async def renew(self, ttl: float = 0) -> None:
@@ -130,6 +128,9 @@ class AsyncLease:
         except errors.GoneError:
             self._end(self._ending or Standing.LOST)
             raise
+        self._extend(until)
+
+    def _extend(self, until: float) -> None:
         if self.standing not in (Standing.LOST, Standing.GIVEN_UP):
             self._until = max(self._until, until)
 
@@ -180,6 +181,8 @@ class AsyncLease:
 
     def _doom(self) -> None:
         self._doomed.set()
+        if self._entry:
+            self._session.renewer.remove(self._entry)
         if self._guard:
             self._guard.cancel()
             self._guard = self._task.get_loop().call_soon(self._check_block)
@@ -229,7 +232,7 @@ class AsyncLease:
         # a block that is winding down. So that has a limit.
         elif (nap := max(self.safe_until, self._cancelled_at + self._ttl / 8) - now()) <= 0:
             nap = self._cancel_block()
-        self._guard = self._task.get_loop().call_later(min(nap, _LONGEST_NAP), self._check_block)
+        self._guard = self._task.get_loop().call_later(min(nap, LONGEST_NAP), self._check_block)
 
     def _cancel_block(self) -> float:
         """Gives the time until the next check."""
@@ -255,19 +258,3 @@ class AsyncLease:
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
         if interrupted or (kind is None and unsafe):
             raise self._in_doubt()
-
-
-async def _keep_renewing(weak: weakref.ref[AsyncLease], session: Session) -> None:
-    not_before = -math.inf
-    with session.renewal_grids.join() as grid:
-        while (lease := weak()) and not (lease._ending or lease._revoked or session.closing):
-            early = max(grid.renewal_time(lease._until, lease._ttl), not_before) - now()
-            if early <= 0:
-                try:
-                    await lease._renew()
-                except errors.Error:  # One that fails at once must not be repeated at once.
-                    not_before = now() + lease._ttl / 20
-            doomed = lease._doomed
-            del lease
-            async with at_most(min(early, _LONGEST_NAP)):
-                await doomed.wait()

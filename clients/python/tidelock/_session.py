@@ -12,6 +12,7 @@ from ._clock import now
 from ._config import Config
 from ._connection import Connection
 from ._renewal_grid import RenewalGrids
+from ._renewer import Renewer
 from ._window import Job, Window
 
 T = TypeVar("T")
@@ -114,6 +115,7 @@ class Session:
         self.connection = Connection(self.config)
         self.began_closing = asyncio.Event()
         self.renewal_grids = RenewalGrids()
+        self.renewer = Renewer(self)
         self._identity: _Identity | None = None
         self._window = Window()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
@@ -208,6 +210,11 @@ class Session:
         for handle in handles:
             self._begin_release(handle)
 
+    def note_held(self, ttl: float) -> None:
+        """A worker has renewed one of our leases. Our identity must last as long."""
+        if who := self._identity:
+            who.holds_until = max(who.holds_until, now() + ttl)
+
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Runs work that `close` should wait for. Nobody need hear of its Error."""
 
@@ -233,6 +240,7 @@ class Session:
         if self.closing or self.connection.inherited:  # A child shares its parent's poller.
             return
         self.began_closing.set()
+        self.renewer.close()
         if self._keepalive:
             self._keepalive.cancel()
         for turn in self.connection.waiters.values():

@@ -1,0 +1,68 @@
+"""The child's end of a Worker. Its standard input is the socket."""
+
+import asyncio
+import json
+import math
+import socket
+import sys
+
+from . import _messages as m
+from . import errors
+from ._codec import Opaque
+from ._config import Config
+from ._session import Session, expect
+from ._worker import ASK_YOURSELF, FORMAT, NO_ANSWER, READY, REPLY, REQUEST
+
+
+async def _renew(session: Session, lease: m.Handle) -> float:
+    try:
+        result, _ = await session.renew(m.Renew(lease, 0), due_at=-math.inf)
+        return expect(m.Renewed, result).ttl
+    except (errors.NotExecutedError, errors.UnknownError):
+        return NO_ANSWER
+    except errors.Error:  # It may be about our key or our identity, and not about the lease.
+        return ASK_YOURSELF
+
+
+async def _serve(session: Session) -> None:
+    reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=0))
+    replies = bytearray()
+
+    def flush() -> None:
+        writer.write(bytes(replies))
+        replies.clear()
+
+    def reply(id: int, ttl: float) -> None:
+        if not replies:
+            asyncio.get_running_loop().call_soon(flush)
+        replies.extend(REPLY.pack(id, ttl))
+
+    async def answer(id: int, token: int, secret: int) -> None:
+        reply(id, await _renew(session, m.Handle(token, Opaque(secret))))
+
+    async def register() -> None:
+        """No lease has this handle. Any error but these ends the process."""
+        while True:
+            try:
+                await session.write(m.Renewed, m.Renew(m.Handle(1, m.new_secret()), 0))
+            except (errors.NotExecutedError, errors.UnknownError):
+                await asyncio.sleep(0.1)
+            except (errors.GoneError, errors.DeniedError):
+                return reply(READY, 0)
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(register())
+        while True:  # Until the program's end closes, which cancels all that it had asked for.
+            tasks.create_task(answer(*REQUEST.unpack(await reader.readexactly(REQUEST.size))))
+
+
+def main() -> None:
+    async def run() -> None:
+        session = Session(Config(**json.loads(sys.argv[2])))
+        try:
+            await _serve(session)
+        finally:
+            await session.close()
+
+    if sys.argv[1] == FORMAT:
+        asyncio.run(run())

@@ -47,7 +47,7 @@ A clean run does not clear the [known issues](../README.md#known-issues). Their 
 - **`steady`: a handover was 0.3 ms over its bound,** 100.3 ms after an outage of 10 s in which all proxies were drained. The machine's load was 150, and its disk spent
   411 ms in slow syncs meanwhile. In the same run a starved Python holder lost 57 of its 1,000 leases. That seed was run once more, on later code and a quiet machine, and kept every bound. That fits starvation, but does not prove it.
 - **`rotation_at_a_rate` was not judged once.** Its 200 clients had not all started in 30 s, with four trials and a build on its four cores.
-- **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more.
+- **`waiting_line` was not judged once.** The line was not as long as expected 10 s after the Python waiter started. Python took over 3 s to start in that run, but the cause was not proved, and the message now says more. Later, 3,399 Python clients were started on two cores, 24 at a time and at 3% loss, and each had a lease within 0.62 s.
 
 ## At 0053776
 
@@ -74,4 +74,4 @@ At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or gua
 | two wrong clocks; a flood from the holders' address; clients cut off; a flood with no key; a busy Python process; drained proxies; syncs of 150 ms | [Known issues](../README.md#known-issues). |
 | a rotation that is left at its first stop | Its set-up no longer leaves one, since exit 3 now changes nothing. [Set up again](review-of-keys.md), it holds. |
 | `wait-healthy` with one sequencer | Its set-up needs the exit 0 that was the bug. |
-| 9,000 leases behind one address | Not judged: a Python holder did not report its leases within 60 s, before any fault, and that was not traced. Run once more by itself, it held, as did its control; deb9149 lost all 9,000. |
+| 9,000 leases behind one address | Not judged: a Python holder did not report its leases within 60 s, before any fault. On one core that happens again, and is no hang: the starved holder's own renewals keep its next `acquire` waiting until that fails as not executed, and the script waits on for the dead process. Run once more by itself, it held, as did its control; deb9149 lost all 9,000. |

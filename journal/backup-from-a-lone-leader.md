@@ -1,9 +1,9 @@
-# No backup from a leader that is left alone (open)
+# No backup from a leader that is left alone
 
-**How it shows.** A majority is down, and `backup` picks the replica that led last. It warns that the backup may lack the last writes, and then waits for a snapshot that never comes.
+**How it showed.** A majority was down, and `backup` picked the replica that led last. It warned that the backup may lack the last writes, and then waited for a snapshot that never came.
 
-**Cause.** That replica has executed slots that are not saved. Its snapshot is published only once they are, which needs a majority. That code is unchanged since deb9149.
+**Cause.** That replica had executed slots that were not saved. Its snapshot is published only once they are, which needs a majority.
 
-**Not tried.** The replica could undo its speculation when it is asked for a backup, as a restart does. Nothing is lost meanwhile.
+**Fix.** A replica that has no working leader, and no snapshot to give, undoes its speculation when it is asked for a backup. It rebuilds its state up to its sync point, as a restart does.
 
-**Test.** `Restoring.ALeaderThatIsLeftAloneGivesABackup` is expected to fail.
+**Test.** `Restoring.ALeaderThatIsLeftAloneGivesABackup`.

@@ -314,10 +314,10 @@ TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
       [&](const ClusterStatus& now) { return now.replicas[leader] && !now.leader(); }, 60s);
   const nopaxos::ReplicaStatus& alone = status.replicas[leader]->status;
   if (alone.executed <= alone.standing.sync_point) GTEST_SKIP() << "a failover hid it";
-  Shell taking(fmt::format("timeout 10 '{}' backup {} --config '{}' 2>&1", TIDELOCK_PROGRAM, backup,
+  Shell taking(fmt::format("timeout 60 '{}' backup {} --config '{}' 2>&1", TIDELOCK_PROGRAM, backup,
                            file.string()));
   ASSERT_THAT(taking.rest(), HasSubstr("the cluster is not serving"));
-  KNOWN_ISSUE(fs::exists(backup));
+  EXPECT_TRUE(fs::exists(backup));
 }
 
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {

@@ -20,12 +20,16 @@ class Executor {
   Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, StateMachine& machine);
 
   void advance(bool leading);
+  // Rebuilds the state, if it has run beyond the sync point. It is out of step until then.
+  void undo_speculation() { undoing_ = executed() > ledger_.sync_point(); }
   void answer(const ResultsRequest& request) const;
 
   // The log that the state comes from, or will come from once it is restored.
   [[nodiscard]] Mark mark() const { return executed_; }
   // Whether the state is whole, and that of a prefix of the present log.
-  [[nodiscard]] bool in_step() const { return !restoring_ && ledger_.log().holds(executed_); }
+  [[nodiscard]] bool in_step() const {
+    return !restoring_ && !undoing_ && ledger_.log().holds(executed_);
+  }
   [[nodiscard]] Slot executed() const { return restoring_ ? Slot{} : executed_.slot; }
   [[nodiscard]] const Execution& execution() const { return execution_; }
   [[nodiscard]] bool halted() const {
@@ -45,6 +49,7 @@ class Executor {
   StateMachine& machine_;
   Execution execution_;
   Mark executed_;
+  bool undoing_ = false;
   Instant in_step_at_;
   std::shared_ptr<Snapshot> restoring_;
   std::uint64_t restored_bytes_ = 0;

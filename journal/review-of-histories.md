@@ -7,7 +7,7 @@
 | With a clock below zero, a restarted sequencer took over its predecessor's session. | [Fixed](clock-below-zero.md). The replicas only compare that clock with its own earlier readings. |
 | Images of a founder skipped the wait. | [Fixed](images-of-a-founder.md). |
 | `restore` did not wait for the old session to lapse. | [Fixed](mistakes-around-a-restore.md). |
-| A path that could write but not read condemned its disks. | [Fixed](one-failed-read.md). One unreadable file still does: a known issue. |
+| A path that could write but not read condemned its disks. | [Fixed](one-failed-read.md). So is one unreadable file. |
 | Old servers that serve on also issue lower tokens. The journal said that they do not. | A known issue, with its own test. |
 | A returning machine with its successor's address and machine id counts as lost, where it used to count as absent. | Kept. It is one forgotten disk, like an empty directory, and loses a write only beside two old copies. That is the first known issue. |
 

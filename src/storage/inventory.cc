@@ -15,20 +15,12 @@ std::string file_name(std::string_view kind, std::size_t index) {
   return fmt::format("{}{:03}", kind, index);
 }
 
-// Only a name that unused_name() could have given. A copy such as "journal-000.bak" or
-// "journal-20270105" is the operator's own.
-bool is_of_kind(const std::string& file, std::string_view kind) {
-  if (!file.starts_with(kind)) return false;
-  std::size_t index = 0;
-  std::from_chars(file.data() + kind.size(), file.data() + file.size(), index);
-  return index < kMaxFiles && file == file_name(kind, index);
-}
-
 template <class Header>
-Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) {
+Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind,
+                         const std::vector<std::string>& kept) {
   Shelf<Header> shelf;
   for (const std::string& file : disk.files()) {
-    if (!is_of_kind(file, kind)) continue;
+    if (!is_of_kind(std::ranges::count(kept, file) > 0 ? former_name(file) : file, kind)) continue;
     shelf.files.push_back(file);
     const std::optional<Bytes> bytes = disk.read(file, 0, kHeaderBytes);
     if (bytes && bytes->find_first_not_of('\0') == Bytes::npos) continue;
@@ -54,9 +46,24 @@ Shelf<Header> take_shelf(Disk& disk, const Owner& owner, std::string_view kind) 
 
 }  // namespace
 
-Inventory take_inventory(Disk& disk, const Owner& owner) {
-  return {take_shelf<SegmentHeader>(disk, owner, kJournalFile),
-          take_shelf<SnapshotHeader>(disk, owner, kSnapshotFile)};
+Inventory take_inventory(Disk& disk, const Owner& owner, const std::vector<std::string>& kept) {
+  return {take_shelf<SegmentHeader>(disk, owner, kJournalFile, kept),
+          take_shelf<SnapshotHeader>(disk, owner, kSnapshotFile, kept)};
+}
+
+bool is_of_kind(const std::string& file, std::string_view kind) {
+  if (!file.starts_with(kind)) return false;
+  std::size_t index = 0;
+  std::from_chars(file.data() + kind.size(), file.data() + file.size(), index);
+  return index < kMaxFiles && file == file_name(kind, index);
+}
+
+std::string name_aside(const std::string& file, const std::vector<std::string>& taken) {
+  return unused_name(fmt::format("{}{}-", kDamagedFile, file), taken);
+}
+
+std::string former_name(const std::string& aside) {
+  return aside.substr(kDamagedFile.size(), aside.rfind('-') - kDamagedFile.size());
 }
 
 std::string unused_name(std::string_view kind, const std::vector<std::string>& taken) {

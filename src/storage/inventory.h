@@ -39,8 +39,18 @@ struct Inventory {
   [[nodiscard]] bool empty() const { return segments.files.empty() && snapshots.files.empty(); }
 };
 
-// Throws an Error if a file belongs to another owner. Files of other kinds are ignored.
-[[nodiscard]] Inventory take_inventory(Disk& disk, const Owner& owner);
+// Throws an Error if a file belongs to another owner. Files of other kinds are ignored, and so are
+// those that were set aside, except for the `kept`.
+[[nodiscard]] Inventory take_inventory(Disk& disk, const Owner& owner,
+                                       const std::vector<std::string>& kept = {});
+
+// Only a name that unused_name() could have given. A copy such as "journal-000.bak" or
+// "journal-20270105" is the operator's own.
+[[nodiscard]] bool is_of_kind(const std::string& file, std::string_view kind);
+// The name under which recovery keeps a file that it cannot use, and back.
+[[nodiscard]] std::string name_aside(const std::string& file,
+                                     const std::vector<std::string>& taken);
+[[nodiscard]] std::string former_name(const std::string& aside);
 
 // A name of this kind that is not among `taken`.
 [[nodiscard]] std::string unused_name(std::string_view kind, const std::vector<std::string>& taken);

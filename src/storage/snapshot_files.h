@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,6 +22,7 @@ class SnapshotFiles final : public nopaxos::SnapshotStore {
 
   // The files that claimed to hold a newer one.
   [[nodiscard]] const std::vector<std::string>& corrupt() const { return corrupt_; }
+  void number_above(SnapshotNumber number) { number_ = std::max(number_, number); }
   void poll();
 
   [[nodiscard]] std::shared_ptr<nopaxos::Snapshot> latest() override { return latest_; }

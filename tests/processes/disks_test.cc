@@ -7,7 +7,6 @@
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -378,8 +377,8 @@ TEST_F(Disks, OneFileThatIsUnreadableForOneStartCondemnsNone) {
   cluster->await(answer, 60s);
   stop_replicas();
   start_replicas();
-  const ClusterStatus status = cluster->await(answer, 60s);
-  KNOWN_ISSUE(status.replicas[0]->status.standing.trust != nopaxos::Trust::kLost);
+  await_health();
+  EXPECT_TRUE(printer_is_held());
 }
 
 // After a power cut the others wait for all five, so that replica must not merely exit.

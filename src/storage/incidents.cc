@@ -1,0 +1,145 @@
+#include "storage/incidents.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/frame.h"
+#include "wire/codec.h"
+
+namespace tidelock::storage {
+namespace {
+
+using Files = std::vector<std::string>;
+
+constexpr std::string_view kNoteFile = "incident-";
+constexpr std::uint64_t kGap = 1 << 24;  // More than the files that could not be read.
+
+std::optional<Incident> decode_note(ByteView bytes) {
+  wire::Cursor in(bytes);
+  const std::uint64_t sum = in.fixed();
+  ByteView body;
+  wire::get(in, body);
+  if (!in.ok() || sum != checksum(body, 0)) return std::nullopt;
+  return wire::decode<Incident>(body);
+}
+
+// A file that has been deleted may have been the newest segment, which nothing else would show.
+bool are_all_there(const Files& kept, const Files& files) {
+  Files there = files;
+  for (const std::string& file : kept) {
+    if (std::ranges::count(files, file) > 0) there.push_back(former_name(file));
+  }
+  return std::ranges::all_of(
+      kept, [&](const std::string& file) { return std::ranges::count(there, former_name(file)); });
+}
+
+// Whether it may show that the disk was verified. Nothing if it cannot be read.
+std::optional<bool> shows_trust(Disk& disk, const Found<SegmentHeader>& segment) {
+  const std::optional<Bytes> bytes = disk.read(segment.file, 0, disk.size(segment.file));
+  if (!bytes || bytes->size() < kHeaderBytes) return std::nullopt;
+  ByteView rest = ByteView(*bytes).substr(kHeaderBytes);
+  Link link = segment.header.previous;
+  while (const std::optional<Frame> frame = get_frame(rest, segment.header.salt, link)) {
+    if (frame->head.standing.trust != nopaxos::Trust::kLost) return true;
+    rest.remove_prefix(frame->size);
+    link = frame->link;
+  }
+  return holds_later_frame(rest, segment.header.salt);
+}
+
+template <class Header>
+Shelf<Header> up_to(Shelf<Header> shelf, decltype(Header::number) last) {
+  std::erase_if(shelf.found, [&](const auto& found) { return found.header.number > last; });
+  return shelf;
+}
+
+}  // namespace
+
+Incidents::Incidents(Disk& disk, const Owner& owner) : disk_(disk), owner_(owner) {
+  for (const std::string& file : disk.files()) {
+    if (!is_of_kind(file, kNoteFile)) continue;
+    const std::optional<Bytes> bytes = disk.read(file, 0, disk.size(file));
+    if (!bytes) unreadable_ = true;
+    if (auto incident = bytes ? decode_note(*bytes) : std::nullopt) {
+      notes_.push_back({file, std::move(*incident)});
+    }
+  }
+  std::ranges::sort(notes_, {}, [](const Note& note) { return note.incident.last_segment; });
+}
+
+void Incidents::reconsider(const Judge& is_sound) {
+  if (unreadable_) return;
+  Files kept;
+  for (std::size_t count = notes_.size(); count > 0; --count) {
+    const Incident& incident = notes_[count - 1].incident;
+    kept.insert(kept.end(), incident.kept.begin(), incident.kept.end());
+    const Inventory all = take_inventory(disk_, owner_, kept);
+    for (const Found<SegmentHeader>& segment : all.segments.found | std::views::reverse) {
+      if (segment.header.number <= incident.last_segment) break;
+      const std::optional<bool> trusted = shows_trust(disk_, segment);
+      if (!trusted) return;
+      if (*trusted) return close_first(count);
+    }
+    if (!are_all_there(kept, disk_.files())) return close_first(count);
+    const Inventory before{up_to(all.segments, incident.last_segment),
+                           up_to(all.snapshots, incident.last_snapshot)};
+    if (before.segments.highest_number() < incident.newest || !is_sound(before)) continue;
+    go_back(incident, all);
+    return close_first(notes_.size());
+  }
+}
+
+// The verdict is in the first of the later segments, so that one goes last.
+void Incidents::go_back(const Incident& incident, const Inventory& all) {
+  Files later;
+  const auto restore = [&](const auto& shelf, auto last, std::string_view kind) {
+    for (const auto& [file, header] : shelf.found | std::views::reverse) {
+      if (header.number > last) later.push_back(file);
+    }
+    for (const std::string& file : shelf.files) {
+      if (is_of_kind(file, kind) || std::ranges::count(later, file) > 0) continue;
+      const Files files = disk_.files();
+      const bool taken = std::ranges::count(files, former_name(file)) > 0;
+      disk_.rename(file, taken ? unused_name(kind, files) : former_name(file));
+    }
+  };
+  restore(all.snapshots, incident.last_snapshot, kSnapshotFile);
+  restore(all.segments, incident.last_segment, kJournalFile);
+  for (const std::string& file : later) {
+    if (!file.starts_with(kDamagedFile)) disk_.rename(file, name_aside(file, disk_.files()));
+  }
+}
+
+void Incidents::close_first(std::size_t count) {
+  for (; count > 0; --count) {
+    disk_.rename(notes_.front().file, name_aside(notes_.front().file, disk_.files()));
+    notes_.erase(notes_.begin());
+  }
+}
+
+void Incidents::note(const Inventory& found, const Files& unusable) {
+  const Incident last = latest();
+  const Files files = disk_.files();
+  Incident incident{
+      .newest = found.segments.highest_number(),
+      .last_segment = std::max(found.segments.highest_number(), last.last_segment) + kGap,
+      .last_snapshot = std::max(found.snapshots.highest_number(), last.last_snapshot) + kGap};
+  for (const std::string& file : unusable) incident.kept.push_back(name_aside(file, files));
+
+  const Bytes body = wire::encode(incident);
+  DiskWrite write{.file = unused_name(kNoteFile, files), .sync = Sync::kWholeFile};
+  wire::put_fixed(write.bytes, checksum(body, 0));
+  wire::put(write.bytes, body);
+  disk_.write_now(write);
+  notes_.push_back({write.file, std::move(incident)});
+}
+
+Files Incidents::reserved() const {
+  Files names;
+  for (const Note& note : notes_) {
+    for (const std::string& file : note.incident.kept) names.push_back(former_name(file));
+  }
+  return names;
+}
+
+}  // namespace tidelock::storage

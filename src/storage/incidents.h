@@ -1,0 +1,55 @@
+// A read error may pass, so a start that sets files aside can be undone. It first notes the
+// incident in a file, and numbers all that it writes far above what it found. A later start that
+// finds the earlier files whole goes back to them, unless the disk has been verified since. The
+// runs between were lost and gave no vote, so they are then like runs on a wrong directory.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "storage/inventory.h"
+
+namespace tidelock::storage {
+
+struct Incident {
+  SegmentNumber newest;           // Of the segments that could be read.
+  SegmentNumber last_segment;     // Higher numbers were written after the incident.
+  SnapshotNumber last_snapshot;   // Likewise.
+  std::vector<std::string> kept;  // The names that the unusable files get.
+};
+
+class Incidents {
+ public:
+  using Judge = std::function<bool(const Inventory&)>;
+
+  Incidents(Disk& disk, const Owner& owner);
+
+  // Goes back to the files from before an incident, if `is_sound` says so of them. After a crash at
+  // any point, the disk is either still lost or has gone back, and this can be done again.
+  void reconsider(const Judge& is_sound);
+  // Durably, before anything else is written.
+  void note(const Inventory& found, const std::vector<std::string>& unusable);
+  // All zero if there is none left to reconsider.
+  [[nodiscard]] Incident latest() const {
+    return notes_.empty() ? Incident{} : notes_.back().incident;
+  }
+  // The former names of the files that are kept. No other segment may take one.
+  [[nodiscard]] std::vector<std::string> reserved() const;
+
+ private:
+  struct Note {
+    std::string file;
+    Incident incident;
+  };
+
+  void go_back(const Incident& incident, const Inventory& all);
+  void close_first(std::size_t count);
+
+  Disk& disk_;
+  Owner owner_;
+  std::vector<Note> notes_;  // Oldest first.
+  bool unreadable_ = false;  // Some note is missing from those.
+};
+
+}  // namespace tidelock::storage

@@ -1,0 +1,126 @@
+// Files that cannot be read at one start, and can at a later one.
+#include "unit/storage/machine.h"
+
+namespace tidelock::storage {
+namespace {
+
+const Standing kLostRun = standing_in(2, Trust::kLost);
+
+// Several segments, of which the first are trimmed, and two snapshots.
+class Used : public Machine {
+ public:
+  explicit Used(std::uint64_t seed = 1) : Machine(seed) {
+    append(10);
+    snapshot({4}, noise(3 * kPage, 1));
+    snapshot({9}, noise(3 * kPage, 2));
+    append(20);
+    crash();
+  }
+
+  Trust start_without(const std::string& file, std::uint64_t offset = 0) {
+    disk.fail_reads(file, offset);
+    return start();
+  }
+  void start_and_fail_after(std::size_t writes) {
+    disk.fail_after(writes);
+    try {
+      start();
+    } catch (const Error&) {
+      storage.reset();
+    }
+  }
+  [[nodiscard]] bool is_as_before() {
+    return last == Slot{30} && recovered.standing.promised.number.value == 1 &&
+           snapshots().latest()->prefix().mark.slot == Slot{9};
+  }
+};
+
+// Calls `use` for each file, once with its header unreadable and once with the rest.
+void for_each_fault(const auto& use) {
+  for (const std::string& file : Used().disk.files()) {
+    for (const std::uint64_t offset : {std::size_t{0}, kHeaderBytes}) {
+      SCOPED_TRACE(fmt::format("{} from byte {}", file, offset));
+      if (Used().start_without(file, offset) == Trust::kLost) use(file, offset);
+    }
+  }
+}
+
+TEST(Incidents, AFileThatIsUnreadableForOneStartCostsNothing) {
+  for_each_fault([](const std::string& file, std::uint64_t offset) {
+    for (const bool reboots : {false, true}) {
+      Used machine;
+      machine.start_without(file, offset);
+      machine.append(3, kLostRun);
+      machine.snapshot({40}, "fetched");
+      EXPECT_EQ(reboots ? machine.reboot() : machine.restart(),
+                reboots ? Trust::kUnproven : Trust::kVerified);
+      EXPECT_TRUE(machine.is_as_before());
+      machine.append(20);
+      EXPECT_EQ(machine.restart(), Trust::kVerified);
+      EXPECT_EQ(machine.last, Slot{50});
+    }
+  });
+}
+
+TEST(Incidents, NorDoSeveralSuchStarts) {
+  for_each_fault([](const std::string& file, std::uint64_t offset) {
+    Used first;
+    first.start_without(file, offset);
+    for (const std::string& second : first.disk.files()) {
+      Used machine;
+      machine.start_without(file, offset);
+      machine.crash();
+      for (const std::string& kept : machine.disk.files()) {
+        if (kept.starts_with(kDamagedFile)) machine.disk.fail_reads(kept);
+      }
+      EXPECT_EQ(machine.start_without(second), Trust::kLost) << second;
+      EXPECT_EQ(machine.restart(), Trust::kVerified) << second;
+      EXPECT_TRUE(machine.is_as_before()) << second;
+    }
+  });
+}
+
+TEST(Incidents, NorDoCrashesAtAnyPointOfEitherStart) {
+  for_each_fault([](const std::string& file, std::uint64_t offset) {
+    for (std::size_t run = 0; run < 18 * 12; ++run) {
+      Used machine(run);
+      machine.disk.fail_reads(file, offset);
+      machine.start_and_fail_after(run % 18);
+      machine.crash();
+      machine.start_and_fail_after(run / 18);
+      ASSERT_EQ(run % 5 == 0 ? machine.reboot() : machine.restart(),
+                run % 5 == 0 ? Trust::kUnproven : Trust::kVerified)
+          << run;
+      ASSERT_TRUE(machine.is_as_before()) << run;
+    }
+  });
+}
+
+// Without the marker, only the later segments show that the earlier files are out of date.
+TEST(Incidents, ADiskThatWasVerifiedSinceNeverGoesBack) {
+  for_each_fault([](const std::string& file, std::uint64_t offset) {
+    for (const bool unreadable : {false, true}) {
+      Used machine;
+      machine.start_without(file, offset);
+      machine.append(1, standing_in(2));
+      machine.cut_power();
+      if (unreadable) {
+        EXPECT_EQ(machine.start_without(machine.segments().back(), kHeaderBytes), Trust::kLost);
+      }
+      EXPECT_EQ(machine.restart(), Trust::kUnproven);
+      EXPECT_EQ(machine.recovered.standing.promised.number.value, 2);
+    }
+  });
+}
+
+TEST(Incidents, WithoutItsNewestSegmentADiskDoesNotPassForAnOldCopy) {
+  Used machine;
+  machine.start_without(machine.segments().back());
+  machine.tamper([](auto& image) {
+    std::erase_if(image, [](const auto& file) { return file.first.starts_with(kDamagedFile); });
+  });
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
+}  // namespace
+}  // namespace tidelock::storage

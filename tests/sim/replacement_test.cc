@@ -1,5 +1,6 @@
 // Two disks for one place in the group. See journal/generations.md.
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -289,6 +290,30 @@ TEST(Replacement, AnOldMachineThatReturnsDoesNotMakeTwoOldCopiesCount) {
   move_to_other_machine(moved);
   cluster.heal();
   EXPECT_TRUE(still_held(cluster, ada));
+}
+
+// The servers see what they would in the next story, beside two old copies.
+TEST(Replacement, AnOldMachineWithItsSuccessorsHomeDoesNotMakeTwoOldCopiesCount) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& witness = cluster.follower(0);
+  ReplicaHost& moved = cluster.follower(1);
+  moved.share_home();
+  moved.cut_power();
+  move_to_other_machine(moved);
+  cluster.settle();
+  const std::array copies{leader.copy_disk(), witness.copy_disk()};
+  cluster.trap(stamp_of("printer") && !to(leader, witness, moved));
+  ASSERT_TRUE(cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}))->granted());
+
+  for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+  for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+  cluster.world().invariants.excuse_history();
+  leader.roll_back(copies[0]);
+  witness.roll_back(copies[1]);
+  moved.change_machine();
+  for (ReplicaHost& replica : cluster.replicas()) replica.start();
+  KNOWN_ISSUE(!forms_a_view(cluster));
 }
 
 // It has a former generation, but it is no former machine: its successor cannot be merely down.

@@ -37,6 +37,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 - [a-second-set-of-disks](a-second-set-of-disks.md): one disk of an earlier `init` ended saved leases, and a new cluster repeated token 1.
 - [images-of-a-founder](images-of-a-founder.md): images of unused disks skipped a new cluster's wait.
+- [new-keys-in-the-old-place](new-keys-in-the-old-place.md): a cluster that was made again waited for less than its predecessor had granted.
 - [a-sequencer-that-slept](a-sequencer-that-slept.md): why a session lapses, and counts suspension.
 - [markers-that-missed-a-run](markers-that-missed-a-run.md): an old copy passed for verified, and the newest disks for old copies.
 - [copies-that-voted-twice](copies-that-voted-twice.md): a clone and its original both counted, and why a view names the copy that it verifies.

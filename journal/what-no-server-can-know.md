@@ -2,7 +2,7 @@
 
 Each case below has a twin: another run in which every running server and command sees exactly the same, and in which a promise makes it serve. So no rule can refuse one
 and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
-An independent reader [tried to refute each argument](review-of-histories.md), and broke one, of which little is left.
+An independent reader [tried to refute each argument](review-of-histories.md), and broke one. [Another](#a-second-attempt) narrowed that one further.
 
 **Three disks forget unnoticed.** After a power cut, two empty disks, two that were behind, and an old copy answer. In the twin the copy is current, since the last
 write never happened. P1c and P1d make the twin serve with its leases. Only ending every lease at every power cut would be safe. Files that are overwritten in place on three
@@ -15,12 +15,26 @@ would see if the old were dead, which is what the command is for. It was narrowe
 **A `shorten-wait` that is too short.** If only the lost writes knew of the longest lease, the twin is the run in which it was never granted, and the operator's word is true. It was narrowed to
 that case: a lease that the remaining disks or the backup know refutes the word.
 
-**A new cluster beside old holders.** If a founder ran with another marker, its image and the note that `init` left are just as they were before its first start, which must grant at once.
-[Other images wait](images-of-a-founder.md). A cluster with new keys shares nothing with its predecessor, so no wait that it could choose is sure to be long enough, and `--first` is only the operator's word. It was narrowed: it
-waits its own `max_ttl`, and under the same keys that cannot change.
+**A new cluster beside old holders.** If a copy of a founder ran with another marker, or its volume is rolled back block by block after such a run, the disk and the note that `init` left are just as they were before its first start, which must grant at once.
+[Other images wait](images-of-a-founder.md). A cluster whose keys are made in another place shares nothing with its predecessor, so no wait that it could choose is sure to be long enough, and `--first` is only the operator's word. It was narrowed: it
+waits its own `max_ttl`, which cannot be shorter under the same keys, or [in the same place](new-keys-in-the-old-place.md).
 
 **Two wrong clocks.** With three replicas up, two clocks that are a day ahead look like a day that has passed and one clock that is behind. The first must not move the tokens, and the second must
 (D37). If the disks that know those tokens are then lost, and the sequencers restart, nothing is left that knows how high they were. `accept-loss` already refuses while any replica or sequencer does.
 
 Counting the sequencers' dates too was worked through, and not built. It mends two wrong replicas, but a sequencer often shares a machine, and so a clock, with a replica. One wrong
 machine would then have two or three votes of four or five, and break the promise for one wrong date, which holds today.
+
+## A second attempt
+
+Clients know their tokens and histories, so this reader asked what they could add, and what a refusal or a longer wait could. The two holders are different clients, though. The first may be silent or cut off
+while it believes, and the second may be new, and know nothing. So clients can make a disaster more likely to be noticed, but cannot close any case.
+
+| argument | what was tried against it | verdict |
+|---|---|---|
+| Three disks forget | A renewal with an unknown token proves a loss, but comes too late for a name that was granted meanwhile. Its answer already ends that holder's belief. To stop the group on it would let any runner stop it (D52). To refuse whenever a place is empty after a power cut breaks D24 and D26. | Stands. |
+| A replaced machine with its successor's home | It is that case: its disk, address and id are those of a copy from before a rebuild, with which P1c makes the group resume. Its marker could tell them apart only if it has not rebooted, and even then the right directory after a run on a wrong one looks the same. | Stands. `Replacement.AnOldMachineWithItsSuccessorsHome…` is expected to fail. |
+| Old servers | A client could refuse an earlier history than it has seen, but the old side's clients need never have seen the new one. To have `accept-loss` wait for all five would leave no way on when a machine is destroyed (D38). | Stands. |
+| `shorten-wait` | The only wait that is sure is `max_ttl`, which is the default. A sequencer could remember long TTLs, but it restarts in the same power cut. | Stands. Only dropping the command would close it. |
+| A new cluster | An image is not the same *file* as its original, and new keys usually share the old ones' folder. | **Refuted** for both, and fixed. The rest stands. |
+| Two wrong clocks | Only old holders and fenced stores know the high tokens, and they need not call. To refuse a date that is far ahead of the last session's would stop a cluster that was really off for that long (D24). | Stands. |

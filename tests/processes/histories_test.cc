@@ -61,6 +61,25 @@ class Init : public Remaking {
       fs::rename(it.data.string() + ".new", it.data);
     return ada;
   }
+
+  // The machine's own memory misses this run.
+  void grant_in_containers(bool on_copies) {
+    write_config();
+    ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+    const std::vector<config::Replica> on_the_host = config.replicas;
+    for (config::Replica& it : config.replicas) {
+      fs::copy(it.data, it.data.string() + ".new");
+      if (on_copies) it.data += ".new";
+      it.marker_directory /= "container";
+    }
+    write_config();
+    power_on();
+    ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
+    std::ignore = await_grant("printer", 10min).detach();
+    power_off();
+    config.replicas = on_the_host;
+    write_config();
+  }
 };
 
 // As on five machines, where only the first makes its disk together with the keys.
@@ -148,24 +167,19 @@ TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
   EXPECT_FALSE(grants());
 }
 
-// As when the replicas first ran in containers, so that the machine's own memory missed it.
 TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
-  write_config();
-  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
-  const std::vector<config::Replica> on_the_host = config.replicas;
-  for (config::Replica& it : config.replicas) {
-    fs::copy(it.data, it.data.string() + ".new");
-    it.marker_directory /= "container";
+  grant_in_containers(/*on_copies=*/false);
+  for (const config::Replica& it : config.replicas) {
+    fs::remove_all(it.data);
+    fs::rename(it.data.string() + ".new", it.data);
   }
-  write_config();
   power_on();
-  ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
-  const Lease ada = await_grant("printer", 10min);
-  cluster.reset();
-  delete_disks();
-  config.replicas = on_the_host;
-  for (const config::Replica& it : config.replicas) fs::rename(it.data.string() + ".new", it.data);
-  write_config();
+  EXPECT_FALSE(grants());
+}
+
+// The machine then sees what it would after a rollback of the volumes, block by block.
+TEST_F(Init, AFounderWaitsThoughItsCopyRanWithAnotherMarker) {
+  grant_in_containers(/*on_copies=*/true);
   power_on();
   KNOWN_ISSUE(!grants());
 }
@@ -188,12 +202,38 @@ TEST_F(Init, SaysThatItWillWaitWhereNoMarkerCanBeKept) {
   EXPECT_THAT(tidelock("init --first"), Exits(0, "will grant nothing for its first"));
 }
 
-TEST_F(Init, NewKeysWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
+TEST_F(Init, NewKeysInTheOldOnesPlaceAreRefusedUnlessTheyWaitAsLong) {
+  start();
+  power_off();
+  delete_disks();
+  delete_keys();
+  EXPECT_THAT(tidelock("init --first"), Exits(2, "leases of up to 10m"));
+  config.limits.max_ttl = 1s;
+  write_config();
+  EXPECT_THAT(tidelock("init"), Exits(2, "leases of up to 10m"));
+  EXPECT_FALSE(fs::exists(config.cluster_key));
+
+  fs::remove(config.cluster_key.string() + ".max-ttl-ms");
+  EXPECT_THAT(tidelock("init --first"), Exits(0, "created"));
+}
+
+TEST_F(Init, NewKeysInTheOldOnesPlaceWaitThoughTheConfigurationIsNewToo) {
+  start();
+  power_off();
+  delete_disks();
+  delete_keys();
+  fs::remove(file);
+  power_on();  // As `up` does.
+  EXPECT_FALSE(grants());
+}
+
+TEST_F(Init, NewKeysElsewhereWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
   start();
   const Lease ada = grant_to_ada();
   power_off();
   delete_disks();
   delete_keys();
+  config.cluster_key += ".elsewhere";
   config.limits.max_ttl = 1s;
   write_config();
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));

@@ -15,6 +15,7 @@
 
 #include "base/error.h"
 #include "net/clock.h"
+#include "storage/checksum.h"
 
 namespace tidelock::storage {
 namespace {
@@ -136,6 +137,13 @@ std::vector<std::string> Directory::files() const {
 
 bool Directory::has(const std::string& file) const {
   return ::faccessat(descriptor_.get(), file.c_str(), F_OK, 0) == 0;
+}
+
+std::optional<std::uint64_t> Directory::identity(const std::string& file) const {
+  struct stat status {};
+  if (::fstatat(descriptor_.get(), file.c_str(), &status, 0) != 0) return std::nullopt;
+  return checksum(fmt::format("{}.{}", status.st_ctim.tv_sec, status.st_ctim.tv_nsec),
+                  status.st_ino);
 }
 
 int Directory::try_open(const std::string& file, int flags) const {

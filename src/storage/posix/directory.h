@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,8 @@ class Directory {
 
   [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
   [[nodiscard]] bool has(const std::string& file) const;
+  // From the inode and its ctime, which no copy can set. Nothing if the file is missing.
+  [[nodiscard]] std::optional<std::uint64_t> identity(const std::string& file) const;
   // As the system call does, it returns a descriptor or -1.
   [[nodiscard]] int try_open(const std::string& file, int flags) const;
   [[nodiscard]] net::Descriptor open(const std::string& file, int flags) const;

@@ -61,6 +61,7 @@ struct MarkerFile::Contents {
   std::atomic<std::uint64_t> version;  // Zero if there is no marker.
   std::array<Marker, 2> places;
   std::atomic<std::int64_t> unused;  // The time of `init`, until it is first verified. Then zero.
+  std::uint64_t unused_file;
 };
 
 MarkerFile::MarkerFile(const std::filesystem::path& directory, const Owner& owner) {
@@ -115,13 +116,15 @@ void MarkerFile::set(const std::optional<Marker>& marker) {
   contents_->version = version;
 }
 
-void MarkerFile::note_unused(Instant since) {
-  if (contents_ != nullptr) contents_->unused = since.time_since_epoch().count() | 1;
+void MarkerFile::note_unused(const Unused& note) {
+  if (contents_ == nullptr) return;
+  contents_->unused_file = note.file;
+  contents_->unused = note.since.time_since_epoch().count() | 1;
 }
 
-std::optional<Instant> MarkerFile::unused_since() const {
+std::optional<MarkerFile::Unused> MarkerFile::unused() const {
   if (contents_ == nullptr || contents_->unused == 0) return std::nullopt;
-  return Instant(Duration(contents_->unused.load()));
+  return Unused{Instant(Duration(contents_->unused.load())), contents_->unused_file};
 }
 
 }  // namespace tidelock::storage

@@ -14,6 +14,11 @@ namespace tidelock::storage {
 // The marker, in a mapped file of a memory-backed file system.
 class MarkerFile {
  public:
+  struct Unused {
+    Instant since;
+    std::uint64_t file = 0;  // See Directory::identity().
+  };
+
   // Throws an Error if another process holds this owner's marker.
   MarkerFile(const std::filesystem::path& directory, const Owner& owner);
   MarkerFile(const MarkerFile&) = delete;
@@ -25,8 +30,8 @@ class MarkerFile {
   [[nodiscard]] std::optional<Marker> get() const;
   void set(const std::optional<Marker>& marker);
   // The note lasts until the next set(), or a reboot.
-  void note_unused(Instant since);
-  [[nodiscard]] std::optional<Instant> unused_since() const;
+  void note_unused(const Unused& note);
+  [[nodiscard]] std::optional<Unused> unused() const;
 
  private:
   struct Contents;

@@ -1,0 +1,13 @@
+# New keys in the old ones' place
+
+**How it showed.** An operator deleted the disks and the keys, and made the cluster again with a shorter `max_ttl`, with `--first`, or with a fresh configuration. It granted a lease that an old holder still believed in.
+
+**Cause.** A cluster with new keys was thought to share nothing with its predecessor. It usually shares the folder of its keys.
+
+**Fix.** Whatever makes a cluster key also writes the longest `max_ttl` so far to `cluster.key.max-ttl-ms` beside it. New keys beside that file make no founder, and `init` refuses `--first` or a shorter wait until the file is deleted.
+
+**Left.** Keys that are made on another machine or in another folder, or after the whole folder was deleted: [nothing is left to tell](what-no-server-can-know.md).
+
+**Tests.** `Init.NewKeysInTheOldOnesPlace…`. `Init.NewKeysElsewhere…` is expected to fail.
+
+**Cost.** Starting over in one folder waits for `max_ttl`, even under `up`, unless that file is deleted too.

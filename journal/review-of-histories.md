@@ -42,3 +42,8 @@ A key file, a disk and a cluster of deb9149 are each refused with what to do, an
 | `Lifecycle.ARestored…` gives `--holders-are-gone`. | The backup knows a longer lease. | Stricter: it checks the refusal too. |
 | `Trust.DamageToAnyEarlierByte…` spares 68 bytes, not 60. | The last frame is longer. | Sound: each frame has a founder's flag and the homes. |
 | The model's `OldSequencerStampsOn` is `SessionNeverLapses`. | That limit is now a flaw. | Stricter: the sound model now has a sleeping sequencer. It excuses only writes that the old side saves before the lapse, which the loss ends anyway. |
+
+## Guards taken out
+
+Each of these tests failed with its guard taken out: the guard tests in `histories_test.cc` that have no mutant, but for the note from the future, the four such `SecondSet` stories, and `AcceptLoss.ACodeIsOfNoUseInALaterIncident…`, which is new.
+One guard has no test that fails without it: an adoption waits if the log has meanwhile been filled from another history. `SecondSet.AnEmptyDisk…` passes 1,500 seeds without it.

@@ -198,5 +198,37 @@ TEST(Copies, ATwinThatRunsBesideAVoterCausesNoView) {
   }
 }
 
+// The leader has last heard an unproven twin in that place, and so names it as the next copy.
+TEST(Copies, AVoterThatItsTwinsLastReportUnverifiesIsVerifiedAgain) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& voter = cluster.follower(0);
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  cluster.run_for(1s);
+  cluster.world().invariants.excuse_history();  // They expect no such loss of trust.
+  std::shared_ptr<const Bytes> twins;
+  const auto in_its_stead = [&](const Packet& packet) {
+    if (packet.bytes == twins) return false;
+    Message message = *wire::decode<Message>(*packet.bytes);
+    auto* report = std::get_if<SyncReply>(&message);
+    if (report == nullptr) return true;
+    report->incarnation = {1};
+    report->trust = Trust::kUnproven;
+    report->vote.reset();
+    twins = std::make_shared<const Bytes>(wire::encode(message));
+    cluster.world().timeline.after(1us, [&cluster, bytes = twins, packet] {
+      cluster.world().network.send({packet.from, packet.to, bytes});
+    });
+    return true;
+  };
+  Trap& unheard = cluster.trap(from(voter) && to(leader) && Filter{in_its_stead});
+  cluster.run_until("it is unproven",
+                    [&] { return voter.status().standing.trust == Trust::kUnproven; });
+
+  unheard.lift();
+  cluster.run_until("it votes again", [&] { return voter.status().voting; });
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

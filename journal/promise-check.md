@@ -56,7 +56,7 @@ By a reader who wrote none of the code. All 93 lines of the first list still hav
 | runs | result |
 |---|---|
 | all 60, seed 931236 | 56 kept, 4 broken, all judged. No wrong answer and no second believer. The four are below. |
-| the ten trials of `known.py`, seed 11 | Each showed its known issue. With syncs of 200 ms, a lease of 3 s had not passed on after 40 s. Servers on an old key file also reject the new keys, so running holders lose their leases. |
+| eleven trials of known issues, seed 11 | Each showed its known issue. With syncs of 200 ms, a lease of 3 s had not passed on after 40 s. Servers on an old key file also reject the new keys, so running holders lose their leases. |
 | `large_requests`, which spares the replicas' datagrams | Kept. At deb9149 there was no service and leases expired, which `large_datagrams` could not show. |
 | `steady`'s new faults, a lossy proxy and flapping links | Kept, in 11 runs of the first and 2 of the second. At deb9149 they cost 966 leases together, and the flapping alone cost 2. |
 
@@ -64,6 +64,9 @@ By a reader who wrote none of the code. All 93 lines of the first list still hav
   starvation only before a lapse, and these lapses were in outages, so it did not excuse them. It was left so.
 - **`steady`: a handover in a flood took 100.9 ms,** while the disk spent 177 ms in slow syncs. That fits a busy machine, but does not prove it.
 - **`mixtures` and `flapping_frontends`: the Python holder lapsed before any fault,** during a start that took 25 s. The trials did not yet record starvation at that time, so the cause is not proved. They now do.
+
+Those four were run once more with the same seeds, on later code: `steady` alone on its four cores, and with its new faults. All were kept. That fits starvation too, and proves no more.
+Later fixes mended `killed_reaper`, `very_slow_disks` and `lost_revocation`, which have left `known.py`. In `old_cluster_key` only the rejections remain.
 
 ## The bugs' first reproductions
 

@@ -49,6 +49,22 @@ def newcomer_and_slow_disk(trial):
         servers.slow_disk(slow, 0)
 
 
+def slow_all_disks(trial, seconds):
+    for replica in range(5):
+        trial.servers.slow_disk(replica, seconds)
+
+
+def very_slow_disks(trial):
+    trial.start_clients()
+    with trial.fault("every sync takes 6 s", outage=True):
+        slow_all_disks(trial, 6)
+        time.sleep(12)
+        answered = trial.servers.cli("get", "anything", "--timeout", "40s", seconds=45).returncode in (0, 1)
+        trial.expect("goesOn", answered, "a read was not answered in 40 s")
+        slow_all_disks(trial, 0)
+        time.sleep(6)
+
+
 def power_cuts(trial):
     """To every server. One disk comes back empty and one as an old copy; then all come back as they were."""
     servers = trial.servers

@@ -101,6 +101,17 @@ def accepted_loss(trial):
     time.sleep(8)
 
 
+def lost_revocation(trial):
+    servers, key = trial.servers, lab.FOLDER / "guest.key"
+    trial.start_clients()
+    servers.must("add-principal", "guest", key, "--read", "public/")
+    time.sleep(5)
+    accept_three_empty_disks(trial, lambda: servers.must("revoke-principal", "guest"))
+    trial.demand_service(after_loss=True)
+    trial.bar("a key whose revocation was lost", "list", "public/", "--key", key)
+    time.sleep(4)
+
+
 def repeated_losses(trial):
     """Three times, three disks are emptied, the others may be old copies, and the operator accepts the loss."""
     servers, dice = trial.servers, trial.dice

@@ -5,7 +5,7 @@ import time
 
 import lab
 from servers import CUT_OFF, firewall, replica_ports, sequencer_ports
-from trials.histories import accept_three_empty_disks
+from trials.disks import slow_all_disks
 from trials.keys import rotate_all
 from trials.links import LASTING
 from trials.runners import IN_GROUP
@@ -70,11 +70,6 @@ def dead_proxies(trial):
         trial.servers.start_missing()
 
 
-def slow_all_disks(trial, seconds):
-    for replica in range(5):
-        trial.servers.slow_disk(replica, seconds)
-
-
 def slow_disks(trial):
     trial.may_break("passesOnInTime", "deadHoldersPassOn")
     trial.start_clients()
@@ -82,18 +77,6 @@ def slow_disks(trial):
         slow_all_disks(trial, 0.2)
         trial.time_a_handover()
         slow_all_disks(trial, 0)
-
-
-def very_slow_disks(trial):
-    trial.may_break("goesOn")
-    trial.start_clients()
-    with trial.fault("every sync takes 6 s", outage=True):
-        slow_all_disks(trial, 6)
-        time.sleep(12)
-        answered = trial.servers.cli("get", "anything", "--timeout", "40s", seconds=45).returncode in (0, 1)
-        trial.expect("goesOn", answered, "a read was not answered in 40 s")
-        slow_all_disks(trial, 0)
-        time.sleep(6)
 
 
 def three_disks_forget(trial):
@@ -117,21 +100,9 @@ def three_disks_forget(trial):
         servers.start(servers.servers)
 
 
-def lost_revocation(trial):
-    servers, key = trial.servers, lab.FOLDER / "guest.key"
-    trial.may_break("deadKeysStayDead")
-    trial.start_clients()
-    servers.must("add-principal", "guest", key, "--read", "public/")
-    time.sleep(5)
-    accept_three_empty_disks(trial, lambda: servers.must("revoke-principal", "guest"))
-    trial.demand_service(after_loss=True)
-    trial.bar("a key whose revocation was lost", "list", "public/", "--key", key)
-    time.sleep(4)
-
-
 def old_cluster_key(trial):
     servers = trial.servers
-    trial.may_break("deadKeysStayDead", "refusalsHaveCause", *LOST_LEASES)
+    trial.may_break("refusalsHaveCause")  # The sequencers take the old file's word, and reject the new keys.
     trial.start_clients()
     old = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "old.key")
     with trial.fault("every key is rotated", "goesOn"):

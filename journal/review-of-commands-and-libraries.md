@@ -15,7 +15,7 @@
 | 0053776 | A sequencer [could be looked for only 4,096 times](controller-that-cannot-adopt.md). That is older than this fix, which relies on it. |
 
 **Held, when run.** All three libraries over IPv6, with proxies. `run` and a Python waiter through several of the cluster's `max_wait`. The lease commands of the README and of use.md, with bad
-values too; `up`, `init --first`, `status`, `failover`, `handover` and `wait-healthy`. Nested `run`s. The Python tests on 3.11.2 and 3.11.7. One line of use.md was untrue: a command whose pipe has no reader dies of SIGPIPE.
+values too; `up`, `init --first`, `status`, `failover`, `handover` and `wait-healthy`. Nested `run`s. The Python tests on 3.11.2 and 3.11.7.
 
 **Held, by reading.** A write's denial is stored, so `denied` never hides a copy that ran, and only a client that never connected ends as `rejected`.
 A second `Confirm` wins nothing, so giving back the first cannot free a lease that is believed. Revisions jump after `accept-loss` and `restore`, so a watch hears that its history is gone.
@@ -26,6 +26,5 @@ Go's contexts cannot lose a cancellation. The Kubernetes lock's `Guard`, against
 - A revision means nothing in another cluster. One made with `--first` counts from 1 again, and takes an old `--after` for its own.
 - C++ refuses a wait above the cluster's `max_wait`. Go and Python split it.
 - On a closed client, Go and Python say "not executed" where C++ says "invalid", and Python's blocking `detach` raises. Nothing was done in either case.
-- Ctrl-C interrupts a `--hold` that a script started with `&`, though the script's other background jobs ignore it. Start it with `setsid` if they work under its lease.
 
 **Not checked.** A real suspension, a changing DNS record, the Kubernetes lock under real faults, Python after 3.11, and operate.md's steps for separate machines.

@@ -30,6 +30,23 @@ class ExitCodes(Running):
         self.assertEqual(self.code("validate", "nothing", "1", *patient, stdout=full), 1)
         self.assertEqual(self.code("get", "printer", *patient, preexec_fn=lambda: os.close(1)), 0)
 
+    def test_a_write_that_raises_a_signal_exits_4_too(self):
+        reader, pipe = os.pipe()
+        os.close(reader)
+        self.addCleanup(os.close, pipe)
+        patient = ["--timeout", "60s"]
+        for words in (["acquire", "printer", "--ttl", "10m", *patient], ["watch", *patient], ["--version"]):
+            self.assertEqual(self.code(*words, stdout=pipe, stderr=pipe), 4, words)
+        self.assertEqual(self.code("acquire", "printer", *patient, stderr=pipe), 1)
+        self.assertEqual(self.code("--version", stdout=self.enterContext(open(self.folder / "log", "w")),
+                                   stderr=pipe,
+                                   preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))), 4)
+
+        # The command of `run` gets the signal as it would have without us.
+        job = ["run", "job", "--no-namespace", "--ttl", "60s", *patient, "--", "yes"]
+        self.assertEqual(self.code(*job, stdout=pipe), 128 + signal.SIGPIPE)
+        self.assertEqual(self.code(*job, stdout=pipe, stderr=pipe, restore_signals=False), 1)
+
     def test_a_watch_ends_rather_than_skip_a_change(self):
         def leave_room_for_one_line():
             signal.signal(signal.SIGXFSZ, signal.SIG_IGN)

@@ -9,7 +9,7 @@ import struct
 import subprocess
 import time
 
-from running import Running, eventually
+from running import PROGRAM, Running, eventually
 
 SO_TIMESTAMPNS = 35
 
@@ -77,6 +77,24 @@ class Holders(Running):
         eventually(was_renewed)
         holder.terminate()
         self.assertEqual(holder.wait(60), 0)
+
+    def test_ctrl_c_does_not_release_the_lease_of_a_scripts_background_job(self):
+        keyboard, terminal = os.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        holder = self.spawn("--ignore-signal=INT", "setsid", "--ctty", PROGRAM, "campaign", "scheduler",
+                            "--ttl", "10m", "--timeout", "60s",
+                            program="env", stdin=terminal, stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        self.assertIn(b"token=", holder.stdout.readline())
+        os.write(keyboard, b"\3")
+        os.read(keyboard, 2)  # The echo follows the signal.
+        time.sleep(1)
+        self.assertIn("holder_count=1", self.must("get", "scheduler", "--timeout", "60s"))
+
+        # The script itself can still interrupt it.
+        eventually(lambda: holder.send_signal(signal.SIGINT) or holder.poll() is not None)
+        self.assertEqual(holder.returncode, 0)
 
     def test_a_wait_that_begins_in_an_outage_outlasts_it(self):
         replicas = [replica["pid"] for replica in self.status()["replicas"]]

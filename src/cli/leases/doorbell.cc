@@ -21,7 +21,12 @@ std::optional<Doorbell::Signal> Doorbell::wait(Instant until) {
   signalfd_siginfo info{};
   if (::read(signals_.get(), &info, sizeof info) <= 0) return std::nullopt;
   const int number = static_cast<int>(info.ssi_signo);
-  return Signal{number, info.ssi_code == SI_KERNEL && (number == SIGINT || number == SIGQUIT)};
+  const bool from_keyboard = info.ssi_code == SI_KERNEL && (number == SIGINT || number == SIGQUIT);
+  // A script's background jobs ignore the keyboard. The others may go on working under our lease.
+  struct sigaction inherited {};
+  ::sigaction(number, nullptr, &inherited);
+  if (from_keyboard && inherited.sa_handler == SIG_IGN) return std::nullopt;
+  return Signal{number, from_keyboard};
 }
 
 }  // namespace tidelock::cli

@@ -30,5 +30,20 @@ of such steps worked on for ever, under the next holder, in 10 runs of 10. A blo
 once the lease is no longer safe (`test_a_block_is_cancelled_again…`, `test_a_block_that_dropped…`). The cost: a `finally` that is still
 waiting then is cancelled too. It has at least an eighth of the TTL, and `asyncio.shield` gives it more.
 
-**Still open,** since asyncio gives no other way to stop a task (`test_a_block_stops_though…`). If the work of each `wait_for` is ready at once, 3.11 drops every
-cancellation; the repeats were tried, and all are lost. And if a helper task enters the lease into an `AsyncExitStack`, nothing says which task runs the block.
+**Cancellations that were lost further in.** Those repeats stopped only the block's own task.
+
+| what worked on | cause |
+|---|---|
+| A task group's child that had dropped its cancellation | A group cancels its children only once. |
+| Such a child of `gather` or `wait_for` | The block ended, and released the lease, without it. |
+| A loop of `wait_for`s whose work is ready at once | 3.11 drops every cancellation of the waiting task. |
+| A block whose lease a helper task had put on its `AsyncExitStack` | The helper was taken for the block's task, and had ended. |
+
+The library now [finds](../clients/python/tidelock/_tasks.py) the tasks that a cancellation reaches, repeats it to each of them, and lets the block end only when they have.
+If the task that entered a block has ended, it finds the one whose `async with` holds the stack. A shielded task is never reached
+(`test_a_child_task_that_lost…`, `test_a_block_stops_though…`, `test_a_shielded_clean_up…`).
+The cost: asyncio has no public way to ask either question, so this reads four private attributes and the frames of coroutines, though only once a lease is in doubt.
+If a later Python renames them, it finds less, and those tests fail.
+
+**Still open** (`test_work_stops_though…`). A stack that is in no `async with` has no task to cancel. And a task group's children are found only once its body has ended,
+by when a `gather` in one of them may have left its own children behind. Cancelling every task that was started inside the block would reach those, but shielded ones too.

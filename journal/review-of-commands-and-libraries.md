@@ -25,6 +25,6 @@ Go's contexts cannot lose a cancellation. The Kubernetes lock's `Guard`, against
 
 - A revision means nothing in another cluster. One made with `--first` counts from 1 again, and takes an old `--after` for its own.
 - C++ refuses a wait above the cluster's `max_wait`. Go and Python split it.
-- On a closed client, Go and Python say "not executed" where C++ says "invalid", and Python's blocking `detach` raises. Nothing was done in either case.
+- On a closed client, Go and Python say "not executed" where C++ says "invalid". Nothing was done in either case.
 
 **Not checked.** A real suspension, a changing DNS record, the Kubernetes lock under real faults, Python after 3.11, and operate.md's steps for separate machines.

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import copy
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -106,7 +106,7 @@ def test_a_block_goes_on_if_it_gives_its_lease_up_by_way_of_a_task(name: str, ho
     asyncio.run(story())
 
 
-def _works_on(name: str, step: Callable[[], Awaitable[object]], patience: float = 30) -> bool:
+def _works_on(name: str, step: Callable[[], Awaitable[object]]) -> bool:
     """Does a block still take steps long after its lease has run out?"""
 
     async def story() -> bool:
@@ -115,10 +115,10 @@ def _works_on(name: str, step: Callable[[], Awaitable[object]], patience: float 
             with contextlib.suppress(errors.InDoubtError):
                 async with lease:
                     lease._ttl, lease._until = 0.4, now() + 0.4
-                    while now() < lease._until + patience:
+                    while now() < lease._until + 30:
                         await step()
             assert asyncio.current_task().cancelling() == 0  # type: ignore[union-attr]
-            return now() >= lease._until + patience
+            return now() >= lease._until + 30
 
     return asyncio.run(story())
 
@@ -165,25 +165,127 @@ def test_a_block_has_time_to_wind_down_though_its_lease_has_lapsed(name: str) ->
     assert wound_down
 
 
-@pytest.mark.xfail(reason="a known issue: Python 3.11's wait_for drops every cancellation here")
+async def _ready() -> None:
+    pass
+
+
+async def _lose_cancellations(losses: str, seconds: float) -> None:
+    if losses == "one":
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(LONG)
+    until = now() + seconds
+    while now() < until:
+        await (asyncio.wait_for(_ready(), LONG) if losses == "all" else asyncio.sleep(0.01))
+
+
 def test_a_block_stops_though_all_that_it_waits_for_is_ready(name: str) -> None:
-    async def ready() -> None:
-        pass
-
-    assert not _works_on(name, lambda: asyncio.wait_for(ready(), LONG), patience=1)
+    assert not _works_on(name, lambda: asyncio.wait_for(_ready(), LONG))
 
 
-@pytest.mark.xfail(reason="a known issue: only the task that entered a block can be cancelled")
-def test_a_block_stops_though_another_task_entered_it(name: str) -> None:
+@pytest.mark.parametrize("how", ["task", "group", "gather", "wait_for"])
+@pytest.mark.parametrize("losses", ["one", "all"])
+def test_a_child_task_that_lost_its_cancellation_stops(name: str, how: str, losses: str) -> None:
     async def story() -> None:
         async with AsyncClient(patient()) as client:
             lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                async with lease, asyncio.TaskGroup() as group:
+                    lease._ttl, lease._until = 0.4, now() + 0.4
+                    start = group.create_task if how == "group" else asyncio.create_task
+                    child = start(_lose_cancellations(losses, seconds=30))
+                    if how == "gather":
+                        await asyncio.gather(child, asyncio.sleep(LONG))
+                    elif how != "group":
+                        await asyncio.wait_for(child, LONG if how == "wait_for" else None)
+            await asyncio.wait([child])
+            assert child.cancelled()
+
+    asyncio.run(story())
+
+
+def test_such_a_child_stops_though_its_block_releases_as_it_winds_down(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            child = asyncio.create_task(_lose_cancellations("one", seconds=30))
             with pytest.raises(errors.InDoubtError):
-                async with contextlib.AsyncExitStack() as blocks:
-                    await asyncio.gather(blocks.enter_async_context(lease))
-                    lease._until = now()
-                    await asyncio.sleep(1)
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    lease._ttl, lease._until = 0.4, now()
+                    try:
+                        await asyncio.gather(child, asyncio.sleep(LONG))
+                    finally:
+                        await lease.release()
+            assert child.cancelled()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: by then, nothing ties this task to the block")
+def test_work_stops_though_a_groups_gather_has_left_it_behind(name: str) -> None:
+    async def gather(child: Awaitable[None]) -> None:
+        await asyncio.gather(child, asyncio.sleep(LONG))
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                async with lease, asyncio.TaskGroup() as group:
+                    lease._ttl, lease._until = 0.4, now() + 0.4
+                    child = asyncio.create_task(_lose_cancellations("one", seconds=1))
+                    group.create_task(gather(child))
+                    await asyncio.sleep(LONG)
+            await asyncio.wait([child])
+            assert child.cancelled()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: no task is inside this stack")
+def test_work_stops_though_a_helper_put_its_lease_on_a_bare_exit_stack(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease, stack = await client.acquire(name, ttl=LONG), contextlib.AsyncExitStack()
+            await asyncio.gather(stack.enter_async_context(lease))
+            await client.close()
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(1)
+
+    asyncio.run(story())
+
+
+def test_a_shielded_clean_up_outlasts_every_cancellation(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            clean_up = asyncio.create_task(asyncio.sleep(0.5, "done"))
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    try:
+                        lease._ttl, lease._until = 0.4, now()
+                        await asyncio.sleep(LONG)
+                    finally:
+                        await asyncio.shield(clean_up)
+            assert await clean_up == "done"
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("wrapped", [False, True])
+def test_a_block_stops_though_another_task_entered_it(name: str, wrapped: bool) -> None:
+    @contextlib.asynccontextmanager
+    async def stack() -> AsyncIterator[contextlib.AsyncExitStack]:
+        async with contextlib.AsyncExitStack() as blocks:
+            yield blocks
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            leases = await client.acquire_all([name, name + "/2"], ttl=LONG, auto_renew=False)
+            bystander = asyncio.create_task(asyncio.sleep(LONG))
+            with pytest.raises(errors.InDoubtError):
+                async with stack() if wrapped else contextlib.AsyncExitStack() as blocks:
+                    await asyncio.gather(*map(blocks.enter_async_context, leases))
+                    leases[0]._until = leases[1]._until = now()
+                    await asyncio.sleep(30)
                     pytest.fail("it worked on")
+            assert not bystander.cancelling()
 
     asyncio.run(story())
 
@@ -234,8 +336,12 @@ def test_a_copy_of_a_lease_ends_with_it(name: str) -> None:
 def test_giving_up_ends_the_belief_though_the_client_is_closed(name: str, how: str) -> None:
     with Client(patient()) as client:
         lease = client.acquire(name, ttl=LONG)
-    with pytest.raises(errors.NotExecutedError):
-        getattr(lease, how)()
+    if how == "detach":  # It needs no answer, and the handle is the only way left to release it.
+        with Client(patient()) as other:
+            other.release(lease.detach())
+    else:
+        with pytest.raises(errors.NotExecutedError):
+            getattr(lease, how)()
     assert (lease.safe, lease.standing) == (False, Standing.GIVEN_UP)
 
 

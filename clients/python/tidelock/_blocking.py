@@ -78,7 +78,11 @@ class Lease:
         async def detach() -> Handle:
             return self._lease.detach()
 
-        return self._give_up(detach())
+        try:
+            return self._give_up(detach())
+        except errors.NotExecutedError:  # The client is closed, and this needs nothing of it.
+            self._lease._detached = True
+            return self._lease._handle
 
     def _give_up(self, work: Coroutine[Any, Any, T], undo: Callable[[T], None] | None = None) -> T:
         """The belief ends even if the loop never runs `work`."""

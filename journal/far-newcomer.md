@@ -25,5 +25,8 @@ and only if no other process has answered in that place since. And as ever, a re
 
 **Tests.** `Standstill.ANewcomerThatIsHalfASecondAway…`, `Standstill.FarNewcomersTakeOneViewEach…` (up to 4.5 s), and `Replacement.AFarNewcomerThatHasGone…`.
 
+The simulator's seeds seldom draw such distances. A scratch build that took every newcomer for a far one showed that the first version asked too early: behind disks of 3 s, the answer was always
+overdue before the leader might renew (`Standstill.AFarNewcomerIsAdmittedThough…`). It now asks only when it may renew. That build, with one more timeout for the answer, then passed 1,000 seeds.
+
 **A sibling.** The leader took a replica to have caught up if its reported log was within 1,024 slots of the sync point *now*. At 5,000 slots a second, one that was 300 ms away never was, whether it was
 replaced or only rebooted. A report now names the leader's end that it answers. `Standstill.AFarReplicaIsVerifiedThoughTheLogGrowsFast`.

@@ -19,6 +19,8 @@ simulated seconds, so a million take an hour on twelve idle cores:
 | 0154a2a | 1,000,000, from 9,300,000,000: 45 simulated days | None failed. |
 | 8e5134d | 1,000,000, from 9,400,000,000, with the frontends and the new failure detector | 87 failed: 62 made too little progress, 22 changed the leader though all disks were equally slow, and in 3 the trial threw an exception. See [bugs-found](bugs-found.md). |
 | 8f08362 | 1,000,000, from 9,600,000,000, now with fleets of runners | **64 failed, and have not been read.** In 56 a fleet's latency was not normal in time: 51 with a flood (9600009024), 3 after an outage (9600345504), and 9600331616 and 9600410880. Eight made too little progress: with a partial partition (9600114768, 9600137647), a slow disk in a bare majority (9600166415, 9600811756), or a sequencer that loses some datagrams (9600297347, 9600338024, 9600487175, 9600617716). |
+| 0053776 | 27,000, in fresh runs of 1,000 | None failed. |
+| with the changes for [slow disks](very-slow-disks.md), [far newcomers](far-newcomer.md) and [cold starts](failovers-in-overload.md), in three stages | 55,000, likewise | 1 failed, in a draft: in 23698181128716856 a new client waits for over 4 s behind a slow disk. The window passes one `List` at a time while two other hosts use their turns, which is [a known kind](failovers-in-overload.md#the-failing-seeds). |
 
 The profile is flat, with a fifth of the time in the allocator. Profile-guided optimization and
 mimalloc together gave only 1.35 times, so neither is part of the build.

@@ -195,6 +195,19 @@ TEST(Standstill, FarNewcomersTakeOneViewEachAndDoNotHoldUpTheService) {
   }
 }
 
+TEST(Standstill, AFarNewcomerIsAdmittedThoughEachViewBeginsSlowly) {
+  Cluster cluster;
+  ReplicaHost& far = cluster.follower(3);
+  cluster.world().network.delay(touching(far), 250ms);
+  far.wipe();
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(3s);
+  far.start();
+  cluster.run_for(1s);
+  cluster.leader().hand_over();
+  cluster.eventually(
+      "it votes", [&] { return far.status().voting; }, 60s);
+}
+
 // The log grows by thousands of slots during each round trip, as it does at the peak.
 TEST(Standstill, AFarReplicaIsVerifiedThoughTheLogGrowsFast) {
   for (const Duration round_trip : {300ms, 500ms}) {

@@ -58,6 +58,7 @@ class Leader {
   void invite(ReplicaIndex peer);
   [[nodiscard]] std::size_t voters() const;  // This replica included.
   [[nodiscard]] bool upheld() const;
+  [[nodiscard]] bool has_served_a_while() const;
   [[nodiscard]] Instant witnesses_heard_at() const;
   [[nodiscard]] bool recently(Instant instant) const;
   [[nodiscard]] std::size_t count_peers(auto counts) const;

@@ -21,8 +21,13 @@ The rule holds only while none in the pre-vote has been in a view since it start
 
 ## Still open
 
-- **Sequencers whose networks are saturated** lose or delay their messages to the replicas, which cannot tell that from a fault. The standby fares no better once the clients have moved. A cure needs the kernel to give the replicas'
-  datagrams priority, and was not tried. `Overload.SequencersWhoseNetworksAreFull…`.
+- **Sequencers whose networks are saturated** lose or delay their messages to the replicas, which cannot tell that from a fault. The standby fares no better once the clients have moved. In 18 variants of
+  `Overload.SequencersWhoseNetworksAreFull…` (three budgets, calls in bursts or evenly), two rules were tried, and neither was kept:
+  - Replace a silent sequencer only with a standby that was heard just now. That prevents the first failover, but about ten for `no_answers` follow while the queues drain.
+  - Also wait three times the standby's round trip before calling a stall. That leaves 1 to 6, since one queue drains first, and a full queue beside an empty one looks like a broken link.
+    And whoever floods the standby could then delay a needed failover by 6 s.
+
+  The story now watches until the queues have drained, since the first rule alone would have passed it. A cure needs the network to give the servers' datagrams priority, on receipt too.
 
 ## The failing seeds
 

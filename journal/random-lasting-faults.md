@@ -9,8 +9,10 @@ It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-t
 | A replica that kept crashing kept standing for election, and overrode those that could win. | A restart erased its backoff. | A leader or candidate that restarts backs off. | `Standstill.ABareMajorityWithASlowDisk…` |
 | A sequencer that crashed every 20 ms got all of 550 sessions. | The standby was 60 ms from the leader, so its offer always named the session before. | For 1 s the leader waits for such an offer. | `Standstill.ASequencerThatKeepsCrashing…` |
 | A leader that heard only a sequencer that kept crashing gave it 680 sessions. | An exit never counted against the leader. | After 1 s without an answer it steps down. | `Standstill.ALeaderThatHearsOnly…` |
-| Clients could use only one sequencer, and the leader only the other. The two took turns for ever. | The leader blamed the sequencer for each stall. | A leader whose trial of a standby ends in a stall steps down. A session that began for a stall does not delay the trial. | `Stranded.ALeaderThatCannotWorkWith…` |
+| Clients could use only one sequencer, and the leader only the other. The two took turns for ever. | The leader blamed the sequencer for each stall. | Their calls take a [detour](stranded-clients.md). And a leader that stalls after it has chosen the standby which found none steps down. | `Stranded.ALeaderThatCannotWorkWith…` |
 | Calls took 17 s under a leader with writes of 1.2 s, which was cut off from one of two followers. | The rule for a slow disk needs a majority of followers. | Replicas that only a sequencer hears count too, once in 64 s. | `Standstill.ALeaderWhoseDiskIsSlow…` |
+| The same leader renewed its view, and waited 14 s for promises that it could not hear (seed 8004338). | That rule was only a leader's. | A candidate follows it too. | `Standstill.ACandidateWhoseDiskIsSlow…` |
+| Elections failed for ever (seed 8004702). | One replica had the best log, and got no requests for it. Its promise was among the first in every election. | A candidate that failed to fetch a log next stands without that promise. Any quorum is as safe. If that replica was needed, this costs one more election. | `Standstill.TheBestLogIsPassedOver…` |
 
 **Cost.** Beside a slow disk, an outage that takes several elections can last about twice as long.
 
@@ -21,5 +23,4 @@ Now each view can only double the patience, and add a second, so it stays for 1.
 
 Of the 1,800 seeds from 7,000,000, 21 failed at deb9149. Two failed afterwards, and one of those, 7000438, led to the fourth fix in the table.
 
-**Still open:** seed 7000464. Clients reach only the standby, and the leader does not hear its complaint. Followers would have to pass the complaint on, so that the leader steps down. That has not been tried.
-`Stranded.ALeaderThatCannotHear…` is expected to fail.
+The other, 7000464, was of [clients that reach only the standby](stranded-clients.md).

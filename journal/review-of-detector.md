@@ -2,6 +2,8 @@
 
 The same stories were run in the simulator against deb9149 and against the fixes, and their views, sessions and lost leases were compared.
 
+The rule that failed over on a runner's word, of which much below speaks, has since given way to [detours](stranded-clients.md).
+
 **Found and fixed.** [The wait for a far newcomer was taken for a stall](far-newcomer.md). [A full window hid stranded clients](stranded-clients.md).
 [An idle outage made the next leader too patient](random-lasting-faults.md).
 

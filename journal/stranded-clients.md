@@ -1,4 +1,4 @@
-# A sequencer that clients could not use was never replaced
+# Clients that could reach only the standby
 
 **How it showed.** In the cluster that `init` makes, the stamping sequencer lost datagrams of over 900 bytes, or reached only the replicas. Service never
 came back, and 200 of 200 leases of a running holder expired (P5, P7). `LastingFault.InTheSequencersNetwork` passed, because the simulator's
@@ -6,21 +6,24 @@ came back, and 200 of 200 leases of a running holder expired (P5, P7). `LastingF
 
 **Cause.** Ticks were still answered, so the replicas saw nothing. The standby's frontend noticed, but a failover needed two complaining frontends, and there is only one other.
 
-**Fix.** One complaint is enough if clients bear it out: they have searched, and come back to the frontend that is cut off. Taken alone, that rule let one
-deaf runner cause 12 failovers in 20 s, or move the sequencer away from all other runners. So it has three bounds.
+**The first fix** (at 0053776) failed over on one complaint, if clients bore it out by coming back to that frontend. A client may be deaf, or lie, so that needed a trial of the standby, a way back,
+and a list of the runners that had been believed. These faults were left:
 
-- The standby must first exchange full datagrams with a majority of replicas. So a sequencer that loses large datagrams is neither tried nor brought back.
-- The standby is on trial. If the old sequencer then strands clients too, it comes back at once, and stays for 64 s or until the fault ends.
-- A runner's word begins one trial for each fault of a link (`frontend/witnesses.h`). So one runner causes at most two failovers, however long the fault lasts.
+| with the sequencers cut apart | what happened | `Stranded.…` |
+|---|---|---|
+| Runners were on both sides. | Only one side could be served, and the other's leases expired. | `OneClientBesideASequencer…` |
+| The leader could not hear the standby. | Nothing was ever answered. | `ClientsAreServedByAStandby…` |
+| One runner was deaf. | Two needless failovers. | `OneRunnerCausesNoFailover…` |
+| The link also kept healing for a second. | 17 of them in 150 s. | `ADeafClientCausesNoFailoverThough…` |
+| Clients lost 20% of their datagrams. | Needless failovers. | `ClientsThatLoseDatagrams…` |
 
-**Test.** `Stranded.*`, and `LastingFault.InTheSequencersNetwork` now that `larger_than()` spares nothing.
+**The missing rule.** Two sequencers that each reach a majority have a replica in common. So the calls take a [detour](../docs/frontends.md#detours) through it, and nobody has to choose a side.
+If no detour works while the standby's own links do, the fault is the sequencer's, and it is replaced. It cannot then say the same of its successor, so the two do not take turns.
+Followers tell the leader if they hear that complaint, and a leader that cannot hear it steps down. The clients' word, the trial and the list are gone.
 
-**The first fix left a hole.** Only a call that the frontend had taken in could be seen to come back. A frontend that is cut off fills its window with calls that their clients have since made elsewhere, and then takes in
-no more. So if the sequencers were cut apart for a while before the clients lost theirs, nobody was believed, and every lease expired. The frontend now remembers 256 of the calls that it refuses.
-`Stranded.ClientsAreBelievedThoughTheWindowIsFull…` failed without that.
+**Tests.** Those in the table, `…ALeaderThatCannotHearThatThereIsNoDetour…`, `…ADetourMoves…`, `…ADetourEnds…` and `…TheOnlyProxyTakesADetour` all fail at 0053776.
+The stories that allowed a runner two failovers now allow none.
 
-**Cost.** While the sequencers are cut apart, a deaf runner causes two failovers where it caused none, and more if the link keeps healing for a second: 17 in 150 s. So does a loss of 20% of the clients' datagrams.
-With writes of 400 ms, those failovers make beliefs lapse, but expire no lease. `FrontendHeartbeat`, `SessionRequest` and `Ping` have a new field each.
-
-**Still open.** With runners on both sides of a cut, only one side can be served, and it is the side of the sequencer that stamped, even if that has one runner. A failed trial is repeated every 64 s for
-the next stranded runner, up to 16 times. Following the greater number was rejected: a machine with many addresses could then take the sequencer from everyone. `Stranded.OneClientBesideASequencer…` is expected to fail.
+**Cost.** A detoured call makes two more hops each way, or four from a proxy, and one replica carries them all. A sequencer that only the replicas can reach now stays in office, until an operator runs `failover`.
+While a frontend is cut off, a standby sends 700 kB a second of probes, and gets as much back. A link that passes heartbeats but no calls is tried again every 3.2 s, which stalls its clients for 350 ms.
+`Detoured` is a new message, and `HeartbeatReply` and `Health` have a new field each.

@@ -41,6 +41,7 @@ TEST(Overload, SequencersWhoseNetworksAreFullCauseNoFailover) {
     for (ClientHost& client : cluster.clients()) client.read(leases::Get{"printer"});
     cluster.run_for(100ms);
   }
+  cluster.run_for(4s);  // The queues drain.
   KNOWN_ISSUE(cluster.count(Event::kViewStarted) == views);
 }
 

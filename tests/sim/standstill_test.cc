@@ -285,6 +285,29 @@ TEST(Standstill, ASequencerThatKeepsCrashingDoesNotWinEverySession) {
   expect_service(cluster, 3s, kProgressBound);
 }
 
+TEST(Standstill, ACandidateWhoseDiskIsSlowYieldsToReplicasThatItCannotHear) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ReplicaHost& leader = cluster.leader();
+  leader.slow_disk(2400ms);
+  cluster.follower(0).slow_disk(1h);
+  cluster.trap(to(leader) && (from(cluster.follower(2)) || from(cluster.follower(3))));
+  cluster.trap(from(cluster.sequencer()));
+  expect_service(cluster, 3s, kProgressBound);
+}
+
+TEST(Standstill, TheBestLogIsPassedOverIfNobodyCanFetchIt) {
+  Cluster cluster;
+  ReplicaHost& holder = cluster.follower(0);
+  ReplicaHost& leader = cluster.leader();
+  cluster.follower(3).slow_disk(30ms);  // So it is never in the first quorum.
+  cluster.trap(to(holder) && carrying<LogRequest>());
+  cluster.settle();
+  // Only the next leader has the entry that opens the next session.
+  leader.pause();
+  cluster.sequencer().crash();
+  expect_service(cluster, 3s, kProgressBound);
+}
+
 TEST(Standstill, ALeaderThatHearsOnlyASequencerThatKeepsCrashingStepsDown) {
   Cluster cluster;
   cluster.trap(touching(cluster.leader()) && touching(cluster.standby()));

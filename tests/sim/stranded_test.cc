@@ -1,7 +1,6 @@
 // Faults of the stamping sequencer that only frontends and their clients can see.
 #include "sim/lasting_faults.h"
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -64,7 +63,7 @@ TEST(Stranded, WithoutProxiesASequencerThatGetsNoLargeDatagramsIsReplaced) {
   expect_holder_safe(cluster, [&] { return to(cluster.sequencer()) && larger_than(900); });
 }
 
-TEST(Stranded, WithoutProxiesASequencerThatReachesOnlyReplicasIsReplaced) {
+TEST(Stranded, WithoutProxiesASequencerThatReachesOnlyReplicasCostsNoLease) {
   Cluster cluster;
   expect_holder_safe(cluster, [&] {
     return touching(cluster.sequencer()) && (with_clients() || touching(cluster.standby()));
@@ -79,7 +78,7 @@ TEST(Stranded, ACutBetweenTheSequencersAloneCausesNoFailover) {
   for (int i = 0; i < 20; ++i) expect_large_calls(cluster, "the cut", 1s);
 }
 
-TEST(Stranded, ClientsAreBelievedThoughTheWindowIsFullOfCallsThatOthersLeftBehind) {
+TEST(Stranded, ClientsAreServedThoughTheWindowIsFullOfCallsThatOthersLeftBehind) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   for (int i = 0; i < 400; ++i) cluster.add_client();
   cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
@@ -113,7 +112,7 @@ TEST(Stranded, ADeafClientAndACutBetweenTheSequencersCostNoLease) {
   cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
   cluster.run_for(3s);
   add_deaf_client(cluster);
-  expect_kept(cluster, leases, 30s, /*sessions=*/2);
+  expect_kept(cluster, leases, 30s, /*sessions=*/0);
 }
 
 TEST(Stranded, OneClientBeyondACutDoesNotCostTheOthersTheirLeases) {
@@ -124,24 +123,22 @@ TEST(Stranded, OneClientBeyondACutDoesNotCostTheOthersTheirLeases) {
   hold(far, 1);
   cluster.run_for(2s);
   cluster.trap(touching(cluster.sequencer(), near) && touching(cluster.standby(), far));
-  expect_kept(cluster, leases, 30s, cluster.sequencers().size());
+  expect_kept(cluster, leases, 30s, /*sessions=*/0);
 }
 
 TEST(Stranded, OneClientBesideASequencerThatIsCutOffDoesNotCostTheOthersTheirLeases) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   ClientHost& near = cluster.add_client();
-  hold(near, 200);
-  std::vector<CallPtr> leases;
+  std::vector leases = hold(near, 200);
   for (int i = 0; i < 10; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
   cluster.run_for(2s);
   ASSERT_EQ(count_worse(leases, client::Standing::kInDoubt), 0);
   cluster.trap(touching(cluster.standby()) && touching(cluster.sequencer(), near));
   cluster.trap(touching(cluster.sequencer()) && with_clients() && !touching(near));
-  cluster.run_for(10s);
-  KNOWN_ISSUE(count_worse(leases, client::Standing::kInDoubt) == 0);
+  expect_kept(cluster, leases, 10s, /*sessions=*/0);
 }
 
-TEST(Stranded, ALeaderThatCannotHearTheStandbysComplaintStepsDown) {
+TEST(Stranded, ClientsAreServedByAStandbyThatIsCutOffFromTheLeaderAndTheSequencer) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   ClientHost& client = cluster.add_client({.retry_for = 1h});
   ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
@@ -149,15 +146,75 @@ TEST(Stranded, ALeaderThatCannotHearTheStandbysComplaintStepsDown) {
   cluster.trap(touching(cluster.sequencer()) && with_clients());
   const CallPtr call = client.acquire("second", {});
   cluster.run_for(kProgressBound);
-  KNOWN_ISSUE(call->ended());
+  EXPECT_TRUE(call->ended());
 }
 
-TEST(Stranded, OneRunnerCausesTwoFailoversHoweverLongTheCutLasts) {
+TEST(Stranded, ALeaderThatCannotHearThatThereIsNoDetourStepsDown) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 40);
+  cluster.run_for(1s);
+  cluster.trap(touching(cluster.standby()) && touching(cluster.leader()));
+  cluster.trap(touching(cluster.sequencer()) && with_clients());
+  cluster.trap(to(cluster.sequencer()) && larger_than(900));
+  expect_kept(cluster, leases, 10s, /*sessions=*/1);
+}
+
+TEST(Stranded, ADetourMovesToWhicheverReplicaReachesBothSequencers) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 200);
+  cluster.run_for(1s);
+  const NoFailover no_failover(cluster);
+  cluster.trap(touching(cluster.sequencer()) && (with_clients() || touching(cluster.standby())));
+  for (const ReplicaHost& only : cluster.replicas()) {
+    Trap& others = cluster.trap(touching(cluster.standby()) && !with_clients() && !touching(only));
+    for (int i = 0; i < 5; ++i) expect_large_calls(cluster, "a detour", 2s);
+    others.lift();
+  }
+  expect_kept(cluster, leases, 3s, /*sessions=*/0);
+}
+
+TEST(Stranded, LeasesAreKeptAndPassOnWhileTheOnlyProxyTakesADetour) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}, .proxies = 1});
+  cluster.trap(touching(cluster.sequencer(), cluster.standby()) && with_clients());
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  const std::vector leases = hold(client, 200);
+  cluster.run_for(2s);
+  const NoFailover no_failover(cluster);
+  cluster.trap(touching(cluster.proxies()[0]) && !with_clients() && !touching(cluster.standby()));
+  ASSERT_TRUE(cluster.await(client.acquire("printer", {.ttl = 1s}))->granted());
+  cluster.run_for(1500ms);
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer", {}))->granted());
+  expect_kept(cluster, leases, 5s, /*sessions=*/0);
+}
+
+TEST(Stranded, ADeafClientCausesNoFailoverThoughTheCutKeepsHealing) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  const std::vector leases = hold(cluster.add_client(), 40);
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()) &&
+               Filter{[&](const Packet&) { return cluster.world().now() % 8s < 6s; }});
+  add_deaf_client(cluster);
+  expect_kept(cluster, leases, 40s, /*sessions=*/0);
+}
+
+TEST(Stranded, ClientsThatLoseDatagramsCauseNoFailoverUnderACut) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 100; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
+  cluster.run_for(1s);
+  const NoFailover no_failover(cluster);
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  cluster.trap(with_clients() &&
+               Filter{[&](const Packet&) { return cluster.world().random.chance(0.2); }});
+  cluster.run_for(30s);
+  EXPECT_EQ(count_worse(leases, client::Standing::kLapsed), 0);
+}
+
+TEST(Stranded, OneRunnerCausesNoFailoverHoweverLongTheCutLasts) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   const std::vector leases = hold(cluster.add_client(), 1);
   cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
   add_deaf_client(cluster);
-  expect_kept(cluster, leases, 150s, /*sessions=*/2);
+  expect_kept(cluster, leases, 150s, /*sessions=*/0);
 }
 
 TEST(Stranded, ADeafClientDoesNotBringBackASequencerThatLosesLargeDatagrams) {
@@ -169,7 +226,7 @@ TEST(Stranded, ADeafClientDoesNotBringBackASequencerThatLosesLargeDatagrams) {
   expect_kept(cluster, leases, 10s, /*sessions=*/1);
 }
 
-TEST(Stranded, OtherRunnersAreStillBelievedOnceOneHasHadItsFailover) {
+TEST(Stranded, ADeafClientUnderALongCutDoesNotStrandTheOthersLater) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
   const ClientHost& deaf = add_deaf_client(cluster);
@@ -178,7 +235,7 @@ TEST(Stranded, OtherRunnersAreStillBelievedOnceOneHasHadItsFailover) {
   expect_holder_safe(cluster, [&] { return touching(cluster.sequencer()) && with_clients(); });
 }
 
-TEST(Stranded, AFailedTrialIsForgottenOnceTheCutHasHealed) {
+TEST(Stranded, ADetourEndsOnceTheCutHasHealed) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   ClientHost& near = cluster.add_client();
   ClientHost& far = cluster.add_client();
@@ -187,13 +244,15 @@ TEST(Stranded, AFailedTrialIsForgottenOnceTheCutHasHealed) {
   cluster.run_for(2s);
   Trap& cut = cluster.trap(touching(cluster.sequencer(), near) && touching(cluster.standby(), far));
   cluster.run_for(5s);
-  ASSERT_EQ(cluster.count(Reason::kSequencerUnreachable), 2);
+  ASSERT_EQ(cluster.count(Reason::kSequencerUnreachable), 0);
+  EXPECT_FALSE(cluster.standby().stats().in_service);
   cut.lift();
   cluster.run_for(2s);
+  EXPECT_TRUE(cluster.standby().stats().in_service);
   expect_holder_safe(cluster, [&] { return to(cluster.sequencer()) && larger_than(900); });
 }
 
-TEST(Stranded, TheSameRunnerIsBelievedInEachNewFault) {
+TEST(Stranded, AHolderIsServedInEachNewFault) {
   Cluster cluster;
   const std::vector leases = hold(cluster.add_client(), 200);
   for (int fault = 0; fault < 4; ++fault) {
@@ -203,13 +262,15 @@ TEST(Stranded, TheSameRunnerIsBelievedInEachNewFault) {
   }
 }
 
-TEST(Stranded, TheSameRunnerIsBelievedIfAnOperatorBringsBackTheSequencerThatIsCutOff) {
+TEST(Stranded, AHolderIsServedIfAnOperatorBringsBackASequencerThatWasReplaced) {
   Cluster cluster;
   const std::vector leases = hold(cluster.add_client(), 200);
   cluster.run_for(1s);
   SequencerHost& cut_off = cluster.sequencer();
   cluster.trap(touching(cut_off) && (with_clients() || touching(cluster.standby())));
+  cluster.trap(to(cut_off) && larger_than(900));
   cluster.run_for(5s);
+  ASSERT_NE(&cluster.sequencer(), &cut_off);
   cut_off.take_over(cluster.sequencer().status().session.number, Reason::kFailover);
   expect_kept(cluster, leases, 6s, /*sessions=*/2);
 }
@@ -231,7 +292,7 @@ Filter with_body(bool upstream, std::size_t body) {
   return carrying<Downstream>([=](const Downstream& down) { return down.body.index() == body; });
 }
 
-TEST(Stranded, ASequencerThatLosesOneKindOfItsFrontendsMessagesIsReplaced) {
+TEST(Stranded, ASequencerThatLosesOneKindOfItsFrontendsMessagesCostsNoLease) {
   for (const std::uint8_t proxies : {0, 1, 3}) {
     for (const auto& [upstream, body] :
          {std::pair(true, 0), {true, 1}, {false, 0}, {false, 1}, {false, 2}, {false, 3}}) {

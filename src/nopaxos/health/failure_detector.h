@@ -68,7 +68,6 @@ class FailureDetector {
  private:
   [[nodiscard]] Instant now() const { return agenda_.now(); }
   void compare_links(std::uint8_t stamper, const ReplicaSet& reaches);
-  void try_standby(std::uint8_t standby);
 
   const Settings& settings_;
   const Agenda& agenda_;

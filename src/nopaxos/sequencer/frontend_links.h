@@ -7,6 +7,7 @@
 #include "nopaxos/frontend_messages.h"
 #include "nopaxos/network.h"
 #include "nopaxos/sequencer/courier.h"
+#include "nopaxos/sequencer/detour.h"
 #include "nopaxos/sequencer/request_queue.h"
 
 namespace tidelock::nopaxos {
@@ -21,7 +22,8 @@ class FrontendLinks final : public Courier {
   // False for a copy, and for a Forward that has already been reported as missing.
   [[nodiscard]] bool is_new(FrontendId from, const Forward& forward) const;
   // The new Forward's requests are the last of the `queued` requests of this session.
-  void received(FrontendId from, const Forward& forward, const RequestCounts& queued);
+  void received(FrontendId from, const Forward& forward, const RequestCounts& queued,
+                std::optional<Via> via = {});
   void deliver(const Certificate& certificate, ByteView outputs) override;
   // Sends what has been delivered. That includes all outputs of the first `answered` requests.
   void flush(const RequestCounts& answered);
@@ -34,6 +36,7 @@ class FrontendLinks final : public Courier {
   struct Link {
     bool known = false;
     bool has_news = false;
+    std::optional<Via> via;  // The way that the last Forward came.
     Incarnation incarnation;
     ForwardNumber received;
     ByPriority<ForwardNumber> finished;

@@ -71,6 +71,26 @@ TEST(ReportSizes, TheLargestOfAProxyFits) {
   EXPECT_LE(size_of(report), wire::kMaxMessage);
 }
 
+TEST(ReportSizes, FullForwardsAndAnswersFitADetour) {
+  using namespace nopaxos;
+  constexpr std::uint64_t kMost = ~std::uint64_t{0};
+  const auto size_with = [](decltype(Detoured::body) body) {
+    return wire::encode(Message(Detoured{3, proxy_node(63), std::move(body)})).size();
+  };
+  const Bytes half(kMaxPackedRequests / 2, 'r');
+  EXPECT_LE(size_with(Upstream{31, Forward{{kMost}, {kMost}, {half, half}, true}}),
+            wire::kMaxMessage);
+  EXPECT_LE(size_with(Upstream{31, padded(FrontendHeartbeat{})}), wire::kMaxMessage);
+  EXPECT_LE(size_with(Downstream{31, {kMost}, padded(HeartbeatReply{})}), wire::kMaxMessage);
+
+  const View view{{kLargeCount}, 6, {kMost}};
+  const Vote vote{6, view, {{kLargeCount}, {kMost}}};
+  const Bytes outputs(wire::kMaxMessage - kAnswersHeader, 'o');
+  const Answers answers{
+      {{kMost}, {kMost}}, {view, {kLargeCount}, {vote, vote, vote, vote}}, outputs};
+  EXPECT_LE(size_with(Downstream{31, {kMost}, answers}), wire::kMaxMessage);
+}
+
 TEST(ReportSizes, TheListOfAllProxiesFitsWithIpv6) {
   const nopaxos::Endpoint endpoint{Bytes(16, '\xff'), 65535};
   const nopaxos::InService list{{1U << 28}, std::vector(nopaxos::kMaxProxies, endpoint)};

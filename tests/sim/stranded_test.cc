@@ -338,5 +338,18 @@ TEST(Stranded, ASequencerThatLosesMostOfItsDatagramsIsReplacedOnce) {
   }
 }
 
+TEST(Stranded, AProxyThatLosesMostDatagramsGetsNoClientsThoughAnotherIsFarAway) {
+  Cluster cluster({.proxies = 3});
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 20; ++i) {
+    std::ranges::copy(hold(cluster.add_client(), 10), std::back_inserter(leases));
+  }
+  cluster.run_for(1s);
+  cluster.world().network.delay(touching(cluster.proxies()[2]) && !with_clients(), 275ms);
+  cluster.trap(touching(cluster.proxies()[1]) && !with_clients() &&
+               Filter{[&](const Packet&) { return cluster.world().random.chance(0.7); }});
+  expect_kept(cluster, leases, 30s, /*sessions=*/0);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

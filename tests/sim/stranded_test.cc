@@ -338,6 +338,17 @@ TEST(Stranded, ASequencerThatLosesMostOfItsDatagramsIsReplacedOnce) {
   }
 }
 
+TEST(Stranded, ProbesDoNotKeepAReplacedSequencersFrontendInService) {
+  Cluster cluster({.settings = {.sequencer_hosts = 3}, .sequencers = 3});
+  cluster.run_for(1s);
+  SequencerHost& replaced = cluster.sequencer();
+  const SequencerHost& deaf = cluster.sequencers()[(replaced.address().index + 2) % 3];
+  cluster.trap(from(replaced) || to(deaf) || (from(cluster.standby()) && to(replaced)));
+  cluster.run_for(2s);
+  ASSERT_NE(&cluster.sequencer(), &replaced);
+  EXPECT_FALSE(replaced.stats().in_service);
+}
+
 TEST(Stranded, AProxyThatLosesMostDatagramsGetsNoClientsThoughAnotherIsFarAway) {
   Cluster cluster({.proxies = 3});
   std::vector<CallPtr> leases;

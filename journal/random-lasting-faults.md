@@ -25,3 +25,14 @@ Now each view can only double the patience, and add a second, so it stays for 1.
 Of the 1,800 seeds from 7,000,000, 21 failed at deb9149. Two failed afterwards, and one of those, 7000438, led to the fourth fix in the table.
 
 The other, 7000464, was of [clients that reach only the standby](stranded-clients.md).
+
+The seeds from 8,000,000 were fresh. For deb9149, this trial and the stricter `larger_than()` were added to its simulator.
+
+| code | seeds | never served again | a call took over 10 s | a running holder's lease expired |
+|---|---|---|---|---|
+| deb9149 | 5,000 | 32 | 19 | 6 |
+| 0053776 | 5,000 | 2 | 1 | 1 |
+| with detours | 5,000 | 0 | 0 | 1 |
+
+Seed 8003558 was of clients that reach only the standby, and the table of fixes has the other three of 0053776. The last run was made before the fix for lossy proxies, whose seed is its one failure,
+and before two small corrections. A new kind of message also changes which kind some seeds lose, so its faults are not quite the same.

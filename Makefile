@@ -59,6 +59,7 @@ audit: audit-programs
 promises: audit-programs
 	@tools/install faults promises
 	@tests/promises/run
+	@tests/faults/judge holds busy_python.py
 
 audit-programs:
 	@tools/install build test audit

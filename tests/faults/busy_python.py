@@ -2,6 +2,7 @@
 
 The cluster is healthy. In the control the threads sleep instead.
 With the argument `native`, they call a C function that keeps the interpreter's lock for 4 s.
+Without it, the verdict depends on the machine's speed, so `make promises` runs that case and cases.txt does not.
 """
 import ctypes
 import threading

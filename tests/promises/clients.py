@@ -56,6 +56,13 @@ class Clients:
         self.trial.add("holder", client=author, holder_count=count)
         self.trial.holders[author] = count
         self.trial.pids[author] = self.recorders[author].pid  # Its beliefs count from its first lease, so its starvation does too.
+        return author
+
+    def hold_through_worker(self):
+        """A Python holder with so many leases that a child process sends its renewals. Gives the child's pid."""
+        holder = self.recorders[self.hold("python-many", 150, [*PYTHON, RECORDER / "holder.py"], 150)]
+        self.trial.await_holders()
+        return int(lab.need(lab.shell(f"cat /proc/{holder.pid}/task/*/children"), "the Python holder has no child"))
 
     def work(self, kind, name, seconds, flags=(), prefix=()):
         """Starts a program that works under a lease. Gives it, and the file in which it notes each step."""

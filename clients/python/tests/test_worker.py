@@ -1,5 +1,6 @@
 """A client with many renewals has a child process send them."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -7,11 +8,13 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from support import eventually, patient
 
-from tidelock import Client, Lease, Standing, _renewer
+from tidelock import Client, Handle, Lease, Standing, _renewer, _worker, _worker_main, errors, now
+from tidelock._codec import Opaque
 from tidelock._worker import Worker
 
 HOLDER = """
@@ -24,6 +27,12 @@ while not client._client._session.renewer._worker.ready:
 print(flush=True)
 time.sleep(600)
 """
+
+
+@pytest.fixture(autouse=True)
+def no_deadlines(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_worker, "_LONGEST_SILENCE", 600)
+    monkeypatch.setattr(_worker, "_START_INTERVAL", 0.5)
 
 
 @pytest.fixture
@@ -51,8 +60,8 @@ def workers_of(parent: int) -> list[int]:
     return [int(pid) for pid in pids if f"\nPPid:\t{parent}\n" in describe(pid)]
 
 
-def await_renewal(lease: Lease) -> None:
-    before = lease.safe_until
+def await_renewal(lease: Lease, beyond: float | None = None) -> None:
+    before = beyond or lease.safe_until
     eventually(lambda: lease.safe_until > before)
 
 
@@ -68,6 +77,77 @@ def test_the_worker_renews_and_the_program_learns_of_a_revocation(client: Client
 
     client.revoke("python/worker/revoked")
     eventually(lambda: lease.standing is Standing.LOST)
+
+
+def test_a_thousand_leases_cost_the_program_no_request() -> None:
+    """Threads that compute would starve those. tests/faults/busy_python.py times that."""
+    with Client(patient()) as client:
+        leases = [client.acquire(f"python/worker/many/{index}", ttl=28) for index in range(1000)]
+        eventually(lambda: worker(client).ready)
+        session, began = client._client._session, now()
+        eventually(lambda: not session._tasks)
+        with mock.patch.object(session, "renew", wraps=session.renew) as renew:
+            for lease in leases:
+                await_renewal(lease, beyond=began + 28)
+        assert not renew.called
+    eventually(lambda: not workers_of(os.getpid()))
+
+
+def test_the_program_renews_while_its_worker_is_stopped(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_worker, "_LONGEST_SILENCE", 0.75)
+    lease = client.acquire("python/worker/stopped", ttl=12)
+    eventually(lambda: worker(client).ready)
+    [pid] = workers_of(os.getpid())
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        await_renewal(lease, beyond=now() + 13)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    eventually(lambda: worker(client).ready)
+    await_renewal(lease)
+    assert workers_of(os.getpid()) == [pid]
+
+
+def test_a_worker_that_waits_for_the_service_is_heard_from(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or an outage would hand every renewal to a program that may be too busy for them."""
+    no_answer = "m._renew = lambda *_: m.asyncio.Future(); m.main()"
+    monkeypatch.setattr(_worker, "_MAIN", _worker._MAIN.replace("m.main()", no_answer))
+    lease = client.acquire("python/worker/outage", ttl=15)
+    eventually(lambda: worker(client)._watchdog)
+    first = worker(client)._watchdog
+    eventually(lambda: worker(client)._watchdog not in (first, None))
+    assert worker(client)._asked and lease.standing is not Standing.LOST
+
+
+def test_a_worker_with_no_room_for_its_identity_ends() -> None:
+    """Otherwise each renewal would first wait for a refusal of its own, one after another."""
+    session = mock.Mock(renew=mock.AsyncMock(side_effect=errors.FullError("clients")))
+    with pytest.raises(errors.FullError):
+        asyncio.run(_worker_main._renew(session, Handle(1, Opaque(1))))
+
+
+def test_the_worker_runs_no_sitecustomize(
+    client: Client, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    (tmp_path / "sitecustomize.py").write_text(f"open('{tmp_path}/ran', 'w').close()")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with client.acquire("python/worker/site", ttl=60):
+        eventually(lambda: worker(client).ready)
+    assert not (tmp_path / "ran").exists()
+
+
+def test_a_worker_that_failed_to_start_is_tried_again(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as broken:
+        broken.setattr(_worker, "_MAIN", "")
+        lease = client.acquire("python/worker/again", ttl=10)
+        await_renewal(lease)
+    eventually(lambda: worker(client).ready)
 
 
 def test_a_worker_that_dies_with_a_renewal_out_is_replaced(client: Client) -> None:

@@ -11,22 +11,23 @@ from . import errors
 from ._codec import Opaque
 from ._config import Config
 from ._session import Session, expect
-from ._worker import ASK_YOURSELF, FORMAT, NO_ANSWER, READY, REPLY, REQUEST
+from ._worker import ASK_YOURSELF, FORMAT, HEARTBEAT_INTERVAL, NO_ANSWER, READY, REPLY, REQUEST
 
 
 async def _renew(session: Session, lease: m.Handle) -> float:
+    """Any other error, such as no room for our identity, ends the process: it is of no use."""
     try:
         result, _ = await session.renew(m.Renew(lease, 0), due_at=-math.inf)
         return expect(m.Renewed, result).ttl
     except (errors.NotExecutedError, errors.UnknownError):
         return NO_ANSWER
-    except errors.Error:  # It may be about our key or our identity, and not about the lease.
+    except (errors.GoneError, errors.RevokedError, errors.DeniedError):
         return ASK_YOURSELF
 
 
 async def _serve(session: Session) -> None:
     reader, writer = await asyncio.open_unix_connection(sock=socket.socket(fileno=0))
-    replies = bytearray()
+    replies, owed = bytearray(), set[int]()
 
     def flush() -> None:
         writer.write(bytes(replies))
@@ -38,7 +39,15 @@ async def _serve(session: Session) -> None:
         replies.extend(REPLY.pack(id, ttl))
 
     async def answer(id: int, token: int, secret: int) -> None:
+        owed.add(id)
         reply(id, await _renew(session, m.Handle(token, Opaque(secret))))
+        owed.remove(id)
+
+    async def beat() -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_INTERVAL)
+            if owed:
+                reply(READY, 0)
 
     async def register() -> None:
         """No lease has this handle. Any error but these ends the process."""
@@ -52,6 +61,7 @@ async def _serve(session: Session) -> None:
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(register())
+        tasks.create_task(beat())
         while True:  # Until the program's end closes, which cancels all that it had asked for.
             tasks.create_task(answer(*REQUEST.unpack(await reader.readexactly(REQUEST.size))))
 

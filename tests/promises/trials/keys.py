@@ -35,6 +35,7 @@ def rotate_all(trial, name):
 def rotations(trial):
     servers = trial.servers
     trial.start_clients()
+    trial.clients.hold_through_worker()
     with trial.fault("every key is rotated", "failsNoCall", "goesOn"):
         old = copy_of(servers, "old", client=servers.folder / "client.key")
         servers.must("rotate-principal", "default", servers.folder / "client.key", "--grace", "2s")

@@ -45,9 +45,9 @@ Result Registrar::apply(const Applicant& who, const Operation& operation) {
 Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   const Terms& terms = request.terms;
   if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
-  const auto [taken, own] = lines_.obstacle(request.name, who.client, terms.limit);
+  const auto [taken, own, skipped] = lines_.obstacle(request.name, who.client, terms.limit);
   if (own || (taken != nullptr && request.wait == 0ms)) return Busy{summarize(*taken, now_)};
-  if (auto failure = lack_of_room(who, 1)) return *failure;
+  if (auto failure = lack_of_room(who, skipped ? 0 : 1)) return *failure;
 
   ClaimState state = draft(who, request.secret, terms);
   if (taken == nullptr) {
@@ -68,11 +68,13 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
 Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
   const Terms& terms = request.terms;
   if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
+  std::size_t added = 0;
   for (const auto& member : request.members) {
-    const Name* taken = lines_.obstacle(member.name, who.client, terms.limit).name;
-    if (taken != nullptr) return Busy{summarize(*taken, now_)};
+    const Lines::Obstacle obstacle = lines_.obstacle(member.name, who.client, terms.limit);
+    if (obstacle.name != nullptr) return Busy{summarize(*obstacle.name, now_)};
+    if (!obstacle.skipped) ++added;
   }
-  if (auto failure = lack_of_room(who, request.members.size())) return *failure;
+  if (auto failure = lack_of_room(who, added)) return *failure;
 
   GrantedAll granted{.ttl = terms.ttl};
   for (const auto& [name, secret] : request.members) {
@@ -200,6 +202,7 @@ const Claim* Registrar::find_live(Handle handle) {
 std::optional<Failed> Registrar::lack_of_room(const Applicant& who, std::size_t claims) const {
   const Duration quarantine = grants_from_ - now_;
   if (quarantine > 0s) return quarantined(quarantine);
+  if (claims == 0) return std::nullopt;  // Like a Confirm, even under a quota that was lowered.
   if (claims_.size() + claims > limits_.max_leases) return full("leases", limits_.max_leases);
   if (claims_.by_owner().of(who.principal()) + claims <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);

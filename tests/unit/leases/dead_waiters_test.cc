@@ -1,5 +1,4 @@
 // P8: the first live waiter gets a dead holder's lease soon, however many dead waiters are ahead.
-#include "support/known_issue.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -89,9 +88,21 @@ TEST_F(DeadWaiters, AForgottenPlaceKeepsNobodyOutThoughItFillsTheQuota) {
   runner.queue("leader");
   ada.release(lease);
   service.pass(Limits{}.confirm_within);
-  const Result result = runner.try_acquire("leader");
-  ASSERT_TRUE(is<Granted>(result) || reason(result) == Reason::kFull);
-  KNOWN_ISSUE(is<Granted>(result));
+  EXPECT_EQ(reason(runner.try_acquire("other")), Reason::kFull);
+  EXPECT_TRUE(is<Granted>(runner.try_acquire("leader")));
+}
+
+TEST_F(DeadWaiters, AForgottenPlaceMakesRoomForOneMemberOfASet) {
+  const Administer::Add two_leases{{{{Right::kHold, ""}}, {.leases = 2}}};
+  User runner(service, as<Principal>(ada.write(Administer{"runners", two_leases})).credential);
+  const Handle lease = ada.hold("leader");
+  runner.queue("leader");
+  ada.release(lease);
+  service.pass(Limits{}.confirm_within);
+  AcquireAll all{.members = {{"leader", {1}}, {"a", {2}}, {"b", {3}}}, .terms = {.ttl = 3s}};
+  EXPECT_EQ(reason(runner.write(all)), Reason::kFull);
+  all.members.pop_back();
+  EXPECT_TRUE(is<GrantedAll>(runner.write(all)));
 }
 
 // Another thread of the waiter's client may be the first to get through after a partition.

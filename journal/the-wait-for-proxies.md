@@ -12,7 +12,13 @@ The frontends hand what is left of the 30 s on to the next sequencer, and a prox
 **Tests.** `TotalProxyOutage.*`, `ProxyOutage.NoLeaseExpiresIfOneProxy…`, `DeadProxies.*`, `DeadProxiesAndFewClients.*` and `Directory.*`.
 
 **Cost.** Heartbeats and their replies have new fields. While most proxies are dead and hardly anyone calls, a dead holder's lease outlasts the 30 s;
-see [what is left](holders-against-waiters.md). So does a rotated key's grace. Each call counts for 2 s, so a caller every 5 s stretches the 30 s to about 75 s.
+see [what is left](holders-against-waiters.md). Each call counts for 2 s, so a caller every 5 s stretches the 30 s to about 75 s.
 
 The fix stays, because the old bug was worse: every running holder of a fleet lost its lease, where now a dead holder's lease waits in a cluster that nobody is using.
 The servers see the same in both cases up to the first call, so no rule can answer that call rightly in both. A client that waits is served after 30 s and the rest of the TTL.
+
+## A key's grace stood still too
+
+A grace is kept in lease time, so a rotated key worked for as long as that was slow or stopped (D50). Each batch now says how much time the slowdown has withheld since the last one, and that
+comes off every grace. An outage still does not count: the operator may not even have the new key yet. A second clock was not built, since it would change the snapshots, and so the backups.
+A batch is one byte longer, and a batch that is lost for good makes a grace late by its part. `DeadProxiesAndFewClients.AKeysGraceEndsOnTime`, `LeaseTime.Withholds…`.

@@ -38,8 +38,11 @@ struct Request {
 // A batch is this header and then any number of Requests. One with no request is a tick.
 struct BatchHeader {
   Duration clock{};  // The sequencer's ServiceClock, read after the requests came.
+  // Time in which the service ran, but that clock was slowed. Each batch brings a new part of it.
+  std::chrono::milliseconds withheld{};
 };
 
+inline constexpr std::chrono::milliseconds kMaxWithheld{100};  // So that it takes one byte.
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
 inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader;
 constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader; }

@@ -173,8 +173,7 @@ TEST(DeadProxiesAndFewClients, EachCallCountsForTwoSecondsOfTheWait) {
   EXPECT_TRUE(cluster.await(caller.acquire("orphan"))->granted());
 }
 
-// A grace is measured in lease time.
-TEST(DeadProxiesAndFewClients, AKeysGraceEndsAtMostHalfAMinuteLate) {
+TEST(DeadProxiesAndFewClients, AKeysGraceEndsOnTime) {
   Cluster cluster({.proxies = 2});
   ClientHost& thief = cluster.add_client();
   thief.use_key(add_principal(cluster, {}));
@@ -183,10 +182,10 @@ TEST(DeadProxiesAndFewClients, AKeysGraceEndsAtMostHalfAMinuteLate) {
   const leases::Administer rotation{"runners", leases::Administer::Rotate{.grace = 3s}};
   ASSERT_TRUE(cluster.await(admin.write(rotation))->as<leases::Principal>());
   for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
-  cluster.run_for(40s);
-  const CallPtr call = cluster.await(thief.read(leases::Get{"printer"}));
-  ASSERT_TRUE(call->as<leases::Lease>() || call->as<leases::Failed>());
-  KNOWN_ISSUE(call->as<leases::Failed>() != nullptr);
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.await(thief.read(leases::Get{"printer"}))->as<leases::Lease>());
+  cluster.run_for(1100ms);
+  EXPECT_TRUE(cluster.await(thief.read(leases::Get{"printer"}))->as<leases::Failed>());
 }
 
 TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToEndTheWait) {

@@ -121,6 +121,13 @@ Result PrincipalTable::rotate(const Account& account, const Administer::Rotate& 
   return describe(rotated);
 }
 
+void PrincipalTable::shorten_graces(Duration by) {
+  for (const auto& [name, account] : by_name_) {
+    const LeaseTime until = account->grace_until;
+    if (until > now_) rows_.edit(*account).grace_until = std::max(until - by, now_);
+  }
+}
+
 // `restore` writes the new client.key before any server runs, so its credential must be known.
 void PrincipalTable::inherit(const PrincipalTable& predecessor) {
   inherit_with_keys(predecessor);

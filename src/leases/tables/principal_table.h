@@ -53,6 +53,7 @@ class PrincipalTable {
   [[nodiscard]] const Account* authenticate(nopaxos::Credential credential) const;
 
   Result apply(const Administer& request);  // It must be valid and permitted.
+  void shorten_graces(Duration by);
   [[nodiscard]] Principals list(const ListPrincipals& request) const;
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }

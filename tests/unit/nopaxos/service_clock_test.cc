@@ -39,6 +39,16 @@ TEST_F(LeaseTime, ASlowdownAppliesOnlyFromItsStartToItsEnd) {
   EXPECT_EQ(serve_for(1s), 1s);
 }
 
+TEST_F(LeaseTime, WithholdsWhatASlowdownCostsButNotAnOutage) {
+  clock.set_slowdown(4, now);
+  EXPECT_EQ(serve_for(1s), 250ms);
+  clock.set_slowdown(1, now);
+  clock.note_save(now += 1min);
+  Duration withheld{};
+  for (int i = 0; i < 100; ++i) withheld += clock.take_withheld();
+  EXPECT_EQ(withheld, 750ms);
+}
+
 TEST_F(LeaseTime, AChangeOfSpeedDoesNotStartAClockThatStandsStill) {
   clock.set_slowdown(32, now += 1s);
   clock.set_slowdown(1, now += 1s);

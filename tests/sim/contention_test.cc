@@ -193,6 +193,28 @@ TEST(SlowDisks, DelayAHandoverOnlyByAFewCallsWhileEveryHolderIsServed) {
   KNOWN_ISSUE(on_time);
 }
 
+// The clock runs for 95 ms after each save, so a TTL of 3 s takes 4.7 s. Two calls follow.
+TEST(SlowDisks, DelayAHandoverOnlyByTheWaitsForSaves) {
+  Cluster cluster;
+  const Holders holders(cluster, 60);
+  slow_all_disks(cluster, 150ms);
+  cluster.run_for(2s);
+  EXPECT_TRUE(Handover(cluster).is_done_within(2500ms));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+TEST(SlowDisks, ExpireNoLeaseOfAClientThatHasMoreThanItCanRenew) {
+  for (const Duration sync : {120ms, 220ms, 400ms}) {
+    Cluster cluster;
+    const Keeper keeper(cluster, 5000);
+    slow_all_disks(cluster, sync);
+    cluster.run_for(10s);
+    cluster.calm();
+    cluster.run_for(2s);
+    EXPECT_LT(keeper.worst_standing(), Standing::kLost);
+  }
+}
+
 // P8 adds the outages' length, and slow lease time after each may add as much again.
 TEST(BlinkingLink, DelaysAHandoverByTwiceItsOutagesAtMost) {
   Cluster cluster;

@@ -4,6 +4,7 @@
 
 #include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
@@ -105,6 +106,15 @@ void UdpSocket::send(const Address& to, ByteView datagram) const {
   for (int tries = 0; tries < 2; ++tries) {
     if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return;
   }
+}
+
+std::optional<std::uint32_t> UdpSocket::dropped() const {
+  std::array<std::uint32_t, SK_MEMINFO_DROPS + 1> info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) != 0 || size < sizeof info) {
+    return std::nullopt;
+  }
+  return info[SK_MEMINFO_DROPS];
 }
 
 bool UdpSocket::is_clogged() const {

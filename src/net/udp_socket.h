@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -34,6 +35,8 @@ class UdpSocket {
   void send(const Address& to, ByteView datagram) const;
   // Whether a good part of the send buffer is taken, as by datagrams that wait for ARP.
   [[nodiscard]] bool is_clogged() const;
+  // How many datagrams found the backlog full, modulo 2^32. Nothing if the kernel does not say.
+  [[nodiscard]] std::optional<std::uint32_t> dropped() const;
   // The next address that answered one of our datagrams with "nothing listens here".
   [[nodiscard]] std::optional<Address> take_unreachable() const;
 

@@ -170,14 +170,37 @@ TEST_F(SmallWindows, SlowDisksExpireNoLeaseOfSixtyKeepersBehindOneAddress) {
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLost);
 }
 
-// The frontend reads nine datagrams in ten.
-TEST(FloodedSocket, DelaysNoHandoverWhileEveryHolderIsServed) {
-  Cluster cluster({.proxies = 1, .costs = {.receive = 200us}});
-  const Holders holders(cluster, 20);
-  const Handover handover(cluster);
-  const Flooder flooder(
-      cluster,
-      {.datagrams_per_second = 5500, .targets = addresses_of_proxies(cluster), .credential = {99}});
+// The frontend can read 5,000 datagrams a second.
+struct FloodedSocket : testing::Test {
+  Flood flood(double rate) {
+    return {
+        .datagrams_per_second = rate, .targets = addresses_of_proxies(cluster), .credential = {99}};
+  }
+
+  Cluster cluster{{.proxies = 1, .costs = {.receive = 200us}}};
+  Holders holders{cluster, 20};
+  Handover handover{cluster};
+};
+
+TEST_F(FloodedSocket, DelaysNoHandoverWhileEveryHolderIsServed) {
+  const Flooder flooder(cluster, flood(5500));
+  EXPECT_TRUE(handover.is_done_within(1s));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+TEST_F(FloodedSocket, ExpiresNoLeaseHoweverMuchIsDropped) {
+  for (const double rate : {6000, 12'000, 60'000}) {
+    {
+      const Flooder flooder(cluster, flood(rate));
+      cluster.run_for(6s);
+    }
+    cluster.run_for(2s);
+  }
+  EXPECT_LT(holders.worst_standing(), Standing::kLost);
+}
+
+TEST_F(FloodedSocket, DelaysNoHandoverThoughAThirdIsDropped) {
+  const Flooder flooder(cluster, flood(7500));
   const bool on_time = handover.is_done_within(1s);
   ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
   KNOWN_ISSUE(on_time);

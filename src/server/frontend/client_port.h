@@ -39,6 +39,7 @@ class ClientPort final : frontend::Outlet {
   static constexpr std::size_t kMaxDrained = 64;  // Then the answers have their turn.
   // About 5,000 calls. The frontend cannot see what waits here, or put renewals first.
   static constexpr int kMaxBacklog = 4 << 20;
+  static constexpr std::size_t kSocketful = kMaxBacklog / 512;  // No datagram takes less room.
 
   void on_datagram(const net::Datagram& datagram, Instant now);
   void send(const net::Datagram& datagram);
@@ -61,6 +62,8 @@ class ClientPort final : frontend::Outlet {
   Instant now_;
   std::optional<Instant> old_key_used_at_;  // By a client that its retirement would cut off.
   Drops drops_;
+  std::size_t read_ = 0;       // Of this socketful.
+  std::uint32_t dropped_ = 0;  // By the socket, before it.
   Bytes opened_, sealed_;  // Kept for their capacity.
 };
 

@@ -41,6 +41,16 @@ TEST(Address, SaysWhatAnAddressLooksLike) {
   }
 }
 
+TEST(UdpSocket, CountsWhatItsBacklogHadNoRoomFor) {
+  UdpSocket sender(kAnyPort), receiver(kAnyPort);
+  receiver.limit_backlog(8192);
+  EXPECT_EQ(receiver.dropped(), 0);
+  for (const Instant end = now() + 10s; receiver.dropped() == 0 && now() < end;) {
+    sender.send(receiver.address(), "flood");
+  }
+  EXPECT_GT(receiver.dropped(), 0);
+}
+
 TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {
   UdpSocket sender(kAnyPort), receiver(kAnyPort);
   receiver.enlarge_buffers();

@@ -5,17 +5,16 @@ All 450 beliefs lapsed, and up to 120 leases expired.
 
 **Cause.** The frontends got equal parts of the rate, whoever called them and for what.
 
-**Fix.** Urgent calls are shared out by themselves. That left a runner that marks its calls as urgent. So each frontend also says whether one host makes all of a principal's
-urgent calls there, and the frontends that name the same host do not lower the others' share ([`rate_shares.h`](../src/nopaxos/sequencer/rate_shares.h)).
-Holding urgent calls only to the whole rate was tried first: one runner then got the rate at every frontend.
+**Two fixes that were wrong.** Holding urgent calls only to the whole rate gave one runner the rate at every frontend. The next kept dividing among frontends, with exceptions for those
+that had a single host. Each exception let the rate pass once more: two hosts got nearly twice the rate, and four times was the bound. The frontend that a holder shares with the runner
+needs the whole rate to give the holder half, so no division among frontends alone can be both fair and exact.
 
-That still starved an honest machine whose runners used two frontends, if the flood kept to the others: it got two equal parts. Such a host now gets one host's share.
+**Fix.** The rate is divided among *hosts* ([`rate_shares.h`](../src/nopaxos/sequencer/rate_shares.h)). A heartbeat names each principal's two busiest hosts, the reply has an allowance for each,
+and the frontend holds them to it. Urgent calls are shared out first, and ordinary calls get the rest. The exceptions are gone.
 
-**Tests.** `SharedRate.AnotherHosts…`, `Directory.OneHostAtManyFrontends…`, and `UrgentFlood.OfOneHostAtEveryProxyStays…` for the first try.
+**A sibling.** Demand was forgotten after 100 ms. A burst at one frontend after another was never seen at two at once, and so got the rate at each. A burst now counts for about a second.
 
-**Still open.** Each rule can let the rate pass once more: two hosts get nearly twice the rate, and four times is the bound (`UrgentFlood.OfTwoHosts…`, expected to fail).
-The sequencer sees frontends, not hosts. The frontend that a holder shares with the runner needs the whole rate to give the holder half, which leaves nothing for any other.
-An exact division needs each host's demand in the heartbeats. The fix stays, since lost leases are worse than a loose rate.
+**Tests.** `SharedRate.AnotherHosts…`, `SharedRateOfAFleet.*`, `UrgentFlood.Of…Rate`, `Bursts.AtOneProxyAfterAnother…` and `Directory.OneHostAtManyFrontends…`.
 
-**Cost.** A heartbeat reports 56 principals, down from 64, and its reply has allowances for 96, down from 128.
+**Cost.** A heartbeat has 56 demands, down from 64, and named hosts take at least 8 of them if they need to. Its reply has 88 allowances, down from 128. While urgent calls use all of a rate, ordinary calls get a sixteenth on top.
 A runner with many addresses [can still take the rate](holders-against-waiters.md).

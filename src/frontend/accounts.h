@@ -31,6 +31,7 @@ class Accounts {
   void on_listed(ByteView result, Instant now);
 
   // Each frontend reports its demands, and the sequencer replies with the allowances.
+  static void note_demand(Flow& connection, Priority priority, std::uint32_t cost);
   void measure_demands(Instant now);
   [[nodiscard]] const std::vector<nopaxos::Demand>& demands() const { return demands_; }
   void allow(const std::vector<nopaxos::Allowance>& allowances);

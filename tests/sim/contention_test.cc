@@ -40,7 +40,31 @@ TEST_F(SharedRate, AnotherHostsUrgentCallsLeaveAHolderSafe) {
   const std::uint64_t before = cluster.count(Event::kRequestStamped);
   cluster.run_for(7s);
   EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
-  EXPECT_LE(cluster.count(Event::kRequestStamped) - before, 7 * 2 * 1000);
+  EXPECT_LE(cluster.count(Event::kRequestStamped) - before, 7 * 1000);
+}
+
+TEST_F(SharedRate, AnotherHostsUrgentCallsAtAnyOneProxyLeaveAHolderSafe) {
+  Flood one = flood(kFalselyUrgent);
+  one.host = &cluster.add_client();
+  for (const Address proxy : addresses_of_proxies(cluster)) {
+    one.targets = {proxy};
+    const Flooder flooder(cluster, one);
+    cluster.run_for(4s);
+  }
+  EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
+}
+
+TEST(SharedRateOfAFleet, AnotherHostsUrgentCallsLeaveItSafeThoughItNeedsMostOfTheRate) {
+  Cluster cluster({.proxies = 4});
+  const nopaxos::Credential key = add_principal(cluster, {.rate = 1000});
+  std::deque<Keeper> keepers;
+  while (keepers.size() < 8) keepers.emplace_back(cluster, 100, key);
+  const Flooder flooder(cluster, {.datagrams_per_second = 400,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .credential = key,
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(10s);
+  for (const Keeper& keeper : keepers) EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
 }
 
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
@@ -88,9 +112,50 @@ TEST(UrgentFlood, OfTwoHostsStaysWithinTheirPrincipalsRate) {
   const std::uint64_t before = cluster.count(Event::kRequestStamped);
   cluster.run_for(4s);
   const double rate = 1.5 * (cluster.count(Event::kRequestStamped) - before) / 4;
-  ASSERT_GT(rate, 0.9 * kRate);
-  ASSERT_LT(rate, 2.1 * kRate);
-  KNOWN_ISSUE(rate < 1.1 * kRate);
+  EXPECT_NEAR(rate, kRate, kRate / 10);
+}
+
+TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate) {
+  constexpr std::uint32_t kRate = 1000;
+  Cluster cluster({.proxies = 8});
+  const std::vector<Address> proxies = addresses_of_proxies(cluster);
+  const nopaxos::Credential key = add_principal(cluster, {.rate = kRate});
+  std::deque<Flooder> flooders;
+  for (const auto& [first, count] : {std::pair(0, 2), {0, 4}, {1, 3}, {1, 5}, {6, 1}, {0, 8}}) {
+    flooders.emplace_back(cluster,
+                          Flood{.datagrams_per_second = 200,
+                                .targets = {proxies.begin() + first, proxies.begin() + first + count},
+                                .credential = key,
+                                .kind = count == 8 ? kNewCalls : kFalselyUrgent});
+  }
+  cluster.run_for(3s);
+  const std::uint64_t before = cluster.count(Event::kRequestStamped);
+  cluster.run_for(4s);
+  EXPECT_NEAR(1.5 * (cluster.count(Event::kRequestStamped) - before) / 4, kRate, kRate / 10);
+}
+
+// Each burst is a second's worth, which a frontend passes at once.
+TEST(Bursts, AtOneProxyAfterAnotherStayWithinTheirPrincipalsRate) {
+  constexpr std::uint32_t kRate = 1000;
+  for (const Flood::Kind kind : {kNewCalls, kFalselyUrgent}) {
+    Cluster cluster({.proxies = 4});
+    const nopaxos::Credential key = add_principal(cluster, {.rate = kRate});
+    const ClientHost& host = cluster.add_client();
+    const auto requests_in = [&](int seconds) {
+      const std::uint64_t before = cluster.count(Event::kRequestStamped);
+      for (int i = 0; i < 4 * seconds; ++i, cluster.run_for(240ms)) {
+        const Flooder flooder(cluster, {.datagrams_per_second = 3200,
+                                        .targets = {cluster.proxies()[i % 4].address()},
+                                        .credential = key,
+                                        .kind = kind,
+                                        .host = &host});
+        cluster.run_for(10ms);
+      }
+      return cluster.count(Event::kRequestStamped) - before;
+    };
+    requests_in(3);
+    EXPECT_LT(1.5 * requests_in(8) / 8, 1.1 * kRate);
+  }
 }
 
 // A slow save raises each host's urgent cap, and the flood must not be able to feed on that.

@@ -9,12 +9,11 @@
 
 namespace tidelock::nopaxos {
 
-// Divides the rates of the principals that are over them among the frontends.
+// Divides the rates of the principals that are over them. Every share is max-min fair.
 //
-// Each frontend gets a max-min fair share, and urgent calls are shared out by themselves. But a
-// host must not be able to take the others' part by calling many frontends. So the frontends whose
-// urgent calls all come from one and the same host do not lower the other frontends' share,
-// and the frontends of each such host get at least one host's share between them.
+// Urgent calls come first. Their rate is divided among the hosts, and then each host's share among
+// its frontends, so a host gains nothing by calling many. The hosts that a frontend does not name
+// count as one. Ordinary calls get what is left, which is divided among the frontends.
 class RateShares {
  public:
   RateShares() = default;
@@ -25,11 +24,11 @@ class RateShares {
 
  private:
   struct Shares {
-    std::uint32_t rate = 0;
-    std::uint32_t urgent_rate = 0;
-    std::uint32_t urgent_rate_of_others = 0;
-    // For each host that is the sole host of several frontends: the share of each of those.
-    absl::btree_map<std::uint16_t, std::uint32_t> urgent_rate_of_spread;
+    Shares(std::uint32_t limit, std::span<const Demand> demands);
+
+    std::uint32_t ordinary = 0;  // For each frontend.
+    std::uint32_t urgent = 0;    // For each host, at all frontends together.
+    absl::btree_map<std::uint16_t, std::uint32_t> urgent_at_a_frontend;  // By named host.
   };
 
   absl::btree_map<std::uint16_t, Shares> by_principal_;

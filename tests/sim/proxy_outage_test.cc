@@ -101,6 +101,25 @@ TEST(ProxyOutage, NoLeaseExpiresWhenNearlyHalfOfManyProxiesDieSideBySide) {
   EXPECT_LT(holders.worst_standing(), Standing::kLost);
 }
 
+// Each copy of a call, and each step of a search, then waits for a turn of the holder's own.
+TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderStallsDuringTheSearch) {
+  Cluster cluster({.proxies = 32});
+  firewall_the_sequencers(cluster);
+  const Holders holders(cluster, 100);
+  const auto worst_standing_after_stalls = [&] {
+    for (int turn = 0; turn < 15; ++turn, cluster.run_for(5ms)) {
+      for (ClientHost& client : cluster.clients()) client.pause();
+      cluster.run_for(400ms);
+      for (ClientHost& client : cluster.clients()) client.resume();
+    }
+    cluster.run_for(2s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing_after_stalls(), Standing::kHeld);
+  for (int i = 0; i < 15; ++i) cluster.proxies()[2 * i].crash();
+  KNOWN_ISSUE(worst_standing_after_stalls() < Standing::kLost);
+}
+
 TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {
   Cluster cluster({.proxies = 64});
   ClientHost& ada = cluster.add_client({.retry_for = 1h});

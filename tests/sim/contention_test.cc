@@ -172,6 +172,16 @@ TEST(UrgentFlood, OfOneHostLeavesHoldersSafeWhileDisksAreSlow) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
+TEST(UrgentFlood, OfOneHostDoesNotSlowLeaseTimeWhileDisksAreALittleSlow) {
+  Cluster cluster({.proxies = 1});
+  slow_all_disks(cluster, 55ms);
+  const Flooder flooder(cluster, {.datagrams_per_second = 1000,
+                                  .targets = addresses_of_proxies(cluster),
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(2s);
+  EXPECT_TRUE(Handover(cluster).is_done_within(1s));
+}
+
 // The group is slow enough for one host to fill it.
 TEST(UrgentFlood, OfOneHostAtEveryProxyDoesNotSlowLeaseTime) {
   Cluster cluster({.settings = {.max_unanswered_slots = 12}, .proxies = 6});

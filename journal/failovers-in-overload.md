@@ -35,6 +35,6 @@ Sixteen of the [third million](simulation-results.md) still failed at deb9149. M
 
 | kind | cause | story |
 |---|---|---|
-| A new client waits for over 10 s. | A window of 8, where 4,096 is shipped, passes one costly call for each slow write, and every busy host has its turn first. | `Overload.ANewClient…` |
+| A new client waits for over 10 s. | A window of 8, where 4,096 is shipped, passes one costly call for each slow write, and every busy host has its turn first. Letting a host that was idle go first was tried. It passed this story, but hosts that always have calls waiting then starve, and beliefs lapsed in `SharedRateOfAFleet.*`. | `Overload.ANewClient…` |
 | A fleet sends too many datagrams in an outage. | A frontend's machine is 80% busy, above the advised 60%. Its send queue drops deferrals, and clients repeat. | `Overload.AFleetSends…` |
 | A fleet's p99 is 50 to 110 ms for a moment, after it should be normal. | Not traced. The story's frontends are 80% busy too. | `Overload.AFleetStays…` |

@@ -43,7 +43,7 @@ type player struct {
 
 func (p *player) play(words []string) {
 	at, args := scenarioStart.Add(must(time.ParseDuration(words[0]+"ms"))), arguments{"count": "1", "size": "1", "random": "0", "from": "0"}
-	for p.next < at {
+	for p.next < at && words[1] != "wake" {
 		p.now = p.next
 		p.next = p.dispatcher.advance(p.now)
 	}

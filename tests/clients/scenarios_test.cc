@@ -76,7 +76,7 @@ class Player : private Link {
  public:
   void play(const Words& words) {
     const Instant at = kStart + from_millis(words.at(0));
-    while (next_ < at) {
+    while (next_ < at && words.at(1) != "wake") {
       now_ = next_;
       next_ = connection_.value().advance(now_);
     }

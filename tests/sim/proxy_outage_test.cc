@@ -117,7 +117,7 @@ TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderStallsDuringTheSearch) {
   };
   ASSERT_EQ(worst_standing_after_stalls(), Standing::kHeld);
   for (int i = 0; i < 15; ++i) cluster.proxies()[2 * i].crash();
-  KNOWN_ISSUE(worst_standing_after_stalls() < Standing::kLost);
+  EXPECT_LT(worst_standing_after_stalls(), Standing::kLost);
 }
 
 TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {

@@ -64,7 +64,7 @@ class Player:
 
     def play(self, time: str, verb: str, *words: str) -> None:
         at = START + micros(time) * MICROSECOND
-        while self.next < at:
+        while self.next < at and verb != "wake":
             self.now = self.next
             self.next = self.dispatcher.advance(self.now)
         self.now = at

@@ -43,7 +43,7 @@ struct BatchHeader {
 };
 
 inline constexpr std::chrono::milliseconds kMaxWithheld{100};  // So that it takes one byte.
-inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
+inline constexpr std::size_t kMaxBatchHeader = 10;             // Less than any Request takes.
 inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader;
 constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader; }
 

@@ -122,11 +122,11 @@ TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRat
   const nopaxos::Credential key = add_principal(cluster, {.rate = kRate});
   std::deque<Flooder> flooders;
   for (const auto& [first, count] : {std::pair(0, 2), {0, 4}, {1, 3}, {1, 5}, {6, 1}, {0, 8}}) {
-    flooders.emplace_back(cluster,
-                          Flood{.datagrams_per_second = 200,
-                                .targets = {proxies.begin() + first, proxies.begin() + first + count},
-                                .credential = key,
-                                .kind = count == 8 ? kNewCalls : kFalselyUrgent});
+    flooders.emplace_back(
+        cluster, Flood{.datagrams_per_second = 200,
+                       .targets = {proxies.begin() + first, proxies.begin() + first + count},
+                       .credential = key,
+                       .kind = count == 8 ? kNewCalls : kFalselyUrgent});
   }
   cluster.run_for(3s);
   const std::uint64_t before = cluster.count(Event::kRequestStamped);

@@ -40,7 +40,8 @@ RateShares::Shares::Shares(std::uint32_t limit, std::span<const Demand> demands)
   }
   for (const auto& [host, rates] : of_named_hosts) of_hosts.push_back(sum(rates));
 
-  const auto left = static_cast<std::uint32_t>(limit - std::min<std::uint64_t>(sum(of_hosts), limit));
+  const auto left =
+      static_cast<std::uint32_t>(limit - std::min<std::uint64_t>(sum(of_hosts), limit));
   ordinary = fair_share(std::max(left, limit / kLeastOrdinaryPart), std::move(of_frontends));
   urgent = fair_share(limit, std::move(of_hosts));
   for (auto& [host, rates] : of_named_hosts) {

@@ -64,7 +64,7 @@ class ClientPort final : frontend::Outlet {
   Drops drops_;
   std::size_t read_ = 0;       // Of this socketful.
   std::uint32_t dropped_ = 0;  // By the socket, before it.
-  Bytes opened_, sealed_;  // Kept for their capacity.
+  Bytes opened_, sealed_;      // Kept for their capacity.
 };
 
 }  // namespace tidelock::server

@@ -13,8 +13,8 @@ class DemandMeter {
  public:
   void note(std::uint32_t cost) { arrived_ += cost; }
 
-  // Ends a period. The demand rises at once, but a burst counts for about a second, or bursts at
-  // one frontend after another would each find the whole of `limit` free.
+  // Ends a period. A burst counts for about a second, or bursts at one frontend after another
+  // would each find the whole of `limit` free.
   //
   // What is queued counts too. Otherwise clients that wait for their answers before they call again
   // would seem content with any allowance.
@@ -23,8 +23,12 @@ class DemandMeter {
     const std::uint64_t millis = period / 1ms;
     const std::uint64_t kept = average_ * (1000 - std::min<std::uint64_t>(millis, 1000)) / 1000;
     average_ = std::min(kept + arrived, 2 * std::uint64_t{limit});
-    const std::uint64_t latest = (arrived + queued) * 1000 / millis;
-    return std::min<std::uint64_t>(std::max(latest, average_), limit);
+    return std::min<std::uint64_t>(average_ + queued * 1000 / millis, limit);
+  }
+
+  // Of this period alone.
+  [[nodiscard]] std::uint64_t latest(Duration period) const {
+    return arrived_ * 1000 / (period / 1ms);
   }
 
  private:

@@ -67,6 +67,19 @@ TEST(SharedRateOfAFleet, AnotherHostsUrgentCallsLeaveItSafeThoughItNeedsMostOfTh
   for (const Keeper& keeper : keepers) EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
 }
 
+TEST(SharedRateOfAFleet, OneHostAtOneProxyDoesNotCountForAsMuchAsAllHostsAtAnother) {
+  Cluster cluster({.proxies = 2});
+  const nopaxos::Credential key = add_principal(cluster, {.rate = 250});
+  std::deque<Keeper> keepers;
+  while (keepers.size() < 20) keepers.emplace_back(cluster, 10, key);
+  const Flooder flooder(cluster, {.datagrams_per_second = 100,
+                                  .targets = {cluster.sequencer().address()},
+                                  .credential = key,
+                                  .kind = kFalselyUrgent});
+  cluster.run_for(15s);
+  for (const Keeper& keeper : keepers) EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
+}
+
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
   std::deque<Flooder> flooders;
   for (const Address proxy : addresses_of_proxies(cluster)) {

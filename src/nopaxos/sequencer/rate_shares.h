@@ -12,8 +12,8 @@ namespace tidelock::nopaxos {
 // Divides the rates of the principals that are over them. Every share is max-min fair.
 //
 // Urgent calls come first. Their rate is divided among the hosts, and then each host's share among
-// its frontends, so a host gains nothing by calling many. The hosts that a frontend does not name
-// count as one. Ordinary calls get what is left, which is divided among the frontends.
+// its frontends, so a host gains nothing by calling many.
+// Ordinary calls get what is left, which is divided among the frontends.
 class RateShares {
  public:
   RateShares() = default;

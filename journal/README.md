@@ -99,7 +99,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-busy-address-and-slow-disks](a-busy-address-and-slow-disks.md): a host's cap on renewals did not allow for slow saves.
 - [the-sweep-fell-behind](the-sweep-fell-behind.md): one principal's churn hid another's expiries.
 - [a-second-thread-ended-a-place](a-second-thread-ended-a-place.md): asking again cost a waiter its place.
-- [late-expiry](late-expiry.md): **open.** A busy frontend slows lease time though it serves every holder.
+- [late-expiry](late-expiry.md): a busy frontend slowed lease time though it served every holder.
 - [slow-but-served](slow-but-served.md): slow disks and a flooded socket delayed handovers, though no holder was at risk.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
 

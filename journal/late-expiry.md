@@ -1,4 +1,4 @@
-# A busy frontend slows lease time though it serves every holder (open)
+# A busy frontend slows lease time though it serves every holder
 
 **How it showed.** At deb9149 the bench reported one `late_expiry` in one of four runs at the peak: a million renewed leases of 40 s, 40% of their
 holders killed, and the leader killed as those ran out. That history was not kept, so the cause below is proved only for the smaller runs.
@@ -14,7 +14,7 @@ datagram waits. A frontend that is 80% busy, or is working off the calls of a fa
 | The simulator: 560 runners, frontends about 85% busy, the leader crashes; 12 seeds | handovers 2.9 to 4.5 s late | 0.08 to 0.33 s; no belief lapsed |
 | The bench, on four shared cores: 37,000 to 44,000 calls a second, leases of 12 s, the same two faults | `late_expiry` in 5 runs of 5, for 531 to 4,455 leases | in 0 of 4; no belief lapsed |
 
-**The fix that was not built.** `behind` cannot just go, since it keeps the leases whose renewals overflow the socket. A frontend should be late only if datagrams have waited in its socket
-for 150 ms (`SO_TIMESTAMPNS`), or if the kernel drops a large share of them (`SO_RXQ_OVFL`). That might mend `FloodedSocket.*` too.
+**Fix.** `behind` cannot just go, since it keeps the leases whose renewals overflow the socket. A frontend is now late only if
+[datagrams wait long in its socket, or many are dropped](slow-but-served.md).
 
-**Test.** `BusyFrontends.DelayNoHandoverAfterALeadersCrash`, which is expected to fail.
+**Test.** `BusyFrontends.DelayNoHandoverAfterALeadersCrash`.

@@ -7,12 +7,12 @@
 **Fix.** Each sign now counts only if it can keep a renewal from being stamped.
 
 - *Slow saves* hold up renewals only at a cap or a full window. If every save of the last second was slow, and no host has reached 256 units in flight, a call may take 600 ms.
-- *A socket* counts as read if the frontend reads all that it can hold within 150 ms, and the kernel drops at most a fifth meanwhile. A due renewal is sent a dozen times or more.
+- *A socket* counts as read if the frontend reads all that waits there within 150 ms, and the kernel drops at most a fifth meanwhile. A due renewal is sent a dozen times or more.
 
 **Tests.** `SlowDisks.DelayAHandoverOnlyByTheWaits…`, `FloodedSocket.DelaysNoHandoverWhile…` and `Forwarding.AFrontendThatIsBehindIsNotLate…`.
 For the other side, `SlowDisks.ExpireNoLease…` and `FloodedSocket.ExpiresNoLease…`.
 
-**Cost.** A heartbeat's reply has one more byte. A frontend asks the kernel for its drops once in 8,192 datagrams.
+**Cost.** A heartbeat's reply has one more byte. A frontend asks the kernel for its drops once in 256 datagrams, at most.
 
 **Still open.** The clock stops 95 ms after a save, so with syncs of 150 ms it runs at 63%. We tried making up for the wait when the save comes. The simulator refused that at once:
 between two stamps lease time then runs faster than real time, so a lease could end before its holder's belief. Running on for longer after a slow save is safe, but an outage could then take more than 100 ms from a lease (P5d).

@@ -108,13 +108,13 @@ void UdpSocket::send(const Address& to, ByteView datagram) const {
   }
 }
 
-std::optional<std::uint32_t> UdpSocket::dropped() const {
+std::optional<UdpSocket::Backlog> UdpSocket::backlog() const {
   std::array<std::uint32_t, SK_MEMINFO_DROPS + 1> info{};
   socklen_t size = sizeof info;
   if (::getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, info.data(), &size) != 0 || size < sizeof info) {
     return std::nullopt;
   }
-  return info[SK_MEMINFO_DROPS];
+  return Backlog{info[SK_MEMINFO_RMEM_ALLOC], info[SK_MEMINFO_DROPS]};
 }
 
 bool UdpSocket::is_clogged() const {

@@ -35,8 +35,11 @@ class UdpSocket {
   void send(const Address& to, ByteView datagram) const;
   // Whether a good part of the send buffer is taken, as by datagrams that wait for ARP.
   [[nodiscard]] bool is_clogged() const;
-  // How many datagrams found the backlog full, modulo 2^32. Nothing if the kernel does not say.
-  [[nodiscard]] std::optional<std::uint32_t> dropped() const;
+  struct Backlog {
+    std::uint32_t bytes = 0;    // That wait to be read, with the kernel's bookkeeping.
+    std::uint32_t dropped = 0;  // Datagrams that have found no room, modulo 2^32.
+  };
+  [[nodiscard]] std::optional<Backlog> backlog() const;  // Nothing if the kernel does not say.
   // The next address that answered one of our datagrams with "nothing listens here".
   [[nodiscard]] std::optional<Address> take_unreachable() const;
 

@@ -3,7 +3,6 @@
 
 #include "sim/fleet/run.h"
 #include "sim/fleet/scenario.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -33,7 +32,7 @@ TEST(BusyFrontends, DelayNoHandoverAfterALeadersCrash) {
     return testing::Value(report.misses, Contains(StartsWith(bound)));
   };
   ASSERT_FALSE(missed("a running holder stays safe") || missed("every call")) << report.figures;
-  KNOWN_ISSUE(!missed("a dead holder's lease passes on in time"));
+  EXPECT_FALSE(missed("a dead holder's lease passes on in time")) << report.figures;
 }
 
 }  // namespace

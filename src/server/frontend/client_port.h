@@ -39,7 +39,8 @@ class ClientPort final : frontend::Outlet {
   static constexpr std::size_t kMaxDrained = 64;  // Then the answers have their turn.
   // About 5,000 calls. The frontend cannot see what waits here, or put renewals first.
   static constexpr int kMaxBacklog = 4 << 20;
-  static constexpr std::size_t kSocketful = kMaxBacklog / 512;  // No datagram takes less room.
+  static constexpr std::size_t kLeastRoom = 512;  // That a datagram takes there.
+  static constexpr std::size_t kLeastSocketful = 256;
 
   void on_datagram(const net::Datagram& datagram, Instant now);
   void send(const net::Datagram& datagram);
@@ -62,9 +63,10 @@ class ClientPort final : frontend::Outlet {
   Instant now_;
   std::optional<Instant> old_key_used_at_;  // By a client that its retirement would cut off.
   Drops drops_;
-  std::size_t read_ = 0;       // Of this socketful.
-  std::uint32_t dropped_ = 0;  // By the socket, before it.
-  Bytes opened_, sealed_;      // Kept for their capacity.
+  std::size_t socketful_ = kMaxBacklog / kLeastRoom;  // The most that waited when it began.
+  std::size_t read_ = 0;                              // Of this socketful.
+  std::uint32_t dropped_ = 0;                         // By the socket, before it.
+  Bytes opened_, sealed_;                             // Kept for their capacity.
 };
 
 }  // namespace tidelock::server

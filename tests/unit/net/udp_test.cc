@@ -44,11 +44,12 @@ TEST(Address, SaysWhatAnAddressLooksLike) {
 TEST(UdpSocket, CountsWhatItsBacklogHadNoRoomFor) {
   UdpSocket sender(kAnyPort), receiver(kAnyPort);
   receiver.limit_backlog(8192);
-  EXPECT_EQ(receiver.dropped(), 0);
-  for (const Instant end = now() + 10s; receiver.dropped() == 0 && now() < end;) {
+  EXPECT_EQ(receiver.backlog().value().dropped, 0);
+  for (const Instant end = now() + 10s; receiver.backlog().value().dropped == 0 && now() < end;) {
     sender.send(receiver.address(), "flood");
   }
-  EXPECT_GT(receiver.dropped(), 0);
+  EXPECT_GT(receiver.backlog().value().dropped, 0);
+  EXPECT_GT(receiver.backlog().value().bytes, 0);
 }
 
 TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {

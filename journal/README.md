@@ -114,6 +114,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-mutants](review-of-mutants.md): four refreshed mutants had become easier to catch.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.
 - [results-that-were-dropped](results-that-were-dropped.md): Go's `Transfer` cancelled itself, and an interrupted Python call lost what it had won.
+- [revisions-of-an-earlier-cluster](revisions-of-an-earlier-cluster.md): a watcher skipped changes after `init --first`.
 - [signals-that-run-mishandled](signals-that-run-mishandled.md): Ctrl-C was swallowed, and a broken log killed the command unwarned.
 - [review-of-commands-and-libraries](review-of-commands-and-libraries.md): a fourth reading, mostly of signals and cancellations.
 - [review-of-later-fixes](review-of-later-fixes.md): a reading of the fixes that these reviews made, and of the tests that they changed.

@@ -23,8 +23,28 @@ Go's contexts cannot lose a cancellation. The Kubernetes lock's `Guard`, against
 
 **Left as they are.**
 
-- A revision means nothing in another cluster. One made with `--first` counts from 1 again, and takes an old `--after` for its own.
 - C++ refuses a wait above the cluster's `max_wait`. Go and Python split it.
 - On a closed client, Go and Python say "not executed" where C++ says "invalid". Nothing was done in either case.
 
 **Not checked.** A real suspension, a changing DNS record, the Kubernetes lock under real faults, Python after 3.11, and operate.md's steps for separate machines.
+
+## An attack on those fixes
+
+**Broken, and fixed.** Python's repeated cancellation [missed the tasks that a block waits for](python-blocks-outlived-their-leases.md). Three findings that this reading had left were bugs, of which the last is open:
+[a broken pipe, and Ctrl-C to a background `--hold`](signals-that-run-mishandled.md), and [an earlier cluster's revision](revisions-of-an-earlier-cluster.md).
+Python's blocking `detach` on a closed client ended the belief but kept the handle back, and now gives it.
+
+**Held, when run.**
+
+- The tracer, when the command exits, at SIGTERM, and with both of our processes killed. The daemons replaced their leader from a thread, lived on without one, hopped by `fork`, `posix_spawn`,
+  `CLONE_PARENT` or with no exit signal, made a PID namespace, changed user, stopped themselves, numbered 300, or raised signals from 16 threads. Some 600 stops and continues of the whole group left nothing stopped.
+- The reader ends with a holder that is killed. A holder outlives its reader, and takes a key from a pipe.
+- `tests/jobs` and `tests/commands` under the address sanitizer, and the latter under the thread sanitizer.
+- Python's worker, through a fork and a transfer. The client still cannot take its own name twice.
+
+**Held, by reading.** Go's `giveUpBy`, `at_most`, the interrupted calls, the last words, the founder's note and the nameplate. The worker does not know of a release that is under way,
+but by then the belief has ended. With the lease's own context, Go's `Release` can now wait for `RetryFor` and `ResolveFor`, not one second.
+
+**The changed tests** are as strict as before. `descendants_test.cc` went with its code, and `Job.LeavesNoHoppingDaemon…` asks the same of the whole program.
+`Job.KeepsItsFuse…` let the command live while the reaper was held, and its successor does not. `kill_both_under` needs no shared process group now.
+`hold_stalled_log.py key` was expected to fail, and now has its sibling's limit.

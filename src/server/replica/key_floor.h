@@ -1,8 +1,9 @@
 #pragma once
 
+#include <string>
+
 #include "seal/keys.h"
 #include "storage/disk.h"
-#include "storage/owner.h"
 
 namespace tidelock::server {
 
@@ -11,13 +12,14 @@ namespace tidelock::server {
 class KeyFloor {
  public:
   // Throws an Error, and changes nothing, if `keyring` has a key that the disk knows to be retired.
-  KeyFloor(storage::Disk& disk, const storage::Owner& owner, const seal::Keyring& keyring);
+  KeyFloor(storage::Disk& disk, const seal::Keyring& keyring);
 
   void follow(const seal::Keyring& keyring);                      // It writes in the background.
   [[nodiscard]] bool covers(const seal::Keyring& keyring) const;  // Durably.
 
  private:
   storage::Disk& disk_;
+  std::string prefix_;  // It names the cluster, since a directory with no data may serve another.
   seal::Epoch oldest_ = 1;
   storage::Ticket write_;
 };

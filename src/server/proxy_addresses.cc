@@ -16,17 +16,25 @@ const net::Address* ProxyAddresses::find(std::uint8_t proxy) const {
 }
 
 void ProxyAddresses::on_datagram(const Origin& origin) {
-  const std::optional<net::Address>& known = proxies_.at(origin.proxy).address;
-  if (known == origin.source) return;
-  if (!known || tag_of(origin.source) == origin.tag) move(origin.proxy, origin.source);
+  Proxy& proxy = proxies_.at(origin.proxy);
+  if (proxy.tag == origin.tag) return;
+  if (!proxy.address || tag_of(origin.source) == origin.tag) move(origin.proxy, origin.source);
+  proxy.tag = origin.tag;
+  proxy.unanswered = 0;
+}
+
+void ProxyAddresses::on_answered(const Origin& heartbeat) {
+  proxies_.at(heartbeat.proxy).unanswered = 0;
 }
 
 void ProxyAddresses::on_unanswered(const Origin& heartbeat) {
   Proxy& proxy = proxies_.at(heartbeat.proxy);
   const std::optional<Draw> last = std::exchange(proxy.draw, std::nullopt);
-  if (proxy.address && tag_of(*proxy.address) == heartbeat.tag) return;
+  const Bytes favoured(proxy.unanswered++ / kHeartbeatsPerTurn % 2 == 0 ? heartbeat.tag : "");
+  if (tag_of(heartbeat.source) == favoured) return move(heartbeat.proxy, heartbeat.source);
+  if (proxy.address && tag_of(*proxy.address) == favoured) return;
   if (last) move(heartbeat.proxy, last->winner);
-  proxy.draw = Draw{Bytes(heartbeat.header), Bytes(heartbeat.tag), heartbeat.source};
+  proxy.draw = Draw{Bytes(heartbeat.header), favoured, heartbeat.source};
 }
 
 void ProxyAddresses::on_copy(ByteView header, const net::Address& source) {

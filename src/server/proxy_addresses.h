@@ -15,9 +15,10 @@ namespace tidelock::server {
 // Where a sequencer answers each proxy. It is learned, so that adding one restarts no other server.
 //
 // A source address proves nothing: anyone can send a copy of a datagram from elsewhere, and may be
-// first. So a proxy moves only to the address that it names under the seal, or while it says that
-// it hears nothing. Behind a NAT only the second happens. Then each heartbeat tries one source of
-// the heartbeat before, drawn from all its copies, until the proxy hears a reply.
+// first. So a proxy moves only when it names a new address under the seal, or while it says that it
+// hears nothing. Then each heartbeat tries one source of the heartbeat before, drawn from all its
+// copies, until the proxy hears a reply. The address that it names wins the draw, but only by
+// turns: behind a NAT that one leads nowhere, and a copy may claim to come from it.
 class ProxyAddresses {
  public:
   static constexpr std::size_t kTagSize = 4;
@@ -37,10 +38,13 @@ class ProxyAddresses {
   [[nodiscard]] const net::Address* find(std::uint8_t proxy) const;  // Null if unknown.
 
   void on_datagram(const Origin& origin);
-  void on_unanswered(const Origin& heartbeat);  // After on_datagram(), if it has no echo.
+  void on_answered(const Origin& heartbeat);    // After on_datagram(), if it has an echo.
+  void on_unanswered(const Origin& heartbeat);  // Or else.
   void on_copy(ByteView header, const net::Address& source);
 
  private:
+  static constexpr std::uint64_t kHeartbeatsPerTurn = 32;
+
   struct Draw {
     Bytes header, tag;
     net::Address winner;
@@ -49,6 +53,8 @@ class ProxyAddresses {
   struct Proxy {
     std::optional<net::Address> address;
     std::optional<Draw> draw;
+    Bytes tag;                     // The last that it sent.
+    std::uint64_t unanswered = 0;  // Heartbeats in a row.
   };
 
   void move(std::size_t proxy, const net::Address& to);

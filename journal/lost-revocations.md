@@ -7,9 +7,10 @@ rights that it had. The same went for a key that was rotated out, and for the fi
 
 **Fix.** `revoke-principal` and `rotate-principal` add a line to `cluster.key.revoked` before they exit 0. `accept-loss` compares that record with the new history's principals, and repeats what was lost before it exits 0.
 Until then a revived key finds no lease and can acquire none. A rotation is repeated with a fresh key, since the one that it issued may have leaked too, and with what is left of its grace.
+If it is cut short, the same command does only that part when it is run again.
 `init` and `restore --replica` refuse to make disks that would revive a key in the record.
 
-**Tests.** `LostKeys.AKeyStaysRevokedThoughItsRevocationWasLost` and `LostKeys.TheFirstClientKeyIsNotRevived…`.
+**Tests.** `LostKeys.AKeyStaysRevokedThoughItsRevocationWasLost`, `LostKeys.ASecondAcceptLoss…`, `LostKeys.AreNotRevivedByALateDisk…` and `LostKeys.TheFirstClientKeyIsNotRevived…`.
 
 **Cost.** One more file, which grows by a line for each change. If it cannot be written, the command warns. `accept-loss` exits 4 if the record has lines and it cannot reach a frontend.
 

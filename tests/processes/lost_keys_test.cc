@@ -35,11 +35,14 @@ class LostKeys : public Losing {
     stop({0, 1});
   }
   Ran lose_the_other_three() {
+    wipe_the_other_three();
+    return accept_loss();
+  }
+  void wipe_the_other_three() {
     for (const std::uint8_t replica : {2, 3, 4}) cluster->wipe(replica);
     for (const std::uint8_t replica : {0, 1}) cluster->reboot(replica);
     restart_sequencers();
     run({0, 1, 2});
-    return accept_loss();
   }
 };
 
@@ -108,6 +111,45 @@ TEST_F(LostKeys, AKeyStaysRevokedThoughItsRevocationWasLost) {
   for (const char* good : {"client.key", "graced.key", "namesake.key", "new.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
+}
+
+TEST_F(LostKeys, ASecondAcceptLossRepeatsTheRevocationsThatTheFirstCouldNot) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  leave_two_behind();
+  must("revoke-principal guest");
+  wipe_the_other_three();
+  const std::string record = config.cluster_key.string() + ".revoked";
+  fs::rename(record, path("record"));
+  fs::create_symlink(record, record);  // Which nobody can read.
+  ASSERT_THAT(accept_loss(), Exits(4, "MAY WORK AGAIN"));
+  ASSERT_THAT(read_with(path("guest.key")), Exits(0, ""));
+
+  fs::rename(path("record"), record);
+  EXPECT_TRUE(eventually([&] {
+    std::ignore = tidelock("accept-loss --confirm 0");  // The first run's code is as stale.
+    return read_with(path("guest.key")).exit == 2;
+  }));
+  EXPECT_THAT(read_with(path("client.key")), Exits(0, ""));
+}
+
+TEST_F(LostKeys, AreNotRevivedByALateDiskFromARestore) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  must("revoke-principal guest");  // The record of the old cluster is no obstacle.
+  const std::string restore = "restore " + path("backup");
+  ASSERT_THAT(tidelock("backup " + path("backup")), Exits(0, ""));
+  no_failover.reset();
+  client.reset();
+  cluster.reset();
+  for (const config::Path& old : {config.cluster_key, config.client_key}) fs::remove(old);
+  for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  ASSERT_THAT(tidelock(restore), Exits(0, "restored"));
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+
+  must("revoke-principal default");
+  cluster->reboot(4);
+  fs::remove_all(config.replicas[4].data);
+  EXPECT_THAT(tidelock(restore + " --replica 4"), Exits(2, "would revive"));
+  EXPECT_FALSE(fs::exists(config.replicas[4].data));
 }
 
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo) {

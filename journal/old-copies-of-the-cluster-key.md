@@ -8,15 +8,16 @@ One proxy was enough if its copy had both keys: it spoke to the sequencers under
 **Fix.**
 
 - A replica saves the oldest key in force, and refuses to start on a file with an older one. It reports the new file only once that is durable, so `retire-cluster-key` waits for it.
-- Each datagram between servers says which keys its sender takes. A server ignores a process that takes a retired key, unless it knew that process before the retirement, which waits for all of those.
+- Each datagram between servers says which keys its sender takes. A server ignores a process that takes a retired key, unless it has heard that process since before the retirement, with no gap of 30 s. The retirement waits for those.
   Teaching the newcomer instead would not do: by then it could have queued the thief's calls.
-- Whoever hears that a key is retired stops opening peers' datagrams under it. Only a later key can say so, so the thief cannot.
+- Whoever hears that a key is retired stops opening peers' datagrams under it, and a proxy its clients' too. Only a later key can say so, so the thief cannot.
 - A monitor whose key is turned away takes no pass from that key, until a replica answers it again.
 
-**Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
+**Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…`, `KeyFloors.*`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
 
 **Cost.** A byte in each datagram between servers. A server that restarts in the middle of step 3 can be cut off until all have the file. While no replica answers a monitor, a rejection, even a forged one, ends its passes.
 
 **Still open.** A process with no disk and only the retired key shares no key with the others that the thief lacks. So the thief could send whatever they send, and a word that stopped it would stop any server.
 It reaches no state, but it answers the thief, and a controller believes the thief's reports. With both keys, a proxy or a sequencer believes a thief who poses as its peer until the first datagram from a real one, or from an operator.
+An unlisted proxy that is cut off for under 30 s, just as the retirement ends, can still pass on the calls that it took meanwhile.
 A monitor that hears no server at all cannot tell a retirement from an outage. Expected to fail: `Rotation.AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief`.

@@ -21,3 +21,25 @@ and [a crowd from a check's own address](monitor-visitors.md).
 | `Access.ARotationWaitsForEveryServer` expects another message | A rotation that waits for a server no longer changes the file. | As strict. `Rotation.NeverSucceeds…` checks the old message. |
 | The protocol's vectors | Credentials have 64 bits. | Stricter: the top bit is set. |
 | The operations fuzzer's oracle | The key in grace is no longer the current one less a constant. | Needed, since a damaged request can carry any serial. It now trusts the table's own `previous`. `LostKeys.*` and `Access.*` check that from outside. |
+
+## A second review: key floors, repeated revocations and copied datagrams
+
+| found, and fixed | test |
+|---|---|
+| A proxy that no configuration lists, and that was silent during a retirement, came back as a known run and [let the thief in](old-copies-of-the-cluster-key.md). | `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…` |
+| A directory with no data kept the key floor of its old cluster, and so refused the key of the restored one. | `KeyFloors.*` |
+| One copy with a proxy's own address as its source [cut off a proxy behind a NAT](redirected-proxies.md) for good. | `ProxysAddress.IsFoundBehindANatThoughCopies…` |
+| Once `accept-loss` had exited 4, nothing [repeated the revocations](lost-revocations.md). | `LostKeys.ASecondAcceptLoss…` |
+
+**Held, by reading.** A key can retire only the keys below itself, so neither a thief nor a stale operator can cut off a later one. A repeated report needs a whole, authentic order, which is no shorter.
+Static assertions fit the largest message beside the longer header, and a key file with 64 former keys fits its limit.
+
+**Left.** While no replica answers, a rejection from a server with an old file ends a monitor's passes. A revocation that exits 4 is not recorded, since it may not have happened.
+
+| changed test | verdict |
+|---|---|
+| `Attacks.ACopyThatOutrunsAnOrder…` | It was expected to fail, and now asks for less: the stranger gets the sealed report too, no larger than its copy. The threat table says so. The sender is answered, which was the harm. |
+| `LostKeys.AreNotIssuedAgainAfterAnAcceptedLoss` | Stricter. It had asserted the bug, that `client.key` works again. |
+| `Rotation.ServersThatStartOnAnOldFile…` | Stricter for replicas, with a control. The other servers have a test that is expected to fail. |
+| `LostKeys.AKeyStaysRevoked…` | Stricter. The old case stays, without the record, as expected to fail. |
+| `Connections.AClientMovesToARotatedKey…` | As strict for the gate. The time of use moved out of it, and `Access.*` checks that. |

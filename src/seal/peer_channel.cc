@@ -119,13 +119,14 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
 
   retired_below_ = std::max(retired_below_, oldest_epoch(header));
 
+  // It would let in clients of a key that we have retired. One that we have heard all along is from
+  // before the retirement, and `retire-cluster-key` waits for those.
+  const bool has_old_file = oldest_epoch(header) < oldest_epoch(own_);
+  const bool heard_all_along = known && now - run->heard_at < kAwayAfter;
+  if (has_old_file && !heard_all_along && header.from != kOperator && own_.from != kOperator) {
+    return Drop::kUnknownEpoch;
+  }
   if (!known) {
-    // It would let in clients of a key that we have retired. A run that we know is from before the
-    // retirement, and `retire-cluster-key` waits for those.
-    const bool has_old_file = oldest_epoch(header) < oldest_epoch(own_);
-    if (has_old_file && header.from != kOperator && own_.from != kOperator) {
-      return Drop::kUnknownEpoch;
-    }
     if (runs.size() == kMaxRunsPerSender) {
       runs.erase(std::ranges::min_element(runs, {}, &Run::heard_at));
     }

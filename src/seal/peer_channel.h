@@ -52,6 +52,10 @@ class PeerChannel {
   std::variant<FromPeer, Dropped, Complaint> open(ByteView datagram, Instant now, Bytes& plain);
 
   void rekey(Keyring keyring);
+  // True if we have a key before the current one, and a peer has said that it is retired.
+  [[nodiscard]] bool has_retired_key() const {
+    return own_.older_keys > 0 && retired_below_ >= own_.epoch;
+  }
 
   // A node, an operator or all replicas, as a header names them.
   using Party = std::uint8_t;
@@ -62,6 +66,7 @@ class PeerChannel {
   static constexpr Party kOperator = kFirstProxy + nopaxos::kMaxProxies;
   static constexpr Party kAllReplicas = kOperator + 1;
   static constexpr std::size_t kMaxRunsPerSender = 16;
+  static constexpr Duration kAwayAfter = 30s;  // Of silence. It exceeds any heartbeat interval.
 
   // What we have heard from one other channel under one cluster key.
   struct Run {

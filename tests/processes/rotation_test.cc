@@ -132,6 +132,24 @@ TEST_F(Rotation, AProxyThatStartsOnAFileWithBothKeysLetsNoThiefIn) {
   EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
 }
 
+// As one would be that no configuration lists, and that was silent when the retirement looked.
+TEST_F(Rotation, ARunningProxyThatMissedTheRetirementLetsNoThiefIn) {
+  config::Config stolen = config;
+  stolen.cluster_key = folder.path() / "stolen.key";
+  seal::write_key_file(stolen.cluster_key, to_text(keyring()));
+  const std::string thief = "principals -c " + save(stolen, "stolen.toml").string();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  ASSERT_THAT(tidelock(thief + " --timeout 60s"), Exits(0, "name=default"));
+
+  ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
+  std::ignore = stats_of(proxy_member(0));
+  EXPECT_NE(tidelock(thief + " --timeout 3s").exit, 0);
+
+  copy_to_proxy();
+  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
   const seal::Keyring first = keyring();
   config::Config stolen = config;

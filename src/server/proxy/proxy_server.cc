@@ -26,6 +26,8 @@ class ProxyServer final : PeerPort::Listener {
     for (Instant next = net::now();;) {
       poller_.wait_until(std::min({next, peers_.deadline(), clients_.deadline()}));
       peers_.drain(*this);
+      // A retirement does not wait for a proxy that is neither listed nor heard at the time.
+      clients_.refuse_old_key(peers_.has_retired_key());
       clients_.drain();
       next = clients_.advance();
       peers_.flush();

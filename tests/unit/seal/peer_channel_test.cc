@@ -146,6 +146,35 @@ TEST_F(Peers, AServerThatStartsWithARetiredKeyIsNotHeardAndStopsHearingThatKey) 
   EXPECT_EQ(heard(replica, sealed(stale, replica_node(0))), "message");
 }
 
+TEST_F(Peers, AServerThatWasAwayDuringARetirementIsNotHeardUntilItHasTheFile) {
+  keyring.add_key();
+  keyring.use_newest_key();
+  PeerChannel proxy(keyring, nopaxos::proxy_node(0));
+  replica.rekey(keyring);
+  EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
+  keyring.drop_older_keys();
+  replica.rekey(keyring);
+  for (int i = 0; i < 60; ++i, now += 1s) {
+    EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
+  }
+
+  now += 1min;
+  EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "unknown_epoch");
+  proxy.rekey(keyring);
+  EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
+}
+
+TEST_F(Peers, OnlyARetirementMakesAServerRefuseOneOfItsKeys) {
+  for (const auto step : {&Keyring::add_key, &Keyring::use_newest_key, &Keyring::drop_older_keys}) {
+    EXPECT_FALSE(replica.has_retired_key());
+    replica.rekey(keyring);
+    (keyring.*step)();
+    sequencer.rekey(keyring);
+    EXPECT_EQ(heard(replica, sealed(sequencer, replica_node(0))), "message");
+  }
+  EXPECT_TRUE(replica.has_retired_key());
+}
+
 TEST_F(Peers, ForgetAClusterKeyThoughAnotherGetsItsNumber) {
   const auto rotated = [&] {
     Keyring next = keyring;

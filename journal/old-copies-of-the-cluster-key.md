@@ -13,7 +13,7 @@ One proxy was enough if its copy had both keys: it spoke to the sequencers under
 - Whoever hears that a key is retired stops opening peers' datagrams under it, and a proxy its clients' too. Only a later key can say so, so the thief cannot.
 - A monitor whose key is turned away takes no pass from that key, until a replica answers it again.
 
-**Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…`, `KeyFloors.*`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
+**Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…`, `Peers.AServerIsHeardThrough…`, `KeyFloors.*`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
 
 **Cost.** A byte in each datagram between servers. A server that restarts in the middle of step 3 can be cut off until all have the file. While no replica answers a monitor, a rejection, even a forged one, ends its passes.
 

@@ -27,9 +27,12 @@ and [a crowd from a check's own address](monitor-visitors.md).
 | found, and fixed | test |
 |---|---|
 | A proxy that no configuration lists, and that was silent during a retirement, came back as a known run and [let the thief in](old-copies-of-the-cluster-key.md). | `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…` |
+| With no restart at all, a step 3 that came right after step 1 cut the link between two followers until both had the file. One had not yet heard the other under the new key. | `Peers.AServerIsHeardThroughARetirement…` |
 | A directory with no data kept the key floor of its old cluster, and so refused the key of the restored one. | `KeyFloors.*` |
 | One copy with a proxy's own address as its source [cut off a proxy behind a NAT](redirected-proxies.md) for good. | `ProxysAddress.IsFoundBehindANatThoughCopies…` |
 | Once `accept-loss` had exited 4, nothing [repeated the revocations](lost-revocations.md). | `LostKeys.ASecondAcceptLoss…` |
+
+**Held, on real processes.** With step 3 left half done for 35 s, the cluster served through the loss of a sequencer and two replicas. `ProxysAddress.*` fail if copies are ignored.
 
 **Held, by reading.** A key can retire only the keys below itself, so neither a thief nor a stale operator can cut off a later one. A repeated report needs a whole, authentic order, which is no shorter.
 Static assertions fit the largest message beside the longer header, and a key file with 64 former keys fits its limit.

@@ -12,6 +12,9 @@ namespace {
 
 static_assert(wire::kMaxMessage + sizeof(RunId) <= PeerChannel::kFullPlain);
 
+// No key has it. Such a run opens nothing, and only shows when its process was last heard.
+constexpr Epoch kDeadEpoch = 0;
+
 Key run_key(const ClusterKey& cluster, const PeerHeader& header) {
   const std::array<std::uint64_t, 3> run{header.prefix.id, header.salt, header.from};
   return derive(cluster.secret, "peer", {bytes_of(run)});
@@ -34,7 +37,10 @@ PeerChannel::PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self)
 
 void PeerChannel::rekey(Keyring keyring) {
   for (auto& runs : runs_) {
-    std::erase_if(runs, [&](const Run& run) { return !keyring.has(*keyring_.find(run.epoch)); });
+    for (Run& run : runs) {
+      const ClusterKey* key = keyring_.find(run.epoch);
+      if (key == nullptr || !keyring.has(*key)) run.epoch = kDeadEpoch;
+    }
   }
   keyring_ = std::move(keyring);
   own_.epoch = keyring_.current;
@@ -108,7 +114,8 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
 std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView datagram,
                                               Instant now, Bytes& plain) {
   const ClusterKey* cluster = keyring_.find(header.epoch);
-  if (!cluster || header.epoch < retired_below_) return Drop::kUnknownEpoch;
+  if (!cluster || header.epoch == kDeadEpoch || header.epoch < retired_below_)
+    return Drop::kUnknownEpoch;
   std::vector<Run>& runs = runs_[header.from];
   auto run = std::ranges::find_if(runs, [&](const Run& each) {
     return each.id == header.prefix.id && each.salt == header.salt && each.epoch == header.epoch;
@@ -122,8 +129,12 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
   // It would let in clients of a key that we have retired. One that we have heard all along is from
   // before the retirement, and `retire-cluster-key` waits for those.
   const bool has_old_file = oldest_epoch(header) < oldest_epoch(own_);
-  const bool heard_all_along = known && now - run->heard_at < kAwayAfter;
-  if (has_old_file && !heard_all_along && header.from != kOperator && own_.from != kOperator) {
+  const auto heard_lately = [&](const Run& each) {
+    return each.id == header.prefix.id && each.salt == header.salt &&
+           now - each.heard_at < kAwayAfter;
+  };
+  if (has_old_file && header.from != kOperator && own_.from != kOperator &&
+      std::ranges::none_of(runs, heard_lately)) {
     return Drop::kUnknownEpoch;
   }
   if (!known) {

@@ -164,6 +164,18 @@ TEST_F(Peers, AServerThatWasAwayDuringARetirementIsNotHeardUntilItHasTheFile) {
   EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
 }
 
+TEST_F(Peers, AServerIsHeardThroughARetirementThoughItHadNotYetSpokenUnderTheNewKey) {
+  EXPECT_EQ(heard(replica, sealed(other_replica, replica_node(0))), "message");
+  keyring.add_key();
+  keyring.use_newest_key();
+  replica.rekey(keyring);
+  other_replica.rekey(keyring);
+  keyring.drop_older_keys();
+  replica.rekey(keyring);
+  replica.rekey(keyring);
+  EXPECT_EQ(heard(replica, sealed(other_replica, replica_node(0))), "message");
+}
+
 TEST_F(Peers, OnlyARetirementMakesAServerRefuseOneOfItsKeys) {
   for (const auto step : {&Keyring::add_key, &Keyring::use_newest_key, &Keyring::drop_older_keys}) {
     EXPECT_FALSE(replica.has_retired_key());

@@ -112,6 +112,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-copies](review-of-copies.md): the same for the rule that a disk and its copy never count together.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [review-of-mutants](review-of-mutants.md): four refreshed mutants had become easier to catch.
+- [review-of-disks](review-of-disks.md): a lost disk could go back to an older log, in four ways.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.
 - [results-that-were-dropped](results-that-were-dropped.md): Go's `Transfer` cancelled itself, and an interrupted Python call lost what it had won.
 - [revisions-of-an-earlier-cluster](revisions-of-an-earlier-cluster.md): a watcher skipped changes after `init --first`.

@@ -17,4 +17,4 @@ runs on a wrong directory. The replica does not retry while it runs: restart it 
 **Cost.** Until it is verified, such a disk is read twice at each start, and once more for each further incident. Each start that sets files aside begins a new segment.
 
 **Tests.** `Disks.OneFailedReadCondemnsNone`, `Disks.APathThatWritesButCannotRead…`, `Disks.OneFileThatIsUnreadableForOneStart…`, and `Disks.OneWithAnUnreadableFile…` against the wrong fix.
-`Incidents.*` fail each file in turn, crash both starts at every write, and hold that a verified disk never goes back.
+`Incidents.*` fail each file in turn, crash both starts at every write, and hold that a verified disk never goes back. [A review](review-of-disks.md) found four ways back to an old log, and closed them.

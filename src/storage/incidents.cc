@@ -47,6 +47,17 @@ std::optional<bool> shows_trust(Disk& disk, const Found<SegmentHeader>& segment)
   return holds_later_frame(rest, segment.header.salt);
 }
 
+// A segment whose header could not be read may be above the numbers that were then taken for free.
+bool misjudged_numbers(const Incident& incident, const Shelf<SegmentHeader>& segments) {
+  return std::ranges::any_of(segments.found, [&](const Found<SegmentHeader>& segment) {
+    const auto is_it = [&](const std::string& kept) {
+      return segment.file == kept || segment.file == former_name(kept);
+    };
+    return segment.header.number > incident.last_segment &&
+           std::ranges::any_of(incident.kept, is_it);
+  });
+}
+
 template <class Header>
 Shelf<Header> up_to(Shelf<Header> shelf, decltype(Header::number) last) {
   std::erase_if(shelf.found, [&](const auto& found) { return found.header.number > last; });
@@ -68,6 +79,14 @@ Incidents::Incidents(Disk& disk, const Owner& owner) : disk_(disk), owner_(owner
 }
 
 void Incidents::reconsider(const Judge& is_sound) {
+  // Only a verified run moves the marker.
+  const std::optional<Marker> marker = disk_.marker();
+  for (std::size_t count = notes_.size(); marker && count > 0; --count) {
+    const std::optional<Marker>& noted = notes_[count - 1].incident.marker;
+    if (noted && noted->link == marker->link) continue;
+    close_first(count);
+    break;
+  }
   if (unreadable_) return;
   Files kept;
   for (std::size_t count = notes_.size(); count > 0; --count) {
@@ -83,7 +102,8 @@ void Incidents::reconsider(const Judge& is_sound) {
     if (!are_all_there(kept, disk_.files())) return close_first(count);
     const Inventory before{up_to(all.segments, incident.last_segment),
                            up_to(all.snapshots, incident.last_snapshot)};
-    if (before.segments.highest_number() < incident.newest || !is_sound(before)) continue;
+    if (before.segments.highest_number() < incident.newest) continue;
+    if (misjudged_numbers(incident, all.segments) || !is_sound(before, incident.marker)) continue;
     go_back(incident, all);
     return close_first(notes_.size());
   }
@@ -117,13 +137,20 @@ void Incidents::close_first(std::size_t count) {
   }
 }
 
+void Incidents::close_all(Disk& disk) {
+  for (const std::string& file : disk.files()) {
+    if (is_of_kind(file, kNoteFile)) disk.rename(file, name_aside(file, disk.files()));
+  }
+}
+
 void Incidents::note(const Inventory& found, const Files& unusable) {
   const Incident last = latest();
   const Files files = disk_.files();
   Incident incident{
       .newest = found.segments.highest_number(),
       .last_segment = std::max(found.segments.highest_number(), last.last_segment) + kGap,
-      .last_snapshot = std::max(found.snapshots.highest_number(), last.last_snapshot) + kGap};
+      .last_snapshot = std::max(found.snapshots.highest_number(), last.last_snapshot) + kGap,
+      .marker = disk_.marker()};
   for (const std::string& file : unusable) incident.kept.push_back(name_aside(file, files));
 
   const Bytes body = wire::encode(incident);

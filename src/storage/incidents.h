@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,11 +18,12 @@ struct Incident {
   SegmentNumber last_segment;     // Higher numbers were written after the incident.
   SnapshotNumber last_snapshot;   // Likewise.
   std::vector<std::string> kept;  // The names that the unusable files get.
+  std::optional<Marker> marker;   // It may show them to be an old copy, and a reboot erases it.
 };
 
 class Incidents {
  public:
-  using Judge = std::function<bool(const Inventory&)>;
+  using Judge = std::function<bool(const Inventory&, const std::optional<Marker>&)>;
 
   Incidents(Disk& disk, const Owner& owner);
 
@@ -36,6 +38,9 @@ class Incidents {
   }
   // The former names of the files that are kept. No other segment may take one.
   [[nodiscard]] std::vector<std::string> reserved() const;
+
+  // Makes every incident final, even one whose note cannot be read. Waits for the disk.
+  static void close_all(Disk& disk);
 
  private:
   struct Note {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/incidents.h"
 
 namespace tidelock::storage {
 
@@ -22,7 +23,7 @@ JournalWriter::JournalWriter(Disk& disk, const Owner& owner, const Layout& layou
 
 void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
   trimmed_ = snapshot;
-  trust_ = standing.trust;
+  set_trust(standing.trust);
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = last};
   Entries none;
   disk_.write_now(next_frame(head, none));
@@ -31,6 +32,12 @@ void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
   last_ = last;
   note_synced_end();
   if (trust_ == Trust::kVerified) disk_.set_marker(marker_for(standing));
+}
+
+// Once this disk's word counts, there is no way back to its earlier files.
+void JournalWriter::set_trust(Trust trust) {
+  if (trust_ == Trust::kLost && trust != Trust::kLost) Incidents::close_all(disk_);
+  trust_ = trust;
 }
 
 Marker JournalWriter::marker_for(const Standing& standing) const {
@@ -85,7 +92,7 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   check(entries.empty() || entries.back()->prefix.mark.slot == keep + entries.size(),
         "a write's entries follow the slot that it keeps");
   // Only verification makes up for having forgotten something.
-  if (trust_ != Trust::kLost || standing.trust == Trust::kVerified) trust_ = standing.trust;
+  if (trust_ != Trust::kLost || standing.trust == Trust::kVerified) set_trust(standing.trust);
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = keep};
   head.standing.trust = trust_;
   last_ = keep + entries.size();

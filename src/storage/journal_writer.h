@@ -45,6 +45,7 @@ class JournalWriter final : public nopaxos::Journal {
   // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.
   DiskWrite next_frame(FrameHead& head, Entries& entries);
   void start_segment();
+  void set_trust(nopaxos::Trust trust);
   [[nodiscard]] Marker marker_for(const nopaxos::Standing& standing) const;  // Of the last write.
   void note_synced_end();
   void count_trimmed_segments();

@@ -374,7 +374,10 @@ TEST_F(Disks, OneFileThatIsUnreadableForOneStartCondemnsNone) {
   const auto answer = [](const ClusterStatus& status) {
     return status.replicas[0] && status.replicas[1] && status.replicas[2];
   };
-  cluster->await(answer, 60s);
+  const ClusterStatus status = cluster->await(answer, 60s);
+  for (const std::uint8_t replica : {0, 1, 2}) {
+    ASSERT_EQ(status.replicas[replica]->status.standing.trust, nopaxos::Trust::kLost);
+  }
   stop_replicas();
   start_replicas();
   await_health();

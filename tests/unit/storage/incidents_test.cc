@@ -122,5 +122,74 @@ TEST(Incidents, WithoutItsNewestSegmentADiskDoesNotPassForAnOldCopy) {
   EXPECT_EQ(machine.reboot(), Trust::kLost);
 }
 
+// The marker is the only evidence, and a reboot erases it.
+TEST(Incidents, AnOldCopyThatTheMarkerExposedStaysLost) {
+  for_each_fault([](const std::string& file, std::uint64_t offset) {
+    Used machine;
+    const SimulatedDisk::Image old = machine.disk.copy();
+    machine.start();
+    machine.append(1, standing_in(2));
+    machine.tamper([&](auto& image) { image = old; });
+    machine.start_without(file, offset);
+    EXPECT_EQ(machine.reboot(), Trust::kLost);
+  });
+}
+
+TEST(Incidents, NorDoesADiskGoBackOnceItsCopyHasVotedOnThisMachine) {
+  Used machine;
+  machine.cut_power();
+  const SimulatedDisk::Image twin = machine.disk.copy();
+  machine.start_without(machine.segments().back());
+  SimulatedDisk::Image lost;
+  machine.tamper([&](auto& image) { lost = std::exchange(image, twin); });
+  machine.start();
+  machine.append(1, standing_in(2));
+  machine.tamper([&](auto& image) { image = lost; });
+  for (const std::string& file : machine.disk.files()) {
+    if (file.starts_with(kDamagedFile)) machine.disk.fail_reads(file);
+  }
+  EXPECT_EQ(machine.start(), Trust::kLost);
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
+// Every start follows a reboot, so no marker helps.
+TEST(Incidents, NoSeriesOfReadErrorsAndCrashesBringsBackAnOlderPromise) {
+  for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+    Used machine(seed);
+    const Entropy random = seeded(seed);
+    std::uint64_t promised = 1;
+    for (int step = 0; step < 8; ++step) {
+      machine.cut_power();
+      const std::vector<std::string> segments = machine.segments();
+      for (const std::string& file : machine.disk.files()) {
+        const bool matters = file == segments.back() || file.starts_with("incident-");
+        if (random() % (matters ? 3 : 20) > 0) continue;
+        machine.disk.fail_reads(file, random() % 3 == 0 ? kHeaderBytes : 0);
+      }
+      machine.start_and_fail_after(random() % 4 == 0 ? random() % 20 : 1000);
+      if (!machine.storage) continue;
+      const Standing& found = machine.recovered.standing;
+      ASSERT_TRUE(found.trust == Trust::kLost || found.promised.number.value == promised) << seed;
+      machine.disk.fail_after(1000);
+      if (random() % 3 == 0) machine.append(1 + random() % 9, standing_in(++promised));
+    }
+  }
+}
+
+TEST(Incidents, ADiskThatWasVerifiedSinceNeedsNoLaterNoteToSaySo) {
+  Used machine;
+  machine.start_without(machine.segments().back());
+  machine.append(1, standing_in(2));
+  machine.cut_power();
+  const SimulatedDisk::Image before = machine.disk.copy();
+  machine.start_without(machine.segments().back());
+  machine.tamper([&](auto& image) {
+    std::erase_if(image, [&](const auto& file) {
+      return file.first.starts_with("incident-") && !before.contains(file.first);
+    });
+  });
+  EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
 }  // namespace
 }  // namespace tidelock::storage

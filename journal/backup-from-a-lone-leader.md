@@ -6,4 +6,4 @@
 
 **Fix.** A replica that has no working leader, and no snapshot to give, undoes its speculation when it is asked for a backup. It rebuilds its state up to its sync point, as a restart does.
 
-**Test.** `Restoring.ALeaderThatIsLeftAloneGivesABackup`.
+**Tests.** `Restoring.ALeaderThatIsLeftAloneGivesABackup`, and `Backup.OfALoneLeader…` in the simulator.

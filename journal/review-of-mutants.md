@@ -9,7 +9,7 @@ Four had grown in that way. Each was run again with only its own rule removed, a
 |---|---|---|
 | `time-through-overload` | the stop of lease time while no client calls | **Weaker; mended.** Other stories do catch the narrow bug, and it now names one. |
 | `backoffs-do-not-add-up` | the longest backoff after a second lost election | **Weaker; mended.** No unit test and no story of failovers caught the narrow bug. `Backoff.*` does. |
-| `histories-share-views`, `snapshot-of-any-history` | the comparison of births | **Weaker; left.** Each history now has a birth of its own, so either comparison stops these stories, and the mutant must remove both. `sets-of-disks-mix` removes one of the births' alone. No unit test and no story of losses needs the origins'. They may still matter to a log with no birth. |
+| `histories-share-views`, `snapshot-of-any-history` | the comparison of births | **Weaker; [mended later](review-of-disks.md).** Each history now has a birth of its own, so either comparison stops these stories, and the mutant must remove both. `sets-of-disks-mix` removes one of the births' alone. No unit test and no story of losses needs the origins'. They may still matter to a log with no birth. |
 | `no-floor-beside-empty-disks` | the floor of every first session | Broader, but the old exception for a new cluster is gone, and this brings it back. |
 | `no-confirming-round` | nothing; it names another story | As strict; see [review-of-copies](review-of-copies.md). |
 | the other 22 | nothing; their lines moved | As strict. |

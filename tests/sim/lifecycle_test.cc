@@ -46,5 +46,31 @@ TEST(Handover, ASequencerWithNoStandbyGoesOn) {
   EXPECT_TRUE(still_held(cluster, cluster.await(cluster.add_client().acquire("printer"))));
 }
 
+TEST(Backup, OfALoneLeaderHoldsOnlyWhatIsSavedAndLeavesItFitToServe) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster({.seed = seed});
+    ReplicaHost& leader = cluster.leader();
+    ClientHost& client = cluster.add_client({.retry_for = 1h});
+    const CallPtr saved = cluster.await(client.acquire("printer", {.ttl = 1h}));
+    cluster.run_for(100ms);
+    for (ReplicaHost& replica : cluster.replicas()) {
+      if (&replica != &leader) replica.crash();
+    }
+    const CallPtr unsaved = client.acquire("scanner", {.ttl = 1h});
+    cluster.run_for(5ms);
+    ASSERT_GT(leader.status().executed, leader.status().standing.sync_point);
+
+    std::optional<Bytes> backup;
+    cluster.eventually("a backup", [&] { return (backup = leader.back_up()).has_value(); });
+    EXPECT_NE(backup->find("printer"), Bytes::npos);
+    EXPECT_EQ(backup->find("scanner"), Bytes::npos);
+
+    for (const int index : {1, 2}) cluster.replicas()[(leader.index() + index) % 5].start();
+    EXPECT_TRUE(still_held(cluster, cluster.await(unsaved)));
+    EXPECT_TRUE(still_held(cluster, saved));
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::sim

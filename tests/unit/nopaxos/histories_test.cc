@@ -1,0 +1,55 @@
+// A log is never filled from another history's, nor taken for one.
+#include <gtest/gtest.h>
+
+#include "nopaxos/snapshots/snapshot_fetch.h"
+#include "nopaxos/views/adoption.h"
+
+namespace tidelock::nopaxos {
+namespace {
+
+// An empty replica's surroundings, which do nothing.
+class Histories : public testing::Test, Network, Journal, protected SnapshotStore {
+ protected:
+  Context context{.network = *this};
+  Ledger ledger{*this, {}, {}};
+  std::optional<Prefix> draft;
+
+ private:
+  void send(Node, const Message&) override {}
+  void multicast(const Message&) override {}
+  bool ready() const override { return true; }
+  WriteNumber write(const Standing&, Slot, std::span<const LoggedEntry* const>) override {
+    return {};
+  }
+  WriteNumber synced() const override { return {}; }
+  void trim(Slot) override {}
+  JournalSpace space() const override { return {}; }
+  std::shared_ptr<Snapshot> latest() override { return nullptr; }
+  void begin(const Prefix& prefix) override { draft = prefix; }
+  void append(ByteView) override {}
+  void publish() override {}
+  bool publishing() const override { return false; }
+};
+
+// A fetch that began in an earlier view can end while the log of this one is being adopted.
+TEST_F(Histories, ASnapshotOfAnotherSetOfDisksDoesNotPassForAViewsLog) {
+  Adoption stranger(context, ledger, 1, {{5}, {55}}, Digest{1});
+  Adoption kin(context, ledger, 1, {{5}, {55}}, Digest{2});
+  ledger.note_snapshot({.mark = {{9}, {99}}, .birth = {2}});
+  EXPECT_FALSE(stranger.advance());
+  EXPECT_TRUE(kin.advance());
+}
+
+// One that enters a history knows its origin, but not yet its birth.
+TEST_F(Histories, AReplicaThatEntersOneTakesNoSnapshotOfALaterOne) {
+  const Slot origin{100};
+  SnapshotFetch fetch(context, ledger, *this, origin, {}, {origin, origin}, {});
+  const ReplicaIndex donor = context.donor(0, ledger.view().leader);
+  fetch.receive(donor, SnapshotOffer{.prefix = {.mark = {{200}}, .origin = {200}, .birth = {2}}});
+  EXPECT_FALSE(draft);
+  fetch.receive(donor, SnapshotOffer{.prefix = {.mark = {origin}, .origin = origin, .birth = {1}}});
+  EXPECT_TRUE(draft);
+}
+
+}  // namespace
+}  // namespace tidelock::nopaxos

@@ -62,6 +62,18 @@ void remember_revocation(const config::Config& config, const Administer& request
   }
 }
 
+void remember_attempt(const config::Config& config, const Administer& request,
+                      const leases::Principal& before) {
+  leases::Principal after = before;
+  if (const auto* rotate = std::get_if<Administer::Rotate>(&request.change)) {
+    after.previous = before.credential;
+    after.credential = nopaxos::Credential{before.credential.value + 1};  // The least it can be.
+    after.grace = rotate->grace;
+  }
+  warn("tidelock: if this change was not made, a later `accept-loss` will make it\n");
+  remember_revocation(config, request, after);
+}
+
 std::string repeat_lost_revocations(const config::Config& config, Millis timeout) {
   std::string done;
   try {

@@ -14,6 +14,10 @@ namespace tidelock::cli {
 void remember_revocation(const config::Config& config, const leases::Administer& request,
                          const leases::Principal& result);
 
+// After a `request` about `before` whose outcome is unknown. It counts as done.
+void remember_attempt(const config::Config& config, const leases::Administer& request,
+                      const leases::Principal& before);
+
 // Ends again the remembered keys that the cluster has revived. Returns lines for the operator.
 // Throws an Error if it cannot.
 [[nodiscard]] std::string repeat_lost_revocations(const config::Config& config,

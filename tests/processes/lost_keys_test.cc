@@ -1,5 +1,8 @@
 // Keys that were issued or ended by writes which the cluster has since lost.
+#include "api/administrator.h"
 #include "processes/losing.h"
+#include "processes/wiretap.h"
+#include "seal/key_file.h"
 #include "support/known_issue.h"
 
 namespace tidelock::server {
@@ -109,6 +112,41 @@ TEST_F(LostKeys, AKeyStaysRevokedThoughItsRevocationWasLost) {
   }
   must("write-principal-key leaked " + path("new.key"));
   for (const char* good : {"client.key", "graced.key", "namesake.key", "new.key"}) {
+    EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
+  }
+}
+
+TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
+  for (const std::string name : {"guest", "leaked", "graced"}) {
+    must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));
+  }
+  leave_two_behind();
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  const auto keys = [&] {
+    auto principals = admin.list();
+    std::vector<nopaxos::Credential> all;
+    for (const auto& principal : principals.value()) all.push_back(principal.credential);
+    return all;
+  };
+  for (const std::string& command : {std::string("revoke-principal guest"),
+                                     "rotate-principal leaked --grace 0s " + path("new.key"),
+                                     "rotate-principal graced --grace 1h " + path("newer.key")}) {
+    const auto before = keys();
+    const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+      const bool tells = kind_of(datagram) == seal::Kind::kToClient && keys() != before;
+      return tells ? std::vector<Bytes>{} : std::vector{datagram};
+    });
+    ASSERT_TRUE(eventually([&] {
+      EXPECT_NE(tidelock(command + " --timeout 2s -c " + tap.file.string()).exit, 0);
+      return keys() != before;
+    }));
+  }
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+
+  for (const char* dead : {"guest.key", "leaked.key"}) {
+    EXPECT_THAT(read_with(path(dead)), Exits(2, "this key was revoked")) << dead;
+  }
+  for (const char* good : {"client.key", "graced.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
 }

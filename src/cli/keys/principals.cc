@@ -41,10 +41,15 @@ struct Session {
         keyring(seal::read_keyring(config.cluster_key)),
         administrator(config, keyring, timeout) {}
 
-  Exit change(const Administer& request, const fs::path& key_file = {}) {
+  // `before` is the principal whose keys `request` ends, if it ends any.
+  Exit change(const Administer& request, const fs::path& key_file = {},
+              const leases::Principal* before = nullptr) {
     if (!key_file.empty()) seal::require_writable(key_file);
     Result<leases::Principal> changed = administrator.change(request);
     if (changed) remember_revocation(config, request, changed.value());
+    if (!changed && changed.failure().code == Failure::Code::kUnknown && before != nullptr) {
+      remember_attempt(config, request, *before);
+    }
     return conclude(std::move(changed), key_file);
   }
 
@@ -198,7 +203,8 @@ struct Rotate : Target {
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     session.require_own_file(found.value(), key_file);
-    return session.change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file);
+    return session.change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file,
+                          &found.value());
   }
 };
 
@@ -222,7 +228,10 @@ struct WriteKey : Target {
 
 struct Revoke : Target {
   [[nodiscard]] Exit run(const Options& options) const {
-    return Session(options, timeout).change({name, Administer::Remove{}});
+    Session session(options, timeout);
+    Result<leases::Principal> found = session.find(name);
+    if (!found) return report(options, found.failure());
+    return session.change({name, Administer::Remove{}}, {}, &found.value());
   }
 };
 

@@ -37,8 +37,6 @@ and [a crowd from a check's own address](monitor-visitors.md).
 **Held, by reading.** A key can retire only the keys below itself, so neither a thief nor a stale operator can cut off a later one. A repeated report needs a whole, authentic order, which is no shorter.
 Static assertions fit the largest message beside the longer header, and a key file with 64 former keys fits its limit.
 
-**Left.** While no replica answers, a rejection from a server with an old file ends a monitor's passes. A revocation that exits 4 is not recorded, since it may not have happened.
-
 | changed test | verdict |
 |---|---|
 | `Attacks.ACopyThatOutrunsAnOrder…` | It was expected to fail, and now asks for less: the stranger gets the sealed report too, no larger than its copy. The threat table says so. The sender is answered, which was the harm. |
@@ -46,3 +44,17 @@ Static assertions fit the largest message beside the longer header, and a key fi
 | `Rotation.ServersThatStartOnAnOldFile…` | Stricter for replicas, with a control. The other servers have a test that is expected to fail. |
 | `LostKeys.AKeyStaysRevoked…` | Stricter. The old case stays, without the record, as expected to fail. |
 | `Connections.AClientMovesToARotatedKey…` | As strict for the gate. The time of use moved out of it, and `Access.*` checks that. |
+
+## A third review: the procedures again, under load
+
+Real processes, two proxies and a monitor, each with its own key file, copied one by one in random order. There were 40 leases of 5 s, and a stream of other calls. Each stolen key and pass was first seen to work.
+
+| procedure | afterwards |
+|---|---|
+| a stolen principal's key | The key and its pass were refused. Calls were denied for the half second until the file arrived, and no lease lapsed. |
+| a stolen cluster key; also with a replica down, and with the copies of step 3 spread over 40 s | No command, backup, derived key, thief's admin or pass worked. No call failed, and no lease lapsed. |
+| a rotation without `--force` | The same. |
+| an unlisted proxy, cut off through step 3 | An acquire that it took under the old key after exit 0 ran when the link came back 50 ms later. It did not if the thief had been silent for 5 s, nor if the link was back first. |
+
+That last one, and a forged rejection at a monitor, are [known issues](old-copies-of-the-cluster-key.md) with tests. A revocation that exits 4 [is now recorded](lost-revocations.md).
+The first review's 19 reproductions for keys hold, as do their controls. One needed a new set-up, since a rotation that waits for a server no longer changes the file.

@@ -7,12 +7,37 @@ import socket
 import ssl
 import subprocess
 import time
+import unittest
 import urllib.parse
 import urllib.request
 
-from running import Running, eventually, get
+from running import Configured, Running, eventually, get
 
 GUARDED = ("metrics", "api/overview", "api/leases")
+
+
+class Outage(Configured):
+    def status_of_a_pass(self, forge):
+        """No server runs, and a stranger gets what the monitor sends to a replica."""
+        url, bearer = f"http://{self.host}:7480/api/overview", self.must("pass")
+        stranger = self.enterContext(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        stranger.bind((self.host, 7400))
+        stranger.settimeout(60)
+        self.spawn("monitor", "--listen", f"{self.host}:7480")
+        eventually(lambda: get(url, bearer)[0] == 200)
+        limit = time.monotonic() + (60 if forge else 3)
+        while (status := get(url, bearer)[0]) == 200 and time.monotonic() < limit:
+            order, sender = stranger.recvfrom(2000)
+            if forge:  # The order's version and id, as a rejection for an unknown key.
+                stranger.sendto(order[:3] + b"\0" + order[4:12] + b"\2", sender)
+        return status
+
+    @unittest.expectedFailure  # A known issue. The test below is its control.
+    def test_a_forged_rejection_ends_no_pass(self):
+        self.assertEqual(self.status_of_a_pass(forge=True), 200)
+
+    def test_a_pass_works_while_no_server_answers(self):
+        self.assertEqual(self.status_of_a_pass(forge=False), 200)
 
 
 class Access(Running):

@@ -16,7 +16,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 
 ## Behaviour
 
-- Tokens have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
+- Tokens and revisions have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
   New keys [in the old ones' folder](new-keys-in-the-old-place.md) always wait, and so do disks that were copied or `chown`ed after `init`.
 - A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**.
 - After a cold start, the election waits until one replica has replayed its log.

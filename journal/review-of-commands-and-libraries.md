@@ -30,7 +30,7 @@ Go's contexts cannot lose a cancellation. The Kubernetes lock's `Guard`, against
 
 ## An attack on those fixes
 
-**Broken, and fixed.** Python's repeated cancellation [missed the tasks that a block waits for](python-blocks-outlived-their-leases.md). Three findings that this reading had left were bugs, of which the last is open:
+**Broken, and fixed.** Python's repeated cancellation [missed the tasks that a block waits for](python-blocks-outlived-their-leases.md). Three findings that this reading had left were bugs:
 [a broken pipe, and Ctrl-C to a background `--hold`](signals-that-run-mishandled.md), and [an earlier cluster's revision](revisions-of-an-earlier-cluster.md).
 Python's blocking `detach` on a closed client ended the belief but kept the handle back, and now gives it.
 

@@ -1,10 +1,15 @@
-# A new cluster takes an old one's revision for its own (open)
+# A new cluster took an old one's revision for its own
 
-**How it shows.** A cluster that was made with `--first`, or by `up`, counts revisions from 1. If it replaces another such cluster, a watcher that resumes
-after the old revision 2 is given the new changes from 3 on. It never hears that the first two were skipped, or that the old leases are gone. That breaks D62 and D18.
+**How it showed.** A cluster that was made with `--first`, or by `up`, counted revisions from 1. If it replaced another such cluster, a watcher that resumed
+after the old revision 2 was given the new changes from 3 on. It never heard that the first two were skipped, or that the old leases were gone. That breaks D62 and D18.
 
-**Cause.** Revisions move up to the date only in a cluster that waits out a predecessor. `--first` says that no old lease is held, not that no old watcher exists.
+**Cause.** Revisions moved up to the date only in a cluster that waited out a predecessor. `--first` says that no old lease is held, not that no old watcher exists.
 
-**The cure** is to begin the history at the first session's date, in `LeaseMachine::resume_above`, and to take revision 0 for the beginning. That changes what every simulated seed does.
+**Fix.** Every cluster's revisions begin at the date of its first session. An older one is then below the history, which is reported as gone.
+Revision 0 still means "from the beginning", as long as no change has been forgotten, and there was no `accept-loss` or `restore`.
 
-**Test.** `Successor.TakesNoRevisionOfAnEarlierCluster…`, which is expected to fail.
+The first version of this fix missed clusters with `--first` and `--tokens-above N`, which all counted from N.
+
+**Tests.** `Successor.TakesNoRevisionOfAnEarlierCluster…`, `Successor.TakesNoneThough…`, `Successor.ShowsChangesFromRevisionZero…`. The simulator's made-up revisions now count from the first that a watcher saw.
+
+**Cost.** Revisions have 15 digits in every cluster, and a change takes about 5 bytes more.

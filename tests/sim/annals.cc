@@ -148,7 +148,10 @@ std::optional<Annals::Place> Annals::place_of(const Watch& watch) const {
 // Wherever a watch begins, all answers agree on what each revision is.
 void Annals::check_revisions(const Watch& watch, const Changes& page) {
   for (const Change& change : page.changes) told_.try_emplace(change.revision, change);
-  const Revision after = watch.after.value_or(page.through);
+  Revision after = watch.after.value_or(page.through);
+  // Zero stands for the beginning, which is a date. place_of() sees to it that nothing is skipped.
+  if (after == Revision{} && watch.prefix.empty())
+    after = page.changes.empty() ? page.through : page.changes.front().revision.previous();
   std::vector<Change> due;
   for (auto told = told_.upper_bound(after); told != told_.end() && told->first <= page.through;
        ++told) {

@@ -52,6 +52,7 @@ void Onlooker::take_in(const leases::Changes& page, leases::Watch& watch) {
               (watch.prefix.empty() ? page.through == watch.after : page.through >= watch.after),
           "a watcher skips nothing", page.through);
   watch.after = page.through;
+  if (first_revision_ == leases::Revision{}) first_revision_ = page.through;
 }
 
 }  // namespace tidelock::sim

@@ -12,6 +12,7 @@ class Onlooker {
   Onlooker(const Onlooker&) = delete;
 
   void stop() { stopped_ = true; }
+  [[nodiscard]] leases::Revision first_revision() const { return first_revision_; }  // Or zero.
 
  private:
   void look();
@@ -24,6 +25,7 @@ class Onlooker {
   std::shared_ptr<client::Bookmark> bookmark_;
   CallPtr call_;
   leases::Token leader_;
+  leases::Revision first_revision_;
   bool stopped_ = false;
 };
 

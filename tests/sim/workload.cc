@@ -116,7 +116,9 @@ void Workload::read(ClientHost& client) {
 
 // Some revisions have been forgotten, and some are yet to come.
 void Workload::watch_from_anywhere(ClientHost& client) {
-  const leases::Revision after{random_.below(random_.one_of({10, 100, 1000}))};
+  const std::uint64_t changes = random_.below(random_.one_of({10, 100, 1000}));
+  leases::Revision after;  // Zero stands for the beginning.
+  if (changes != 0) after = onlookers_.front().first_revision() + changes;
   const leases::Watch watch{random_.one_of<Bytes>({"", "n", any_name()}), after};
   world_.invariants.allow_made_up(watch);
   client.read(watch);

@@ -30,7 +30,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - `rotate-principal` does not replace a key file from before a restore of a format 6 backup. Delete it first.
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4, a later `accept-loss` makes its change, even if the cluster never had. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
-- A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by 0.75 s.
+- A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
 - With one sequencer, `wait-healthy` exits 1.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.

@@ -49,3 +49,39 @@ Another reader, who wrote none of them, found no lost data and no wrong answer. 
 
 `Init.AFounderWaitsAfterTheFirstDay` now ages the note, and not the key. It expects the same, and fails if the limit of a day is removed. But it overwrites the time that `init` wrote,
 where it used to subtract from it. So it passed when `init` was made to write the date there, which never ages. It is as strict only if a note from the future is refused too; it then fails with that planted bug. Such a note is now refused.
+
+## The attackers' own fixes
+
+A third reader, who wrote none of them, ran them. No two holders believed at once. Each new test was seen to fail without its fix.
+
+**Broken, and fixed.**
+
+| What broke | Fix | Test |
+|---|---|---|
+| Clusters with `--first` and `--tokens-above N` still [shared revisions](revisions-of-an-earlier-cluster.md). | They begin at the date too. | `Successor.TakesNoneThough…` |
+| If the doubt passed while the end of a Python block waited for a child, it waited and renewed for as long as the child went on. | That wait does not renew, so the cancellations return within a TTL. | `test_a_block_that_waits_for_such_a_child_ends…` |
+| That wait replaced the block's own exception with `InDoubtError`. | Only a cancellation from outside replaces it. | `…_keeps_its_own_error` |
+| With Python's worker stopped, 14 of 50 leases of 1 s expired before the 0.75 s were over. | The limit is a quarter of the shortest TTL, from 0.25 to 0.75 s. None expired. | `test_a_silent_worker_is_given_up…` |
+| `test_blocks.py` failed on Python 3.12 and 3.13, whose `wait_for` never yields if its work is ready. | The test's work yields there. On 3.11 it is unchanged. | |
+
+**Held, when run.**
+
+- Watches from revision 0 in all three libraries, through faults. `watch --after` with an old revision, and `--json`: 15 digits fit a double.
+- `test_blocks.py` and `test_worker.py` on 3.11, 3.12 and 3.13. A block's cancellation reached no sibling, and no task behind `shield` or `asyncio.wait`.
+  An outer `timeout` still raised `TimeoutError`, and no cancellation leaked. Two threads with a loop each left the caches empty.
+- A closed pipe on standard output, or on both streams, ended each of 17 commands at once. `watch | head` exits 4 at the next change. The command of `run` has the signal masks of the shell.
+
+**Held, by reading.** Servers still ignore SIGPIPE. An ignored Ctrl-C looks like any other wake-up to every caller of `Doorbell::wait`. Only a log's first session waits, and `max_changes` is fixed,
+so revision 0 cannot skip a change. `get --after` takes a token, and the monitor and the bench read no revision.
+
+**Left.** A child that swallows every cancellation holds up the end of its block, as it would a task group's, but not the lease. A loop that is closed in the turn of a cancellation stays cached until the next doubt.
+
+| Changed test | Verdict |
+|---|---|
+| `Following.TheShellShows…` counts from the first revision. | As strict: the same lines, at the same offsets. |
+| The simulator's made-up revisions, and its rule for revision 0 | As strict. Small numbers would now all be gone. A watch from 0 must still begin with the first saved change. |
+| `busy_python.py` moved to `make promises`. | The test is unchanged, and its verdict did depend on speed. **CI alone is less strict:** its stand-in shows that the program sends no renewal, not that its remaining work fits beside busy threads. |
+| The worker's tests run with a watchdog of 600 s. | As strict: before, there was none, and now it cannot rescue a broken worker. But no test in CI read the real limit; the new one does. They also restart a worker after 0.5 s, not 30 s. |
+| `detach` on a closed client | Stricter. The belief must still end, and the handle must now release the lease. |
+| `KNOWN` does not fail `make promises`. | Sound. A crash or a failed set-up is `NOT JUDGED`, and any other check is `BROKEN`. It can hide a new bug only in a named check of those eight trials, which ran nowhere before; in `three_disks_forget` that is most of safety. |
+| Starvation is recorded from a holder's start. | As strict. The excuse is unchanged: the holder's own wait for a CPU, for a third of a TTL, just before the lapse. It excuses no wrong answer. |

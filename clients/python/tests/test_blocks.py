@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -166,7 +167,8 @@ def test_a_block_has_time_to_wind_down_though_its_lease_has_lapsed(name: str) ->
 
 
 async def _ready() -> None:
-    pass
+    if sys.version_info >= (3, 12):  # Its `wait_for` would never let the event loop run.
+        await asyncio.sleep(0)
 
 
 async def _lose_cancellations(losses: str, seconds: float) -> None:
@@ -215,6 +217,41 @@ def test_such_a_child_stops_though_its_block_releases_as_it_winds_down(name: str
                     finally:
                         await lease.release()
             assert child.cancelled()
+
+    asyncio.run(story())
+
+
+def test_a_block_that_waits_for_such_a_child_ends_though_the_doubt_passes(name: str) -> None:
+    """Or it would wait, and renew the lease, for as long as the child goes on."""
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            child = asyncio.create_task(_lose_cancellations("one", seconds=40))
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=8) as lease:
+                    until, lease._until = lease._until, now() + 1.9
+                    try:
+                        await asyncio.gather(child, asyncio.sleep(LONG))
+                    finally:
+                        lease._extend(until)  # As by a late answer.
+            assert child.cancelled()
+
+    asyncio.run(story())
+
+
+def test_a_block_that_waits_for_such_a_child_keeps_its_own_error(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            child = asyncio.create_task(_lose_cancellations("one", seconds=30))
+            with pytest.raises(ValueError, match="its own"):
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    lease._ttl, lease._until = 0.4, now()
+                    try:
+                        await asyncio.gather(child, asyncio.sleep(LONG))
+                    finally:
+                        raise ValueError("its own")
+            assert child.cancelled()
+            assert asyncio.current_task().cancelling() == 0  # type: ignore[union-attr]
 
     asyncio.run(story())
 

@@ -110,6 +110,24 @@ def test_the_program_renews_while_its_worker_is_stopped(
     assert workers_of(os.getpid()) == [pid]
 
 
+@pytest.mark.parametrize("ttl", [1, 2, 3])
+def test_a_silent_worker_is_given_up_before_a_due_lease_is_in_doubt(
+    ttl: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.undo()
+
+    async def story() -> None:
+        silent = Worker(patient(), mock.Mock())
+        silent._socket = mock.Mock(send=lambda *_: 0)
+        silent.renew(Handle(1, Opaque(1)), ttl, mock.Mock())
+        silent.flush()
+        assert silent._watchdog
+        assert silent._watchdog.when() - asyncio.get_running_loop().time() < ttl * (2 / 3 - 1 / 4)
+        silent._cancel_watchdog()
+
+    asyncio.run(story())
+
+
 def test_a_worker_that_waits_for_the_service_is_heard_from(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

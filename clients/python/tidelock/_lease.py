@@ -261,10 +261,14 @@ class AsyncLease:
         children = [child for child in self._children if not child.done()]
         try:
             if children and _caller() is self._task:
+                if self._entry:  # So that the wait has a limit even if the doubt passes.
+                    self._session.renewer.remove(self._entry)
                 await asyncio.gather(*children, return_exceptions=True)
         except asyncio.CancelledError:
-            await self._leave_block(asyncio.CancelledError)
-            raise
+            # Our own cancellations must not replace the error that the block ended with.
+            if kind is None or self._task.cancelling() > self._cancels_before + self._cancels:
+                await self._leave_block(asyncio.CancelledError)
+                raise
         await self._leave_block(kind)
 
     async def _leave_block(self, kind: type[BaseException] | None) -> None:

@@ -71,7 +71,7 @@ class Renewer:
 
     def _lease_of(self, entry: Entry) -> "AsyncLease | None":
         """None if it needs no more renewals."""
-        lease = entry.lease()
+        lease = entry.lease() if entry in self._entries else None
         if lease and not (lease._ending or lease._revoked or self._session.closing):
             return lease
         self.remove(entry)
@@ -101,7 +101,8 @@ class Renewer:
             if entry.due_at(lease) > at:  # The program has renewed it.
                 self._schedule(entry)
             elif self._worker.ready:
-                self._worker.renew(lease._handle, functools.partial(self._on_reply, entry, at))
+                on_reply = functools.partial(self._on_reply, entry, at)
+                self._worker.renew(lease._handle, lease._ttl, on_reply)
             else:
                 self._session.spawn(self._renew_here(entry, lease))
         self._worker.flush()

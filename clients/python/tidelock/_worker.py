@@ -30,6 +30,7 @@ NO_ANSWER, ASK_YOURSELF = 0.0, -1.0
 READY = 0  # The id of the first reply, once the service has answered the worker, and of heartbeats.
 HEARTBEAT_INTERVAL = 0.1  # While it owes a reply, so that an outage does not look like a hang.
 # Then the program renews by itself until the worker speaks. A due lease of 3 s has 2 s left.
+# With shorter leases it is less in proportion, down to a third.
 _LONGEST_SILENCE = 0.75
 _START_INTERVAL = 30  # What made one child fail, such as a full quota, may pass.
 
@@ -51,6 +52,7 @@ class Worker:
         self._asked: dict[int, Callable[[float], None]] = {}
         self._ids = itertools.count(READY + 1)
         self._watchdog: asyncio.TimerHandle | None = None  # Set while it owes a reply.
+        self._shortest_ttl = 3.0
 
     def start(self) -> None:
         if self._socket or now() < self._next_start:
@@ -73,8 +75,9 @@ class Worker:
         self._socket, self._unsent, self._unread = None, bytearray(), b""
         self._hand_back()
 
-    def renew(self, lease: Handle, on_reply: Callable[[float], None]) -> None:
+    def renew(self, lease: Handle, ttl: float, on_reply: Callable[[float], None]) -> None:
         """Call `flush` after the last one."""
+        self._shortest_ttl = min(self._shortest_ttl, ttl)
         self._asked[id := next(self._ids)] = on_reply
         self._unsent += REQUEST.pack(id, lease.token, lease.secret)
 
@@ -83,7 +86,8 @@ class Worker:
             with contextlib.suppress(OSError):  # It is behind, or dead. Either way `_read` follows.
                 del self._unsent[: self._socket.send(self._unsent, socket.MSG_NOSIGNAL)]
         if self._socket and self._asked and not self._watchdog:
-            self._watchdog = self._loop.call_later(_LONGEST_SILENCE, self._on_silence, self._socket)
+            silence = _LONGEST_SILENCE * max(self._shortest_ttl, 1) / 3
+            self._watchdog = self._loop.call_later(silence, self._on_silence, self._socket)
 
     def _on_silence(self, ours: socket.socket) -> None:
         watchdog = self._watchdog

@@ -26,6 +26,7 @@ class Diagnosing : public testing::Test {
     status.replicas[0]->status.phase = Phase::kLeading;
     status.sequencers = {SequencerReport{process, {.active = true, .reaches = kAll}},
                          SequencerReport{process, {.reaches = kAll}}};
+    for (auto& sequencer : status.sequencers) sequencer->frontend.stats.in_service = true;
     status.controllers = {ControllerReport{process}};
   }
 
@@ -55,6 +56,13 @@ TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage)
   for (const Finding& finding : diagnose(status, config)) {
     EXPECT_THAT(finding.problem, testing::Not(HasSubstr("prox")));
   }
+}
+
+TEST_F(Diagnosing, AClusterIsNotHealthyWhileAStandbysCallsTakeADetour) {
+  status.sequencers[1]->frontend.stats.in_service = false;
+  EXPECT_TRUE(status.serving());
+  EXPECT_FALSE(status.healthy());
+  EXPECT_THAT(first().problem, HasSubstr("sequencer 1's clients are stalled, or take a detour"));
 }
 
 TEST_F(Diagnosing, AClusterThatAnswersNothingIsNotServing) {

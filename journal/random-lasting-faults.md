@@ -13,7 +13,7 @@ It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-t
 | Calls took 17 s under a leader with writes of 1.2 s, which was cut off from one of two followers. | The rule for a slow disk needs a majority of followers. | Replicas that only a sequencer hears count too, once in 64 s. | `Standstill.ALeaderWhoseDiskIsSlow…` |
 | The same leader renewed its view, and waited 14 s for promises that it could not hear (seed 8004338). | That rule was only a leader's. | A candidate follows it too. | `Standstill.ACandidateWhoseDiskIsSlow…` |
 | Elections failed for ever (seed 8004702). | One replica had the best log, and got no requests for it. Its promise was among the first in every election. | A candidate that failed to fetch a log next stands without that promise. Any quorum is as safe. If that replica was needed, this costs one more election. | `Standstill.TheBestLogIsPassedOver…` |
-| A running holder's leases expired at a proxy that lost 70% of its datagrams (seed 8004415). | Another of the three proxies was far away, so the lossy one had the median round trip, and stayed listed. | A proxy that gets replies much more rarely than the best is not listed. | `Stranded.AProxyThatLosesMost…` |
+| A running holder's leases expired at a proxy that lost 70% of its datagrams (seed 8004415). | Another of the three proxies was far away, so the lossy one had the median round trip, and stayed listed. | A proxy that gets replies much more rarely than the median is not listed. | `Stranded.AProxyThatLosesMost…` |
 
 **Cost.** Beside a slow disk, an outage that takes several elections can last about twice as long.
 

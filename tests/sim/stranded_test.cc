@@ -187,6 +187,43 @@ TEST(Stranded, LeasesAreKeptAndPassOnWhileTheOnlyProxyTakesADetour) {
   expect_kept(cluster, leases, 5s, /*sessions=*/0);
 }
 
+TEST(Stranded, ProxiesOnBothSidesOfACutDoNotMakeTheSequencersTakeTurns) {
+  for (const std::uint8_t beyond : {1, 2, 3}) {
+    SCOPED_TRACE(fmt::format("{} of four proxies beyond the cut", beyond));
+    Cluster cluster({.settings = {.sequencer_hosts = 2}, .proxies = 4});
+    std::vector<CallPtr> leases;
+    for (int i = 0; i < 20; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
+    cluster.run_for(1s);
+    cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+    for (std::uint8_t index = 0; index < 4; ++index) {
+      const SequencerHost& unreached = index < beyond ? cluster.sequencer() : cluster.standby();
+      cluster.trap(touching(cluster.proxies()[index]) && touching(unreached));
+    }
+    expect_kept(cluster, leases, 15s, /*sessions=*/beyond > 2 ? 1 : 0);
+  }
+}
+
+TEST(Stranded, AnOperatorCanReplaceOrStopEitherSequencerDuringADetour) {
+  for (const std::string_view order : {"failover", "stop the sequencer", "stop the standby"}) {
+    SCOPED_TRACE(order);
+    Cluster cluster({.settings = {.sequencer_hosts = 3}, .sequencers = 3});
+    ClientHost& far = cluster.add_client();
+    const std::vector leases = hold(far, 200);
+    cluster.run_for(1s);
+    SequencerHost& first = cluster.sequencer();
+    SequencerHost& standby = cluster.standby();
+    cluster.trap(touching(first) && touching(standby, far));
+    cluster.run_for(2s);
+    ASSERT_EQ(&cluster.sequencer(), &first);
+    if (order == "failover") {
+      standby.take_over(first.status().session.number, Reason::kFailover);
+    } else {
+      (order == "stop the standby" ? standby : first).retire();
+    }
+    expect_kept(cluster, leases, 8s, /*sessions=*/order == "stop the standby" ? 0 : 1);
+  }
+}
+
 TEST(Stranded, ADeafClientCausesNoFailoverThoughTheCutKeepsHealing) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   const std::vector leases = hold(cluster.add_client(), 40);
@@ -360,6 +397,21 @@ TEST(Stranded, AProxyThatLosesMostDatagramsGetsNoClientsThoughAnotherIsFarAway) 
   cluster.trap(touching(cluster.proxies()[1]) && !with_clients() &&
                Filter{[&](const Packet&) { return cluster.world().random.chance(0.7); }});
   expect_kept(cluster, leases, 30s, /*sessions=*/0);
+}
+
+TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}, .proxies = 4});
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 400; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
+  cluster.run_for(1s);
+  for (const int proxy : {1, 2, 3}) {
+    cluster.world().network.set_budget(cluster.proxies()[proxy].address(), 2500);
+  }
+  for (int round = 0; round < 60; ++round) {
+    for (ClientHost& client : cluster.clients()) client.read(leases::Get{"p"});
+    cluster.run_for(100ms);
+  }
+  expect_kept(cluster, leases, 0s, /*sessions=*/0);
 }
 
 }  // namespace

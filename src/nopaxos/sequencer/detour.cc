@@ -27,15 +27,16 @@ void Detour::advance(std::uint8_t stamper, Agenda& agenda) {
   }
 }
 
-void Detour::receive(Via from, const DetourProbe& probe) {
+void Detour::receive(Via from, const DetourProbe& probe, std::uint8_t served) {
   if (from.sequencer != self_ && !probe.returning) {
-    return network_.send(replica_node(from.replica),
-                         Detoured{from.sequencer, {}, padded(DetourProbe{probe.sent_at, true})});
+    const DetourProbe back = padded(DetourProbe{probe.sent_at, true, served});
+    return network_.send(replica_node(from.replica), Detoured{from.sequencer, {}, back});
   }
   if (!search_) return;
   if (from.sequencer == self_) search_->looped[from.replica] = true;
   if (from.sequencer != search_->stamper) return;
   search_->in_vain_for = {};
+  search_->served = probe.served;
   // The first to return a probe takes over, once the present replica has lost one or is as late.
   const bool better = probe.sent_at > search_->proven_at + settings_.timing().fresh_for;
   if (!search_->replica || better) search_->replica = from.replica;

@@ -33,7 +33,8 @@ class Detour {
   // Probes by way of every replica. Call it for as long as some frontend is cut off.
   void advance(std::uint8_t stamper, Agenda& agenda);
   void close() { search_.reset(); }
-  void receive(Via from, const DetourProbe& probe);
+  // `served` is this sequencer's own count, for the probes that it returns.
+  void receive(Via from, const DetourProbe& probe, std::uint8_t served);
   void pass_on(Node frontend, const Upstream& message);
 
   // Whether a majority has kept returning our probes, and the sequencer that stamps has returned
@@ -41,6 +42,8 @@ class Detour {
   [[nodiscard]] bool is_blocked() const {
     return search_ && search_->in_vain_for > settings_.frontend_timeout();
   }
+  // As the sequencer that stamps last said. Zero if it has returned no probe.
+  [[nodiscard]] std::size_t served_directly() const { return search_ ? search_->served : 0; }
 
  private:
   struct Search {
@@ -48,6 +51,7 @@ class Detour {
     Instant probe_at{};
     ReplicaSet looped{};     // These have returned a probe to ourselves, since the last round.
     Duration in_vain_for{};  // Counted in rounds, so that a pause of our own adds nothing.
+    std::uint8_t served = 0;
     std::optional<ReplicaIndex> replica{};
     Instant proven_at{};  // When the last probe was sent that came back by way of `replica`.
   };

@@ -272,6 +272,18 @@ TEST(Stranded, ADeafClientUnderALongCutDoesNotStrandTheOthersLater) {
   expect_holder_safe(cluster, [&] { return touching(cluster.sequencer()) && with_clients(); });
 }
 
+TEST(Stranded, ClientsLeaveADetourIfTheyCan) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 20; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
+  cluster.run_for(1s);
+  cluster.trap(touching(cluster.sequencer()) && touching(cluster.standby()));
+  cluster.run_for(5s);
+  const Trap& calls = cluster.trap(to(cluster.standby()) && with_clients());
+  expect_kept(cluster, leases, 5s, /*sessions=*/0);
+  EXPECT_FALSE(calls.sprung());
+}
+
 TEST(Stranded, ADetourEndsOnceTheCutHasHealed) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   ClientHost& near = cluster.add_client();

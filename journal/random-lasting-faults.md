@@ -36,3 +36,13 @@ The seeds from 8,000,000 were fresh. For deb9149, this trial and the stricter `l
 
 Seed 8003558 was of clients that reach only the standby, and the table of fixes has the other three of 0053776. The last run was made before the fix for lossy proxies, whose seed is its one failure,
 and before two small corrections. A new kind of message also changes which kind some seeds lose, so its faults are not quite the same.
+
+## After the detours
+
+The detours, as they first stood, failed none of 3,800 seeds from 9,100,000. [Their review](review-of-detector.md#a-reading-of-the-detours) then made four fixes. Of the 5,000 seeds from 9,200,000,
+the first half ran with three of them, and two failed. The second half ran with all four, and none did.
+
+- In 9200516 a running holder's lease expired. That led to the fourth fix, with which it passes.
+- In 9202381 a call took 17 s. **This is still open**, though later changes happen to let the seed pass. The leader got no large datagrams, and the majority needed a disk of 124 ms.
+  A lost batch's requests come back only once its no-op is saved. That took longer than the `loss_interval`, so each loss seemed to be the first, and the leader saw no stall.
+  Adding `last_time_to_save()` to that interval in `Stamper::advance` mends the story, `Standstill.ALeaderThatGetsNoLarge…`. It has not been swept, and with distant replicas it may take a single loss for a stall.

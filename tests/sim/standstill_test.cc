@@ -295,6 +295,22 @@ TEST(Standstill, ACandidateWhoseDiskIsSlowYieldsToReplicasThatItCannotHear) {
   expect_service(cluster, 3s, kProgressBound);
 }
 
+TEST(Standstill, ALeaderThatGetsNoLargeDatagramsStepsDownThoughANeededDiskIsSlow) {
+  Cluster cluster;
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
+  ReplicaHost& slow = cluster.follower(0);
+  ReplicaHost& dead = cluster.follower(1);
+  cluster.trap(touching(cluster.leader()) && touching(cluster.follower(2)));
+  dead.crash();
+  slow.slow_disk(125ms);
+  cluster.trap(to(cluster.leader()) && larger_than(400));
+  const CallPtr call =
+      client.acquire(std::string(200, 'n'), {.value = Bytes(leases::kMaxValue, 'v')});
+  cluster.run_for(kProgressBound);
+  KNOWN_ISSUE(call->ended());
+}
+
 TEST(Standstill, TheBestLogIsPassedOverIfNobodyCanFetchIt) {
   Cluster cluster;
   ReplicaHost& holder = cluster.follower(0);

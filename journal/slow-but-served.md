@@ -6,7 +6,7 @@
 
 **Fix.** Each sign now counts only if it can keep a renewal from being stamped.
 
-- *Slow saves* hold up renewals only at a cap or a full window. If every save of the last second was slow, and no host has reached 256 units in flight, a call may take 600 ms.
+- *Slow saves* hold up renewals only at a cap or a full window. If every save of the last second was slow, and no host has reached 64 units in flight, a call may take 600 ms.
 - *A socket* counts as read if the frontend reads all that waits there within 150 ms, and the kernel drops at most a fifth meanwhile. A due renewal is sent a dozen times or more.
 
 **Tests.** `SlowDisks.DelayAHandoverOnlyByTheWaits…`, `FloodedSocket.DelaysNoHandoverWhile…` and `Forwarding.AFrontendThatIsBehindIsNotLate…`.

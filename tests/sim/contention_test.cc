@@ -326,6 +326,17 @@ TEST(SlowDisks, ExpireNoLeaseOfAClientThatHasMoreThanItCanRenew) {
   }
 }
 
+// The frontend would take four times as many calls as the client sends.
+TEST(SlowDisks, ExpireNoLeaseOfAClientThatFillsOnlyItsOwnWindow) {
+  Cluster cluster({.settings = {.flow = {.window = {4096, 16'384}}}});
+  const Keeper keeper(cluster, 5000);
+  slow_all_disks(cluster, 200ms);
+  cluster.run_for(12s);
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_LT(keeper.worst_standing(), Standing::kLost);
+}
+
 // P8 adds the outages' length, and slow lease time after each may add as much again.
 TEST(BlinkingLink, DelaysAHandoverByTwiceItsOutagesAtMost) {
   Cluster cluster;

@@ -9,7 +9,7 @@ These break P7 or P8, and are [known issues](../README.md#known-issues). None gi
 | Most proxies are dead and hardly anyone calls, so the 30 s do not run. | `DeadProxiesAndFewClients.ARareCaller…` | The price of [the fix](the-wait-for-proxies.md) for a total outage, which looks the same until somebody calls. |
 | All clients are cut off from healthy frontends. | `AllFrontendsCutOffFromClients.*` | The servers see the same if those holders are dead. Stopping lease time whenever nobody calls would keep a dead holder's lease for ever in a quiet cluster. |
 | A runner has the holders' key and address, and hundreds of connections. | `SmallWindows.AnUrgentFloodFromTheHoldersOwn…` | It can behave exactly like hundreds of honest holders. If that slowed lease time, one runner could stall every handover. |
-| A runner has the holders' rate-limited key, and many addresses. | `SharedRate.UrgentCallsFromManyAddresses…` | It looks like a fleet that has outgrown its rate. [One address](one-runner-took-the-rate.md) is mended. |
+| A runner has the holders' rate-limited key, and many addresses. | `SharedRate.UrgentCallsFromManyAddresses…` | It looks like a fleet that has outgrown its rate. [One address](one-runner-took-the-rate.md) takes at most half, and two take two thirds (`SharedRateOfOneHolder.*`). |
 | Disks are slow, and one address has very many leases at one frontend. | `SmallWindows.SlowDisksExpireNoLeaseOfSixty…` | [The cap is higher](a-busy-address-and-slow-disks.md), but without one a single host could fill the log. Slowing lease time while saves are slow and a host is at its cap was tried. It kept these leases, but one runner then stalled every handover behind disks of 55 ms (`UrgentFlood.OfOneHostDoesNotSlow…`). |
 | A runner with hundreds of addresses floods a slow group with urgent calls. | `SmallWindows.AnUrgentFloodFromHundreds…` | It looks like a fleet whose renewals are late, and for those lease time must be slow. |
 | A flood, even with no key, makes a frontend's socket drop over a fifth. | `FloodedSocket.DelaysNoHandoverThoughAThird…` | The frontend cannot see whose datagrams the kernel drops. [A lighter flood](slow-but-served.md) is mended. |
@@ -22,3 +22,7 @@ The audit's three faults that run only by name are the fourth, fifth and ninth o
 Take two runs in which all proxies stop at once. In one, a holder dies with them. In the other it lives, and can reach only the proxies. No server receives anything from it in either run, so
 a client that asks for its lease at a sequencer gets the same answer in both, at any time. P8 and D44 need a grant in the first, and P7 a refusal in the second.
 Any rule only chooses the moment at which the answer changes. Counting the 30 s while nobody calls would mend the third case, but one stray call after 30 s would then end every lease of a fleet.
+
+That holds for a holder whose path the servers do not know. `DeadProxies.DelayNoHandover` has an easier one, which took its lease through a sequencer after the proxies had died.
+If each client proved that it reaches a sequencer, its leases could follow a second clock that does not wait for proxies, and the others could wait for longer than 30 s.
+That would narrow all three cases, but not end them for clients that reach only proxies. It changes the protocol, the snapshots and the expiry index, and was not tried.

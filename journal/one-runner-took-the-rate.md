@@ -17,4 +17,5 @@ and the frontend holds them to it. Urgent calls are shared out first, and ordina
 **Tests.** `SharedRate.AnotherHosts…`, `SharedRateOfAFleet.*`, `UrgentFlood.Of…Rate`, `Bursts.AtOneProxyAfterAnother…` and `Directory.OneHostAtManyFrontends…`.
 
 **Cost.** A heartbeat has 56 demands, down from 64, and named hosts take at least 8 of them if they need to. Its reply has 88 allowances, down from 128. While urgent calls use all of a rate, ordinary calls get a sixteenth on top.
+A host that needs most of the rate gets only an equal share beside urgent floods, even if they keep to other frontends. At 0053776 it then often kept its leases, because the rate was exceeded.
 A runner with many addresses [can still take the rate](holders-against-waiters.md).

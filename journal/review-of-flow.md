@@ -2,7 +2,7 @@
 
 **Found and fixed.** A refused `AcquireAll` [ended a skipped place](a-second-thread-ended-a-place.md). One flooding host still [starved a machine that used two frontends](one-runner-took-the-rate.md).
 
-**Found and open.** A principal can [exceed its rate](one-runner-took-the-rate.md). A key's grace [stops with lease time](the-wait-for-proxies.md) while the proxies are dead and nobody calls.
+**Found, and fixed later.** A principal could [exceed its rate](one-runner-took-the-rate.md). A key's grace [stopped with lease time](the-wait-for-proxies.md) while the proxies were dead and nobody called.
 
 **What held.**
 

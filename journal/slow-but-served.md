@@ -9,6 +9,10 @@
 - *Slow saves* hold up renewals only at a cap or a full window. If every save of the last second was slow, and no host has reached 64 units in flight, a call may take 600 ms.
 - *A socket* counts as read if the frontend reads all that waits there within 150 ms, and the kernel drops at most a fifth meanwhile. A due renewal is sent a dozen times or more.
 
+**The first fix had a bug.** It waited for a host to reach its whole share of the urgent window. But a client stops at 256 calls of its own, counting those that are ordinary, on their way or lost.
+With a `frontend_urgent_window` of 16,384 and syncs of 110 or 200 ms, a client with 5,000 leases lost some that 0053776 kept. So did a distant one with the default window, in some seeds.
+A quarter of a client's window now counts as full.
+
 **Tests.** `SlowDisks.DelayAHandoverOnlyByTheWaits…`, `FloodedSocket.DelaysNoHandoverWhile…` and `Forwarding.AFrontendThatIsBehindIsNotLate…`.
 For the other side, `SlowDisks.ExpireNoLease…` and `FloodedSocket.ExpiresNoLease…`.
 

@@ -80,6 +80,21 @@ TEST(SharedRateOfAFleet, OneHostAtOneProxyDoesNotCountForAsMuchAsAllHostsAtAnoth
   for (const Keeper& keeper : keepers) EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
 }
 
+// Each of the three hosts gets a third.
+TEST(SharedRateOfOneHolder, UrgentCallsFromTwoAddressesLeaveItSafeThoughItNeedsMostOfTheRate) {
+  Cluster cluster({.proxies = 4});
+  const nopaxos::Credential key = add_principal(cluster, {.rate = 1000});
+  const Keeper keeper(cluster, 850, key);
+  const Flood flood{.datagrams_per_second = 200,
+                    .targets = addresses_of_proxies(cluster),
+                    .credential = key,
+                    .kind = kFalselyUrgent};
+  const Flooder one(cluster, flood), other(cluster, flood);
+  cluster.run_for(14s);
+  ASSERT_GT(one.datagrams_received(), 0);
+  KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
+}
+
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
   std::deque<Flooder> flooders;
   for (const Address proxy : addresses_of_proxies(cluster)) {

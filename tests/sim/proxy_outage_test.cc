@@ -163,7 +163,7 @@ TEST_F(DeadProxies, OneThatRunsForAMomentIsAwaitedForAMoment) {
   EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
-// The servers see the same if the dead holder is alive, and can reach only the proxies.
+// Lease time is one clock, so it also waits for a holder that has reached a sequencer.
 TEST_F(DeadProxies, DelayNoHandover) {
   cluster.run_for(5s);
   const Handover handover(cluster);

@@ -109,6 +109,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
 - [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.
 - [review-of-flow](review-of-flow.md): the same for flow control and lease time.
+- [review-of-rates-and-lease-time](review-of-rates-and-lease-time.md): an attack on the fixes that followed it.
 - [review-of-copies](review-of-copies.md): the same for the rule that a disk and its copy never count together.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [review-of-mutants](review-of-mutants.md): four refreshed mutants had become easier to catch.

@@ -71,9 +71,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
 - [lossy-sequencer](lossy-sequencer.md): a sequencer that lost 70% of its datagrams stayed in office.
 - [hopeless-candidate](hopeless-candidate.md): a replica lost four elections in a row while two sound ones backed off.
-- [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer; and what overload and a cold start still cause (open).
 - [heartbeats-kept-the-sequencer-behind](heartbeats-kept-the-sequencer-behind.md): one slow save made every heartbeat costly, and the sequencer fell silent.
-- [very-slow-disks](very-slow-disks.md): sessions lapse faster than disks of over 5 s can uphold them (open).
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer, a cold start had two elections; and what overload still causes (open).
 - [very-slow-disks](very-slow-disks.md): sessions lapsed faster than disks of over 5 s could uphold them (open from 10 s); and late votes undid a lapse.
 

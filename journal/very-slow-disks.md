@@ -11,13 +11,19 @@ So the rule is what [guarantees.md](../docs/guarantees.md#when-saved-writes-are-
 
 **Tests.** `Standstill.DisksThatAllTakeSixSeconds…` and `…NineSeconds…`. `Resumption.TokensMoveUpToTheDateAfterTheDisksHung` shows that an echo without a save upholds nothing.
 
-**Cost.** Up to 9 bytes in each message of votes.
+**Cost.** Up to 18 bytes in each message of votes.
 
 ## Late votes undid a lapse
 
 Found by reading. The replicas were paused, and the sequencer stamped on for 9.9 s before it was paused too. When all woke 5 s later, it read the votes for those last stamps before it looked at the time,
 and went on in its session. A loss accepted in those 15 s could have granted higher tokens (P6c). Now votes count only if the session has not lapsed by the time that they are read.
 `Resumption.VotesThatComeAfterTheLapseDoNotUndoIt`.
+
+## A repeated vote passed for a new one
+
+The fix above brought this. The last votes were lost, and the disks then hung. A repeat got through 9 s later with a fresh echo, so the session lived until 19 s after the last write,
+which is past the wait of an accepted loss (P6c). The entry that opens a session was dated likewise. Now a vote says how long ago it was first given, and the sequencer takes that off.
+The opening entry counts for no later than the session's beginning. `Resumption.ARepeatedVoteIsNoLaterThanItsWrite`; `Standstill.ThreeDisksThatTakeNineSeconds…` failed with a draft that dated that entry by its fastest disks.
 
 ## Still open
 

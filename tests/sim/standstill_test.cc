@@ -268,6 +268,14 @@ TEST(Standstill, DisksThatAllTakeNineSecondsServeThroughAFailover) {
   EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) { it.leader().crash(); }));
 }
 
+// The fast disks have the session's opening entry long before it is saved.
+TEST(Standstill, ThreeDisksThatTakeNineSecondsServeThroughAFailover) {
+  EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) {
+    for (ReplicaHost* fast : {&it.leader(), &it.follower(0)}) fast->slow_disk(1ms);
+    it.sequencer().crash();
+  }));
+}
+
 TEST(Standstill, DisksThatAllTakeElevenSecondsStillServe) {
   KNOWN_ISSUE(serves_with_disks_that_take(11s, [](Cluster&) {}));
 }

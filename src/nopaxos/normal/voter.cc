@@ -25,6 +25,8 @@ void Voter::advance(Slot saved) {
   const Mark durable = log.prefix(last).mark;
   const bool is_new = view_ != ledger_.view() || voted_ != durable;
   if (!is_new && !repeat_) return;
+  const Instant now = context_.now_counting_suspend();
+  if (is_new) voted_at_ = now;
 
   // Replicas sync at different slots, so each votes for every slot, and any three can be matched.
   // Recent votes are repeated, so that the next message makes up for a lost one.
@@ -36,7 +38,7 @@ void Voter::advance(Slot saved) {
   // Until the first stamp is on disk, it vouches for the entry that opened the session.
   if (repeat_ && heard_.session == session && last == log.session().opened_at) slot = last;
   while (slot <= last) {
-    Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard};
+    Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard, now - voted_at_};
     for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
       votes.digests.push_back(log.prefix(slot).mark.digest);
     }

@@ -21,7 +21,8 @@ class Voter {
   const Ledger& ledger_;
   View view_;
   Mark voted_;
-  Heartbeat heard_;  // The latest, of any session that the log has ended in.
+  Instant voted_at_;  // For the first time. Counting suspension.
+  Heartbeat heard_;   // The latest, of any session that the log has ended in.
   bool repeat_ = false;
 };
 

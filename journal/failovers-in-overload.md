@@ -17,7 +17,13 @@
 **Fix.** No leader can answer before it has replayed its log, so the election waits for the first that has. A pre-vote says whether its sender still replays. A laggard counts as replaying, or its short log would always win.
 The rule holds only while none in the pre-vote has been in a view since it started. It delays nobody else for over four timeouts once one is ready.
 
-**Tests.** `Overload.AColdStart…`. **Cost.** With a long log, the election's writes come after the replay, and not during it. Meanwhile `status` shows no leader.
+**Tests.** `Overload.AColdStart…`. **Cost.** With a long log, the election's writes come after the replay, and not during it. Meanwhile there is no leader.
+
+That fix brought two bugs:
+
+- In a bare majority, two laggards waited for the one replica with the long log. If that had a twentieth of a CPU, service took 15 s where it had taken about 1 s (P5b).
+  Now a laggard waits only if two peers are ahead of it. `Overload.AColdStartDoesNotWait…`.
+- With no leader, `status` suspected the network, and after 10 s `accept-loss` offered to end every lease, where it used to refuse. Both now say that the replicas are replaying. `Diagnosing.ALongReplay…`.
 
 ## Still open
 
@@ -28,6 +34,7 @@ The rule holds only while none in the pre-vote has been in a view since it start
     And whoever floods the standby could then delay a needed failover by 6 s.
 
   The story now watches until the queues have drained, since the first rule alone would have passed it. A cure needs the network to give the servers' datagrams priority, on receipt too.
+- **A cold start with one long log** may elect a laggard, which steps down if the other replays first. To wait for that one was worse, as told above. `Overload.AColdStartHasOneElectionThough…`.
 
 ## The failing seeds
 

@@ -85,6 +85,35 @@ TEST(Overload, AColdStartHasOneElectionWhoeverReplaysFirstAndWhoeverLags) {
   }
 }
 
+// A bare majority starts, in which only replica 0 has the long log.
+CallPtr cold_start_with_two_laggards(Cluster& cluster) {
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  for (const int laggard : {3, 4}) cluster.replicas()[laggard].crash();
+  for (int i = 0; i < 4000; ++i) cluster.await(client.read(leases::Get{"printer"}));
+  for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+  for (const int index : {0, 1, 2}) cluster.replicas()[index].crash();
+  cluster.heal();
+  for (const int index : {1, 2}) cluster.replicas()[index].crash();
+  return client.read(leases::Get{"printer"});
+}
+
+TEST(Overload, AColdStartDoesNotWaitForTheReplayOfOneSlowReplica) {
+  Cluster cluster({.costs = {.execute = 250us}});
+  const CallPtr call = cold_start_with_two_laggards(cluster);
+  cluster.replicas()[0].starve(0.05);
+  cluster.run_for(10s);
+  EXPECT_TRUE(call->ended());
+}
+
+TEST(Overload, AColdStartHasOneElectionThoughOnlyOneReplicaHasTheLog) {
+  Cluster cluster({.costs = {.execute = 250us}});
+  const CallPtr call = cold_start_with_two_laggards(cluster);
+  const std::uint64_t step_downs = cluster.count(Event::kSteppedDown);
+  for (const int laggard : {3, 4}) cluster.replicas()[laggard].starve(0.5);
+  ASSERT_TRUE(cluster.await(call)->ended());
+  KNOWN_ISSUE(cluster.count(Event::kSteppedDown) == step_downs);
+}
+
 TEST(Overload, ANewClientIsServedInTimeBehindASlowDiskAndTheSmallestWindow) {
   Cluster cluster({.settings = {.flow = {.window = {16, 16}}}});
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(150ms);

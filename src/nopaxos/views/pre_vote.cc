@@ -1,6 +1,7 @@
 #include "nopaxos/views/pre_vote.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "nopaxos/views/trust_count.h"
 
@@ -48,15 +49,14 @@ std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay)
   return highest.next();
 }
 
-Slot PreVote::highest_sync_point() const {
-  Slot highest;
+Slot PreVote::saved_by_two() const {
+  std::array<Slot, kMaxReplicas> saved{};
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Suspicion* suspicion = recent(peer);
-    if (suspicion != nullptr && suspicion->trust != Trust::kLost) {
-      highest = std::max(highest, suspicion->saved);
-    }
+    if (suspicion != nullptr && suspicion->trust != Trust::kLost) saved[peer] = suspicion->saved;
   });
-  return highest;
+  std::ranges::sort(saved, std::greater());
+  return saved[1];
 }
 
 void PreVote::withdraw() {

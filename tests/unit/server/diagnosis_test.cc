@@ -145,6 +145,22 @@ TEST_F(Diagnosing, SlowDisksAreNamedAndAreNoReasonToAcceptALoss) {
   }
 }
 
+TEST_F(Diagnosing, ALongReplayAfterAColdStartIsNoReasonToAcceptALoss) {
+  restart_all(Trust::kVerified);
+  for (const int index : {0, 1, 2, 3}) status.replicas[index]->status.standing.sync_point = {9000};
+  EXPECT_TRUE(status.awaits_replay());
+  EXPECT_THAT(first().problem, HasSubstr("replaying their logs"));
+  EXPECT_THAT(first().advice, Not(HasSubstr("accept-loss")));
+
+  for (const int index : {0, 1, 2, 3}) status.replicas[index]->status.halted = true;
+  EXPECT_FALSE(status.awaits_replay());
+  for (const int index : {0, 1, 2, 3}) {
+    status.replicas[index]->status.halted = false;
+    status.replicas[index]->status.executed = {9000};
+  }
+  EXPECT_FALSE(status.awaits_replay());
+}
+
 // The rebooted ones are verified only once it has voted.
 TEST_F(Diagnosing, AVerifiedReplicaThatMustCatchUpFirstIsNamed) {
   restart_all(Trust::kUnproven);

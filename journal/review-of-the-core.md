@@ -19,3 +19,23 @@
 
 **Tests.** `…NineSeconds…` and `FarNewcomersTakeOneViewEach…` fail at 0053776, for their bugs' reasons. Each mutant of the lapse, far newcomers and cold starts is caught.
 `repeated-vote-has-no-age` replaces `upheld-without-a-save`, whose line is gone: now that votes have an age, hung disks uphold nothing with or without it.
+
+## A third reading
+
+Of the votes' age, the cold start and the last changes to the detours.
+
+**Found.**
+
+- [A vote after a pause passed for a new write](very-slow-disks.md#a-vote-after-a-pause-passed-for-a-new-write).
+- **Two lossy proxies of three stay listed** (open), since the median is now one of them. At 70% loss, 73 of 200 beliefs lapsed, and no lease expired. With the best proxy as the measure none lapsed,
+  but that [overloads the best](review-of-detector.md). A cure must tell a lossy link from a full one. `Stranded.TwoLossyProxiesOfThree…` is expected to fail.
+
+**What held.**
+
+- In stories: followers whose disks hang, and that restart 9 s after their last write, uphold no session, whether or not the leader's disk works.
+- By reading: a vote in a new view follows a new write. A negative age does not decode, and a huge one only ends the session sooner.
+- By reading: `accept-loss` does not refuse for ever because of a replay. Halted replicas make no quorum, and the source had to finish its replay before that refusal too.
+  A replica that is stuck can be stopped. Only the condition has a test, and not the command's refusal.
+- By reading: a sequencer's frontend is out of service only with no session, when it is cut off or on a detour, or while it drains. So `wait-healthy` returns for a sound cluster.
+
+**Tests.** The `Diagnosing` fixture now marks the sequencers' frontends as in service, as a sound cluster reports them. No assertion changed.

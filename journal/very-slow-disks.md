@@ -25,6 +25,11 @@ The fix above brought this. The last votes were lost, and the disks then hung. A
 which is past the wait of an accepted loss (P6c). The entry that opens a session was dated likewise. Now a vote says how long ago it was first given, and the sequencer takes that off.
 The opening entry counts for no later than the session's beginning. `Resumption.ARepeatedVoteIsNoLaterThanItsWrite`; `Standstill.ThreeDisksThatTakeNineSeconds…` failed with a draft that dated that entry by its fastest disks.
 
+## A vote after a pause passed for a new write
+
+The age counts from the first vote, and not from the write. Replicas were paused while their disks finished a write. They woke 9 s later, voted with no age, and wrote no more.
+So the session again lived until 19 s after the last write (P6c). `Resumption.AVoteAfterAPause…` and `…ASuspension…` are expected to fail.
+
 ## Still open
 
 Writes of 10 s or more give no service. `Standstill.DisksThatAllTakeElevenSeconds…` is expected to fail. Two designs were rejected on paper:

@@ -1,6 +1,7 @@
 // Faults of the stamping sequencer that only frontends and their clients can see.
 #include "sim/lasting_faults.h"
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -409,6 +410,22 @@ TEST(Stranded, AProxyThatLosesMostDatagramsGetsNoClientsThoughAnotherIsFarAway) 
   cluster.trap(touching(cluster.proxies()[1]) && !with_clients() &&
                Filter{[&](const Packet&) { return cluster.world().random.chance(0.7); }});
   expect_kept(cluster, leases, 30s, /*sessions=*/0);
+}
+
+TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
+  Cluster cluster({.proxies = 3});
+  std::vector<CallPtr> leases;
+  for (int i = 0; i < 20; ++i) {
+    std::ranges::copy(hold(cluster.add_client(), 10), std::back_inserter(leases));
+  }
+  cluster.run_for(1s);
+  cluster.trap(touching(cluster.proxies()[1], cluster.proxies()[2]) && !with_clients() &&
+               Filter{[&](const Packet&) { return cluster.world().random.chance(0.7); }});
+  cluster.run_for(20s);
+  cluster.calm();
+  cluster.run_for(2s);
+  ASSERT_EQ(count_worse(leases, client::Standing::kLapsed), 0) << "expired";
+  KNOWN_ISSUE(count_worse(leases, client::Standing::kInDoubt) == 0);
 }
 
 TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {

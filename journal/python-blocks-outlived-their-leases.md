@@ -45,5 +45,7 @@ If the task that entered a block has ended, it finds the one whose `async with` 
 The cost: asyncio has no public way to ask either question, so this reads four private attributes and the frames of coroutines, though only once a lease is in doubt.
 If a later Python renames them, it finds less, and those tests fail.
 
+The block forgot those tasks if the doubt passed while it wound down, and then released the lease under them. It now remembers each until it ends (`test_such_a_child_stops_though_the_doubt_passes…`).
+
 **Still open** (`test_work_stops_though…`). A stack that is in no `async with` has no task to cancel. And a task group's children are found only once its body has ended,
 by when a `gather` in one of them may have left its own children behind. Cancelling every task that was started inside the block would reach those, but shielded ones too.

@@ -239,6 +239,24 @@ def test_a_block_that_waits_for_such_a_child_ends_though_the_doubt_passes(name: 
     asyncio.run(story())
 
 
+def test_such_a_child_stops_though_the_doubt_passes_as_its_block_winds_down(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            child = asyncio.create_task(_lose_cancellations("one", seconds=30))
+            with pytest.raises(errors.InDoubtError):
+                async with await client.acquire(name, ttl=LONG, auto_renew=False) as lease:
+                    lease._ttl, lease._until = 0.4, now()
+                    try:
+                        await asyncio.gather(child, asyncio.sleep(LONG))
+                    finally:
+                        lease._until = now() + LONG  # As by a late answer.
+                        await asyncio.sleep(0.3)
+                        lease._until = now() + 0.4
+            assert child.cancelled()
+
+    asyncio.run(story())
+
+
 def test_a_block_that_waits_for_such_a_child_keeps_its_own_error(name: str) -> None:
     async def story() -> None:
         async with AsyncClient(patient()) as client:

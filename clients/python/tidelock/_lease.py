@@ -222,7 +222,7 @@ class AsyncLease:
     def _guard_task(self, task: Task, cancels_before: int) -> None:
         self._task, self._cancels_before, self._cancels = task, cancels_before, 0
         self._cancelled_at: float | None = None  # In the present spell of doubt.
-        self._children: set[Task] = set()  # Those that were cancelled with it then.
+        self._children: set[Task] = set()  # Those that were cancelled with it, in any spell.
 
     def _has_task(self) -> bool:
         """A helper task may have entered the lease into the exit stack of another, and ended."""
@@ -235,7 +235,7 @@ class AsyncLease:
         self._guard = None
         self._children = {child for child in self._children if not child.done()}
         if self.standing is Standing.HELD and not self._session.closing:
-            self._cancelled_at, self._children = None, set()
+            self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
         elif not self._has_task() or (self._handed_over_by is self._task and not self._children):
             return

@@ -35,3 +35,31 @@ Each test failed before the fix. The simulator's sweep now has the fault, "read 
 | `time-through-overload`, `backoffs-do-not-add-up` | Each removes only its own rule, as at deb9149, and is caught. |
 | `histories-share-views`, `snapshot-of-any-history` | Again remove only the comparison of origins. It matters where a birth is not known: to an empty disk, and to one that enters a history. Each has a new test. |
 | `adoption-of-any-history` | New, with a unit test, for the comparison of births in `Adoption`. No story reaches it. |
+
+## A second attack
+
+By another reader, on the fixes above and three later ones.
+
+**Going back.** A wider sweep than `NoSeriesOfReadErrors…` had twelve starts, with and without the marker, more unreadable files, and writes while lost. It compared the log as well as the promise.
+Two more ways lead to an *unproven* disk with an older log. Each needs read errors at two or more starts, a crash during one, and a reboot. No such disk was called *verified*.
+
+| how | state | test in `Incidents` |
+|---|---|---|
+| A start notes a name for a segment, and crashes. The next sets it aside under another, so `misjudged_numbers` misses it. | Open. | `NoOlderLogComesBackThoughAFileWasSetAside…` |
+| A start can read no header from after an earlier incident, so it numbers its verdict below them. It crashes having set aside only the newest. The one before then hides the verdict. | Open. | `NoOlderLogComesBackThoughACrashLeft…` |
+
+For the second, two cures were weighed and not built. Finishing the renames at the next start needs the note, which may be unreadable, and may then name a file that has been reused.
+Numbering above the notes that were set aside fails once an operator deletes them, as the log advises.
+
+**A note that is unreadable at the start that should end it** leaves the disk lost until a reboot, and then unproven. That needs a copy of the disk to have voted, which already makes the place one
+forgotten disk, and it is what the disk would be had it not started before the reboot. So it breaks no promise (`ADiskThatCouldNotReadItsNote…`).
+
+**Python.** A child that had lost its cancellation [worked on](python-blocks-outlived-their-leases.md) if the doubt passed while its block wound down. That is fixed.
+
+**Held.** `revoke-principal` ended each of 61 principals, over several pages of the list, and exits 2 for an unknown name, as before. By reading: `resume_above` clears the history only before the first token,
+so it drops no change, and an earlier history's revisions are below the date, which moves ten million a second. Each of the README's known issues names tests that are expected to fail, and each such test has a line.
+
+| changed test | verdict |
+|---|---|
+| `_ready()` in `test_blocks.py` | As strict. It is unchanged on 3.11. Later versions have no `wait_for` that drops a cancellation, and a loop that never yields cannot be cancelled at all. |
+| `Disks.OneFileThatIsUnreadable…` | Stricter, and not a race: only the three lost replicas run, so nothing can verify them. |

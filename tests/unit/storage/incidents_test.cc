@@ -1,4 +1,5 @@
 // Files that cannot be read at one start, and can at a later one.
+#include "support/known_issue.h"
 #include "unit/storage/machine.h"
 
 namespace tidelock::storage {
@@ -152,6 +153,29 @@ TEST(Incidents, NorDoesADiskGoBackOnceItsCopyHasVotedOnThisMachine) {
   EXPECT_EQ(machine.reboot(), Trust::kLost);
 }
 
+// It is then what it would be had it not started before the reboot: an old copy.
+TEST(Incidents, ADiskThatCouldNotReadItsNoteThenIsAtBestUnproven) {
+  for (const bool reboots : {false, true}) {
+    Used machine;
+    const SimulatedDisk::Image twin = machine.disk.copy();
+    machine.start_without(machine.segments().back());
+    SimulatedDisk::Image lost;
+    machine.tamper([&](auto& image) { lost = std::exchange(image, twin); });
+    machine.start();
+    machine.append(1, standing_in(2));
+    machine.tamper([&](auto& image) { image = lost; });
+    for (const std::string& file : machine.disk.files()) {
+      if (file.starts_with("incident-")) machine.disk.fail_reads(file);
+    }
+    EXPECT_EQ(machine.start(), Trust::kLost);
+    if (reboots) {
+      EXPECT_NE(machine.reboot(), Trust::kVerified);
+    } else {
+      EXPECT_EQ(machine.restart(), Trust::kLost);
+    }
+  }
+}
+
 // Every start follows a reboot, so no marker helps.
 TEST(Incidents, NoSeriesOfReadErrorsAndCrashesBringsBackAnOlderPromise) {
   for (std::uint64_t seed = 0; seed < 1500; ++seed) {
@@ -189,6 +213,47 @@ TEST(Incidents, ADiskThatWasVerifiedSinceNeedsNoLaterNoteToSaySo) {
     });
   });
   EXPECT_EQ(machine.reboot(), Trust::kLost);
+}
+
+// The second start notes a name for the first one's verdict, and crashes. The third gives it
+// another.
+TEST(Incidents, NoOlderLogComesBackThoughAFileWasSetAsideUnderAnotherName) {
+  bool older = false;
+  for (std::size_t writes = 0; writes < 20; ++writes) {
+    Used machine;
+    machine.cut_power();
+    ASSERT_EQ(machine.start_without(machine.segments().back()), Trust::kLost);
+    machine.crash();
+    const std::string verdict = machine.segments().back();
+    for (const std::string& file : machine.disk.files()) {
+      if (file.starts_with("incident-")) machine.disk.fail_reads(file);
+    }
+    machine.disk.fail_reads(verdict);
+    machine.start_and_fail_after(writes);
+    machine.crash();
+    machine.disk.fail_reads(verdict);
+    machine.start_without(machine.segments().back());
+    older |= machine.reboot() != Trust::kLost && machine.last != Slot{30};
+  }
+  KNOWN_ISSUE(!older);
+}
+
+// The second verdict is numbered below the segments that could not be read, so one of them hides
+// it.
+TEST(Incidents, NoOlderLogComesBackThoughACrashLeftOneOfTwoFilesInPlace) {
+  bool older = false;
+  for (std::size_t writes = 0; writes < 20; ++writes) {
+    Used machine;
+    machine.cut_power();
+    ASSERT_EQ(machine.start_without(machine.segments()[1]), Trust::kLost);
+    machine.append(9, standing_in(2));
+    const Slot saved = machine.last;
+    machine.cut_power();
+    for (const std::string& file : machine.segments()) machine.disk.fail_reads(file);
+    machine.start_and_fail_after(writes);
+    older |= machine.reboot() != Trust::kLost && machine.last != saved;
+  }
+  KNOWN_ISSUE(!older);
 }
 
 }  // namespace

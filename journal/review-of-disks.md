@@ -45,7 +45,7 @@ Two more ways lead to an *unproven* disk with an older log. Each needs read erro
 
 | how | state | test in `Incidents` |
 |---|---|---|
-| A start notes a name for a segment, and crashes. The next sets it aside under another, so `misjudged_numbers` misses it. | Open. | `NoOlderLogComesBackThoughAFileWasSetAside…` |
+| A start notes a name for a segment, and crashes. The next sets it aside under another, so `misjudged_numbers` missed it. | Fixed: it compares former names. | `NoOlderLogComesBackThoughAFileWasSetAside…` |
 | A start can read no header from after an earlier incident, so it numbers its verdict below them. It crashes having set aside only the newest. The one before then hides the verdict. | Open. | `NoOlderLogComesBackThoughACrashLeft…` |
 
 For the second, two cures were weighed and not built. Finishing the renames at the next start needs the note, which may be unreadable, and may then name a file that has been reused.

@@ -50,9 +50,10 @@ std::optional<bool> shows_trust(Disk& disk, const Found<SegmentHeader>& segment)
 // A segment whose header could not be read may be above the numbers that were then taken for free.
 bool misjudged_numbers(const Incident& incident, const Shelf<SegmentHeader>& segments) {
   return std::ranges::any_of(segments.found, [&](const Found<SegmentHeader>& segment) {
-    const auto is_it = [&](const std::string& kept) {
-      return segment.file == kept || segment.file == former_name(kept);
-    };
+    // After a crash, a later start may have set it aside under another name than the noted one.
+    const std::string name =
+        segment.file.starts_with(kDamagedFile) ? former_name(segment.file) : segment.file;
+    const auto is_it = [&](const std::string& kept) { return name == former_name(kept); };
     return segment.header.number > incident.last_segment &&
            std::ranges::any_of(incident.kept, is_it);
   });

@@ -235,7 +235,7 @@ TEST(Incidents, NoOlderLogComesBackThoughAFileWasSetAsideUnderAnotherName) {
     machine.start_without(machine.segments().back());
     older |= machine.reboot() != Trust::kLost && machine.last != Slot{30};
   }
-  KNOWN_ISSUE(!older);
+  EXPECT_FALSE(older);
 }
 
 // The second verdict is numbered below the segments that could not be read, so one of them hides

@@ -28,7 +28,9 @@ The opening entry counts for no later than the session's beginning. `Resumption.
 ## A vote after a pause passed for a new write
 
 The age counts from the first vote, and not from the write. Replicas were paused while their disks finished a write. They woke 9 s later, voted with no age, and wrote no more.
-So the session again lived until 19 s after the last write (P6c). `Resumption.AVoteAfterAPause…` and `…ASuspension…` are expected to fail.
+So the session again lived until 19 s after the last write (P6c).
+Now the age also includes the time for which the replica did not run, since the vote before last. A stamp's own time still counts, so this costs only slow disks that are also paused: they may need a new session.
+`Resumption.AVoteAfterAPause…`, `…ASuspension…`.
 
 ## Still open
 

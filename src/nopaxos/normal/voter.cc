@@ -18,6 +18,15 @@ void Voter::note(const Heartbeat& heartbeat) {
   if (heartbeat.session == ledger_.log().session().number) heard_ = heartbeat;
 }
 
+// The write began after the vote before last, and may have ended as any pause since then began.
+// So of the time since that vote, only what we were awake for counts.
+Instant Voter::date_write(Instant now) {
+  const Duration asleep = now - context_.now();
+  const auto [before_last, last] = asleep_at_votes_.value_or(std::pair(asleep, asleep));
+  asleep_at_votes_ = {last, asleep};
+  return now - std::max(asleep - before_last, Duration::zero());
+}
+
 void Voter::advance(Slot saved) {
   const Log& log = ledger_.log();
   const Slot last = ledger_.durable_end();
@@ -26,7 +35,8 @@ void Voter::advance(Slot saved) {
   const bool is_new = view_ != ledger_.view() || voted_ != durable;
   if (!is_new && !repeat_) return;
   const Instant now = context_.now_counting_suspend();
-  if (is_new) voted_at_ = now;
+  if (is_new) written_at_ = date_write(now);
+  const Duration age = now - written_at_;
 
   // Replicas sync at different slots, so each votes for every slot, and any three can be matched.
   // Recent votes are repeated, so that the next message makes up for a lost one.
@@ -38,7 +48,7 @@ void Voter::advance(Slot saved) {
   // Until the first stamp is on disk, it vouches for the entry that opened the session.
   if (repeat_ && heard_.session == session && last == log.session().opened_at) slot = last;
   while (slot <= last) {
-    Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard, now - voted_at_};
+    Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard, age};
     for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
       votes.digests.push_back(log.prefix(slot).mark.digest);
     }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/ledger.h"
 
@@ -17,12 +20,16 @@ class Voter {
   void repeat() { repeat_ = true; }
 
  private:
+  Instant date_write(Instant now);
+
   Context& context_;
   const Ledger& ledger_;
   View view_;
   Mark voted_;
-  Instant voted_at_;  // For the first time. Counting suspension.
-  Heartbeat heard_;   // The latest, of any session that the log has ended in.
+  Instant written_at_;  // At the earliest. Counting suspension.
+  // How far real time was ahead of our own, at the last two new votes.
+  std::optional<std::pair<Duration, Duration>> asleep_at_votes_;
+  Heartbeat heard_;  // The latest, of any session that the log has ended in.
   bool repeat_ = false;
 };
 

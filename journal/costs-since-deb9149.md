@@ -18,7 +18,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 
 - Tokens and revisions have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
   New keys [in the old ones' folder](new-keys-in-the-old-place.md) always wait, and so do disks that were copied or `chown`ed after `init`.
-- A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**.
+- A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**. Slow disks whose replicas also pause may need one more session.
 - After a cold start, the election waits until one replica has replayed its log.
 - A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
 - A replica that is admitted after it has set files aside [waits for one sync of its directory](review-of-disks.md).
@@ -52,3 +52,13 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 
 Each completed all of its 251,000 operations a second, with no violation, no lost lease and no view change. In the first pair the machine's CPUs waited about 6 s for their host,
 and in the others 1.3 s at most. The medians of p99, 3.2 and 3.4 ms, are within the runs' spread. The CPU time is about 1% higher, and the p99.9 may be higher too.
+
+A later series, in the same way, with the fixes that followed 0053776 (all but three small ones). The first pair was a warm-up.
+
+| code | p50 ms | p99 ms | p99.9 ms | servers' CPU for an operation, us |
+|---|---|---|---|---|
+| deb9149 | 1.14, 1.22, 1.10, 1.08, 1.23 | 3.1, 4.0, 2.7, 2.6, 4.3 | 9.4, 9.6, 8.1, 6.4, 9.7 | 43.5, 42.4, 42.3, 42.5, 42.7 |
+| 6c80ca5 | 1.17, 1.15, 1.17, 1.15, 1.29 | 3.5, 11.1, 3.4, 2.9, 4.7 | 9.2, 42.8, 8.4, 6.0, 9.8 | 43.1, 42.6, 42.8, 42.8, 43.0 |
+
+Again every operation completed, with no violation, lost lease or view change. The median p99 of the last four is 4.1 ms against 3.4, which is within the spread, but it was higher in every pair.
+The run with 11.1 ms was not traced; its CPUs did not wait for their host.

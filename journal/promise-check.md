@@ -68,6 +68,24 @@ By a reader who wrote none of the code. All 93 lines of the first list still hav
 Those four were run once more with the same seeds, on later code: `steady` alone on its four cores, and with its new faults. All were kept. That fits starvation too, and proves no more.
 Later fixes mended `killed_reaper`, `very_slow_disks` and `lost_revocation`, which have left `known.py`. In `old_cluster_key` only the rejections remain.
 
+## At 6cdf621
+
+After the last fix, by another reader who wrote none of the code. Since 0053776 the list has only gained the names of two tests. `make promises` ran once, with seed 619048, in 9 minutes on 32 cores.
+For the first five, the end of `make test-all` ran beside it.
+
+**74 runs and 4.9 million calls: 68 kept, 6 known, none broken, and all judged. Of the promises, 50 were kept, 25 broken by known issues, and 36 left to other tests.**
+No run had two believers or a lower token. `busy_python.py` held. Both runs of `steady` had flapping links, and one a lossy proxy; they lost no lease.
+
+| known | what broke, each for its issue's own reason |
+|---|---|
+| `clients_cut_off`, `one_visitor` | All 490 leases expired, in cuts of 8 and 36 s (P7c). |
+| `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
+| `slow_disks` | With syncs of 200 ms and 490 leases at one host, one had not passed on after 40 s (P8a, and P5e, which shares a check). Every holder stayed safe. |
+| `three_disks_forget` | Writes that were saved during the fault were lost, and with them the one order. That accounts for 22 of the 25 promises. |
+| `old_cluster_key` | 14 commands with a valid key were rejected, all while the servers ran on the old file (B9, B13). No lease was lost. The README's entry does not mention these rejections. |
+
+`stranded_at_the_standby` and `runners_on_both_sides` kept every check, now that calls take [detours](stranded-clients.md). They are still in `known.py`, so a relapse would not fail the command.
+
 ## The bugs' first reproductions
 
 At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or guard against a bad fix, held. At deb9149, 13 did.

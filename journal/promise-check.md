@@ -86,6 +86,8 @@ No run had two believers or a lower token. `busy_python.py` held. Both runs of `
 
 `stranded_at_the_standby` and `runners_on_both_sides` kept every check, now that calls take [detours](stranded-clients.md). They are still in `known.py`, so a relapse would not fail the command.
 
+Then `steady` ran with seeds 606060 and 606061, side by side on 16 quiet cores each. All checks held through 60 faults and 1.8 million renewals, with flapping links in both and a lossy proxy in the first.
+
 ## The bugs' first reproductions
 
 At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or guard against a bad fix, held. At deb9149, 13 did.

@@ -82,9 +82,9 @@ No run had two believers or a lower token. `busy_python.py` held. Both runs of `
 | `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
 | `slow_disks` | With syncs of 200 ms and 490 leases at one host, one had not passed on after 40 s (P8a, and P5e, which shares a check). Every holder stayed safe. |
 | `three_disks_forget` | Writes that were saved during the fault were lost, and with them the one order. That accounts for 22 of the 25 promises. |
-| `old_cluster_key` | 14 commands with a valid key were rejected, all while the servers ran on the old file (B9, B13). No lease was lost. The README's entry does not mention these rejections. |
+| `old_cluster_key` | 14 commands with a valid key were rejected, all while the servers ran on the old file (B9, B13). No lease was lost. |
 
-`stranded_at_the_standby` and `runners_on_both_sides` kept every check, now that calls take [detours](stranded-clients.md). They are still in `known.py`, so a relapse would not fail the command.
+`stranded_at_the_standby` and `runners_on_both_sides` kept every check, now that calls take [detours](stranded-clients.md). Since then they may break none.
 
 Then `steady` ran with seeds 606060 and 606061, side by side on 16 quiet cores each. All checks held through 60 faults and 1.8 million renewals, with flapping links in both and a lossy proxy in the first.
 

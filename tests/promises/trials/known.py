@@ -41,7 +41,6 @@ def one_visitor(trial):
 
 
 def stranded_at_the_standby(trial):
-    trial.may_break("goesOn", *LOST_LEASES)
     trial.start_clients()
     leader, _, stamper, standby = trial.servers.roles()
     with trial.fault("clients reach only the standby, and it reaches neither the sequencer nor the leader", "goesOn", outage=True):
@@ -51,7 +50,6 @@ def stranded_at_the_standby(trial):
 
 
 def runners_on_both_sides(trial):
-    trial.may_break("goesOn", *LOST_LEASES)
     trial.start_clients()
     _, _, stamper, standby = trial.servers.roles()
     with trial.fault("the sequencers are cut apart, and one client reaches only the one that stamps", "goesOn", outage=True):

@@ -1,5 +1,7 @@
 # Slow disks expired the leases behind a busy address
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Nine holders of 1,000 leases shared an address, and syncs took 55 ms. All 9,000 leases expired.
 
 **Cause.** A host had 256 renewals for each round trip, however long that was.

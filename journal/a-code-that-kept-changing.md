@@ -1,5 +1,7 @@
 # `accept-loss` could not be confirmed
 
+**Found by:** the test below, in the suite.
+
 **How it showed.** `AcceptLoss.GoesOnWhenAQuorumOfDifferentSavedLogsElectsNoLeader` failed in every build, once [copies](copies-that-voted-twice.md) were told apart.
 The group could not go on, and `accept-loss` refused each code that it had just printed.
 

@@ -1,5 +1,7 @@
 # A copy from before a rebuild
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A replica had once been rebuilt from an empty disk. After a power cut it started on a copy from before that. With all five up and four intact, the group
 waited for ever. `status` allowed an empty replica only if *no* replica had run on an old copy, so it sent the operator to `accept-loss`.
 

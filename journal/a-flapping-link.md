@@ -1,5 +1,7 @@
 # A flapping link expired leases
 
+**Found by:** the review of deb9149.
+
 **How it showed.** For 20 s the sequencers' link was down for 150 to 450 ms at a time, and up for 30 ms in between. Of 200 running holders, 34 to 194 lost their leases.
 One unbroken outage cost none.
 

@@ -1,5 +1,7 @@
 # The search for a frontend outlasted a lease
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Proxies 0 to 14 of 32 died, and clients could not reach the sequencers. Up to 12 of 300 leases expired.
 
 **Cause.** A client tried the proxies in the file's order, 200 ms apart, with a sequencer between each two. A lap took 12 s.

@@ -1,5 +1,7 @@
 # A second set of disks
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Five disks were made again under the same keys, and later one replica started on its first disk. It won an election and the others
 fetched its snapshot; or the leader took its longer log for a gap, and filled that with the earlier set's stamps. A saved lease ended, and two clients believed.
 With no old disk at all, the new cluster gave token 1 again while the first holder still believed.

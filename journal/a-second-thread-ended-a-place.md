@@ -1,5 +1,7 @@
 # A second thread ended a waiter's place
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Two threads of one client waited for the same name, and the client was cut off for 7 s. The lease went to the waiter behind it.
 
 **Cause.** The second thread repeats its `Acquire`, which arrived before the first thread's next poll. Asking again ended a place that was being skipped.

@@ -1,5 +1,7 @@
 # A sequencer that slept through an accepted loss
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A sequencer was paused during `accept-loss`. When it woke beside a majority of the old disks, it went on in its old session, and issued
 tokens far below those of the new history, after any delay. 0ee5b35 had removed the timer that prevented most of this, with its two tests.
 

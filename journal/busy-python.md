@@ -1,5 +1,7 @@
 # A busy Python process lost its leases
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A process held 1,000 leases of 3 s, and eight of its threads computed in Python. On a healthy cluster, most beliefs lapsed and hundreds of
 leases expired, which breaks P7a. No belief was wrong: `safe` turned false in time.
 

@@ -1,5 +1,7 @@
 # A clock below zero
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A child that was forked into a time namespace found its parent's lease `safe()`, which breaks P6b.
 
 **Cause.** The clock of beliefs is `CLOCK_MONOTONIC_RAW - CLOCK_MONOTONIC + CLOCK_BOOTTIME`. Where the boot time starts at zero, it is

@@ -1,5 +1,7 @@
 # A controller that could not adopt its sequencers forced failovers without end
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A controller started again in another process namespace, while its sequencers ran on. It ordered several takeovers a second.
 
 **Cause.** It could not adopt them, so it started new ones, which found their ports taken and exited. An exit calls for a takeover only if

@@ -1,5 +1,7 @@
 # Copies that voted twice
 
+**Found by:** the review of deb9149, whose patch for it was only partial.
+
 **How it showed.** A replica ran once with a `/dev/shm` of its own, as in a container, and helped to save a lease. An older copy was put back
 and run as before. It passed for `verified`, and that one disk gave the lease a second holder. A cloned machine did the same, and so did a copy
 that was given a home with `move-in`, if its original ran again.

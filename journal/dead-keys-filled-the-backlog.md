@@ -1,5 +1,7 @@
 # A revoked key filled the backlog
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A revoked read-only key sent 2,000 small datagrams a second from 250 addresses. Every other principal's leases at that
 frontend expired, and the operator's commands were refused. A principal that was held back with `--rate` could do the same. And a client
 that got its new key in good time still lost its leases, because its renewals stayed queued under the old one.

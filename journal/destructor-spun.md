@@ -1,5 +1,7 @@
 # `~Client()` spun for ever
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A watch's callback called `next()` again after `kNotExecuted`, as `watch.h` says that it should. The client's
 destructor never returned, which breaks D13.
 

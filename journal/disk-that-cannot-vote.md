@@ -1,5 +1,7 @@
 # A fast disk that could not vote made the group fail over for ever
 
+**Found by:** the review of deb9149.
+
 **How it showed.** One replica was dead, and one of the three that served took 250 ms for a write. Starting the fifth on a new disk stopped the service:
 60 views and at most one answer in 30 s (P5). A follower whose votes did not reach the sequencer did the same.
 

@@ -1,5 +1,7 @@
 # Exit codes that lied
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 | how it showed | cause | fix |
 |---|---|---|
 | With its output on a full disk, `acquire` exited 0 and the handle was lost. `watch` skipped 121 of 210 changes, and went on. | Nothing looked at the result of `fflush`. | All output goes through `write_output`. After a failure it writes no more, and 0 becomes 4. Other codes stay. |

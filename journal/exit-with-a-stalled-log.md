@@ -1,5 +1,7 @@
 # A server whose log was stalled never exited
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Standard error was a full pipe, as with a stuck journald. After SIGTERM or a disk error the replica stopped serving, but
 did not exit, so its supervisor never restarted it (D31). A crash and an error at the start hung in the same way.
 

@@ -1,5 +1,7 @@
 # Failovers in overload and after a cold start
 
+**Found by:** the review of deb9149.
+
 [replication.md](../docs/replication.md#failure-detection) says that neither causes a failover. Both have.
 
 ## Full send queues deposed the sequencer

@@ -1,5 +1,7 @@
 # `wait-healthy` approved stops that took the service down
 
+**Found by:** the review of deb9149.
+
 **How it showed.** `wait-healthy` and `/readyz/all` said that any one server could be stopped (D45), and `status` had no finding, in four states:
 two followers' disks had hung; followers could not reach each other; the standby had had SIGTERM; the file listed one sequencer.
 One more stop then ended the service.

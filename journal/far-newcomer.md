@@ -1,5 +1,7 @@
 # A replaced disk that was far away was never admitted
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A follower with a round trip of 30 ms voted as usual. After its disk was replaced it stayed `lost`, and over 80 views began in 20 s (P5, D25).
 
 **Cause.** The candidate waited half a timeout for a newcomer, and every retry was as short.

@@ -1,5 +1,7 @@
 # Two forked jobs got one lease
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A runner that is process 1 of its container had a C++ client, and forked two jobs into PID
 namespaces of their own. Each made a new client and acquired one name. In three to five runs of five, both
 were told that they held it, with the same token. That breaks P6a, and fencing does not help.

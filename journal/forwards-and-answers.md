@@ -1,5 +1,7 @@
 # A sequencer that lost only Forward or only Answers was never replaced
 
+**Found by:** the review of deb9149.
+
 **How it showed.** In the simulator, the proxies stayed in service and deferred their clients for ever. P5 promises 2 s for the loss of one kind of message, but its test
 dropped only the envelopes, `Upstream` and `Downstream`.
 

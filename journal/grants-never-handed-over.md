@@ -1,5 +1,7 @@
 # The bench counted a grant that was never handed over as a lost lease
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Under overload, runs reported 1 to 46 lost leases that no caller had ever held.
 
 **Cause.** A client renews a late grant before it hands it over. If that takes too long it releases the lease, and the call fails. The checker saw

@@ -1,5 +1,7 @@
 # Heartbeats kept a slow sequencer behind
 
+**Found by:** CI.
+
 **How it showed.** `Proxies.ThirtyTwoServeAtOnce` failed now and then under ThreadSanitizer. On a busy machine it failed in 7 runs of 7 at 0053776, and in none of 7 at deb9149:
 the replicas replaced one sequencer after the other for `sequencer_silent`.
 

@@ -1,5 +1,7 @@
 # Holders against waiters: what is left
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 These break P7 or P8, and are [known issues](../README.md#known-issues). None gives two believers. In doubt a lease should last longer, unless one runner could then stall everyone's handovers.
 
 | the case | its test, expected to fail | why it is open |

@@ -1,5 +1,7 @@
 # `campaign` and `--hold` could not exit
 
+**Found by:** the review of deb9149.
+
 **How it showed.** One partition cut off both Tidelock and the filesystem with the leader's log. Five seconds into the next term the old
 leader had not exited, so a script that waited for it went on leading.
 

@@ -1,5 +1,7 @@
 # A replica lost four elections in a row while two sound ones waited
 
+**Found by:** the simulator's sweep.
+
 **How it showed.** The simulator's sweep failed the trial "lasting fault". The leader of three received no datagram over 900 bytes.
 It renewed its view, could not fetch one large entry, and gave up. Then it stood and lost three more times. Nothing was answered for
 over 3.7 s, with a timeout of 160 ms (P5).

@@ -1,5 +1,7 @@
 # A leader whose disk hung never stepped down
 
+**Found by:** the review of deb9149.
+
 **How it showed.** One replica was dead, and the leader could not reach one other. Then its disk hung. There was no answer and no new view in 30 s,
 though the other three were sound and connected (P5). A snapshot that hung did the same.
 

@@ -1,5 +1,7 @@
 # Images of a founder
 
+**Found by:** the review of deb9149, as a lead; [a later review](review-of-histories.md) showed it.
+
 **How it showed.** Images of the disks were taken just after `init --first`, and put back after a reboot on the same day. The cluster granted at once a lease that its first holder still believed in.
 
 **Cause.** Only the disk said that it had never been used, and an image says the same. This was first listed as beyond any fix, since the real disks "must grant at once". But nothing promises

@@ -1,5 +1,7 @@
 # Junk used up the rejections
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A host with no key sent each frontend 60,000 junk datagrams a second. When a NAT then gave holders new ports, up to 9 of 10 lost their leases.
 
 **Cause.** A connection's key is bound to its address, and a client shakes hands again only after a rejection. Each socket sent 2,000 of those a second, to anyone.

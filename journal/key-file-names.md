@@ -1,5 +1,7 @@
 # Key files with relative or empty names
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A client was opened with a relative path, and the process then changed its directory. The client missed the next rotation of its
 key, and lost its leases when the grace ended. Also, in C++ an empty `key_file`, as from an unset variable, meant the configuration's key.
 

@@ -1,5 +1,7 @@
 # Keys that were issued twice
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A read-only guest was added and revoked, and both writes were lost. After `accept-loss`, the next principal to be added, an admin,
 got the guest's key, byte for byte. A lost rotation that was repeated gave the same key again, and so did a second set of disks under the same cluster key. `restore` numbered the
 principals anew, so only the new cluster key kept old keys from meaning other principals.

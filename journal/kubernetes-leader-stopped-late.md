@@ -1,5 +1,7 @@
 # A Kubernetes leader stopped late
 
+**Found by:** the review of deb9149.
+
 **How it showed.** With `ReleaseOnCancel`, a leader that was cut off was stopped by client-go 4 to 6 s after another
 had started. `Guard`'s context ended in time, but client-go's own context and `OnStoppedLeading` did not.
 

@@ -1,5 +1,7 @@
 # A busy frontend slows lease time though it serves every holder
 
+**Found by:** the review of deb9149.
+
 **How it showed.** At deb9149 the bench reported one `late_expiry` in one of four runs at the peak: a million renewed leases of 40 s, 40% of their
 holders killed, and the leader killed as those ran out. That history was not kept, so the cause below is proved only for the smaller runs.
 

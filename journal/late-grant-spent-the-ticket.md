@@ -1,5 +1,7 @@
 # A late grant spent its ticket
 
+**Found by:** the review of deb9149.
+
 **How it showed.** `redeem --ttl 3s` met an outage of 4 s. The grant came too late to be believed, so the client released
 it. A stranger took the name, and the ticket was gone.
 

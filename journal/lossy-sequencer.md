@@ -1,5 +1,7 @@
 # A sequencer that lost 70% of its datagrams stayed in office
 
+**Found by:** the review of deb9149.
+
 **How it showed.** The stamping sequencer lost 70% of its datagrams to and from the other servers. Beliefs lapsed and lease time ran at 30 to 47% for as long as that lasted (P7, P8).
 
 **Cause.** Under load it was never silent for a timeout, and answers trickled on.

@@ -1,5 +1,7 @@
 # A revocation that was itself lost (partly open)
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 **How it showed.** A key was revoked while two replicas were down, and the other three disks were lost. After `accept-loss` the key worked again, with the
 rights that it had. The same went for a key that was rotated out, and for the first `client.key` after a second `init` under the same keys.
 

@@ -1,5 +1,7 @@
 # Markers that missed a run
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A replica ran once as another user, or with another `marker_directory`. An older copy was put back and run as before. It passed for
 `verified`, and that one disk gave a lease two holders. The opposite happened when five disks moved to other machines and back: all were `lost`, though they were the newest.
 

@@ -1,5 +1,7 @@
 # Mistakes around a restore
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A restored cluster ran under the old `cluster.key`. A restore numbers the principals anew, so a revoked key worked with another's rights. | The configuration only had to be not *behind* the key. | Their `[predecessor]` must be equal. | `Restoring.TheOldClusterKey…` |

@@ -1,5 +1,7 @@
 # Visitors that crashed the monitor, or shut out its health checks
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Sixteen visitors that sent a byte a second kept `/healthz` from answering, and 140 idle ones delayed it by 15 s. A thousand used up the
 descriptors. A rotation of the cluster key then aborted the monitor, and under `tidelock up` the whole cluster.
 

@@ -1,5 +1,7 @@
 # The monitor reported an outage that was not there, or never found its cluster
 
+**Found by:** the review of deb9149.
+
 **How it showed.** With five dead machines on its subnet, `/readyz` was 503 a quarter of the time, while clients were served. And a monitor that
 started before DNS worked never found a cluster whose names have only IPv6 addresses.
 

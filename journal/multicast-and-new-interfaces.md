@@ -1,5 +1,7 @@
 # A multicast cluster stopped for good after `ifdown; ifup`
 
+**Found by:** the review of deb9149.
+
 **How it showed.** With `multicast`, an interface was deleted and made again with the same address, as happens to a bond, a VLAN or a
 tunnel. Its server was cut off until it was restarted. On both sequencers' machines, or on all the replicas', that stopped the service (P5b).
 

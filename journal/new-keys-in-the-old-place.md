@@ -1,5 +1,7 @@
 # New keys in the old ones' place
 
+**Found by:** the review of deb9149, as a lead.
+
 **How it showed.** An operator deleted the disks and the keys, and made the cluster again with a shorter `max_ttl`, with `--first`, or with a fresh configuration. It granted a lease that an old holder still believed in.
 
 **Cause.** A cluster with new keys was thought to share nothing with its predecessor. It usually shares the folder of its keys.

@@ -1,5 +1,7 @@
 # A server that started on an old cluster key took it
 
+**Found by:** [the review of the keys' fixes](review-of-keys.md).
+
 **How it showed.** After `retire-cluster-key` had exited 0, something put an old `cluster.key` back. Running servers ignored it, but if all restarted, the thief was an operator again.
 One proxy was enough if its copy had both keys: it spoke to the sequencers under the new key, and let the thief in under the old. A monitor that never got the new key took old passes, and showed what it last saw.
 

@@ -1,5 +1,7 @@
 # One failed read condemned an intact disk
 
+**Found by:** the review of deb9149.
+
 **How it showed.** On three replicas one `pread` failed once during recovery, as when a shared storage path blinks. Each recorded `lost`, and only `accept-loss` was left.
 
 **Cause.** Recovery took a failed read for a bad checksum, and that verdict was for good.

@@ -1,5 +1,7 @@
 # One runner took its principal's rate
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 **How it showed.** A principal had `--rate 1000`, and its holder needed 470. A runner on another machine called every frontend with the same key.
 All 450 beliefs lapsed, and up to 120 leases expired.
 

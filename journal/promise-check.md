@@ -1,5 +1,7 @@
 # The audit passed with every known bug in place
 
+**Found by:** the review of deb9149.
+
 **Cause.** Its faults were short, total and on the servers' side: a link was up or down, and a disk was slow or gone. Only C++ clients contended. It knew nothing of
 forks, `tidelock run`, keys or accepted losses, and those are where the bugs were.
 

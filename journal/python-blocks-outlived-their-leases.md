@@ -1,5 +1,7 @@
 # Python's blocks outlived their leases
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 **How it showed.** Each of these breaks D15 or D9.
 
 - A block inside a second lease's block was cut off. Its task group worked for 9 s under the next holder.

@@ -1,5 +1,7 @@
 # Python's client hung
 
+**Found by:** the review of deb9149.
+
 **How it showed.**
 
 - A SIGTERM handler called `lease.release()` while the main thread was in a call. 3 of 58 processes deadlocked, and went on renewing.

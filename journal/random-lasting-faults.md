@@ -1,5 +1,7 @@
 # Random lasting faults
 
+**Found by:** the simulator's sweep.
+
 The sweep's trials make one kind of trouble at a time, and missed standstills that need two or three. [This trial](../docs/simulator.md#random-lasting-faults) spares only what P5 needs.
 It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-that-cannot-vote.md) and [hung-leader](hung-leader.md) by itself. With those mended, it found these.
 

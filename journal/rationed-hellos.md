@@ -1,5 +1,7 @@
 # A rotation waited for rationed hellos
 
+**Found by:** the review of deb9149.
+
 **How it showed.** 200 clients used a fifth of `--rate 1000`. After `rotate-principal`, about 60 lost their leases, though the old key had a day of grace.
 
 **Cause.** A client sent nothing between reading a new key and its welcome. Hellos are limited to a fiftieth of the rate, and the rest are dropped in silence.

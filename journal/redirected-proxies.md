@@ -1,5 +1,7 @@
 # A copy of a proxy's datagram drew its answers away
 
+**Found by:** the review of deb9149.
+
 **How it showed.** By reading: a sequencer answered a proxy wherever its latest datagram came from. A copy from another address that arrived before the
 original took the answers, until the next original. The threat table said that replies cannot be redirected.
 

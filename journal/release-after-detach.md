@@ -1,5 +1,7 @@
 # A deferred release freed a detached lease
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A Go function had the usual `defer lease.Release(ctx)`, and then passed `lease.Detach()` to
 another process. Its return freed the name, and a third process got it while the second one's renewal was good for 9.9 s more.
 

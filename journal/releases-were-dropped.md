@@ -1,5 +1,7 @@
 # Releases beyond the queue's limit were dropped
 
+**Found by:** the review of deb9149.
+
 **How it showed.** 30,000 C++ leases were destroyed together, and 13,479 of them stayed held for their whole TTL. That breaks D12.
 Go and Python had the same rule.
 

@@ -1,5 +1,7 @@
 # Key files that a rotation should have left alone
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Root rotated a key in place. The new file was root's, so the runner could not read it, and lost its lease when the grace ended.
 And `rotate-principal ops client.key`, a slip, exited 0: the running clients of `default` lost their leases, and got the rights of `ops`.
 

@@ -1,5 +1,7 @@
 # Calls that dropped their own results
 
+**Found by:** [a fourth reader of the libraries](review-of-commands-and-libraries.md).
+
 | how it showed | cause | fix |
 |---|---|---|
 | In Go, `lease.Transfer(ctx)` always failed, with the lease given up and no ticket, if `ctx` came from `lease.Context()`. | Giving the lease up cancels that context. | If giving up is what ended `ctx`, the call keeps only its deadline. So does `Release`, which had waited for just a second. |

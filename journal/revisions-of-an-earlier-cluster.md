@@ -1,5 +1,7 @@
 # A new cluster took an old one's revision for its own
 
+**Found by:** [a reader of the later fixes](review-of-later-fixes.md).
+
 **How it showed.** A cluster that was made with `--first`, or by `up`, counted revisions from 1. If it replaced another such cluster, a watcher that resumed
 after the old revision 2 was given the new changes from 3 on. It never heard that the first two were skipped, or that the old leases were gone. That breaks D62 and D18.
 

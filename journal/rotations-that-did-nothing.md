@@ -1,5 +1,7 @@
 # Rotations that reported what they had not done
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Each step of the rotation after a theft exited 0, and the thief then added an admin. That happened if an earlier
 rotation had been left unfinished, or if step 3 was forced while a proxy had its own copy of the file. On separate machines, the steps also
 exited 3, "nothing was done", after changing the file. And a server or monitor that had once failed to read a new key file kept the old keys for good.

@@ -1,5 +1,7 @@
 # `run` did not kill its command while its log was stalled
 
+**Found by:** the review of deb9149.
+
 **How it showed.** With `tidelock run x -- job >> /share/log`, one partition cut off both Tidelock and the share. The job took 235 more
 steps in the first 5 s of the next holder's lease, in the default mode.
 

@@ -1,5 +1,7 @@
 # `run --no-namespace` let work outlive the lease
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 | how it showed | test |
 |---|---|
 | The command was stuck on a stalled filesystem, and its workers went on. | `faults/run_outlives.py stuck-parent` |

@@ -1,5 +1,7 @@
 # One principal could take every handshake
 
+**Found by:** the review of deb9149.
+
 **How it showed.** By reading: the default rate allows a principal 30,000 handshakes a second, and a frontend makes 10,000 in all. So one principal could keep
 the new clients of all others, and the operator's commands, from connecting. The threat table said otherwise.
 

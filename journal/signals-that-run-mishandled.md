@@ -1,5 +1,7 @@
 # Signals that `run` and the lease commands mishandled
 
+**Found by:** [a fourth reader of the commands](review-of-commands-and-libraries.md).
+
 The first two break D61.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # Lease time was slow while every holder was served
 
+**Found by:** the review of deb9149.
+
 **How it showed.** With syncs of 150 ms, or a flood that made a frontend drop one datagram in ten, every holder stayed safe. But lease time ran 32 times more slowly, and a dead holder's lease passed on many seconds late (P8).
 
 **Cause.** A frontend called itself late on two signs that need harm nobody: an urgent call in flight for 150 ms, and a socket that had not been empty for 300 ms.

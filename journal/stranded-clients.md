@@ -1,5 +1,7 @@
 # Clients that could reach only the standby
 
+**Found by:** the review of deb9149.
+
 **How it showed.** In the cluster that `init` makes, the stamping sequencer lost datagrams of over 900 bytes, or reached only the replicas. Service never
 came back, and 200 of 200 leases of a running holder expired (P5, P7). `LastingFault.InTheSequencersNetwork` passed, because the simulator's
 `larger_than()` spared clients' datagrams.

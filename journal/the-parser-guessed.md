@@ -1,5 +1,7 @@
 # The parser guessed
 
+**Found by:** the review of deb9149, and later readers of its fixes.
+
 **How it showed.**
 
 - `run job -- find DIR ! -name '[0-9]*[0-9]' -delete` deleted the files that it should keep, and `acquire-all '[::7]'` took

@@ -1,5 +1,7 @@
 # The wait for proxies expired live leases, and kept dead ones
 
+**Found by:** the review of deb9149.
+
 **How it showed.** Where clients can reach only the proxies, 35 s without them expired every lease. So, for some leases, did one proxy that returned from a power cut
 before the others. And with the proxies long dead, each restart of a sequencer, or of a proxy that kept crashing, began the 30 s of slow lease time again.
 

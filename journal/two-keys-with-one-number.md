@@ -1,5 +1,7 @@
 # A stolen cluster key lived on under its successor's number
 
+**Found by:** [the review of the keys' fixes](review-of-keys.md).
+
 **How it showed.** A rotation made key 2, and the file leaked. The operator put back the file from before, rotated, and retired the old key, all with exit 0. A connection that had been made
 under the leaked key 2 was still served.
 

@@ -1,5 +1,7 @@
 # Sessions lapsed faster than very slow disks could uphold them (open from 10 s)
 
+**Found by:** the simulator, after the fix that makes sessions lapse.
+
 **How it showed.** Every write took 6 s on all disks. Nothing was answered until they recovered, against P5. At deb9149, before sessions lapsed, calls took three writes.
 
 **Cause.** A session lapsed 10 s after the last saved slot was *stamped* (`nopaxos/lapse.h`). That slot is up to two writes old when the next is saved.

@@ -1,5 +1,7 @@
 # What no server can know
 
+**Found by:** the review of deb9149.
+
 Each case below has a twin: another run in which every running server and command sees exactly the same, and in which a promise makes it serve. So no rule can refuse one
 and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
 An independent reader [tried to refute each argument](review-of-histories.md), and broke one. [Another](#a-second-attempt) narrowed that one further.

@@ -1,5 +1,7 @@
 # A client's file with the wrong number of replicas
 
+**Found by:** the review of deb9149.
+
 **How it showed.** A client whose file said `replicas = 3`, for a cluster of five, worked until a handover. Then its calls
 failed with "no answer in time", though the cluster was healthy and had executed them. With 7, no call worked.
 

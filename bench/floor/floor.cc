@@ -9,6 +9,9 @@
 // each client). With DIR, a replica syncs what it received to disk before it answers.
 // LINGER_US in the environment makes the sequencer rest that long between rounds, for fuller
 // batches.
+// It is off so that the floor adds no delay of its own. Set it on separate machines, where
+// datagrams are costly. Its gain here was not measured by itself; journal/separate-machines.md has
+// a run with 500 us.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <netdb.h>

@@ -26,6 +26,9 @@ type Options struct {
 	Limit uint16
 	Value string // Up to 256 bytes for others to read, such as the holder's address.
 	// Leaves renewal to Lease.Renew. Otherwise it happens before a third of the TTL has passed.
+	// So a worker that hangs loses its lease. It is off because one late Renew loses it too; use it
+	// where a lease should last only while work progresses. No gain was measured. It has no journal
+	// entry of its own; journal/flow-control.md says when such a renewal is urgent.
 	ManualRenewal bool
 }
 

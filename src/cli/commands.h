@@ -25,6 +25,8 @@ enum class Exit {
 
 struct Options {
   std::string config_file = "local/tidelock.toml";
+  // Output that a script can parse; use it there. Off, since people read text. There is no gain to
+  // measure, and no journal entry.
   bool json = false;
 
   [[nodiscard]] config::Config load_config() const { return config::load(config_file); }

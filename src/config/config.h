@@ -42,10 +42,18 @@ struct Config {
   std::string cluster_id;
   Path cluster_key;  // Only servers and operators have this file.
   Path client_key;   // What a client uses unless it is given another.
+  // Sends each stamp once, not once for each replica. Off, because copies work on any network, and
+  // no gain showed on loopback (p50 1.12 and 1.15 ms, against 1.11 to 1.30). The gain on a real
+  // network was not measured. Try it if all servers share a subnet, and sending is the sequencer's
+  // limit. See journal/doors-linger-multicast.md.
   std::optional<net::Address> multicast;
 
   std::vector<Replica> replicas;
   std::vector<Sequencer> sequencers;
+  // They take the clients' datagrams off the sequencers. On virtual machines of 4 cores, eight
+  // carried 250,000 operations a second at a p99 of 22 ms; with none, 100,000 was the limit. None
+  // by default, since each costs a machine and a hop. Add them well before that limit, one for each
+  // 30,000 a second. See journal/frontends-on-separate-machines.md.
   std::vector<Proxy> proxies;
   std::vector<Controller> controllers;
 

@@ -24,6 +24,8 @@ int run(int argc, char** argv) {
   local.add_option("--rounds", ordeal.rounds, "How often to inflict each kind of fault");
   local.add_option("--load", ordeal.load, "A workload to run meanwhile")->check(CLI::ExistingFile);
   bool steady = false;
+  // Judges whether leases last and pass on in time. Off, since that needs a quiet machine; use it
+  // on one. There is no gain to measure. See journal/audit.md.
   local.add_flag("--steady", steady, "Record for P7 and P8 instead");
   local.add_option("--holder", ordeal.holders, "A language, and its holder for --steady");
   local.add_option("--only", ordeal.only, "The faults for --steady, by name");

@@ -61,13 +61,17 @@ int main(int argc, char** argv) {
 
   CLI::App app("Runs Tidelock in a simulated world. A seed and a commit replay a run exactly.");
   auto* one = app.add_option("--seed", seed, "Replay this seed");
+  // Off, since it prints every event. Use it to read a failing seed. It has no measured gain, and
+  // no journal entry; nor have --fleets and --probes. See docs/simulator.md.
   app.add_flag("--trace", trace, "Print every packet, write and fault")->needs(one);
   auto* many = app.add_option("--seeds", range, "Run the seeds from A to B")->type_name("A..B");
   many->excludes(one);
   app.add_option("--count", count, "Run this many fresh seeds")->excludes(one, many);
   app.add_option("--threads", threads, "By default, one for each core")->check(CLI::Range(1, 1024));
+  // Off, so that a sweep tries every kind of seed. Use it after a change to flow control.
   app.add_flag("--fleets", fleets, "Take only seeds that draw a fleet")->excludes(one, many);
   app.add_option("--trial", trial, "Force one trial, such as 'partial partition'");
+  // Off, for a short report. Use it to see whether a sweep reaches a new path.
   app.add_flag("--probes", probes, "Print how often each rare path was reached")->excludes(one);
   CLI11_PARSE(app, argc, argv);
 

@@ -11,6 +11,9 @@ namespace {
 
 struct Monitor {
   std::string address = monitor::kUsualAddress;
+  // TLS keeps passes secret on the network; its cost was not measured. Off, since it needs a
+  // certificate, and the monitor listens on loopback by default. Any other address requires it. See
+  // journal/monitor.md.
   std::string certificate;
   std::string certificate_key;
 
@@ -41,6 +44,8 @@ struct Monitor {
 struct MakePass {
   std::string key_file;
   Millis lifetime = monitor::kUsualLifetime;
+  // Such a pass shows no lease if it leaks. Off, since a person wants the page. Use it for
+  // Prometheus. There is no gain to measure. See journal/monitor.md.
   bool metrics_only = false;
 
   void declare(CLI::App& app) {

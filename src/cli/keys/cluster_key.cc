@@ -53,6 +53,9 @@ class Rollout {
 
   seal::Keyring keyring;
   ClusterStatus status;
+  // Changes the file without waiting for every server, or for clients of the old key. Off, because
+  // it can cut them off. Use it after a theft, or while a server is down. There is no gain to
+  // measure. See journal/rotations-that-did-nothing.md.
   bool force = false;
 
  private:
@@ -75,6 +78,9 @@ class Rollout {
 };
 
 struct Rotate : Rollout {
+  // Finishes the rotation that has begun. Off, because its key may be in a stolen file, and the
+  // operator would take it for a new one. Use it after an exit of 4. There is no gain to measure.
+  // See journal/rotations-that-did-nothing.md.
   bool resume = false;
 
   void declare(CLI::App& app) {

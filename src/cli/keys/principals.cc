@@ -145,6 +145,9 @@ struct Add : Target {
 struct Set : Target {
   PolicyFlags flags;
   std::vector<std::string> dropped;
+  // Drops a right to hold without waiting for the principal's leases to end. Off, because running
+  // holders could lose them. Use it if they are meant to. There is no gain to measure, and no
+  // journal entry; see docs/security.md.
   bool force = false;
 
   void declare(CLI::App& app) {
@@ -189,6 +192,9 @@ struct Set : Target {
 struct Rotate : Target {
   std::string key_file;
   Millis grace = 24h;
+  // Ends an older key's grace, so that a rotation need not wait for it. Off, because clients that
+  // still use that key lose their leases. Use it after a theft. There is no gain to measure. See
+  // journal/stale-believers.md.
   bool force = false;
 
   void declare(CLI::App& app) {

@@ -24,6 +24,8 @@ void add_terms(CLI::App& app, LeaseOptions& terms) {
 }
 
 void add_sharing(CLI::App& app, LeaseOptions& terms) {
+  // Lets many hold the name at once. Off, since a lease should exclude others unless its holder
+  // says otherwise. Use it for readers. There is no gain to measure. See journal/lease-rules.md.
   CLI::Option* shared = app.add_flag_callback(
       "--shared", [&terms] { terms.limit = LeaseOptions::kShared; }, "Share it with other sharers");
   app.add_option("--limit", terms.limit, "Share it among at most this many: a semaphore")

@@ -86,6 +86,9 @@ struct Run {
     terms.wait = LeaseOptions::kForever;
     add_sharing(app, terms);
     add_terms(app, terms);
+    // Lets `run` work where PID namespaces are forbidden, as under Docker's default profile; use it
+    // there. Off, because a traced command cannot use a debugger, and each fork waits for the
+    // reaper. No gain in speed was measured. See journal/run-without-a-namespace.md.
     app.add_flag("!--no-namespace", job.in_namespace,
                  "Trace it instead of giving it a PID namespace. It cannot use sudo or a debugger");
     access.declare(app);

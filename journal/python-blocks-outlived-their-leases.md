@@ -49,5 +49,15 @@ If a later Python renames them, it finds less, and those tests fail.
 
 The block forgot those tasks if the doubt passed while it wound down, and then released the lease under them. It now remembers each until it ends (`test_such_a_child_stops_though_the_doubt_passes…`).
 
-**Still open** (`test_work_stops_though…`). A stack that is in no `async with` has no task to cancel. And a task group's children are found only once its body has ended,
-by when a `gather` in one of them may have left its own children behind. Cancelling every task that was started inside the block would reach those, but shielded ones too.
+**Work that the cancellation reached later.** Those tasks were listed only at the moments when the library cancelled the block. But a cancellation travels on: a task group passes it on when its body
+has ended, and a `gather` in a child then lets go of its own children. The end of the block also waited for one list, though a task on it could leave others behind.
+Now one rule replaces the lists: from a block's first cancellation, the library looks again after each step of each of its tasks. Whatever they wait for is the block's work until it ends.
+All of it is cancelled again once the lease is no longer safe, and the block ends only when none is left (`test_work_stops_though_a_groups…`, `test_work_stops_though_it_began…`).
+Cancelling every task that was started inside the block was no option, since it would reach shielded ones.
+The cost: a callback for each of those steps, even if the block drops its cancellation and the doubt passes.
+
+**A stack that is in no `async with`.** If a helper task had put the lease on it and ended, there was no task to cancel. The block now passes to the nearest living task that waited for the helper,
+just as if that task had entered it (`test_work_stops_though_a_helper…`). The cost: each block reads its task's done callbacks as it begins, which are private too. And if a helper leaks an open block, doubt now cancels the task that waited for it.
+
+**Still open** (`test_work_stops_though_a_helper…[unawaited]`). If nobody waits for that helper yet when it enters the block, nothing names a task: asyncio does not record who started one.
+Guessing from who refers to the stack would cancel bystanders.

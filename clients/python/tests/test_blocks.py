@@ -5,8 +5,9 @@ import contextlib
 import copy
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from support import Relay, patient
@@ -274,35 +275,107 @@ def test_a_block_that_waits_for_such_a_child_keeps_its_own_error(name: str) -> N
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: by then, nothing ties this task to the block")
-def test_work_stops_though_a_groups_gather_has_left_it_behind(name: str) -> None:
-    async def gather(child: Awaitable[None]) -> None:
-        await asyncio.gather(child, asyncio.sleep(LONG))
+async def _gather(child: Awaitable[None]) -> None:
+    await asyncio.gather(child, asyncio.sleep(LONG))
 
+
+def test_work_stops_though_a_groups_gather_has_left_it_behind(name: str) -> None:
     async def story() -> None:
         async with AsyncClient(patient()) as client:
             lease = await client.acquire(name, ttl=LONG, auto_renew=False)
             with contextlib.suppress(errors.InDoubtError):
                 async with lease, asyncio.TaskGroup() as group:
                     lease._ttl, lease._until = 0.4, now() + 0.4
-                    child = asyncio.create_task(_lose_cancellations("one", seconds=1))
-                    group.create_task(gather(child))
+                    child = asyncio.create_task(_lose_cancellations("one", seconds=30))
+                    group.create_task(_gather(child))
                     await asyncio.sleep(LONG)
-            await asyncio.wait([child])
             assert child.cancelled()
 
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: no task is inside this stack")
-def test_work_stops_though_a_helper_put_its_lease_on_a_bare_exit_stack(name: str) -> None:
+@pytest.mark.parametrize("how", ["gather", "group"])
+def test_work_stops_though_it_began_as_its_block_wound_down(name: str, how: str) -> None:
+    """A child starts it, after the block's first cancellation and before the child's last."""
+
+    async def child(parent: asyncio.Task[None], began: asyncio.Event) -> None:
+        began.set()
+        while not parent.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([parent])
+        await asyncio.sleep(30)
+
+    async def story() -> None:
+        async def parent() -> None:
+            with contextlib.suppress(asyncio.CancelledError):
+                await go.wait()
+            children.append(asyncio.create_task(child(task, began)))
+            await _gather(children[0])
+
+        children: list[asyncio.Task[None]] = []
+        go, began = asyncio.Event(), asyncio.Event()
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                async with lease, asyncio.TaskGroup() as group:
+                    task = (group.create_task if how == "group" else asyncio.create_task)(parent())
+                    await asyncio.sleep(0)
+                    lease._until = now()
+                    try:
+                        await (asyncio.sleep(LONG) if how == "group" else _gather(task))
+                    finally:
+                        go.set()
+                        await began.wait()
+                        lease._ttl = 0.4
+            assert children[0].cancelled()
+
+    asyncio.run(story())
+
+
+async def _by_a_helper(how: str, work: Coroutine[Any, Any, object]) -> None:
+    if how == "task":
+        await asyncio.create_task(work)
+    elif how == "gather":
+        await asyncio.gather(work)
+    elif how == "wait":
+        await asyncio.wait([asyncio.create_task(work)])
+    elif how == "wait_for":
+        await asyncio.wait_for(asyncio.create_task(work), LONG)
+    elif how == "group":
+        async with asyncio.TaskGroup() as group:
+            group.create_task(work)
+    elif how == "nested":
+        await _by_a_helper("gather", _by_a_helper("group", _by_a_helper("wait_for", work)))
+    else:
+        helper = asyncio.create_task(work)
+        while not helper.done():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        *("task", "gather", "wait", "wait_for", "group", "nested"),
+        pytest.param("unawaited", marks=pytest.mark.xfail(reason="a known issue: it has no heir")),
+    ],
+)
+def test_work_stops_though_a_helper_put_its_lease_on_a_bare_exit_stack(name: str, how: str) -> None:
+    async def work(lease: AsyncLease) -> None:
+        stack = contextlib.AsyncExitStack()
+        await _by_a_helper(how, stack.enter_async_context(lease))
+        lease._until = now()
+        try:
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(1 if how == "unawaited" else 30)
+        finally:
+            with pytest.raises(errors.InDoubtError):
+                await stack.aclose()
+
     async def story() -> None:
         async with AsyncClient(patient()) as client:
-            lease, stack = await client.acquire(name, ttl=LONG), contextlib.AsyncExitStack()
-            await asyncio.gather(stack.enter_async_context(lease))
-            await client.close()
-            with pytest.raises(asyncio.CancelledError):
-                await asyncio.sleep(1)
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            await asyncio.create_task(work(lease))
+            assert asyncio.current_task().cancelling() == 0  # type: ignore[union-attr]
 
     asyncio.run(story())
 

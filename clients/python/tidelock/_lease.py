@@ -11,7 +11,7 @@ from . import errors
 from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
-from ._tasks import Task, awaited_by, tasks_inside
+from ._tasks import Task, Work, tasks_inside, waiting_for, work_of
 
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
@@ -69,6 +69,7 @@ class AsyncLease:
         self._detached = self._in_block = False
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
+        self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
         self._entry = session.renewer.add(self) if auto_renew else None
 
     def __copy__(self) -> Self:
@@ -216,63 +217,73 @@ class AsyncLease:
             await self._release_after_block(wait=False)
             raise self._in_doubt()
         self._guard_task(task, task.cancelling())
+        self._heirs = waiting_for(task)
         self._guard = task.get_loop().call_soon(self._check_block)
         return self
 
     def _guard_task(self, task: Task, cancels_before: int) -> None:
         self._task, self._cancels_before, self._cancels = task, cancels_before, 0
         self._cancelled_at: float | None = None  # In the present spell of doubt.
-        self._children: set[Task] = set()  # Those that were cancelled with it, in any spell.
 
     def _has_task(self) -> bool:
-        """A helper task may have entered the lease into the exit stack of another, and ended."""
-        if self._task.done() and (owner := tasks_inside(self._task.get_loop()).get(id(self))):
-            self._guard_task(owner, 0)
+        """A block outlives a helper task that entered it into an exit stack.
+
+        It passes to the task that is inside the stack, or else to one that waited for the helper.
+        """
+        if self._task.done():
+            inside = tasks_inside(self._task.get_loop()).get(id(self))
+            if heir := inside or next((task for task in self._heirs if not task.done()), None):
+                self._guard_task(heir, 0)
         return not self._task.done()
+
+    def _children(self) -> list[Task]:
+        return self._work.running() if self._work else []
 
     def _check_block(self) -> None:
         """A callback, since a task would need more turns of the loop, and the block gets each."""
         self._guard = None
-        self._children = {child for child in self._children if not child.done()}
         if self.standing is Standing.HELD and not self._session.closing:
             self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
-        elif not self._has_task() or (self._handed_over_by is self._task and not self._children):
+        elif not self._has_task() or (self._handed_over_by is self._task and not self._children()):
             return
         elif self._cancelled_at is None:
             self._cancelled_at, nap = now(), self._cancel_block()
         # A cancellation can be lost, as in Python 3.11's `wait_for`, and we cannot tell that from
         # a block that is winding down. So that has a limit.
         elif (nap := max(self.safe_until, self._cancelled_at + self._ttl / 8) - now()) <= 0:
-            for child in awaited_by(self._task):  # A TaskGroup passes on only the first.
+            for child in self._children():  # A TaskGroup passes on only the first.
                 child.cancel()
             nap = self._cancel_block()
         self._guard = self._task.get_loop().call_later(min(nap, LONGEST_NAP), self._check_block)
 
     def _cancel_block(self) -> float:
         """Gives the time until the next check."""
-        self._children |= awaited_by(self._task)
+        self._work = self._work or work_of(self._task)
+        self._work.follow(self._task)
         self._cancels += self._task.cancel()
         _winding_down.add(self)
         return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
 
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         """`gather` ends with its first cancelled child. The others still need the lease."""
-        children = [child for child in self._children if not child.done()]
-        try:
-            if children and _caller() is self._task:
-                if self._entry:  # So that the wait has a limit even if the doubt passes.
-                    self._session.renewer.remove(self._entry)
+        cancelled = None
+        while (children := self._children()) and _caller() is self._task:
+            if self._entry:  # So that the wait has a limit even if the doubt passes.
+                self._session.renewer.remove(self._entry)
+            try:
                 await asyncio.gather(*children, return_exceptions=True)
-        except asyncio.CancelledError:
-            # Our own cancellations must not replace the error that the block ended with.
-            if kind is None or self._task.cancelling() > self._cancels_before + self._cancels:
-                await self._leave_block(asyncio.CancelledError)
-                raise
+            except asyncio.CancelledError as error:
+                cancelled = error
+        # Our own cancellations must not replace the error that the block ended with.
+        by_others = self._task.cancelling() > self._cancels_before + self._cancels
+        if cancelled and (kind is None or by_others):
+            await self._leave_block(asyncio.CancelledError)
+            raise cancelled
         await self._leave_block(kind)
 
     async def _leave_block(self, kind: type[BaseException] | None) -> None:
-        standing, self._in_block = self.standing, False
+        standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
         taken_away = self._handed_over and self._handed_over_by is not self._task
         _winding_down.discard(self)
         if self._guard:

@@ -1,14 +1,15 @@
 """What asyncio does not tell about tasks. If its insides change, these find less, but do not fail.
 
-A thousand leases may fall into doubt together, so each answer is kept for one turn of the loop.
+A thousand leases may fall into doubt together, so they share each answer.
 """
 
 import asyncio
 import contextlib
 import functools
 import gc
-from collections.abc import Iterator
-from types import FrameType, MethodType
+import weakref
+from collections.abc import Callable, Iterator
+from types import FrameType, FunctionType, MethodType
 from typing import Any
 
 Task = asyncio.Task[Any]
@@ -32,20 +33,90 @@ def _awaited_in(frame: FrameType) -> list[object]:
     return []
 
 
-@functools.cache
-def awaited_by(task: Task) -> frozenset[Task]:
-    """The tasks that its cancellation reaches: by `await`, `gather`, `wait_for` or a TaskGroup."""
-    task.get_loop().call_soon(awaited_by.cache_clear)
-    found: set[object] = set()
-    todo: list[object] = [task]
+def _awaited_by(task: Task) -> Iterator[Task]:
+    """The tasks that it would cancel in turn: by `await`, `gather`, `wait_for` or a TaskGroup."""
+    todo: list[object] = [getattr(task, "_fut_waiter", None)]
+    for step in _coroutines(task):
+        todo += _awaited_in(step.cr_frame)
     while todo:
-        future = todo.pop()
-        if asyncio.isfuture(future) and not future.done() and future not in found:
-            found.add(future)
-            todo += [getattr(future, "_fut_waiter", None), *getattr(future, "_children", ())]
-            for step in _coroutines(future):
-                todo += _awaited_in(step.cr_frame)
-    return frozenset(each for each in found - {task} if isinstance(each, asyncio.Task))
+        if isinstance(future := todo.pop(), asyncio.Task):
+            yield future
+        else:
+            todo += getattr(future, "_children", ())
+
+
+class Work:
+    """Each task that a cancelled task waits for, directly or not, now or later, until it ends.
+
+    A cancellation travels on as the tasks wind down, and a `gather` then lets go of children that
+    still run. So this looks again after each step of each task, for as long as anybody keeps it.
+    """
+
+    def __init__(self) -> None:
+        self._roots: set[Task] = set()
+        self._tasks: set[Task] = set()
+
+    def running(self) -> list[Task]:
+        return [task for task in self._tasks if not task.done()]
+
+    def follow(self, root: Task) -> None:
+        if root not in self._roots:
+            self._roots.add(root)
+            self._tasks.discard(root)
+            self._look(root)
+
+    def _look(self, *todo: Task) -> None:
+        while todo:
+            found: set[Task] = set()
+            for task in todo:
+                if task.done():
+                    self._tasks.discard(task)
+                    continue
+                found.update(_awaited_by(task))
+                _after_next_step(task, weakref.WeakMethod(self._look))
+            todo = tuple(found - self._tasks - self._roots)
+            self._tasks.update(todo)
+
+
+_work_of: weakref.WeakValueDictionary[Task, Work] = weakref.WeakValueDictionary()
+
+
+def work_of(task: Task) -> Work:
+    return _work_of.setdefault(task, Work())
+
+
+def _after_next_step(task: Task, method: weakref.WeakMethod[Callable[[Task], None]]) -> None:
+    def call(_: object = None) -> None:
+        if look := method():
+            look(task)
+
+    if (awaited := getattr(task, "_fut_waiter", task)) is None:
+        task.get_loop().call_soon(call)
+    else:
+        awaited.add_done_callback(call)
+
+
+def _woken_by(callback: object) -> list[object]:
+    """What a done callback of `await`, a TaskGroup, `wait_for`, `gather` or `wait` passes on to."""
+    if isinstance(callback, functools.partial):
+        return list(callback.args)
+    if isinstance(callback, FunctionType) and callback.__module__ == "asyncio.tasks":
+        return gc.get_referents(*callback.__closure__ or ())
+    owner = getattr(callback, "__self__", None)
+    return [getattr(owner, "_parent_task", None) if isinstance(owner, asyncio.TaskGroup) else owner]
+
+
+def waiting_for(task: Task) -> list[Task]:
+    """The tasks that it will return to, directly or not, from the nearest."""
+    futures: list[asyncio.Future[Any]] = [task]
+    seen = set(futures)
+    for future in futures:
+        for callback, *_ in getattr(future, "_callbacks", None) or ():
+            for each in _woken_by(callback):
+                if isinstance(each, asyncio.Future) and each not in seen:
+                    seen.add(each)
+                    futures.append(each)
+    return [each for each in futures[1:] if isinstance(each, asyncio.Task)]
 
 
 def _open_in(holder: object) -> Iterator[object]:

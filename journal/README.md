@@ -81,6 +81,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [false-health](false-health.md): `wait-healthy` approved stops that took the service down.
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.
 - [monitors-socket](monitors-socket.md): the monitor reported an outage that was not there, or never found its cluster.
+- [rejections-ended-passes](rejections-ended-passes.md): a server with an old key file locked everybody out of the monitor.
 - [controller-that-cannot-adopt](controller-that-cannot-adopt.md): it forced several failovers a second.
 - [grants-never-handed-over](grants-never-handed-over.md): the bench counted them as lost leases.
 

@@ -23,5 +23,5 @@ One proxy was enough if its copy had both keys: it spoke to the sequencers under
 It reaches no state, but it answers the thief, and a controller believes the thief's reports. With both keys, a proxy or a sequencer believes a thief who poses as its peer until the first datagram from a real one, or from an operator.
 An unlisted proxy that is cut off for under 30 s, just as the retirement ends, can still pass on the calls that it took meanwhile (`Peers.AProxyThatWasBrieflyAway…`).
 A forwarded call does not say which key it came under. Dropping the queue on hearing of the retirement is too late, since the proxy may send first; and a much shorter gap would cut off a listed proxy that stalls during step 3.
-A forged rejection is the same 13 bytes as a true one, and the servers share no other key with that monitor (`test_a_forged_rejection_ends_no_pass`). Ignoring rejections would let a stolen pass work on, which is worse.
+A forged rejection still ends a monitor's passes in an outage: [why](rejections-ended-passes.md#still-open).
 A monitor that hears no server at all cannot tell a retirement from an outage. Expected to fail: `Rotation.AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief`.

@@ -106,9 +106,11 @@ void Lookout::note_retirement() {
     if (process && process->keys == trimmed.fingerprint()) draft_.retired_below = trimmed.current;
   }
   // One that lacks the new key hears only rejections. Anyone on the path can forge those, so the
-  // word of any replica overrules them.
+  // word of any replica overrules them. A server with an older file than ours knows nothing.
   const std::optional<seal::Complaint>& complaint = draft_.status.complaint;
-  if (complaint && complaint->why != seal::Drop::kOtherVersion) draft_.key_refused = true;
+  if (complaint && complaint->why != seal::Drop::kOtherVersion && !complaint->is_behind) {
+    draft_.key_refused = true;
+  }
   const auto answered = [](const auto& report) { return report.has_value(); };
   if (std::ranges::any_of(draft_.status.replicas, answered)) draft_.key_refused = false;
 }

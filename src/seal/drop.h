@@ -36,6 +36,7 @@ struct Dropped {
 struct Complaint {
   Drop why = Drop::kMalformed;
   std::uint8_t their_version = 0;
+  bool is_behind = false;  // It is of our cluster, and our key is newer than any in its file.
 
   // What is wrong and what to do, for a person.
   [[nodiscard]] std::string explain() const;

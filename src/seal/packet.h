@@ -40,7 +40,8 @@ struct [[gnu::packed]] Prefix {
   std::uint64_t id = 0;
 };
 
-// The only datagram without a tag: its receiver and we have no key in common.
+// The only datagram without a tag: its receiver and we have no key in common. To an operator
+// whose epoch is later than all of ours, Keyring::cluster() follows it.
 struct [[gnu::packed]] Rejection {
   Prefix prefix;  // With the id of the datagram that was dropped.
   Drop why = Drop::kMalformed;

@@ -43,6 +43,7 @@ void PeerChannel::rekey(Keyring keyring) {
     }
   }
   keyring_ = std::move(keyring);
+  cluster_ = keyring_.cluster();
   own_.epoch = keyring_.current;
   own_.older_keys = keyring_.current - keyring_.keys.front().epoch;
   own_key_ = run_key(*keyring_.find(keyring_.current), own_);
@@ -91,9 +92,12 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
   const auto prefix = peek_prefix(datagram);
   if (!prefix) return Dropped{Drop::kMalformed};
   if (prefix->kind == Kind::kRejection) {
-    const auto complaint = read_rejection(datagram);
-    if (complaint && own_.from == kOperator && prefix->id == own_.prefix.id) return *complaint;
-    return Dropped{Drop::kMisdirected};
+    auto complaint = read_rejection(datagram);
+    if (!complaint || own_.from != kOperator || prefix->id != own_.prefix.id) {
+      return Dropped{Drop::kMisdirected};
+    }
+    complaint->is_behind = datagram.substr(sizeof(Rejection)) == bytes_of(cluster_);
+    return *complaint;
   }
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
 
@@ -106,7 +110,10 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
 
   if (const auto why = authenticate(*header, datagram, now, plain)) {
     const bool someone_waits = header->from == kOperator && why != Drop::kReplayed;
-    return someone_waits ? rejector_.reject(datagram, *why, now) : Dropped{*why};
+    if (!someone_waits) return Dropped{*why};
+    // Another cluster's epochs say nothing of its key. A forger gains nothing by naming ours.
+    const bool is_behind = header->epoch > keyring_.keys.back().epoch;
+    return rejector_.reject(datagram, *why, now, is_behind ? bytes_of(cluster_) : ByteView{});
   }
   return unwrap(*header, plain);
 }

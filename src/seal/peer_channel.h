@@ -87,6 +87,7 @@ class PeerChannel {
   std::variant<FromPeer, Dropped, Complaint> unwrap(const PeerHeader& header, ByteView plain) const;
 
   Keyring keyring_;
+  Fingerprint cluster_;
   Epoch retired_below_ = 0;  // By the word of a holder of a later key. Our file may be an old copy.
   PeerHeader own_;           // The fields that all our datagrams share.
   Key own_key_{};

@@ -13,13 +13,13 @@ namespace tidelock::seal {
 class Rejector {
  public:
   // The rejection in the result lasts until the next call.
-  Dropped reject(ByteView datagram, Drop why, Instant now);
+  Dropped reject(ByteView datagram, Drop why, Instant now, ByteView detail = {});
 
  private:
   static constexpr Rate kRejections{.per_second = 2000, .burst = 200};
 
   RateLimit limit_;
-  Rejection last_;
+  Bytes last_;
 };
 
 // What a rejection says. Its id is the caller's to check.

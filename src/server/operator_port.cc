@@ -65,11 +65,14 @@ void OperatorPort::drain(Handler handle) {
     challenges_[*peer.from] = report->challenge;
     handle(peer.from->index, *report);
   };
+  const auto on_complaint = [&](const seal::Complaint& complaint) {
+    if (!complaint_ || !complaint.is_behind) complaint_ = complaint;
+  };
   outbox_.flush();
   Bytes plain;
   intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
     std::visit(Overloaded{on_peer, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
-                          [&](const seal::Complaint& complaint) { complaint_ = complaint; }},
+                          on_complaint},
                channel_.open(datagram.bytes, now, plain));
   });
 }

@@ -39,6 +39,45 @@ class Outage(Configured):
     def test_a_pass_works_while_no_server_answers(self):
         self.assertEqual(self.status_of_a_pass(forge=False), 200)
 
+    def rotate_and_stop(self):
+        up = self.spawn("up", "--json", stdout=subprocess.PIPE)
+        up.stdout.readline()
+        eventually(lambda: self.tidelock("wait-healthy").returncode == 0)
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        up.terminate()
+        up.wait()
+
+    def monitor_a_sequencer_with(self, key_file):
+        """No other server runs. Returns a function that gives the status of a pass."""
+        (self.folder / "other.toml").write_text(
+            self.config.read_text().replace("cluster.key", key_file))
+        self.spawn("sequencer", "0", "--config", "other.toml")
+        eventually(lambda: "turned us away" in self.tidelock("status").stdout)
+        url, bearer = f"http://{self.host}:7480/", self.must("pass")
+        self.spawn("monitor", "--listen", f"{self.host}:7480")
+        eventually(lambda: get(url + "healthz")[0] == 200)
+        return lambda: get(url + "api/overview", bearer)[0]
+
+    def test_a_server_with_an_old_key_file_ends_no_pass(self):
+        shutil.copy(self.folder / "cluster.key", self.folder / "old.key")
+        self.rotate_and_stop()
+        status = self.monitor_a_sequencer_with("old.key")
+        for _ in range(3):
+            time.sleep(1)
+            self.assertEqual(status(), 200)
+
+    def test_a_cluster_under_new_keys_ends_old_passes(self):
+        """Its epoch is lower too, and it shares no secret with the monitor."""
+        (self.folder / "new").mkdir()
+        (self.markers / "new").mkdir()
+        (self.folder / "new/tidelock.toml").write_text(
+            self.config.read_text().replace(str(self.markers), str(self.markers / "new")))
+        self.must("init", "--first", "--config", "new/tidelock.toml")
+        self.rotate_and_stop()
+        status = self.monitor_a_sequencer_with("new/cluster.key")
+        eventually(lambda: status() == 401)
+
 
 class Access(Running):
     def names(self, prefix, bearer):

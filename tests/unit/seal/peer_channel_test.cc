@@ -98,6 +98,22 @@ TEST_F(Peers, AnotherClustersServerGetsNoAnswerAndItsOperatorAnExplanation) {
   EXPECT_EQ(rejection, "");
 }
 
+TEST_F(Peers, OnlyAServerOfOurClusterWithAnOlderFileIsBehind) {
+  const auto is_behind = [&](PeerChannel& server, PeerChannel& asker) {
+    EXPECT_EQ(heard(server, sealed(asker, replica_node(0))), "unknown_epoch");
+    return std::get<Complaint>(asker.open(rejection, now, plain)).is_behind;
+  };
+  keyring.add_key();
+  keyring.use_newest_key();
+  keyring.drop_older_keys();
+  PeerChannel new_tool(keyring, std::nullopt), new_replica(keyring, replica_node(0));
+  PeerChannel foreign_replica(Keyring::generate(), replica_node(0));
+
+  EXPECT_TRUE(is_behind(replica, new_tool));
+  EXPECT_FALSE(is_behind(new_replica, tool));
+  EXPECT_FALSE(is_behind(foreign_replica, new_tool));
+}
+
 TEST_F(Peers, AnOperatorAsksAtFullSizeAndTakesNoAnswerMeantForAnother) {
   const Bytes question = sealed(tool, replica_node(0), "status?");
   EXPECT_EQ(question.size(), wire::kMaxDatagram);

@@ -42,7 +42,7 @@ closed standard descriptors, or under `tidelock run`.
 dropped once the lease is revoked, released, transferred or detached. A worker with another key can get only a refusal, or a true renewal of that handle.
 
 **Changed test.** `busy_python.py` needs half a core for its worker within seconds, so a slow machine could fail it. It is unchanged, but `make promises` runs it in place of `make test-faults`.
-`test_a_thousand_leases_cost_the_program_no_request` checks the cause without a race.
+`test_a_thousand_leases_cost_the_program_no_request` checks the cause without a race. c4d6f49 put its line back into `cases.txt` by mistake, and it has been taken out again.
 
 **Verdict.** The worker stays: it cannot make a belief wrong, clients with few leases never start it, and without it P7a is broken.
 
@@ -52,5 +52,8 @@ The program must still get the lock a few times for each round of renewals. On a
 compute, and beside 32 of them 130 beliefs lapsed. A call into C that keeps the lock for a TTL loses even a single lease: `busy_python.py native` is expected to fail.
 A program with no worker, such as a frozen one, still needs several times the share of the lock that eight threads leave it for 1,000 leases.
 
-Only a worker that renews unasked would survive that call. Every client would need one, with its beliefs in shared memory, and it would have to tell a stopped parent from
+That case runs in CI, with `make test-faults`, and does not depend on speed: the call lasts 4 s, and the leases 3 s.
+
+To be safe after that call, a lease needs a renewal that was sent while none of the program's Python could run, and a belief that counts from it.
+So no fix can keep the rule that belief counts from the program's own request. Only a worker that renews unasked would survive that call. Every client would need one, with its beliefs in shared memory, and it would have to tell a stopped parent from
 a busy one. That was not tried. Native code would end the rule that the library needs no C++.

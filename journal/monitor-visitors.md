@@ -30,3 +30,6 @@ is the same as the check, and the monitor must drop all but 256. Three other ord
 | nobody under 1 s old; newcomers wait in the listener's queue | 3 | 0 | 0 |
 
 The third would pass the test, and be worse. The fourth also failed 37 of 40 checks from another host. Expected to fail: `test_a_crowd_does_not_push_out_a_visitor_from_its_own_host`.
+
+`TCP_DEFER_ACCEPT` was tried too, so that a connection takes no place until it has sent a byte. With the same crowd and a request after 200 ms, 20 plain checks of 20 were answered, against none.
+But plain HTTP is only for loopback. Over TLS the check still needs a place from its hello to its request, and beside a crowd that sent one byte each, none of 20 was answered. So it was left out.

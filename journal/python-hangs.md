@@ -22,7 +22,7 @@ A finalizer can also run on the thread that rereads the key, or looks up a name,
 If it closed the client, that thread and the loop waited for each other. These threads now nap on a `SimpleQueue` too.
 
 **A slow run that was no hang.** The review's script for the collector once took 77 s of its 25, against 67 s at 0053776, and its control overran too. The renewer, which is newer, was suspected.
-The script makes 10,000 writes one after another, each saved by a majority, so it overruns whenever a write takes 2.5 ms. On a faster run it and its control both held.
+The script makes 10,000 writes one after another, each saved by a majority, so it overruns whenever a write takes 2.5 ms. On a busy machine it held in one run and overran in another, with its other lease still renewed.
 The two clients then made such writes in turn, against one cluster. These are the milliseconds for each write, in three runs:
 
 | | 0053776 | with the renewer |
@@ -31,4 +31,4 @@ The two clients then made such writes in turn, against one cluster. These are th
 | in memory | 1.0 to 1.1 | 1.0 to 1.1 |
 | with 4 ms added to each call, so that renewals fall due and a worker can start | 8.0 to 8.5 | 7.6 to 8.1 |
 
-So the client is no slower. The slow run itself was not traced.
+The whole program, with no limit, took 40 and 16 s with the old client, and 24 and 14 s with the new. No call waited over 65 ms. So nothing hangs, and the client is no slower.

@@ -37,6 +37,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 - [a-second-set-of-disks](a-second-set-of-disks.md): one disk of an earlier `init` ended saved leases, and a new cluster repeated token 1.
 - [images-of-a-founder](images-of-a-founder.md): images of unused disks skipped a new cluster's wait.
+- [restore-forgot-a-longer-ttl](restore-forgot-a-longer-ttl.md): going back to an earlier backup gave a lease two holders.
+- [a-key-without-its-record](a-key-without-its-record.md): an `init` that was killed left no word of its `max_ttl`.
+- [restore-and-ipv6](restore-and-ipv6.md): `restore` did not see an old cluster of the other address family.
 - [new-keys-in-the-old-place](new-keys-in-the-old-place.md): a cluster that was made again waited for less than its predecessor had granted.
 - [a-sequencer-that-slept](a-sequencer-that-slept.md): why a session lapses, and counts suspension.
 - [markers-that-missed-a-run](markers-that-missed-a-run.md): an old copy passed for verified, and the newest disks for old copies.
@@ -82,6 +85,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.
 - [monitors-socket](monitors-socket.md): the monitor reported an outage that was not there, or never found its cluster.
 - [rejections-ended-passes](rejections-ended-passes.md): a server with an old key file locked everybody out of the monitor.
+- [controllers-and-replaced-replicas](controllers-and-replaced-replicas.md): after `replace` of every replica, a controller killed no frozen sequencer.
 - [controller-that-cannot-adopt](controller-that-cannot-adopt.md): it forced several failovers a second.
 - [grants-never-handed-over](grants-never-handed-over.md): the bench counted them as lost leases.
 

@@ -39,6 +39,7 @@ inline constexpr std::uint16_t kShared = 1000;
 
 // How long to wait until no holder believes in a lease with this TTL. The hundredth is for drift.
 constexpr Millis outlasting(Millis ttl) { return ttl + ttl / 100; }
+constexpr Millis outlasted_by(Millis wait) { return wait - wait / 101; }  // Its inverse.
 
 // These affect results, so every replica must have the same.
 struct Limits {

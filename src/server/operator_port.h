@@ -39,6 +39,7 @@ class OperatorPort {
   }
 
   [[nodiscard]] net::UdpSocket& socket() { return socket_; }
+  [[nodiscard]] AddressBook& addresses() { return addresses_; }
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] const seal::Keyring& keyring() const { return keys_.key(); }

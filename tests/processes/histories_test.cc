@@ -227,6 +227,23 @@ TEST_F(Init, NewKeysInTheOldOnesPlaceWaitThoughTheConfigurationIsNewToo) {
   EXPECT_FALSE(grants());
 }
 
+TEST_F(Init, MakesNoKeyWhoseMaxTtlItCouldNotRecord) {
+  write_config();
+  const config::Path obstacle = config.cluster_key.string() + ".max-ttl-ms.new";
+  fs::create_directories(obstacle / "not empty");
+  EXPECT_NE(tidelock("init").exit, 0);
+  EXPECT_FALSE(fs::exists(config.cluster_key));
+}
+
+TEST_F(Init, AMaxTtlOfAYearIsRecordedToo) {
+  config.limits.max_ttl = 365 * 24h;
+  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  delete_disks();
+  delete_keys();
+  EXPECT_THAT(tidelock("init"), Exits(0, "created"));
+}
+
 TEST_F(Init, NewKeysElsewhereWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
   start();
   const Lease ada = grant_to_ada();
@@ -286,6 +303,62 @@ TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
   Shell sequencer(fmt::format("timeout 20 '{}' sequencer 0 --config '{}' 2>&1", TIDELOCK_PROGRAM,
                               new_file.string()));
   EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
+}
+
+TEST_F(Restoring, WaitsOutALongerMaxTtlThatWasInUseInItsPlace) {
+  start();
+  back_up();
+  power_off();
+  successor.limits.max_ttl = config.limits.max_ttl;
+  config = successor;
+  config.limits.max_ttl = 1h;
+  std::ofstream(new_file) << format(config, new_file);
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  delete_disks();
+  delete_keys();
+  fs::remove(new_file);
+
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  EXPECT_GT(config::load(new_file).limits.grants_from, 1h);
+}
+
+TEST_F(Restoring, LeavesWordOfTheBackupsMaxTtlForAnInitInItsPlace) {
+  start();
+  back_up();
+  power_off();
+  successor.limits.max_ttl = 1min;
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  config = successor;
+  delete_disks();
+  delete_keys();
+  std::ofstream(new_file) << format(config, new_file);
+
+  EXPECT_THAT(tidelock("init --config " + new_file.string()), Exits(2, "leases of up to 10m,"));
+}
+
+TEST_F(Restoring, IsRefusedBesideAClusterOfTheOtherAddressFamily) {
+  // IPv6 has only one loopback address, which tests cannot share.
+  const auto map_to_ipv6 = [](net::HostPort& it) {
+    it = net::Address::resolve(fmt::format("[::ffff:{}]:{}", it.literal()->host(), it.port()));
+  };
+  for (config::Replica& it : config.replicas) map_to_ipv6(it.address);
+  for (config::Controller& it : config.controllers) map_to_ipv6(it.address);
+  for (config::Sequencer& it : config.sequencers) map_to_ipv6(it.peer_address);
+  start();
+  back_up();
+  EXPECT_THAT(restore(), Exits(2, "still runs"));
+}
+
+TEST_F(Restoring, NeedsNoConfigurationThoughTheOldClusterFollowedAnother) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first --tokens-above 1000"), Exits(0, "created"));
+  config = config::load(file);
+  start();
+  back_up();
+  power_off();
+  const Ran restored = tidelock(fmt::format("restore {} --config {}", backup, new_file.string()));
+  // It takes the usual ports, where a developer's own cluster may run.
+  EXPECT_THAT(restored, testing::AnyOf(Exits(0, "restored"), Exits(2, "still runs")));
 }
 
 TEST_F(Restoring, IsRefusedBesideAClusterWhoseReplicasHaveMoved) {

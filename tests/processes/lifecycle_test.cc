@@ -126,6 +126,30 @@ TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   EXPECT_TRUE(load.goes_on());
 }
 
+// A controller kills a silent sequencer only if some other server answers it.
+TEST_F(Lifecycle, AControllerFollowsTheReplicasToTheirNewMachines) {
+  start();
+  std::array<Tether, 3> tethers;
+  for (std::uint8_t moved = 0; moved < 3; ++moved) {
+    terminate(replica_member(moved));
+    config::Replica& it = config.replicas[moved];
+    it = {it.address.with_port(7420 + moved), it.data.string() + ".new",
+          it.marker_directory / "new"};
+    fs::create_directory(it.data);
+    write_config();
+    std::ignore = Process::spawn(
+        {TIDELOCK_PROGRAM, {"replica", std::to_string(moved), "--config", file}, "/dev/null"},
+        tethers[moved]);
+    ASSERT_TRUE(eventually([&] { return tidelock(fmt::format("replace {}", moved)).exit == 0; }));
+    ASSERT_TRUE(eventually([&] { return tidelock("wait-healthy").exit == 0; }));
+  }
+  for (const std::uint8_t old : {3, 4}) terminate(replica_member(old));
+  ASSERT_TRUE(works());
+
+  for (const std::uint8_t index : {0, 1}) cluster->pause(sequencer_member(index));
+  EXPECT_TRUE(works());
+}
+
 TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken) {
   start_without_failovers();
   const std::string key = folder.path() / "runners.key";

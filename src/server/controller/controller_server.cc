@@ -16,6 +16,7 @@ namespace tidelock::server {
 namespace {
 
 constexpr Duration kLeastBetweenStarts = 500ms;  // One that cannot start must not make us spin.
+constexpr Duration kLeastBetweenReadings = 100ms;
 
 class ControllerServer final : nopaxos::Watchdog::Actions {
  public:
@@ -60,11 +61,20 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
     watchdog_.heard(index, report.status);
     const auto found = wards_.find(index);
     if (found == wards_.end() || !found->second.process) return;
+    follow_replicas(report.process.replica_addresses);
     Ward& ward = found->second;
     if (ward.has_answered || std::cmp_not_equal(ward.process->pid(), report.process.pid)) return;
     // A process in another PID namespace may have the same id, so ask who has the address.
     const std::optional owner = Nameplate::find(setup_.config.sequencers[index].peer_address);
     ward.has_answered = owner && owner->pid() == ward.process->pid();
+  }
+
+  // A controller takes no orders, so it learns of a `replace` from its sequencers, which share its
+  // file. It must still reach some replica when they are all silent.
+  void follow_replicas(AddressesDigest theirs) {
+    if (theirs == port_.addresses().digest() || net::now() < next_reading_) return;
+    next_reading_ = net::now() + kLeastBetweenReadings;
+    port_.addresses().read_again(setup_.invocation.config_file);
   }
 
   void keep_running(std::uint8_t index, Ward& ward) {
@@ -127,6 +137,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
   std::map<std::uint8_t, Ward> wards_;
   std::uint64_t sequencers_started_ = 0;
   nopaxos::SessionNumber last_replaced_;
+  Instant next_reading_;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ import socket
 import subprocess
 import time
 
-from running import PROGRAM, Running, eventually
+from running import PROGRAM, SO_TIMESTAMPNS, Running, arrival_of, eventually
 
 
 class ExitCodes(Running):
@@ -82,6 +82,7 @@ class ExitCodes(Running):
         frontend = (self.host, 7405)
         relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         relay.bind((self.host, 0))
+        relay.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         config = self.folder / "relayed.toml"
         config.write_text(f"""
             client_key = "client.key"
@@ -89,18 +90,20 @@ class ExitCodes(Running):
             proxies = [{{ client_address = "{self.host}:{relay.getsockname()[1]}" }}]
             """)
         redeem = self.spawn("redeem", ticket, "--ttl", "1s", "--timeout", "60s", "--config", config)
-        spent = False
+        spent, looked_at = False, 0
         while redeem.poll() is None:
             if not select.select([relay], [], [], 0.01)[0]:
                 continue
-            datagram, source = relay.recvfrom(2000)
+            datagram, stamps, _, source = relay.recvmsg(2000, 64)
             if source != frontend:
                 asker = source
                 relay.sendto(datagram, frontend)
                 continue
-            if not spent and "in_transfer=true" not in state():
-                spent = True
-                while "holder_count=0" not in state():
+            # One look does for all that came before it, or retries would outrun the relay.
+            if not spent and arrival_of(stamps) >= looked_at:
+                looked_at = time.time_ns()
+                spent = "in_transfer=true" not in state()
+                while spent and "holder_count=0" not in state():
                     time.sleep(0.1)
             relay.sendto(datagram, asker)
         self.assertTrue(spent)

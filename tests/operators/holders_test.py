@@ -5,13 +5,10 @@ import os
 import select
 import signal
 import socket
-import struct
 import subprocess
 import time
 
-from running import PROGRAM, Running, eventually
-
-SO_TIMESTAMPNS = 35
+from running import PROGRAM, SO_TIMESTAMPNS, Running, arrival_of, eventually
 
 
 class Holders(Running):
@@ -143,18 +140,20 @@ class Holders(Running):
             """)
         command = self.spawn(*words, "--json", "--timeout", "60s", "--config", config,
                              stdout=subprocess.PIPE)
-        failed_at = last_sent = 0
+        failed_at = last_sent = looked_at = 0
         while command.poll() is None:
             if not select.select([relay], [], [], 0.01)[0]:
                 continue
             datagram, stamps, _, source = relay.recvmsg(2000, 64)
             if source == frontend:
-                if not failed_at and took_effect():
-                    failed_at = time.time_ns()
+                # One look does for all that came before it, or retries would outrun the relay.
+                if not failed_at and arrival_of(stamps) >= looked_at:
+                    looked_at = time.time_ns()
+                    if took_effect():
+                        failed_at = time.time_ns()
                 relay.sendto(datagram, asker)
             elif failed_at:
-                seconds, nanoseconds = struct.unpack("ll", stamps[0][2])
-                last_sent = seconds * 10**9 + nanoseconds
+                last_sent = arrival_of(stamps)
             else:
                 asker = source
                 relay.sendto(datagram, frontend)

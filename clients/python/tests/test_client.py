@@ -68,10 +68,11 @@ def test_an_async_with_block_is_cancelled_by_doubt_alone(name: str) -> None:
                     outer.reschedule(0)
                     await asyncio.sleep(LONG)
             with pytest.raises(errors.InDoubtError):
-                async with await client.acquire(name, ttl=2):
+                async with await client.acquire(name, ttl=2) as lease:
                     await client.revoke(name)
                     await asyncio.sleep(LONG)
-            assert (await client.get(name)).holder_count == 0
+            await client.acquire(name, ttl=LONG, wait=60)
+            assert tidelock.now() >= lease._until
 
     asyncio.run(story())
 

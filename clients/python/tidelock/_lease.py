@@ -47,13 +47,20 @@ def _caller() -> object:
     return None
 
 
+def _is_doubt(error: BaseException | None) -> bool:
+    if isinstance(error, BaseExceptionGroup):
+        return any(map(_is_doubt, error.exceptions))
+    return isinstance(error, errors.InDoubtError)
+
+
 class AsyncLease:
     """A name that was granted. If you drop it, it is no longer renewed.
 
     `async with` releases it at the end. If it falls into doubt before then, the block is cancelled
     and raises InDoubtError. That normally leaves a quarter of the TTL to wind down. So it does
     if another task gives the lease up. A block that outlasts the lease is cancelled again until it
-    ends. A lease has one block at a time, and a block does not begin unless the lease is safe.
+    ends. A cancellation stops no thread, so that release waits for the last `safe_until`.
+    A lease has one block at a time, and a block does not begin unless the lease is safe.
     """
 
     def __init__(
@@ -202,8 +209,17 @@ class AsyncLease:
             with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
         else:
-            self._session.give_back(self._give_up(_caller()))
+            self._give_up(_caller())
+            self._give_back_at(self._until)  # A thread or a shielded task may work until then.
             await asyncio.sleep(0)  # The release takes its place ahead of the caller's next call.
+
+    def _give_back_at(self, moment: float) -> None:
+        if self._detached or self._session.closing or self._session.connection.inherited:
+            return
+        if (left := moment - now()) > 0:
+            asyncio.get_running_loop().call_later(left, self._give_back_at, moment)
+        else:
+            self._session.give_back(self._handle)
 
     def _in_doubt(self) -> errors.InDoubtError:
         return errors.InDoubtError(f"the lease with token {self.token} fell into doubt, or ended")
@@ -265,7 +281,7 @@ class AsyncLease:
         _winding_down.add(self)
         return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
 
-    async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    async def __aexit__(self, _: object, ending: BaseException | None, __: object) -> None:
         """`gather` ends with its first cancelled child. The others still need the lease."""
         cancelled = None
         while (children := self._children()) and _caller() is self._task:
@@ -277,12 +293,12 @@ class AsyncLease:
                 cancelled = error
         # Our own cancellations must not replace the error that the block ended with.
         by_others = self._task.cancelling() > self._cancels_before + self._cancels
-        if cancelled and (kind is None or by_others):
-            await self._leave_block(asyncio.CancelledError)
+        if cancelled and (ending is None or by_others):
+            await self._leave_block(cancelled)
             raise cancelled
-        await self._leave_block(kind)
+        await self._leave_block(ending)
 
-    async def _leave_block(self, kind: type[BaseException] | None) -> None:
+    async def _leave_block(self, ending: BaseException | None) -> None:
         standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
         taken_away = self._handed_over and self._handed_over_by is not self._task
         _winding_down.discard(self)
@@ -292,11 +308,11 @@ class AsyncLease:
         for _cancel in range(self._cancels):
             self._task.uncancel()
         only_by_us = self._cancels > 0 and self._task.cancelling() <= self._cancels_before
-        interrupted = only_by_us and kind is asyncio.CancelledError
+        interrupted = only_by_us and isinstance(ending, asyncio.CancelledError)
         # Work that must stop, under this lease or another, cannot wait out a partition here.
-        own_or_inner = self._cancels > 0 or kind is errors.InDoubtError
-        outer = _winding_down and self._task.cancelling()
+        own_or_inner = self._cancels > 0 or _is_doubt(ending)
+        outer = _winding_down and (asyncio.current_task() or self._task).cancelling()
         await self._release_after_block(wait=not (own_or_inner or outer))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
-        if interrupted or (kind is None and unsafe):
+        if interrupted or (ending is None and unsafe):
             raise self._in_doubt()

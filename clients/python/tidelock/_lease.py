@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
 import enum
+import inspect
 import math
 import weakref
 from collections.abc import Coroutine
+from types import FrameType
 from typing import Any, Self
 
 from . import _messages as m
@@ -11,9 +13,11 @@ from . import errors
 from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
-from ._tasks import Task, Work, tasks_inside, waiting_for, work_of
+from ._tasks import Task, Work, running_generators, tasks_inside, waiting_for, work_of
 
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
+
+_ITS_GENERATOR = object()  # In place of a task: the generator that a block is in.
 
 # The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
 _winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
@@ -77,6 +81,7 @@ class AsyncLease:
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
+        self._generators: list[FrameType] = []  # Those that the block is in.
         self._entry = session.renewer.add(self) if auto_renew else None
 
     def __copy__(self) -> Self:
@@ -143,15 +148,23 @@ class AsyncLease:
         if self.standing not in (Standing.LOST, Standing.GIVEN_UP):
             self._until = max(self._until, until)
 
+    def _who_asks(self) -> object:
+        if self._generators and any(each in self._generators for each in running_generators()):
+            return _ITS_GENERATOR
+        return _caller()
+
+    def _gave_itself_up(self) -> bool:
+        return self._handed_over_by in (self._task, _ITS_GENERATOR)
+
     # These two note their caller at once, since `gather` or `wait_for` may run them in a new task.
 
     def release(self) -> Coroutine[Any, Any, None]:
         """From the moment that this runs the lease is no longer safe, whatever the result."""
-        return self._release(_caller())
+        return self._release(self._who_asks())
 
     def transfer(self) -> Coroutine[Any, Any, m.Handle]:
         """Gives it up for a one-use ticket. For one TTL the name is kept for whoever redeems it."""
-        return self._transfer(_caller())
+        return self._transfer(self._who_asks())
 
     async def _release(self, caller: object) -> None:
         await self._session.release(self._give_up(caller))
@@ -166,7 +179,7 @@ class AsyncLease:
         """
         self._session.connection.require_same_process()
         self._detached = True
-        return self._hand_over(_caller())
+        return self._hand_over(self._who_asks())
 
     def _give_up(self, caller: object) -> m.Handle:
         self._session.connection.require_same_process()
@@ -232,8 +245,11 @@ class AsyncLease:
             self._in_block = False
             await self._release_after_block(wait=False)
             raise self._in_doubt()
-        self._guard_task(task, task.cancelling())
-        self._heirs = waiting_for(task)
+        self._generators, self._heirs = running_generators(), [task, *waiting_for(task)]
+        # A task for one step would keep its generator, and so the lease, from being dropped.
+        if self._generators and self._heirs[1:] and not inspect.iscoroutine(task.get_coro()):
+            del self._heirs[0]
+        self._guard_task(self._heirs[0], self._heirs[0].cancelling())
         self._guard = task.get_loop().call_soon(self._check_block)
         return self
 
@@ -245,10 +261,14 @@ class AsyncLease:
         """A block outlives a helper task that entered it into an exit stack.
 
         It passes to the task that is inside the stack, or else to one that waited for the helper.
+        So it does in a generator, each of whose steps may have another task.
         """
-        if self._task.done():
-            inside = tasks_inside(self._task.get_loop()).get(id(self))
-            if heir := inside or next((task for task in self._heirs if not task.done()), None):
+        if self._generators and self._cancels and self._task.cancelled():
+            self._heirs = []  # Its consumer has stopped, and those above that do none of its work.
+        if self._generators or self._task.done():
+            tasks = [tasks_inside(self._task.get_loop()).get(id(self)), self._task, *self._heirs]
+            heir = next((task for task in tasks if task and not task.done()), self._task)
+            if heir is not self._task:
                 self._guard_task(heir, 0)
         return not self._task.done()
 
@@ -261,7 +281,11 @@ class AsyncLease:
         if self.standing is Standing.HELD and not self._session.closing:
             self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
-        elif not self._has_task() or (self._handed_over_by is self._task and not self._children()):
+        elif not self._has_task():
+            if not self._generators:
+                return
+            nap = LONGEST_NAP - now() % LONGEST_NAP  # All look for a next step in the same turn.
+        elif self._gave_itself_up() and not self._children():
             return
         elif self._cancelled_at is None:
             self._cancelled_at, nap = now(), self._cancel_block()
@@ -300,7 +324,7 @@ class AsyncLease:
 
     async def _leave_block(self, ending: BaseException | None) -> None:
         standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
-        taken_away = self._handed_over and self._handed_over_by is not self._task
+        taken_away, self._generators = self._handed_over and not self._gave_itself_up(), []
         _winding_down.discard(self)
         if self._guard:
             self._guard.cancel()

@@ -7,22 +7,41 @@ import asyncio
 import contextlib
 import functools
 import gc
+import inspect
 import weakref
 from collections.abc import Callable, Iterator
-from types import FrameType, FunctionType, MethodType
+from types import AsyncGeneratorType, FrameType, FunctionType, MethodType
 from typing import Any
 
 Task = asyncio.Task[Any]
 _WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
 _END_OF_GROUP = getattr(asyncio.TaskGroup.__aexit__, "__code__", None)
+# What `anext`, `athrow` and `aclose` give. Each refers first to what it runs.
+_STEPS = ("async_generator_asend", "async_generator_athrow", "anext_awaitable")
 
 
-def _coroutines(task: object) -> Iterator[Any]:
-    """Those that a task is suspended in, from the outermost."""
-    step = task.get_coro() if isinstance(task, asyncio.Task) else None
-    while getattr(step, "cr_frame", None):
-        yield step
-        step = getattr(step, "cr_await", None)
+def _coroutines(task: object) -> Iterator[tuple[object, FrameType]]:
+    """Those that a task is suspended in, async generators too, from the outermost."""
+    step: Any = task.get_coro() if isinstance(task, asyncio.Task) else None
+    while True:
+        while type(step).__name__ in _STEPS:
+            step = next(iter(gc.get_referents(step)), None)
+        prefix = "ag" if isinstance(step, AsyncGeneratorType) else "cr"
+        if not (frame := getattr(step, f"{prefix}_frame", None)):
+            return
+        yield step, frame
+        step = getattr(step, f"{prefix}_await", None)
+
+
+def running_generators() -> list[FrameType]:
+    """The async generators that the caller is in, but not those that are context managers."""
+    found, frame = [], inspect.currentframe()
+    while frame:
+        is_generator, outer = frame.f_code.co_flags & inspect.CO_ASYNC_GENERATOR, frame.f_back
+        if is_generator and not (outer and outer.f_globals is vars(contextlib)):
+            found.append(frame)
+        frame = outer
+    return found
 
 
 def _awaited_in(frame: FrameType) -> list[object]:
@@ -36,8 +55,8 @@ def _awaited_in(frame: FrameType) -> list[object]:
 def _awaited_by(task: Task) -> Iterator[Task]:
     """The tasks that it would cancel in turn: by `await`, `gather`, `wait_for` or a TaskGroup."""
     todo: list[object] = [getattr(task, "_fut_waiter", None)]
-    for step in _coroutines(task):
-        todo += _awaited_in(step.cr_frame)
+    for _, frame in _coroutines(task):
+        todo += _awaited_in(frame)
     while todo:
         if isinstance(future := todo.pop(), asyncio.Task):
             yield future
@@ -139,6 +158,6 @@ def tasks_inside(loop: asyncio.AbstractEventLoop) -> dict[int, Task]:
     return {
         id(manager): task
         for task in asyncio.all_tasks(loop)
-        for step in _coroutines(task)
+        for step, _ in _coroutines(task)
         for manager in _open_in(step)
     }

@@ -99,7 +99,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-flapping-link](a-flapping-link.md): many short outages expired leases that one long outage did not.
 - [the-wait-for-proxies](the-wait-for-proxies.md): the 30 s ran when they should not, and began again.
 - [a-lossy-proxy](a-lossy-proxy.md): a proxy that lost most of its datagrams stayed in service.
-- [a-long-search](a-long-search.md): clients tried many dead proxies too slowly.
+- [a-long-search](a-long-search.md): clients tried many dead proxies too slowly, above all when they were short of CPU.
 - [rationed-hellos](rationed-hellos.md): a key's rotation expired leases during its grace.
 - [one-runner-took-the-rate](one-runner-took-the-rate.md): calls to many frontends starved renewals at one.
 - [a-busy-address-and-slow-disks](a-busy-address-and-slow-disks.md): a host's cap on renewals did not allow for slow saves.

@@ -33,6 +33,8 @@ type dispatcher struct {
 	lastCall, lastSent uint64
 	dueAt, sentAt      Instant // No call is due before dueAt.
 	searchingSince     Instant // We have moved, and have heard no frontend since. Otherwise never.
+	tried              int64   // Frontends, in that search.
+	heard              bool    // An advice has counted since our last datagram.
 
 	origin      Instant // Of our timestamps; never until the first datagram.
 	latestEcho  Instant
@@ -157,7 +159,7 @@ func (d *dispatcher) onAdvice(echo Instant, wait time.Duration, from netip.AddrP
 	if echo <= d.latestEcho {
 		return false
 	}
-	d.latestEcho, d.wait = least(echo, now), wait
+	d.latestEcho, d.wait, d.heard = least(echo, now), wait, true
 	d.roundTrips = [2]time.Duration{least(now.Sub(d.latestEcho), longestRoundTrip), d.roundTrips[0]}
 	if d.searchingSince != never {
 		// A slow frontend's reply may come after the search has moved on, perhaps to a dead frontend.

@@ -101,23 +101,42 @@ TEST(ProxyOutage, NoLeaseExpiresWhenNearlyHalfOfManyProxiesDieSideBySide) {
   EXPECT_LT(holders.worst_standing(), Standing::kLost);
 }
 
+// Every client gets 5 ms of CPU between its stalls.
+void keep_stalling(Cluster& cluster, Duration stall) {
+  for (int turn = 0; turn < 15; ++turn, cluster.run_for(5ms)) {
+    for (ClientHost& client : cluster.clients()) client.pause();
+    cluster.run_for(stall);
+    for (ClientHost& client : cluster.clients()) client.resume();
+  }
+  cluster.run_for(2s);
+}
+
 // Each copy of a call, and each step of a search, then waits for a turn of the holder's own.
 TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderStallsDuringTheSearch) {
   Cluster cluster({.proxies = 32});
   firewall_the_sequencers(cluster);
   const Holders holders(cluster, 100);
-  const auto worst_standing_after_stalls = [&] {
-    for (int turn = 0; turn < 15; ++turn, cluster.run_for(5ms)) {
-      for (ClientHost& client : cluster.clients()) client.pause();
-      cluster.run_for(400ms);
-      for (ClientHost& client : cluster.clients()) client.resume();
-    }
-    cluster.run_for(2s);
-    return holders.worst_standing();
-  };
-  ASSERT_EQ(worst_standing_after_stalls(), Standing::kHeld);
+  keep_stalling(cluster, 400ms);
+  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
   for (int i = 0; i < 15; ++i) cluster.proxies()[2 * i].crash();
-  EXPECT_LT(worst_standing_after_stalls(), Standing::kLost);
+  keep_stalling(cluster, 400ms);
+  EXPECT_LT(holders.worst_standing(), Standing::kLost);
+}
+
+TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderHasOnlyThreeTurnsForTheLongestSearch) {
+  for (const Duration stall : {200ms, 400ms, 600ms}) {
+    SCOPED_TRACE(fmt::format("stalls of {} ms", stall / 1ms));
+    Cluster cluster({.proxies = 32});
+    firewall_the_sequencers(cluster);
+    const Holders holders(cluster, 300);
+    const std::vector<Address> before = holders.frontends();
+    keep_stalling(cluster, stall);
+    ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
+    EXPECT_EQ(holders.frontends(), before);
+    for (int i = 0; i < 15; ++i) cluster.proxies()[i].crash();
+    keep_stalling(cluster, stall);
+    EXPECT_LT(holders.worst_standing(), Standing::kLost);
+  }
 }
 
 TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {

@@ -45,6 +45,4 @@ The detours, as they first stood, failed none of 3,800 seeds from 9,100,000. [Th
 the first half ran with three of them, and two failed. The second half ran with all four, and none did.
 
 - In 9200516 a running holder's lease expired. That led to the fourth fix, with which it passes.
-- In 9202381 a call took 17 s. **This is still open**, though later changes happen to let the seed pass. The leader got no large datagrams, and the majority needed a disk of 124 ms.
-  A lost batch's requests come back only once its no-op is saved. That took longer than the `loss_interval`, so each loss seemed to be the first, and the leader saw no stall.
-  Adding `last_time_to_save()` to that interval in `Stamper::advance` mends the story, `Standstill.ALeaderThatGetsNoLarge…`. It has not been swept, and with distant replicas it may take a single loss for a stall.
+- In 9202381 a call took 17 s. The leader got no large datagrams, and the majority needed a disk of 124 ms. [That is mended](losses-behind-a-slow-disk.md).

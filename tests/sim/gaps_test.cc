@@ -54,6 +54,27 @@ TEST(Gaps, ARequestThatBecameANoOpIsStampedAgainWithoutItsClient) {
   EXPECT_EQ(cluster.sequencer().stats().resent + cluster.standby().stats().resent, 1);
 }
 
+// Its proxy dies, so no batch as large follows to show that the loss was bad luck.
+TEST(Gaps, OneLostBatchIsNoStallThoughTheFollowersAreFarAway) {
+  Cluster cluster({.proxies = 1});
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.read(leases::Get{"scanner"}));
+  const Filter far = touching(cluster.follower(0), cluster.follower(1)) ||
+                     touching(cluster.follower(2), cluster.follower(3));
+  for (int step = 0; step < 8; ++step, cluster.run_for(100ms)) {
+    cluster.world().network.delay(far, 5ms);
+  }
+  cluster.run_for(3s);
+  const NoFailover no_failover(cluster);
+  Trap& lost_stamp = cluster.trap(stamp_of("Ada"));
+  cluster.trap(from(ada) && !to(cluster.proxies()[0]));
+  ada.read(leases::Get{"Ada"});
+  run_until_sprung(cluster, lost_stamp);
+  cluster.proxies()[0].crash();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.count(Event::kNoOpDecided), 1);
+}
+
 TEST(Gaps, ARequestThatNeverGetsThroughIsNotStampedForEver) {
   Cluster cluster;
   cluster.trap(stamp_of("Ada"));

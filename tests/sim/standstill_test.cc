@@ -316,7 +316,7 @@ TEST(Standstill, ALeaderThatGetsNoLargeDatagramsStepsDownThoughANeededDiskIsSlow
   const CallPtr call =
       client.acquire(std::string(200, 'n'), {.value = Bytes(leases::kMaxValue, 'v')});
   cluster.run_for(kProgressBound);
-  KNOWN_ISSUE(call->ended());
+  EXPECT_TRUE(call->ended());
 }
 
 TEST(Standstill, TheBestLogIsPassedOverIfNobodyCanFetchIt) {

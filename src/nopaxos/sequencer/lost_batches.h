@@ -19,7 +19,13 @@ class LostBatches {
     // Full batches differ by a few bytes, and any of them shows that the largest request can pass.
     least_bytes_ = std::min(bytes, first_ ? least_bytes_ : kMaxRequestBody);
     first_ = std::min(first_.value_or(slot), slot);
+    last_ = std::max(last_, slot);
     last_at_ = now;
+  }
+  // Lost requests come back only once their no-op is saved, however long the disks take. Until then
+  // the last loss counts as no older than `time`.
+  void postpone_until_saved(Instant time, Slot answered) {
+    if (answered < last_) last_at_ = std::max(last_at_, time);
   }
   // A smaller batch that gets through proves nothing.
   void note_executed(std::size_t bytes) {
@@ -40,6 +46,7 @@ class LostBatches {
  private:
   std::optional<Slot> first_;
   std::size_t least_bytes_ = 0;
+  Slot last_;
   Instant last_at_;
   Slot last_as_large_;
 };

@@ -27,8 +27,8 @@ Of the votes' age, the cold start and the last changes to the detours.
 **Found.**
 
 - [A vote after a pause passed for a new write](very-slow-disks.md#a-vote-after-a-pause-passed-for-a-new-write).
-- **Two lossy proxies of three stay listed** (open), since the median is now one of them. At 70% loss, 73 of 200 beliefs lapsed, and no lease expired. With the best proxy as the measure none lapsed,
-  but that [overloads the best](review-of-detector.md). A cure must tell a lossy link from a full one. `Stranded.TwoLossyProxiesOfThree…` is expected to fail.
+- **Two lossy proxies of three stay listed**, since the median is now one of them. At 70% loss, 73 of 200 beliefs lapsed, and no lease expired. With the best proxy as the measure none lapsed,
+  but that [overloads the best](review-of-detector.md). They now [repair their losses sooner](a-lossy-proxy.md#most-proxies-were-lossy).
 
 **What held.**
 

@@ -1,7 +1,6 @@
 // Faults of the stamping sequencer that only frontends and their clients can see.
 #include "sim/lasting_faults.h"
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -412,8 +411,9 @@ TEST(Stranded, AProxyThatLosesMostDatagramsGetsNoClientsThoughAnotherIsFarAway) 
   expect_kept(cluster, leases, 30s, /*sessions=*/0);
 }
 
-TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
-  Cluster cluster({.proxies = 3});
+void expect_safe_behind_two_lossy_proxies(std::uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  Cluster cluster({.seed = seed, .proxies = 3});
   std::vector<CallPtr> leases;
   for (int i = 0; i < 20; ++i) {
     std::ranges::copy(hold(cluster.add_client(), 10), std::back_inserter(leases));
@@ -424,8 +424,12 @@ TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
   cluster.run_for(20s);
   cluster.calm();
   cluster.run_for(2s);
-  ASSERT_EQ(count_worse(leases, client::Standing::kLapsed), 0) << "expired";
-  KNOWN_ISSUE(count_worse(leases, client::Standing::kInDoubt) == 0);
+  EXPECT_EQ(count_worse(leases, client::Standing::kLapsed), 0) << "expired";
+  EXPECT_EQ(count_worse(leases, client::Standing::kInDoubt), 0) << "lapsed";
+}
+
+TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) expect_safe_behind_two_lossy_proxies(seed);
 }
 
 TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {

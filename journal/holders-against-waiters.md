@@ -28,3 +28,11 @@ Any rule only chooses the moment at which the answer changes. Counting the 30 s 
 That holds for a holder whose path the servers do not know. `DeadProxies.DelayNoHandover` has an easier one, which took its lease through a sequencer after the proxies had died.
 If each client proved that it reaches a sequencer, its leases could follow a second clock that does not wait for proxies, and the others could wait for longer than 30 s.
 That would narrow all three cases, but not end them for clients that reach only proxies. It changes the protocol, the snapshots and the expiry index, and was not tried.
+
+## Why no order of service mends the floods under a holder's key
+
+A frontend knows a call's key, address, connection and urgency. A runner that has the holder's key can open many connections, or use many addresses, that each call exactly as the holder does.
+Whatever the order, the holder then gets no more than each of those. Serving the lightest callers first would only make the runner spread its calls more thinly, and would starve a holder of many leases.
+
+Only the lease machine knows whether an urgent call really renewed a lease that was due. It could report that, and the frontends could treat a connection's calls as ordinary after too many false ones.
+A flood would then need real leases, which `--max-leases` bounds. But a new connection has no record, and honest clients promote whole batches. It changes the protocol, and was not built.

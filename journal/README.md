@@ -47,6 +47,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [markers-that-missed-a-run](markers-that-missed-a-run.md): an old copy passed for verified, and the newest disks for old copies.
 - [copies-that-voted-twice](copies-that-voted-twice.md): a clone and its original both counted, and why a view names the copy that it verifies.
 - [one-failed-read](one-failed-read.md): an EIO that passed condemned an intact disk.
+- [a-hidden-verdict](a-hidden-verdict.md): after read errors, an earlier segment hid the verdict, or was overwritten, and an older log came back.
 - [a-copy-from-before-a-rebuild](a-copy-from-before-a-rebuild.md): one old copy stopped the group after a power cut.
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.
 - [a-code-that-kept-changing](a-code-that-kept-changing.md): views that failed kept `accept-loss` from being confirmed.

@@ -16,7 +16,7 @@ But a disk that had been found lost could come back as *unproven*, with an older
 
 Each test failed before the fix. The simulator's sweep now has the fault, "read errors at a start", followed by another start.
 
-**Cost.** A replica that is admitted after an incident waits for one rename and one sync of its directory. A disk stays lost if the header that could not be read was the only one from after an earlier incident.
+**Cost.** A replica that is admitted after an incident waits for one rename and one sync of its directory. A disk also stayed lost if the header that could not be read was the only one from after an earlier incident, until [a later fix](a-hidden-verdict.md).
 
 ## What held
 
@@ -45,8 +45,8 @@ Two more ways lead to an *unproven* disk with an older log. Each needs read erro
 
 | how | state | test in `Incidents` |
 |---|---|---|
-| A start notes a name for a segment, and crashes. The next sets it aside under another, so `misjudged_numbers` missed it. | Fixed: it compares former names. | `NoOlderLogComesBackThoughAFileWasSetAside…` |
-| A start can read no header from after an earlier incident, so it numbers its verdict below them. It crashes having set aside only the newest. The one before then hides the verdict. | Open. | `NoOlderLogComesBackThoughACrashLeft…` |
+| A start notes a name for a segment, and crashes. The next sets it aside under another, so `misjudged_numbers` missed it. | Fixed, at first by comparing former names. | `NoOlderLogComesBackThoughAFileWasSetAside…` |
+| A start can read no header from after an earlier incident, so it numbers its verdict below them. It crashes having set aside only the newest. The one before then hides the verdict. | [Fixed](a-hidden-verdict.md), by a rule that covers both. | `NoOlderLogComesBackThoughACrashLeft…` |
 
 For the second, two cures were weighed and not built. Finishing the renames at the next start needs the note, which may be unreadable, and may then name a file that has been reused.
 Numbering above the notes that were set aside fails once an operator deletes them, as the log advises.

@@ -1,6 +1,9 @@
 #include "storage/incidents.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <charconv>
 #include <ranges>
 
 #include "storage/frame.h"
@@ -12,7 +15,17 @@ namespace {
 using Files = std::vector<std::string>;
 
 constexpr std::string_view kNoteFile = "incident-";
-constexpr std::uint64_t kGap = 1 << 24;  // More than the files that could not be read.
+constexpr std::string_view kFloorFile = "numbers-above-";
+constexpr std::uint64_t kGap = std::uint64_t{1} << 40;  // More files than a disk ever writes.
+
+std::string floor_file(std::uint64_t floor) { return fmt::format("{}{}", kFloorFile, floor); }
+
+std::uint64_t floor_named_by(const std::string& file) {
+  if (!file.starts_with(kFloorFile)) return 0;
+  std::uint64_t floor = 0;
+  std::from_chars(file.data() + kFloorFile.size(), file.data() + file.size(), floor);
+  return floor;
+}
 
 std::optional<Incident> decode_note(ByteView bytes) {
   wire::Cursor in(bytes);
@@ -24,13 +37,15 @@ std::optional<Incident> decode_note(ByteView bytes) {
 }
 
 // A file that has been deleted may have been the newest segment, which nothing else would show.
-bool are_all_there(const Files& kept, const Files& files) {
-  Files there = files;
-  for (const std::string& file : kept) {
-    if (std::ranges::count(files, file) > 0) there.push_back(former_name(file));
-  }
-  return std::ranges::all_of(
-      kept, [&](const std::string& file) { return std::ranges::count(there, former_name(file)); });
+bool are_all_there(const Files& kept, const Inventory& before) {
+  const auto has = [](const auto& shelf, const std::string& name) {
+    return std::ranges::any_of(shelf.files, [&](const std::string& file) {
+      return (file.starts_with(kDamagedFile) ? former_name(file) : file) == name;
+    });
+  };
+  return std::ranges::all_of(kept, [&](const std::string& file) {
+    return has(before.segments, former_name(file)) || has(before.snapshots, former_name(file));
+  });
 }
 
 // Whether it may show that the disk was verified. Nothing if it cannot be read.
@@ -47,21 +62,11 @@ std::optional<bool> shows_trust(Disk& disk, const Found<SegmentHeader>& segment)
   return holds_later_frame(rest, segment.header.salt);
 }
 
-// A segment whose header could not be read may be above the numbers that were then taken for free.
-bool misjudged_numbers(const Incident& incident, const Shelf<SegmentHeader>& segments) {
-  return std::ranges::any_of(segments.found, [&](const Found<SegmentHeader>& segment) {
-    // After a crash, a later start may have set it aside under another name than the noted one.
-    const std::string name =
-        segment.file.starts_with(kDamagedFile) ? former_name(segment.file) : segment.file;
-    const auto is_it = [&](const std::string& kept) { return name == former_name(kept); };
-    return segment.header.number > incident.last_segment &&
-           std::ranges::any_of(incident.kept, is_it);
-  });
-}
-
 template <class Header>
 Shelf<Header> up_to(Shelf<Header> shelf, decltype(Header::number) last) {
-  std::erase_if(shelf.found, [&](const auto& found) { return found.header.number > last; });
+  for (; shelf.highest_number() > last; shelf.found.pop_back()) {
+    std::erase(shelf.files, shelf.found.back().file);
+  }
   return shelf;
 }
 
@@ -69,6 +74,7 @@ Shelf<Header> up_to(Shelf<Header> shelf, decltype(Header::number) last) {
 
 Incidents::Incidents(Disk& disk, const Owner& owner) : disk_(disk), owner_(owner) {
   for (const std::string& file : disk.files()) {
+    floor_ = std::max(floor_, floor_named_by(file));
     if (!is_of_kind(file, kNoteFile)) continue;
     const std::optional<Bytes> bytes = disk.read(file, 0, disk.size(file));
     if (!bytes) unreadable_ = true;
@@ -100,11 +106,11 @@ void Incidents::reconsider(const Judge& is_sound) {
       if (!trusted) return;
       if (*trusted) return close_first(count);
     }
-    if (!are_all_there(kept, disk_.files())) return close_first(count);
     const Inventory before{up_to(all.segments, incident.last_segment),
                            up_to(all.snapshots, incident.last_snapshot)};
+    if (!are_all_there(incident.kept, before)) return close_first(count);
     if (before.segments.highest_number() < incident.newest) continue;
-    if (misjudged_numbers(incident, all.segments) || !is_sound(before, incident.marker)) continue;
+    if (!is_sound(before, incident.marker)) continue;
     go_back(incident, all);
     return close_first(notes_.size());
   }
@@ -144,14 +150,23 @@ void Incidents::close_all(Disk& disk) {
   }
 }
 
-void Incidents::note(const Inventory& found, const Files& unusable) {
-  const Incident last = latest();
+void Incidents::raise_floor(std::uint64_t floor) {
+  if (std::ranges::count(disk_.files(), floor_file(floor_)) > 0) {
+    disk_.rename(floor_file(floor_), floor_file(floor));
+  } else {
+    disk_.write_now({.file = floor_file(floor), .sync = Sync::kWholeFile});
+  }
+  floor_ = floor;
+}
+
+Incident Incidents::note(const Inventory& found, const Files& unusable) {
+  const SegmentNumber newest = found.segments.highest_number();
+  raise_floor(std::max({floor_, newest.value, found.snapshots.highest_number().value}) + kGap);
   const Files files = disk_.files();
-  Incident incident{
-      .newest = found.segments.highest_number(),
-      .last_segment = std::max(found.segments.highest_number(), last.last_segment) + kGap,
-      .last_snapshot = std::max(found.snapshots.highest_number(), last.last_snapshot) + kGap,
-      .marker = disk_.marker()};
+  Incident incident{.newest = newest,
+                    .last_segment = {floor_},
+                    .last_snapshot = {floor_},
+                    .marker = disk_.marker()};
   for (const std::string& file : unusable) incident.kept.push_back(name_aside(file, files));
 
   const Bytes body = wire::encode(incident);
@@ -159,7 +174,8 @@ void Incidents::note(const Inventory& found, const Files& unusable) {
   wire::put_fixed(write.bytes, checksum(body, 0));
   wire::put(write.bytes, body);
   disk_.write_now(write);
-  notes_.push_back({write.file, std::move(incident)});
+  notes_.push_back({write.file, incident});
+  return incident;
 }
 
 Files Incidents::reserved() const {

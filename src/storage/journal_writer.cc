@@ -36,7 +36,10 @@ void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
 
 // Once this disk's word counts, there is no way back to its earlier files.
 void JournalWriter::set_trust(Trust trust) {
-  if (trust_ == Trust::kLost && trust != Trust::kLost) Incidents::close_all(disk_);
+  if (trust_ == Trust::kLost && trust != Trust::kLost) {
+    Incidents::close_all(disk_);
+    pool_.release();
+  }
   trust_ = trust;
 }
 
@@ -44,7 +47,9 @@ Marker JournalWriter::marker_for(const Standing& standing) const {
   return {end_.write, end_.link, standing.promised.number, standing.generation};
 }
 
-void JournalWriter::prepare(const std::vector<std::string>& unused) {
+void JournalWriter::prepare(const std::vector<std::string>& unused,
+                            std::vector<std::string> before_incident) {
+  if (trust_ == Trust::kLost) pool_.protect(std::move(before_incident));
   for (const std::string& file : unused) pool_.offer(file);
   pool_.fill_now(end_.segments.back().file);
 }

@@ -23,7 +23,9 @@ class JournalWriter final : public nopaxos::Journal {
   // The first write of a run, which waits for the disk.
   void open(const nopaxos::Standing& standing, nopaxos::Slot last, nopaxos::Slot snapshot);
   // Readies the files that the journal does not use, and the unwritten rest of the one it does.
-  void prepare(const std::vector<std::string>& unused);
+  // Those from `before_incident` are not reused while the disk is lost, since it may go back to
+  // them.
+  void prepare(const std::vector<std::string>& unused, std::vector<std::string> before_incident);
   void poll();
 
   [[nodiscard]] bool ready() const override { return in_flight_.empty(); }

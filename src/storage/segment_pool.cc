@@ -1,6 +1,7 @@
 #include "storage/segment_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/inventory.h"
 
@@ -21,6 +22,19 @@ void SegmentPool::offer(const std::string& file) {
   } else {
     give_back(file);
   }
+}
+
+void SegmentPool::give_back(std::string file) {
+  if (std::ranges::count(protected_, file) > 0) {
+    held_back_.push_back(std::move(file));
+  } else {
+    spare_.push_back(std::move(file));
+  }
+}
+
+void SegmentPool::release() {
+  protected_.clear();
+  for (std::string& file : std::exchange(held_back_, {})) give_back(std::move(file));
 }
 
 std::string SegmentPool::take() {

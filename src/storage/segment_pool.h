@@ -19,7 +19,10 @@ class SegmentPool {
   SegmentPool(Disk& disk, const Layout& layout, std::vector<std::string> files);
 
   void offer(const std::string& file);  // Found unused at start-up, and perhaps not full size.
-  void give_back(std::string file) { spare_.push_back(std::move(file)); }
+  void give_back(std::string file);
+  // None of these files becomes spare until release().
+  void protect(std::vector<std::string> files) { protected_ = std::move(files); }
+  void release();
   // A spare file; or, rather than wait for one, a new name.
   [[nodiscard]] std::string take();
   // Gives a file its full size at once, waiting for the disk.
@@ -42,6 +45,8 @@ class SegmentPool {
   Layout layout_;
   std::vector<std::string> files_;
   std::deque<std::string> spare_;
+  std::vector<std::string> protected_;
+  std::vector<std::string> held_back_;  // Protected, and no longer in use.
   std::deque<Filling> unfilled_;
   Ticket submitted_;
   std::size_t taken_ = 0;

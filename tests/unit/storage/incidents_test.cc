@@ -1,5 +1,4 @@
 // Files that cannot be read at one start, and can at a later one.
-#include "support/known_issue.h"
 #include "unit/storage/machine.h"
 
 namespace tidelock::storage {
@@ -35,6 +34,10 @@ class Used : public Machine {
            snapshots().latest()->prefix().mark.slot == Slot{9};
   }
 };
+
+void delete_set_aside_files(SimulatedDisk::Image& image) {
+  std::erase_if(image, [](const auto& file) { return file.first.starts_with(kDamagedFile); });
+}
 
 // Calls `use` for each file, once with its header unreadable and once with the rest.
 void for_each_fault(const auto& use) {
@@ -117,9 +120,7 @@ TEST(Incidents, ADiskThatWasVerifiedSinceNeverGoesBack) {
 TEST(Incidents, WithoutItsNewestSegmentADiskDoesNotPassForAnOldCopy) {
   Used machine;
   machine.start_without(machine.segments().back());
-  machine.tamper([](auto& image) {
-    std::erase_if(image, [](const auto& file) { return file.first.starts_with(kDamagedFile); });
-  });
+  machine.tamper(delete_set_aside_files);
   EXPECT_EQ(machine.reboot(), Trust::kLost);
 }
 
@@ -238,8 +239,8 @@ TEST(Incidents, NoOlderLogComesBackThoughAFileWasSetAsideUnderAnotherName) {
   EXPECT_FALSE(older);
 }
 
-// The second verdict is numbered below the segments that could not be read, so one of them hides
-// it.
+// The second start can read no header from after the first, and must still number its verdict above
+// them all.
 TEST(Incidents, NoOlderLogComesBackThoughACrashLeftOneOfTwoFilesInPlace) {
   bool older = false;
   for (std::size_t writes = 0; writes < 20; ++writes) {
@@ -253,7 +254,74 @@ TEST(Incidents, NoOlderLogComesBackThoughACrashLeftOneOfTwoFilesInPlace) {
     machine.start_and_fail_after(writes);
     older |= machine.reboot() != Trust::kLost && machine.last != saved;
   }
-  KNOWN_ISSUE(!older);
+  EXPECT_FALSE(older);
+}
+
+// The journal is one segment, which the lost run trims. A write to that file that is torn, with the
+// old header left, would pass for a torn tail of the old journal.
+TEST(Incidents, NoOlderLogComesBackThoughThePowerFailsAsALostRunReusesAFile) {
+  Machine machine;
+  machine.append(2);
+  machine.cut_power();
+  const std::string only = machine.segments().back();
+  const Bytes before = machine.disk.copy().at(only);
+  machine.disk.fail_reads(machine.disk.files().back());  // A spare.
+  ASSERT_EQ(machine.start(), Trust::kLost);
+  machine.snapshot(machine.last = {40}, "fetched");
+  for (int i = 0; i < 100 && machine.disk.copy().at(only) == before; ++i) {
+    machine.append(1, kLostRun);
+  }
+  machine.tamper([&](auto& image) { image.at(only).replace(0, kSector, before, 0, kSector); });
+  EXPECT_TRUE(machine.reboot() == Trust::kLost || machine.last == Slot{2});
+}
+
+TEST(Incidents, ADiskThatIsVerifiedReusesItsEarlierSegments) {
+  Used machine;
+  const std::string oldest = machine.segments().front();
+  const Bytes before = machine.disk.copy().at(oldest);
+  ASSERT_EQ(machine.start_without(machine.segments().back()), Trust::kLost);
+  const auto go_on = [&](const Standing& standing) {
+    for (int round = 0; round < 10; ++round) {
+      machine.append(20, standing);
+      machine.snapshot(machine.last, "state");
+    }
+  };
+  go_on(kLostRun);
+  EXPECT_TRUE(machine.disk.copy().at(oldest) == before);
+  go_on(standing_in(2));
+  EXPECT_FALSE(machine.disk.copy().at(oldest) == before);
+}
+
+// Any files are unreadable, any start is cut short, and lost runs write and trim.
+TEST(Incidents, NoSeriesOfFaultsBringsBackAnOlderLog) {
+  for (std::uint64_t seed = 0; seed < 1500; ++seed) {
+    Used machine(seed);
+    const Entropy random = seeded(seed);
+    Standing saved = standing_in(1);
+    Slot end = machine.last;
+    for (int step = 0; step < 12; ++step) {
+      random() % 4 == 0 ? machine.crash() : machine.cut_power();
+      const std::uint64_t in_eight = std::array{0, 0, 0, 1, 1, 4, 8}[random() % 7];
+      for (const std::string& file : machine.disk.files()) {
+        if (random() % 8 < in_eight) machine.disk.fail_reads(file, random() % 4 / 3 * kHeaderBytes);
+      }
+      machine.start_and_fail_after(random() % 2 == 0 ? random() % 30 : 1000);
+      if (!machine.storage) continue;
+      const Standing& found = machine.recovered.standing;
+      if (found.trust != Trust::kLost) {
+        ASSERT_EQ(std::pair(found.promised, machine.last), std::pair(saved.promised, end)) << seed;
+      }
+      machine.disk.fail_after(1000);
+      const bool votes = random() % 3 == 0;
+      if (!votes && found.trust != Trust::kLost) continue;
+      if (random() % 3 == 0) machine.snapshot(machine.last = machine.last + 1, "fetched");
+      if (votes) saved = standing_in(saved.promised.number.value + 1);
+      machine.append(random() % 30 + (votes ? 1 : 0), votes ? saved : kLostRun);
+      if (!votes) continue;
+      end = machine.last;
+      if (random() % 2 == 0) machine.tamper(delete_set_aside_files);  // As the log advises.
+    }
+  }
 }
 
 }  // namespace

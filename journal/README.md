@@ -52,6 +52,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.
 - [a-code-that-kept-changing](a-code-that-kept-changing.md): views that failed kept `accept-loss` from being confirmed.
 - [backup-from-a-lone-leader](backup-from-a-lone-leader.md): without a majority, the last leader gave no backup.
+- [what-a-marker-still-knows](what-a-marker-still-knows.md): a machine that had not rebooted knew of lost writes and higher tokens, and nobody asked it.
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters for which no fix can exist, with the arguments.
 
 ### Keys

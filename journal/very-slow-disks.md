@@ -25,7 +25,7 @@ and went on in its session. A loss accepted in those 15 s could have granted hig
 
 The fix above brought this. The last votes were lost, and the disks then hung. A repeat got through 9 s later with a fresh echo, so the session lived until 19 s after the last write,
 which is past the wait of an accepted loss (P6c). The entry that opens a session was dated likewise. Now a vote says how long ago it was first given, and the sequencer takes that off.
-The opening entry counts for no later than the session's beginning. `Resumption.ARepeatedVoteIsNoLaterThanItsWrite`; `Standstill.ThreeDisksThatTakeNineSeconds…` failed with a draft that dated that entry by its fastest disks.
+The opening entry counts for no later than the session's beginning. `Resumption.ARepeatedVoteIsNoLaterThanItsWrite`, and `…ALaterViewsVoteForTheOpeningEntry…`, which fails without that cap; `Standstill.ThreeDisksThatTakeNineSeconds…` failed with a draft that dated that entry by its fastest disks.
 
 ## A vote after a pause passed for a new write
 

@@ -4,7 +4,7 @@
 
 Each case below has a twin: another run in which every running server and command sees exactly the same, and in which a promise makes it serve. So no rule can refuse one
 and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../README.md#known-issues). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
-An independent reader [tried to refute each argument](review-of-histories.md), and broke one. [Another](#a-second-attempt) narrowed that one further.
+An independent reader [tried to refute each argument](review-of-histories.md), and broke one. [Another](#a-second-attempt) narrowed that one further, and [a third](#a-third-attempt) two more.
 
 **Three disks forget unnoticed.** After a power cut, two empty disks, two that were behind, and an old copy answer. In the twin the copy is current, since the last
 write never happened. P1c and P1d make the twin serve with its leases. Only ending every lease at every power cut would be safe. Files that are overwritten in place on three
@@ -40,3 +40,16 @@ while it believes, and the second may be new, and know nothing. So clients can m
 | `shorten-wait` | The only wait that is sure is `max_ttl`, which is the default. A sequencer could remember long TTLs, but it restarts in the same power cut. | Stands. Only dropping the command would close it. |
 | A new cluster | An image is not the same *file* as its original, and new keys usually share the old ones' folder. | **Refuted** for both, and fixed. The rest stands. |
 | Two wrong clocks | Only old holders and fenced stores know the high tokens, and they need not call. To refuse a date that is far ahead of the last session's would stop a cluster that was really off for that long (D24). | Stands. |
+
+## A third attempt
+
+A twin exists only if nothing that saw the lost writes is left. The arguments took a power cut for granted, but the known issues did not. This reader asked what survives without one.
+
+| argument | what was tried against it | verdict |
+|---|---|---|
+| Three disks forget | The markers of the emptied replicas, which such a quorum must hear from. | **Refuted** where one survives, and [fixed](what-a-marker-still-knows.md). It stands after a power cut. A running sequencer may know too, but its standby does not, and no view may wait for a given sequencer (P5b). |
+| Two wrong clocks | The same markers: some place that answers `accept-loss` saved that session. | **Refuted** where that machine has not rebooted, and fixed. Otherwise it stands: the three must move to the median, as their twin must, and nothing that answers later has heard of it. The lowest date in place of the median breaks D37 with one clock behind. |
+| A replaced machine with its successor's home | Its marker is older than the lost writes, and the old copies count only if they have rebooted. | Stands. |
+| Old servers | A stand-in on the old machine moves the marker, so that old disk is already lost. On another machine, only the sequencers can have heard of the loss. They refuse the old disks until they restart, and keep nothing on disk. | Stands. |
+| `shorten-wait` | A marker shows that writes were lost, which the operator knows, but not their TTLs. | Stands after a power cut. Otherwise a marker could also hold the longest TTL; that was not built. |
+| A new cluster | It has other keys, so it cannot tell its predecessor's marker from that of an unrelated cluster, beside which it must start. | Stands. |

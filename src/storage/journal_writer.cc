@@ -19,7 +19,8 @@ JournalWriter::JournalWriter(Disk& disk, const Owner& owner, const Layout& layou
       entropy_(std::move(entropy)),
       run_{entropy_()},
       end_(std::move(end)),
-      pool_(disk, layout, std::move(files)) {}
+      pool_(disk, layout, std::move(files)),
+      log_(disk.marker().value_or(Marker{}).log) {}
 
 void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
   trimmed_ = snapshot;
@@ -44,7 +45,7 @@ void JournalWriter::set_trust(Trust trust) {
 }
 
 Marker JournalWriter::marker_for(const Standing& standing) const {
-  return {end_.write, end_.link, standing.promised.number, standing.generation};
+  return {end_.write, end_.link, standing.promised.number, standing.generation, log_};
 }
 
 void JournalWriter::prepare(const std::vector<std::string>& unused,
@@ -101,6 +102,10 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = keep};
   head.standing.trust = trust_;
   last_ = keep + entries.size();
+  if (!entries.empty()) {
+    const nopaxos::Prefix& tip = entries.back()->prefix;
+    log_ = {tip.birth, standing.sync_point, std::max(log_.resumed, tip.session.resumed)};
+  }
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));

@@ -65,6 +65,7 @@ class JournalWriter final : public nopaxos::Journal {
   std::deque<InFlight> in_flight_;
   nopaxos::WriteNumber synced_;
   SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
+  nopaxos::MarkedLog log_;        // After the latest write that had entries, in any run.
   nopaxos::Slot trimmed_;
   nopaxos::Slot last_;                // Of the log, after the latest write.
   std::size_t trimmed_segments_ = 0;  // At the front. The next segment's header will free them.

@@ -17,6 +17,7 @@ struct Marker {
   Link link;
   nopaxos::ViewNumber promised{};
   nopaxos::Generation generation{};
+  nopaxos::MarkedLog log{};
 
   // Whether the same disk has gone on elsewhere, so that it may have trimmed the marked write.
   [[nodiscard]] bool is_behind(const nopaxos::Standing& disk) const {

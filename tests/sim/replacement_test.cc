@@ -292,6 +292,30 @@ TEST(Replacement, AnOldMachineThatReturnsDoesNotMakeTwoOldCopiesCount) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+// Three disks have forgotten the lease, but the machines of the two empty ones have not rebooted.
+TEST(Replacement, TheMarkersOfEmptyDisksKeepAnOldCopyFromCounting) {
+  Cluster cluster;
+  ReplicaHost& copied = cluster.leader();
+  const std::array emptied{&cluster.follower(0), &cluster.follower(1)};
+  for (ReplicaHost* ignorant : {&cluster.follower(2), &cluster.follower(3)}) ignorant->crash();
+  const ReplicaHost::DiskImage old_copy = copied.copy_disk();
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  cluster.run_for(100ms);
+
+  for (Server& sequencer : cluster.sequencers()) sequencer.crash();
+  copied.cut_power();
+  const ReplicaHost::DiskImage latest = copied.copy_disk();
+  copied.roll_back(old_copy);
+  for (ReplicaHost* replica : emptied) replica->wipe();
+  cluster.world().network.drop_stragglers();
+  for (ReplicaHost& replica : cluster.replicas()) replica.start();
+  ASSERT_FALSE(forms_a_view(cluster));
+
+  copied.roll_back(latest);
+  cluster.heal();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 // The servers see what they would in the next story, beside two old copies.
 TEST(Replacement, AnOldMachineWithItsSuccessorsHomeDoesNotMakeTwoOldCopiesCount) {
   Cluster cluster;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,5 +17,9 @@ struct Finding {
 // Empty if all is well. If the cluster is not serving, the first says why.
 [[nodiscard]] std::vector<Finding> diagnose(const ClusterStatus& status,
                                             const config::Config& config);
+
+// Why `accept-loss` must change nothing in a group with this status, if it must not.
+[[nodiscard]] std::optional<std::string> objection_to_loss(const ClusterStatus& status,
+                                                           const config::Config& config);
 
 }  // namespace tidelock::server

@@ -161,6 +161,19 @@ TEST_F(Diagnosing, ALongReplayAfterAColdStartIsNoReasonToAcceptALoss) {
   EXPECT_FALSE(status.awaits_replay());
 }
 
+TEST_F(Diagnosing, NoLossIsAcceptedUntilTheReplayHasEnded) {
+  restart_all(Trust::kVerified);
+  status.sequencers[0]->status.stalled = true;
+  for (auto& replica : status.replicas) replica->status.standing.sync_point = {9000};
+  EXPECT_THAT(objection_to_loss(status, config), testing::Optional(HasSubstr("still replaying")));
+
+  for (auto& replica : status.replicas) replica->status.executed = {9000};
+  EXPECT_EQ(objection_to_loss(status, config), std::nullopt);
+
+  for (auto& replica : status.replicas) replica->status.rebuilding = true;
+  EXPECT_THAT(objection_to_loss(status, config), testing::Optional(HasSubstr("still replaying")));
+}
+
 // The rebooted ones are verified only once it has voted.
 TEST_F(Diagnosing, AVerifiedReplicaThatMustCatchUpFirstIsNamed) {
   restart_all(Trust::kUnproven);

@@ -319,6 +319,24 @@ TEST(Standstill, ALeaderThatGetsNoLargeDatagramsStepsDownThoughANeededDiskIsSlow
   EXPECT_TRUE(call->ended());
 }
 
+TEST(Standstill, ClientsLeaveASequencerThatCannotLearnThatItWasReplaced) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  SequencerHost& replaced = cluster.sequencer();
+  SequencerHost& standby = cluster.standby();
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  Trap& elsewhere = cluster.trap(touching(client) && touching(standby));
+  ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
+  cluster.trap(touching(replaced) && touching(standby));
+  cluster.trap(to(replaced) && carrying<SessionSaved>());
+  standby.take_over(replaced.status().session.number, Reason::kFailover);
+  cluster.run_for(1s);
+  ASSERT_TRUE(standby.active());
+  const CallPtr call = client.acquire("second", {});
+  elsewhere.lift();
+  cluster.run_for(kProgressBound);
+  KNOWN_ISSUE(call->ended());
+}
+
 TEST(Standstill, TheBestLogIsPassedOverIfNobodyCanFetchIt) {
   Cluster cluster;
   ReplicaHost& holder = cluster.follower(0);

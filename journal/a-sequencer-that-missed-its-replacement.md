@@ -1,0 +1,14 @@
+# A sequencer missed its replacement (open)
+
+**Found by:** the simulator, in seed 9301193 of the [random lasting faults](random-lasting-faults.md).
+
+**How it shows.** The sequencers are cut apart, and the standby takes over. Of the two replicas that the old sequencer hears, one is left in the old view, and the other's link loses only `SessionSaved`.
+A client of the old sequencer's frontend is deferred for ever, while the new sequencer serves the others.
+
+**Cause.** Only `SessionSaved` tells a sequencer that it has been replaced. A frontend stays in service while its sequencer hears a majority, and a `Ping` counts for that, whichever session its sender is in.
+
+**No fix has been tried.** Putting the replica's session number in each `Ping`, and counting only the replicas that are in no later session, should mend it.
+Taking the frontend out of service when the session lapses would not: that takes 10 s, and its clients' leases expire meanwhile.
+Nor would withholding the `Ping` for an old heartbeat: a lapsed sequencer also offers itself, and offers must be acknowledged.
+
+**Test.** `Standstill.ClientsLeaveASequencerThatCannotLearn…` is expected to fail.

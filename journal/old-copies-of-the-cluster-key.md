@@ -12,7 +12,7 @@ One proxy was enough if its copy had both keys: it spoke to the sequencers under
 - A replica saves the oldest key in force, and refuses to start on a file with an older one. It reports the new file only once that is durable, so `retire-cluster-key` waits for it.
 - Each datagram between servers says which keys its sender takes. A server ignores a process that takes a retired key, unless it has heard that process since before the retirement, with no gap of 30 s. The retirement waits for those.
   Teaching the newcomer instead would not do: by then it could have queued the thief's calls.
-- Whoever hears that a key is retired stops opening peers' datagrams under it, and a proxy its clients' too. Only a later key can say so, so the thief cannot.
+- Whoever hears that a key is retired stops opening peers' datagrams under it, and its clients' too. Only a later key can say so, so the thief cannot.
 - A monitor whose key is turned away takes no pass from that key, until a replica answers it again.
 
 **Tests.** `Rotation.ServersThatStartOnAnOldFile…`, `Rotation.AProxyThatStartsOnAFileWithBothKeys…`, `Rotation.ARunningProxyThatMissed…`, `Peers.AServerThatWasAway…`, `Peers.AServerIsHeardThrough…`, `KeyFloors.*`, `Peers.AServerThatStartsWithARetiredKey…`, `test_old_passes_end_even_at_a_monitor_that_missed…`.
@@ -21,7 +21,5 @@ One proxy was enough if its copy had both keys: it spoke to the sequencers under
 
 **Still open.** A process with no disk and only the retired key shares no key with the others that the thief lacks. So the thief could send whatever they send, and a word that stopped it would stop any server.
 It reaches no state, but it answers the thief, and a controller believes the thief's reports. With both keys, a proxy or a sequencer believes a thief who poses as its peer until the first datagram from a real one, or from an operator.
-An unlisted proxy that is cut off for under 30 s, just as the retirement ends, can still pass on the calls that it took meanwhile (`Peers.AProxyThatWasBrieflyAway…`).
-A forwarded call does not say which key it came under. Dropping the queue on hearing of the retirement is too late, since the proxy may send first; and a much shorter gap would cut off a listed proxy that stalls during step 3.
 A forged rejection still ends a monitor's passes in an outage: [why](rejections-ended-passes.md#still-open).
 A monitor that hears no server at all cannot tell a retirement from an outage. Expected to fail: `Rotation.AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief`.

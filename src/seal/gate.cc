@@ -47,7 +47,7 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
 Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   if (datagram.size() != sizeof(Hello)) return Dropped{Drop::kMalformed};
   const Hello hello = *peek<Hello>(datagram);
-  const ClusterKey* cluster = keyring_.find(hello.epoch);
+  const ClusterKey* cluster = key_in_force(hello.epoch);
   if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
   const nopaxos::Credential credential{hello.credential};
   const Key principal = cluster->principal_secret(credential);
@@ -95,7 +95,7 @@ bool Gate::may_welcome(nopaxos::Credential credential, Instant now) {
 Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
   const auto header = peek<FromClientHeader>(datagram);
   if (!header) return Dropped{Drop::kMalformed};
-  const ClusterKey* cluster = keyring_.find(header->epoch);
+  const ClusterKey* cluster = key_in_force(header->epoch);
   if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
 
   const nopaxos::Caller caller{{header->prefix.id, header->id_high}, {header->credential}};
@@ -119,13 +119,14 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
-  return FromClient{caller, plain, connection->pace, header->epoch != keyring_.current};
+  return FromClient{caller, plain, connection->pace, header->epoch != keyring_.current,
+                    header->epoch};
 }
 
 std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {
   check(messages.size() <= wire::kMaxMessage, "the messages fit a datagram");
   const Connection* connection = table_.find(to);
-  if (!connection || !keyring_.find(connection->epoch)) return std::nullopt;
+  if (!connection || !key_in_force(connection->epoch)) return std::nullopt;
   seal_with(connection->key, {.kind = Kind::kToClient, .id = to.low}, messages, out);
   return connection->source.view();
 }

@@ -33,6 +33,7 @@ struct FromClient {
   ByteView messages;
   RateLimit& pace;       // Kept with the connection, for the frontend's use.
   bool old_key = false;  // It came under a cluster key other than the current one.
+  Epoch epoch = 0;
 };
 
 // A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
@@ -65,6 +66,8 @@ class Gate {
   std::optional<ByteView> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
 
   void rekey(Keyring keyring);
+  // Earlier keys count as retired, though the keyring may have them.
+  void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
 
@@ -75,6 +78,9 @@ class Gate {
   // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
 
+  [[nodiscard]] const ClusterKey* key_in_force(Epoch epoch) const {
+    return epoch < oldest_key_ ? nullptr : keyring_.find(epoch);
+  }
   Opened on_hello(ByteView datagram, ByteView source, Instant now);
   HelloReply challenge(const Hello& hello, const Key& principal, ByteView source, Instant now);
   [[nodiscard]] bool may_welcome(nopaxos::Credential credential, Instant now);
@@ -82,6 +88,7 @@ class Gate {
   void seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out);
 
   Keyring keyring_;
+  Epoch oldest_key_ = 0;
   std::map<Epoch, KeyPair> identities_;
   ConnectionTable table_;
   // Every sequencer seals under the same keys, so each Gate counts from its own random 95 bits.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -52,9 +53,9 @@ class PeerChannel {
   std::variant<FromPeer, Dropped, Complaint> open(ByteView datagram, Instant now, Bytes& plain);
 
   void rekey(Keyring keyring);
-  // True if we have a key before the current one, and a peer has said that it is retired.
-  [[nodiscard]] bool has_retired_key() const {
-    return own_.older_keys > 0 && retired_below_ >= own_.epoch;
+  // All keys before this one are retired. It is past our file's oldest if a peer has said so.
+  [[nodiscard]] Epoch oldest_key() const {
+    return std::max(keyring_.keys.front().epoch, retired_below_);
   }
 
   // A node, an operator or all replicas, as a header names them.

@@ -1,4 +1,5 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
+#include "api/administrator.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
 #include "seal/key_file.h"
@@ -16,7 +17,7 @@ class Rotation : public Proxies {
     remote.cluster_key = remote_key;
     copy_to_proxy();
     cluster->kill(proxy_member(0));
-    run_proxy(0, remote);
+    proxy = run_proxy(0, remote);
     await_health();
   }
 
@@ -61,6 +62,7 @@ class Rotation : public Proxies {
   }
 
   const config::Path remote_key = folder.path() / "remote.key";
+  std::optional<Process> proxy;
 };
 
 TEST_F(Rotation, NeverSucceedsWithoutANewKeyUnlessItIsToldToResume) {
@@ -148,6 +150,39 @@ TEST_F(Rotation, ARunningProxyThatMissedTheRetirementLetsNoThiefIn) {
 
   copy_to_proxy();
   EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
+// The retirement does not wait for a proxy that is unlisted and silent. When that one wakes, it
+// takes the calls in its socket, and forwards them before it hears from anyone.
+TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOldKey) {
+  const seal::Keyring stolen = keyring();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  api::Administrator thief(config, stolen, 2s);
+  const auto add = [&](const std::string& name, std::uint32_t number) {
+    const leases::Policy policy{.quota = leases::kUsualQuota};
+    return thief.change({name, leases::Administer::Add{policy, leases::fresh_serial(number, 0)}});
+  };
+  std::uint32_t tries = 0;
+  ASSERT_TRUE(eventually([&] {
+    ++tries;
+    return static_cast<bool>(add(fmt::format("early{}", tries), tries));
+  }));
+
+  proxy->signal(SIGSTOP);
+  config::Config lacking = config;
+  lacking.proxies.clear();
+  ASSERT_THAT(
+      tidelock("retire-cluster-key --force --timeout 60s -c " + save(lacking, "l.toml").string()),
+      Exits(0, "only the newest"));
+  EXPECT_FALSE(add("intruder", ++tries));
+  proxy->signal(SIGCONT);
+  std::this_thread::sleep_for(200ms);
+
+  copy_to_proxy();
+  const Ran listed = tidelock("principals --timeout 60s");  // It is behind the thief's call.
+  EXPECT_THAT(listed, Exits(0, "name=early"));
+  EXPECT_THAT(listed.output, testing::Not(HasSubstr("intruder")));
 }
 
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {

@@ -25,8 +25,11 @@ class ClientPort final : frontend::Outlet {
 
   [[nodiscard]] frontend::Frontend& frontend() { return frontend_; }
 
-  // Whether to refuse calls under the file's older key, which is retired though the file has it.
-  void refuse_old_key(bool refuse) { refuses_old_key_ = refuse; }
+  // As PeerPort::oldest_key(), which may know better than the file.
+  void set_oldest_key(seal::Epoch epoch) {
+    gate_.set_oldest_key(epoch);
+    frontend_.set_oldest_key(epoch);
+  }
 
   void drain();  // Passes on some of the datagrams that wait.
   // Gives the frontend its turn. Returns when to call these two again.
@@ -65,7 +68,6 @@ class ClientPort final : frontend::Outlet {
 
   Instant now_;
   std::optional<Instant> old_key_used_at_;  // By a client that its retirement would cut off.
-  bool refuses_old_key_ = false;
   Drops drops_;
   std::size_t socketful_ = kMaxBacklog / kLeastRoom;  // The most that waited when it began.
   std::size_t read_ = 0;                              // Of this socketful.

@@ -27,7 +27,7 @@ class ProxyServer final : PeerPort::Listener {
       poller_.wait_until(std::min({next, peers_.deadline(), clients_.deadline()}));
       peers_.drain(*this);
       // A retirement does not wait for a proxy that is neither listed nor heard at the time.
-      clients_.refuse_old_key(peers_.has_retired_key());
+      clients_.set_oldest_key(peers_.oldest_key());
       clients_.drain();
       next = clients_.advance();
       peers_.flush();

@@ -32,6 +32,7 @@ void FrontendThread::run(const std::stop_token& stop) {
     wait_until(std::min(next, port_.deadline()));
     const Instant now = net::now();
     if (draining_.load(std::memory_order_relaxed)) port_.frontend().drain();
+    port_.set_oldest_key(oldest_key_.load(std::memory_order_relaxed));
     downstream_.read([&](const Envelope<nopaxos::Downstream>& envelope) {
       port_.frontend().from_sequencer(envelope.sequencer, envelope.message, now);
     });

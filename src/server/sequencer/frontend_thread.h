@@ -25,6 +25,7 @@ class FrontendThread {
   [[nodiscard]] Mailbox<Envelope<nopaxos::Upstream>>& upstream() { return upstream_; }
   [[nodiscard]] Mailbox<Envelope<nopaxos::Downstream>>& downstream() { return downstream_; }
   void drain() { draining_ = true; }
+  void set_oldest_key(seal::Epoch epoch) { oldest_key_ = epoch; }
   void add_to(SequencerReport& report) const;
 
  private:
@@ -42,6 +43,7 @@ class FrontendThread {
   ClientPort port_;
   Instant publish_at_;
   std::atomic<bool> draining_ = false;
+  std::atomic<seal::Epoch> oldest_key_ = 0;
 
   mutable std::mutex published_mutex_;  // Contended only when someone asks for a report.
   seal::Fingerprint published_keys_ = port_.keys();

@@ -32,6 +32,7 @@ struct Client {
   nopaxos::Preamble preamble{.wait = 10ms};
   RateLimit bucket;
   CallId last_call;
+  nopaxos::KeyEpoch epoch = 1;
 };
 
 class Rig : public testing::Test, private Outlet {
@@ -63,7 +64,8 @@ class Rig : public testing::Test, private Outlet {
   }
   bool send_raw(Client& client, const Bytes& datagram) {
     if (!behind) frontend->caught_up(now);
-    return frontend->from_client({client.caller, client.host, client.bucket}, datagram, now);
+    return frontend->from_client({client.caller, client.host, client.bucket, client.epoch},
+                                 datagram, now);
   }
   bool send(Client& client, const Bytes& calls) {
     return send_raw(client, wire::encode(nopaxos::ToFrontend(client.preamble)) + calls);
@@ -152,6 +154,7 @@ class Rig : public testing::Test, private Outlet {
 
   // The latest of each that the frontend has sent.
   nopaxos::ForwardNumber last_forward;
+  nopaxos::KeyEpoch oldest_key = 0;
   std::uint8_t forwarded_to = 0;
   nopaxos::FrontendHeartbeat heartbeat;  // To sequencer 0.
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
@@ -203,6 +206,7 @@ class Rig : public testing::Test, private Outlet {
       return;
     }
     last_forward = forward->number;
+    oldest_key = forward->oldest_key;
     link_tested |= forward->tests_link;
     forwarded_to = to;
     for (const Priority priority : kUrgentFirst)

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "api/administrator.h"
 #include "base/error.h"
 #include "cli/output.h"
 #include "net/entropy.h"
@@ -31,6 +30,34 @@ std::optional<Administer> lost_change(const leases::Principal& principal,
   return Administer{principal.name, Administer::Rotate{*grace, true, draw_serial()}};
 }
 
+leases::Principal expected_after(const Administer& request, const leases::Principal& before) {
+  leases::Principal after = before;
+  if (const auto* rotate = std::get_if<Administer::Rotate>(&request.change)) {
+    after.previous = before.credential;
+    after.credential = nopaxos::Credential{before.credential.value + 1};  // The least it can be.
+    after.grace = rotate->grace;
+  }
+  return after;
+}
+
+EndedKeys ended_by(const Administer& request, const leases::Principal& after) {
+  if (std::holds_alternative<Administer::Remove>(request.change)) return {after.first};
+  const server::DateTick grace = after.grace;
+  return {
+      after.first, after.credential, after.previous, {server::date_now().value + grace.count()}};
+}
+
+// A key that has leaked must end even if this machine's disk is full.
+bool try_to_record(const config::Config& config, const EndedKeys& ended) {
+  try {
+    server::record_ended_keys(config, ended);
+    return true;
+  } catch (const Error& error) {
+    warn("tidelock: {}; so `accept-loss` could not repeat this change\n", error.what());
+    return false;
+  }
+}
+
 }  // namespace
 
 // The date to a 64th of a second, so that a key from before a loss is always the lower.
@@ -43,35 +70,26 @@ leases::Serial draw_serial() {
       static_cast<std::uint16_t>(fraction * kRandomRange + net::system_entropy() % kRandomRange));
 }
 
-void remember_revocation(const config::Config& config, const Administer& request,
-                         const leases::Principal& result) {
-  EndedKeys ended{result.first};
-  if (std::holds_alternative<Administer::Rotate>(request.change)) {
-    const server::DateTick grace = result.grace;
-    ended = {result.first,
-             result.credential,
-             result.previous,
-             {server::date_now().value + grace.count()}};
-  } else if (!std::holds_alternative<Administer::Remove>(request.change)) {
-    return;
+Result<leases::Principal> end_keys(const config::Config& config, api::Administrator& admin,
+                                   const Administer& request, const leases::Principal& before) {
+  const EndedKeys intent = ended_by(request, expected_after(request, before));
+  const bool noted = try_to_record(config, intent);
+  Result<leases::Principal> changed = admin.change(request);
+  if (!changed && changed.failure().code == Failure::Code::kUnknown) {
+    if (noted) warn("tidelock: if this change was not made, a later `accept-loss` will make it\n");
+    return changed;
+  }
+  if (changed) {
+    const EndedKeys outcome = ended_by(request, changed.value());
+    if ((noted && outcome == intent) || !try_to_record(config, outcome)) return changed;
   }
   try {
-    server::record_ended_keys(config, ended);
+    if (noted) server::withdraw_ended_keys(config, intent);
   } catch (const Error& error) {
-    warn("tidelock: {}; so `accept-loss` could not repeat this change\n", error.what());
+    if (!changed)
+      warn("tidelock: {}; so a later `accept-loss` will make this change\n", error.what());
   }
-}
-
-void remember_attempt(const config::Config& config, const Administer& request,
-                      const leases::Principal& before) {
-  leases::Principal after = before;
-  if (const auto* rotate = std::get_if<Administer::Rotate>(&request.change)) {
-    after.previous = before.credential;
-    after.credential = nopaxos::Credential{before.credential.value + 1};  // The least it can be.
-    after.grace = rotate->grace;
-  }
-  warn("tidelock: if this change was not made, a later `accept-loss` will make it\n");
-  remember_revocation(config, request, after);
+  return changed;
 }
 
 std::string repeat_lost_revocations(const config::Config& config, Millis timeout) {

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "api/administrator.h"
 #include "config/config.h"
 #include "leases/operations.h"
 
@@ -10,13 +11,12 @@ namespace tidelock::cli {
 
 [[nodiscard]] leases::Serial draw_serial();  // For a new key.
 
-// After `request` has succeeded. It only warns if it cannot, since the change is in force.
-void remember_revocation(const config::Config& config, const leases::Administer& request,
-                         const leases::Principal& result);
-
-// After a `request` about `before` whose outcome is unknown. It counts as done.
-void remember_attempt(const config::Config& config, const leases::Administer& request,
-                      const leases::Principal& before);
+// Makes a `request` that ends keys of `before`. It is recorded before it is sent, and counts as
+// done unless it is known to have failed. If it cannot be recorded, it is made with a warning.
+[[nodiscard]] Result<leases::Principal> end_keys(const config::Config& config,
+                                                 api::Administrator& admin,
+                                                 const leases::Administer& request,
+                                                 const leases::Principal& before);
 
 // Ends again the remembered keys that the cluster has revived. Returns lines for the operator.
 // Throws an Error if it cannot.

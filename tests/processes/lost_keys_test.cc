@@ -22,6 +22,20 @@ class LostKeys : public Losing {
     return tidelock("get x --timeout 60s --key " + key);
   }
 
+  static std::vector<nopaxos::Credential> keys(api::Administrator& admin) {
+    auto principals = admin.list();
+    std::vector<nopaxos::Credential> all;
+    for (const auto& principal : principals.value()) all.push_back(principal.credential);
+    return all;
+  }
+  static Wiretap::Meddler deaf_after_a_change_of(const std::vector<nopaxos::Credential>& before,
+                                                 api::Administrator& admin) {
+    return [&admin, before](const Bytes& datagram) {
+      const bool tells = kind_of(datagram) == seal::Kind::kToClient && keys(admin) != before;
+      return tells ? std::vector<Bytes>{} : std::vector{datagram};
+    };
+  }
+
   // Replicas 0 and 1 hear of nothing after this.
   void leave_two_behind() {
     const auto known = [](const ClusterStatus& status) {
@@ -122,23 +136,14 @@ TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
   }
   leave_two_behind();
   api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
-  const auto keys = [&] {
-    auto principals = admin.list();
-    std::vector<nopaxos::Credential> all;
-    for (const auto& principal : principals.value()) all.push_back(principal.credential);
-    return all;
-  };
   for (const std::string& command : {std::string("revoke-principal guest"),
                                      "rotate-principal leaked --grace 0s " + path("new.key"),
                                      "rotate-principal graced --grace 1h " + path("newer.key")}) {
-    const auto before = keys();
-    const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
-      const bool tells = kind_of(datagram) == seal::Kind::kToClient && keys() != before;
-      return tells ? std::vector<Bytes>{} : std::vector{datagram};
-    });
+    const auto before = keys(admin);
+    const Wiretap tap(config, path("tapped.toml"), deaf_after_a_change_of(before, admin));
     ASSERT_TRUE(eventually([&] {
       EXPECT_NE(tidelock(command + " --timeout 2s -c " + tap.file.string()).exit, 0);
-      return keys() != before;
+      return keys(admin) != before;
     }));
   }
   ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
@@ -149,6 +154,59 @@ TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
   for (const char* good : {"client.key", "graced.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
+}
+
+TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandWasKilled) {
+  for (const std::string name : {"guest", "leaked"}) {
+    must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));
+  }
+  leave_two_behind();
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  for (const std::string& command : {std::string("revoke-principal guest"),
+                                     "rotate-principal leaked --grace 0s " + path("new.key")}) {
+    const auto before = keys(admin);
+    const Wiretap tap(config, path("tapped.toml"), deaf_after_a_change_of(before, admin));
+    Shell shell(fmt::format("exec '{}' {} --timeout 10m -c '{}'", TIDELOCK_PROGRAM, command,
+                            tap.file.string()));
+    ASSERT_TRUE(eventually([&] { return keys(admin) != before; }));
+    shell.signal(SIGKILL);
+    ASSERT_EQ(shell.exit_code(), 128 + SIGKILL);
+  }
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+
+  for (const char* dead : {"guest.key", "leaked.key"}) {
+    EXPECT_THAT(read_with(path(dead)), Exits(2, "this key was revoked")) << dead;
+  }
+  EXPECT_THAT(read_with(path("client.key")), Exits(0, ""));
+}
+
+TEST_F(LostKeys, AChangeThatWasRefusedIsNotMadeByAcceptLoss) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  must("rotate-principal guest " + path("new.key") + " --grace 1h");
+  ASSERT_THAT(tidelock("rotate-principal guest " + path("new.key") + " --grace 1ms --timeout 60s"),
+              Exits(2, "rotated already"));
+  leave_two_behind();
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+  for (const char* good : {"guest.key", "new.key"}) {
+    EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
+  }
+}
+
+TEST_F(LostKeys, AnotherMachineRepeatsItsOwnRevocationsWithTheSameCommand) {
+  config::Config other = config;
+  other.cluster_key = path("other.key");
+  fs::copy_file(config.cluster_key, other.cluster_key);
+  std::ofstream(path("other.toml")) << config::format(other, path("other.toml"));
+  must("add-principal guest " + path("guest.key") + " --read x");
+  leave_two_behind();
+  must("revoke-principal guest -c " + path("other.toml"));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "run this same command there"));
+
+  EXPECT_TRUE(eventually([&] {
+    std::ignore = tidelock("accept-loss --confirm 0 -c " + path("other.toml"));
+    return read_with(path("guest.key")).exit == 2;
+  }));
+  EXPECT_THAT(read_with(path("client.key")), Exits(0, ""));
 }
 
 TEST_F(LostKeys, ASecondAcceptLossRepeatsTheRevocationsThatTheFirstCouldNot) {

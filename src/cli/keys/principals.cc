@@ -45,12 +45,9 @@ struct Session {
   Exit change(const Administer& request, const fs::path& key_file = {},
               const leases::Principal* before = nullptr) {
     if (!key_file.empty()) seal::require_writable(key_file);
-    Result<leases::Principal> changed = administrator.change(request);
-    if (changed) remember_revocation(config, request, changed.value());
-    if (!changed && changed.failure().code == Failure::Code::kUnknown && before != nullptr) {
-      remember_attempt(config, request, *before);
-    }
-    return conclude(std::move(changed), key_file);
+    return conclude(before != nullptr ? end_keys(config, administrator, request, *before)
+                                      : administrator.change(request),
+                    key_file);
   }
 
   Result<leases::Principal> find(const std::string& name) {

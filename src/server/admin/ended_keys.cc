@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -24,12 +25,14 @@ std::uint64_t cluster_of(const config::Config& config) {
   return seal::read_keyring(config.cluster_key).cluster().value;
 }
 
-}  // namespace
+// A line that is cut short lacks its last character, and the next begins with a newline.
+constexpr char kRecorded = ';';
+constexpr char kWithdrawn = '!';  // It cancels one earlier line with the same numbers.
 
-// A line that is cut short lacks its semicolon, and the next begins with a newline.
-void record_ended_keys(const config::Config& config, const EndedKeys& ended) {
-  const std::string line = fmt::format("\n{} {} {} {} {};", cluster_of(config), ended.first.value,
-                                       ended.below.value, ended.in_grace.value, ended.until.value);
+void append(const config::Config& config, const EndedKeys& ended, char end) {
+  const std::string line =
+      fmt::format("\n{} {} {} {} {}{}", cluster_of(config), ended.first.value, ended.below.value,
+                  ended.in_grace.value, ended.until.value, end);
   const config::Path file = file_of(config);
   const std::string action = "write " + file.string();
   constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
@@ -46,6 +49,16 @@ void record_ended_keys(const config::Config& config, const EndedKeys& ended) {
   storage::sync_directory(absolute(file).parent_path());
 }
 
+}  // namespace
+
+void record_ended_keys(const config::Config& config, const EndedKeys& ended) {
+  append(config, ended, kRecorded);
+}
+
+void withdraw_ended_keys(const config::Config& config, const EndedKeys& recorded) {
+  append(config, recorded, kWithdrawn);
+}
+
 std::vector<EndedKeys> read_ended_keys(const config::Config& config) {
   std::ifstream in(file_of(config));
   if (!in && errno == ENOENT) return {};
@@ -58,7 +71,10 @@ std::vector<EndedKeys> read_ended_keys(const config::Config& config) {
     char end = 0;
     std::istringstream(line) >> cluster >> ended.first.value >> ended.below.value >>
         ended.in_grace.value >> ended.until.value >> end;
-    if (end == ';' && cluster == ours) all.push_back(ended);
+    if (cluster != ours) continue;
+    if (end == kRecorded) all.push_back(ended);
+    if (end != kWithdrawn) continue;
+    if (const auto found = std::ranges::find(all, ended); found != all.end()) all.erase(found);
   }
   return all;
 }

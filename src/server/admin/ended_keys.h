@@ -17,10 +17,13 @@ struct EndedKeys {
   nopaxos::Credential below = kAll;
   nopaxos::Credential in_grace{};  // This one of them works
   nopaxos::Date until{};           // until then.
+
+  friend bool operator==(const EndedKeys&, const EndedKeys&) = default;
 };
 
 // These throw Error.
 void record_ended_keys(const config::Config& config, const EndedKeys& ended);  // Durably.
+void withdraw_ended_keys(const config::Config& config, const EndedKeys& recorded);
 [[nodiscard]] std::vector<EndedKeys> read_ended_keys(const config::Config& config);
 
 }  // namespace tidelock::server

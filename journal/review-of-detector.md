@@ -47,7 +47,7 @@ The rule that failed over on a runner's word, of which much below speaks, has si
   `Stranded.AnOperatorCanReplaceOrStop…` tells such stories.
 - By reading: a passed-over promise is one that the network could have lost, and the set changes only between candidacies. So it cannot lose a saved write. A bare majority pays one more election.
 - By reading: every index in a `Detoured` is checked, only a probe is ever sent back, and only once. A heartbeat with all its demands, and a reply with all its allowances, fit a detour.
-  A holder of the cluster key could forge a message that is too long to pass on, which stops the server that tries. The fuzzers only decode `Detoured`: none drives a sequencer or a replica.
+  A holder of the cluster key could forge a message that is too long to pass on, which [stopped](messages-too-large-to-pass-on.md) the server that tried. The fuzzers only decode `Detoured`: none drives a sequencer or a replica.
 
 **Changed tests.**
 

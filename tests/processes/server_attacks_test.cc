@@ -87,6 +87,35 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
       60s);
 }
 
+// A datagram has room for a few bytes more than any server puts into one.
+TEST_F(Attacks, AMessageThatIsTooLargeToPassOnStopsNoServer) {
+  using namespace nopaxos;
+  const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+  const Bytes charter = wire::encode(charter_of(config));
+  const auto passes = [&](Node from, Node to, const std::function<Message(Bytes)>& padded_with) {
+    const Member victim = member_at(to);
+    const pid_t pid = cluster->pid(victim);
+    seal::PeerChannel forger(keyring, from);
+    for (Bytes padding(wire::kMaxMessage - 40, 'p');; padding += 'p') {
+      const Bytes plain = charter + wire::encode(padded_with(padding));
+      if (plain.size() > seal::PeerChannel::kFullPlain) break;
+      Bytes datagram;
+      forger.seal(to, plain, datagram);
+      stranger.send(address_of(victim, config).resolve(), datagram);
+    }
+    const auto answers = [&](const ClusterStatus& status) { return status.process(victim); };
+    const ClusterStatus status = cluster->await(answers, 60s);
+    return std::cmp_equal(status.process(victim)->pid, pid);
+  };
+  EXPECT_TRUE(passes(replica_node(1), sequencer_node(0), [](Bytes padding) {
+    const HeartbeatReply reply{.padding = padding};
+    return Detoured{1, sequencer_node(1), Downstream{0, {}, reply}};
+  }));
+  EXPECT_TRUE(passes(sequencer_node(1), replica_node(0), [](Bytes padding) {
+    return Detoured{0, {}, DetourProbe{.returning = true, .padding = padding}};
+  }));
+}
+
 // To the seal, a replayed order comes from a sender that it has never heard of, or has forgotten.
 TEST_F(Attacks, AnOrderWithoutTheServersChallengeOnlyFetchesAReport) {
   const Member replica = replica_member(0);

@@ -67,7 +67,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [messages-too-large-to-pass-on](messages-too-large-to-pass-on.md): a forged message aborted the server that relayed it.
 - [dead-keys-held-up-a-retirement](dead-keys-held-up-a-retirement.md): a revoked client counted as a user of the old cluster key.
 - [two-keys-with-one-number](two-keys-with-one-number.md): a stolen cluster key lived on when a rotation began again from an old file.
-- [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): servers that started on an old file took the retired key. One with no disk is still open.
+- [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): servers that started on an old file took the retired key. One with no disk still does, until it reaches another server.
 - [calls-under-a-retired-key](calls-under-a-retired-key.md): a proxy that had missed a retirement passed on the old key's calls.
 
 ### Failure detection

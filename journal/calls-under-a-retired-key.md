@@ -3,7 +3,7 @@
 **How it showed.** A proxy that the operator's configuration lacked was silent for a few seconds, so `retire-cluster-key` exited 0 without it. A thief called it under the old key.
 When the proxy was back it forwarded those calls, and the thief's new principal was made. That breaks D50.
 
-Found by: an independent review of the fix for [old copies](old-copies-of-the-cluster-key.md).
+**Found by:** [the review of the keys' fixes](review-of-keys.md).
 
 **Cause.** Only the frontend judged a call's key, once, by what it knew then. Dropping its queue on hearing of the retirement is too late, since it may send first.
 
@@ -13,4 +13,4 @@ A sequencer's own frontends now follow the same word as a proxy's.
 
 **Tests.** `Rotation.AProxyThatWasBrieflyAway…`, with real processes, in place of a unit test of the seal, which cannot tell a call from a heartbeat. `Sequencer.StampsNoCallThatCameUnder…`, `Forwarding.OfAForwardThatARetiredKey…`.
 
-**Cost.** One to five bytes in each `Forward`. In a retirement that cuts off active clients, calls that share a `Forward` with theirs are forwarded twice.
+**Cost.** One to five bytes in each `Forward`. In a retirement that cuts off active clients, calls that share a `Forward` with theirs are forwarded twice, or on a detour until the standby has the file.

@@ -30,7 +30,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A server that restarts, or is silent for 30 s, during a retirement of the cluster key can be cut off until all have the file. A monitor that the servers turn away takes no pass.
 - `rotate-principal` does not replace a key file from before a restore of a format 6 backup. Delete it first.
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
-- `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4, a later `accept-loss` makes its change, even if the cluster never had. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
+- `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
 - With one sequencer, `wait-healthy` exits 1.
@@ -42,7 +42,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A frontend whose link keeps losing renewals [probes](a-lossy-proxy.md#most-proxies-were-lossy) up to 800 times a second.
 - A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.
 - A frontend's backlog can be twice as large. While a principal's urgent calls use all of its rate, its ordinary calls get a sixteenth of it. A host that needs most of a rate gets only an equal share beside urgent floods.
-- A batch in the log is one byte longer.
+- A batch in the log is one byte longer, and a `Forward` one to five. The cluster key's file grows by 16 bytes more with each retirement.
 - A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
 
 ## Speed

@@ -56,5 +56,5 @@ Real processes, two proxies and a monitor, each with its own key file, copied on
 | a rotation without `--force` | The same. |
 | an unlisted proxy, cut off through step 3 | An acquire that it took under the old key after exit 0 ran when the link came back 50 ms later. It did not if the thief had been silent for 5 s, nor if the link was back first. |
 
-That last one, and a forged rejection at a monitor, are [known issues](old-copies-of-the-cluster-key.md) with tests. A revocation that exits 4 [is now recorded](lost-revocations.md).
+That last one [is now fixed](calls-under-a-retired-key.md). A forged rejection at a monitor is a [known issue](old-copies-of-the-cluster-key.md) with a test. A revocation that exits 4 [is now recorded](lost-revocations.md).
 The first review's 19 reproductions for keys hold, as do their controls. One needed a new set-up, since a rotation that waits for a server no longer changes the file.

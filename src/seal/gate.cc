@@ -37,6 +37,8 @@ void Gate::rekey(Keyring keyring) {
 Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
   const auto prefix = peek_prefix(datagram);
   if (!prefix) return Dropped{Drop::kMalformed};
+  // Our file is an old copy. A rejection would blame the clients that have the right key.
+  if (oldest_key_ > keyring_.keys.back().epoch) return Dropped{Drop::kUnknownEpoch};
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
   if (prefix->kind == Kind::kFromClient) return on_messages(datagram, source, now, plain);
   if (prefix->kind == Kind::kHello) return on_hello(datagram, source, now);

@@ -22,7 +22,7 @@ namespace {
 constexpr std::string_view kClusterLabel = "tidelock-cluster-key-3:";
 constexpr std::string_view kAnyClusterLabel = "tidelock-cluster-key-";
 constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
-constexpr std::size_t kMaxFileSize = 1024;
+constexpr std::size_t kMaxFileSize = 4096;
 
 std::string labelled(std::string_view label, const Bytes& encoded) {
   return fmt::format("{}{}\n", label, absl::WebSafeBase64Escape(encoded));

@@ -19,6 +19,11 @@ Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
 
 KeyPair ClusterKey::sequencer_identity() const { return KeyPair(derive(secret, "sequencer")); }
 
+RetirementProof ClusterKey::retirement_proof() const {
+  const Key hash = derive(secret, "retired");
+  return {hash[0].value, hash[1].value};
+}
+
 Keyring Keyring::generate() {
   return {.keys = {{.epoch = 1, .secret = random_key()}},
           .current = 1,
@@ -29,6 +34,12 @@ Keyring Keyring::generate() {
 const ClusterKey* Keyring::find(Epoch epoch) const {
   const auto found = std::ranges::find(keys, epoch, &ClusterKey::epoch);
   return found == keys.end() ? nullptr : &*found;
+}
+
+const RetirementProof* Keyring::find_retired(Epoch epoch) const {
+  const Epoch oldest = keys.front().epoch;
+  if (epoch >= oldest || oldest - epoch > retired.size()) return nullptr;
+  return &retired[retired.size() - (oldest - epoch)];
 }
 
 bool Keyring::has(const ClusterKey& key) const {
@@ -52,6 +63,8 @@ void Keyring::drop_older_keys() {
   const ClusterKey newest = keys.back();
   keys.pop_back();
   former = lineage();
+  for (const ClusterKey& key : keys) retired.push_back(key.retirement_proof());
+  if (retired.size() > kMaxFormer) retired.erase(retired.begin(), retired.end() - kMaxFormer);
   keys = {newest};
 }
 

@@ -29,12 +29,17 @@ struct PrincipalKey {
   friend bool operator==(const PrincipalKey&, const PrincipalKey&) = default;
 };
 
+// Shows a holder of one cluster key that it is retired. It is a secret of that key's holders until
+// then, and true for ever after, so it may be sent in the clear and repeated.
+using RetirementProof = Opaque128<struct RetirementProofTag>;
+
 struct ClusterKey {
   Epoch epoch = 0;
   Key secret{};
 
   [[nodiscard]] Key principal_secret(nopaxos::Credential credential) const;
   [[nodiscard]] KeyPair sequencer_identity() const;
+  [[nodiscard]] RetirementProof retirement_proof() const;
 
   friend bool operator==(const ClusterKey&, const ClusterKey&) = default;
 };
@@ -60,11 +65,13 @@ struct Keyring {
   std::uint64_t grants_after_ms = 0;  // The same, for the wait that follows a restore.
   std::uint64_t max_ttl_ms = 0;       // Of every set of disks that is made under these keys.
   std::vector<KeyId> former;  // Retired keys, and those from before a restore. Oldest first.
+  std::vector<RetirementProof> retired;  // Of the epochs just before `keys`. Oldest first.
 
   // For a new cluster.
   static Keyring generate();
 
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
+  [[nodiscard]] const RetirementProof* find_retired(Epoch epoch) const;
   // A rotation that begins again from an old file gives another key the same epoch.
   [[nodiscard]] bool has(const ClusterKey& key) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;

@@ -41,7 +41,8 @@ struct [[gnu::packed]] Prefix {
 };
 
 // The only datagram without a tag: its receiver and we have no key in common. To an operator
-// whose epoch is later than all of ours, Keyring::cluster() follows it.
+// whose epoch is later than all of ours, Keyring::cluster() follows it. To a peer that takes
+// retired keys, a RetirementProof follows for each.
 struct [[gnu::packed]] Rejection {
   Prefix prefix;  // With the id of the datagram that was dropped.
   Drop why = Drop::kMalformed;
@@ -99,6 +100,8 @@ struct [[gnu::packed]] PeerHeader {
 };
 
 static_assert(sizeof(Hello) == sizeof(ToClientHeader) + sizeof(Grant) + kTagSize);
+static_assert(sizeof(Rejection) + Keyring::kMaxKeys * sizeof(RetirementProof) <=
+              sizeof(PeerHeader) + kTagSize);
 static_assert(sizeof(Challenge) <= sizeof(Hello));
 static_assert(sizeof(FromClientHeader) + kTagSize <= wire::kMaxSealOverhead);
 static_assert(sizeof(PeerHeader) + kTagSize <= wire::kMaxSealOverhead);

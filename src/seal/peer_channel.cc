@@ -93,9 +93,9 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
   if (!prefix) return Dropped{Drop::kMalformed};
   if (prefix->kind == Kind::kRejection) {
     auto complaint = read_rejection(datagram);
-    if (!complaint || own_.from != kOperator || prefix->id != own_.prefix.id) {
-      return Dropped{Drop::kMisdirected};
-    }
+    if (!complaint || prefix->id != own_.prefix.id) return Dropped{Drop::kMisdirected};
+    note_proofs(datagram);
+    if (own_.from != kOperator) return Dropped{Drop::kMisdirected};
     complaint->is_behind = datagram.substr(sizeof(Rejection)) == bytes_of(cluster_);
     return *complaint;
   }
@@ -109,13 +109,36 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
   if (header->to != own_.from && !for_all) return Dropped{Drop::kMisdirected};
 
   if (const auto why = authenticate(*header, datagram, now, plain)) {
-    const bool someone_waits = header->from == kOperator && why != Drop::kReplayed;
-    if (!someone_waits) return Dropped{*why};
-    // Another cluster's epochs say nothing of its key. A forger gains nothing by naming ours.
-    const bool is_behind = header->epoch > keyring_.keys.back().epoch;
-    return rejector_.reject(datagram, *why, now, is_behind ? bytes_of(cluster_) : ByteView{});
+    return turn_away(*header, datagram, *why, now);
   }
   return unwrap(*header, plain);
+}
+
+// An operator waits for an answer. A server gets one only if we can prove that its file is old.
+Dropped PeerChannel::turn_away(const PeerHeader& header, ByteView datagram, Drop why, Instant now) {
+  Bytes proofs;
+  if (why == Drop::kUnknownEpoch) {
+    for (Epoch step = 0; step < Keyring::kMaxKeys; ++step) {
+      const RetirementProof* proof = keyring_.find_retired(oldest_epoch(header) + step);
+      if (proof != nullptr) proofs += bytes_of(*proof);
+    }
+  }
+  if (why == Drop::kReplayed || (header.from != kOperator && proofs.empty())) return {why};
+  // Another cluster's epochs say nothing of its key. A forger gains nothing by naming ours.
+  const bool is_behind = header.epoch > keyring_.keys.back().epoch;
+  return rejector_.reject(datagram, why, now, is_behind ? bytes_of(cluster_) : ByteView(proofs));
+}
+
+void PeerChannel::note_proofs(ByteView rejection) {
+  wire::Cursor in(rejection.substr(sizeof(Rejection)));
+  for (std::size_t i = 0; i < Keyring::kMaxKeys; ++i) {
+    const ByteView proof = in.take(sizeof(RetirementProof));
+    if (!in.ok()) return;
+    for (const ClusterKey& key : keyring_.keys) {
+      if (!equal_in_constant_time(proof, bytes_of(key.retirement_proof()))) continue;
+      retired_below_ = std::max(retired_below_, key.epoch + 1);
+    }
+  }
 }
 
 std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView datagram,

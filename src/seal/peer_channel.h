@@ -85,11 +85,13 @@ class PeerChannel {
   void seal_to(Party to, ByteView plain, Bytes& out);
   std::optional<Drop> authenticate(const PeerHeader& header, ByteView datagram, Instant now,
                                    Bytes& plain);
+  Dropped turn_away(const PeerHeader& header, ByteView datagram, Drop why, Instant now);
+  void note_proofs(ByteView rejection);
   std::variant<FromPeer, Dropped, Complaint> unwrap(const PeerHeader& header, ByteView plain) const;
 
   Keyring keyring_;
   Fingerprint cluster_;
-  Epoch retired_below_ = 0;  // By the word of a holder of a later key. Our file may be an old copy.
+  Epoch retired_below_ = 0;  // By a peer's word or proof. Our file may be an old copy.
   PeerHeader own_;           // The fields that all our datagrams share.
   Key own_key_{};
   std::array<std::uint64_t, kAllReplicas + 1> sent_{};  // By destination.

@@ -1,9 +1,12 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
 #include "api/administrator.h"
+#include "net/inbox.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
 #include "seal/key_file.h"
+#include "seal/peer_channel.h"
 #include "support/known_issue.h"
+#include "wire/codec.h"
 
 namespace tidelock::server {
 namespace {
@@ -59,6 +62,22 @@ class Rotation : public Proxies {
     config::Config remote = config;
     remote.cluster_key = remote_key;
     run_proxy(0, remote);
+  }
+  // Whether an order gets a report, and not a rejection. It asks no other server.
+  [[nodiscard]] bool proxy_obeys(const seal::Keyring& keys) const {
+    const net::Address address = config.proxies[0].peer_address.resolve();
+    const net::UdpSocket socket(address.with_port(0));
+    seal::PeerChannel tool(keys, std::nullopt);
+    net::Inbox inbox;
+    Bytes answer, plain;
+    EXPECT_TRUE(eventually([&] {
+      Bytes order;
+      tool.seal(nopaxos::proxy_node(0), wire::encode(Numbered<Order>{{}, Inquire{}}), order);
+      socket.send(address, order);
+      for (const net::Datagram& datagram : inbox.receive(socket)) answer = datagram.bytes;
+      return !answer.empty();
+    }));
+    return std::holds_alternative<seal::FromPeer>(tool.open(answer, net::now(), plain));
   }
 
   const config::Path remote_key = folder.path() / "remote.key";
@@ -187,14 +206,28 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
 
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
   const seal::Keyring first = keyring();
-  config::Config stolen = config;
-  stolen.cluster_key = folder.path() / "stolen.key";
-  seal::write_key_file(stolen.cluster_key, to_text(first));
   ASSERT_NO_FATAL_FAILURE(rotate());
   ASSERT_NO_FATAL_FAILURE(retire());
+  ASSERT_TRUE(proxy_obeys(keyring()));
   ASSERT_NO_FATAL_FAILURE(restart_proxy_on(first));
-  const auto answered = [](const ClusterStatus& status) { return status.proxies[0].has_value(); };
-  KNOWN_ISSUE(!answered(Operator(stolen).await(answered, 60s)));
+  EXPECT_TRUE(eventually([&] { return !proxy_obeys(first); }));
+
+  copy_to_proxy();
+  EXPECT_TRUE(eventually([&] { return proxy_obeys(keyring()); }));
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
+TEST_F(Rotation, AProxyThatStartsOnAnOldFileAndHearsNoServerDoesNotAnswerTheThief) {
+  const seal::Keyring first = keyring();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_NO_FATAL_FAILURE(retire());
+  for (const std::uint8_t i : {0, 1}) {
+    net::HostPort& address = config.sequencers[i].peer_address;
+    address = address.with_port(7900 + i);
+  }
+  ASSERT_NO_FATAL_FAILURE(restart_proxy_on(first));
+  KNOWN_ISSUE(!proxy_obeys(first));
 }
 
 }  // namespace

@@ -30,6 +30,17 @@ TEST_F(KeyFile, KeepsAKeyWhereOnlyItsOwnerCanReadIt) {
   EXPECT_EQ(read_principal_key(file), keyring.issue(kFirstCredential));
 }
 
+TEST_F(KeyFile, IsStillReadAfterAnyNumberOfRotations) {
+  Keyring old = keyring;
+  for (std::size_t i = 0; i < 2 * Keyring::kMaxFormer; ++i) {
+    old.drop_older_keys();
+    old.add_key();
+    old.use_newest_key();
+  }
+  write_key_file(file, to_text(old));
+  EXPECT_EQ(read_keyring(file), old);
+}
+
 TEST_F(KeyFile, OneThatOthersCanReadIsRefused) {
   write_key_file(file, to_text(keyring));
   fs::permissions(file, fs::perms::group_read, fs::perm_options::add);

@@ -162,6 +162,46 @@ TEST_F(Peers, AServerThatStartsWithARetiredKeyIsNotHeardAndStopsHearingThatKey) 
   EXPECT_EQ(heard(replica, sealed(stale, replica_node(0))), "message");
 }
 
+TEST_F(Peers, WhoeverHasOnlyRetiredKeysStopsTakingThemAtTheFirstAnswer) {
+  std::vector<Keyring> old_files;
+  for (int rotation = 0; rotation < 2; ++rotation) {
+    for (const auto step :
+         {&Keyring::add_key, &Keyring::use_newest_key, &Keyring::drop_older_keys}) {
+      old_files.push_back(keyring);
+      (keyring.*step)();
+    }
+  }
+  replica.rekey(keyring);
+
+  for (const Keyring& old : old_files) {
+    for (const auto self : {std::optional(sequencer_node(0)), std::optional<nopaxos::Node>()}) {
+      PeerChannel stale(old, self);
+      const Bytes datagram = sealed(stale, replica_node(0), "");
+      rejection.clear();
+      if (heard(replica, datagram).empty()) continue;  // An operator that uses the newest key.
+      EXPECT_LE(rejection.size(), datagram.size());
+      heard(stale, Bytes(rejection));
+      EXPECT_EQ(stale.oldest_key(), std::min<Epoch>(old.keys.back().epoch + 1, 3));
+    }
+  }
+}
+
+TEST_F(Peers, ARetiredKeyProvesNothingAboutItsSuccessor) {
+  PeerChannel thief(keyring, replica_node(1));
+  keyring.add_key();
+  keyring.use_newest_key();
+  keyring.drop_older_keys();
+  replica.rekey(keyring);
+  sequencer.rekey(keyring);
+  ASSERT_EQ(heard(replica, sealed(thief, replica_node(0))), "unknown_epoch");
+  ASSERT_GT(rejection.size(), sizeof(Rejection));
+
+  const auto id = peek<Prefix>(sealed(sequencer, replica_node(0)))->id;
+  const Rejection forged{{.id = id}, Drop::kUnknownEpoch};
+  heard(sequencer, Bytes(bytes_of(forged)) + rejection.substr(sizeof forged));
+  EXPECT_EQ(heard(sequencer, sealed(replica, sequencer_node(0))), "message");
+}
+
 TEST_F(Peers, AServerThatWasAwayDuringARetirementIsNotHeardUntilItHasTheFile) {
   keyring.add_key();
   keyring.use_newest_key();

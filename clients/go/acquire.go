@@ -15,6 +15,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
 	timePerWaiter = 2 * time.Millisecond
+	// So many polls may be out, and as many confirms that a notice prompted. So however many waiters
+	// there are, they leave room for renewals and for ordinary requests.
+	maxConfirms = 32
 
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 )
@@ -55,7 +58,7 @@ func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Le
 		if deadline, ok := ctx.Deadline(); ok {
 			wait = most(least(wait, time.Until(deadline)), time.Millisecond)
 		}
-		leases, place, err := w.ask(ctx, acquire{name, randomOpaque(), options.terms(), wait})
+		leases, place, err := w.ask(ctx, acquire{name, randomOpaque(), options.terms(), wait}, newTask(false))
 		if place != nil {
 			leases, err = w.standInLine(ctx, *place)
 		}
@@ -81,7 +84,7 @@ func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Le
 
 // TryAcquire is Acquire without the wait: it fails with ErrBusy instead.
 func (c *Client) TryAcquire(ctx context.Context, name string, options Options) (*Lease, error) {
-	leases, _, err := c.ask(ctx, acquire{Name: name, Secret: randomOpaque(), Terms: options.terms()}, options)
+	leases, _, err := c.ask(ctx, acquire{Name: name, Secret: randomOpaque(), Terms: options.terms()}, options, newTask(false))
 	return only(leases, err)
 }
 
@@ -91,13 +94,13 @@ func (c *Client) TryAcquireAll(ctx context.Context, names []string, options Opti
 	for _, name := range names {
 		op.Members = append(op.Members, member{name, randomOpaque()})
 	}
-	leases, _, err := c.ask(ctx, op, options)
+	leases, _, err := c.ask(ctx, op, options, newTask(false))
 	return leases, err
 }
 
 // Redeem takes over a transferred lease, with a new token and the limit that it had.
 func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*Lease, error) {
-	leases, _, err := c.ask(ctx, redeem{ticket, randomOpaque(), options.terms().TTL, options.Value}, options)
+	leases, _, err := c.ask(ctx, redeem{ticket, randomOpaque(), options.terms().TTL, options.Value}, options, newTask(false))
 	return only(leases, err)
 }
 
@@ -114,8 +117,8 @@ type placeInLine struct {
 	ahead uint16
 }
 
-func (w *waiter) ask(ctx context.Context, op operation) ([]*Lease, *placeInLine, error) {
-	leases, place, err := w.client.ask(ctx, op, w.options)
+func (w *waiter) ask(ctx context.Context, op operation, t *task) ([]*Lease, *placeInLine, error) {
+	leases, place, err := w.client.ask(ctx, op, w.options, t)
 	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
 		w.lostTurn = err.(*Error)
 	}
@@ -128,8 +131,14 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 	defer session.unfinished.Add(-1)
 	turn, forget := session.awaitTurn(place.Token)
 	defer forget()
-	for nap(most(pollInterval, time.Duration(place.ahead)*timePerWaiter), turn, ctx.Done()) && w.client.open.Err() == nil {
-		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle})
+	for {
+		lane := w.client.enterLane(ctx, most(pollInterval, time.Duration(place.ahead)*timePerWaiter), turn)
+		if lane == nil {
+			break
+		}
+		urgent := lane == w.client.turns || !session.pollsYield()
+		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle}, newTask(urgent))
+		<-lane
 		if stillQueued != nil {
 			place.ahead = stillQueued.ahead
 		} else if !isSilence(err) {
@@ -140,6 +149,26 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 	return nil, waitIsOver(ctx)
 }
 
+// enterLane waits until a waiter may confirm: after the pause or at its turn, and when there is room.
+// It gives the semaphore that it has entered, or nil if the wait is over.
+func (c *Client) enterLane(ctx context.Context, pause time.Duration, turn <-chan struct{}) (lane chan struct{}) {
+	timer := time.NewTimer(pause)
+	defer timer.Stop()
+	for due := timer.C; ctx.Err() == nil && c.open.Err() == nil; {
+		select {
+		case <-due:
+			lane = c.polls
+		case <-turn:
+			lane, due, turn = c.turns, nil, nil
+		case lane <- struct{}{}:
+			return lane
+		case <-ctx.Done():
+		case <-c.open.Done():
+		}
+	}
+	return nil
+}
+
 func isSilence(err error) bool { return errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown) }
 
 func waitIsOver(ctx context.Context) error {
@@ -147,12 +176,11 @@ func waitIsOver(ctx context.Context) error {
 }
 
 // ask makes a write that ends in leases, or in a place in line, or in an error.
-func (c *Client) ask(ctx context.Context, op operation, options Options) ([]*Lease, *placeInLine, error) {
+func (c *Client) ask(ctx context.Context, op operation, options Options, t *task) ([]*Lease, *placeInLine, error) {
 	if !hasSafeClock {
 		return nil, nil, errNoSafeClock()
 	}
-	_, urgent := op.(confirm)
-	r, firstSent, err := c.session.timedWrite(ctx, op, newTask(urgent))
+	r, firstSent, err := c.session.timedWrite(ctx, op, t)
 	if err != nil {
 		return nil, nil, err
 	}

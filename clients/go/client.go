@@ -27,6 +27,8 @@ type Client struct {
 	stop    func(cause error)
 	closing sync.Once
 	grids   renewalGrids
+	// Semaphores for the confirms that are out: the polls, and those that a notice prompted.
+	polls, turns chan struct{}
 }
 
 // Open is New with the cluster's tidelock.toml as it stands.
@@ -45,7 +47,8 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("tidelock: %w", err)
 	}
 	open, stop := withCancelCause(context.Background())
-	return &Client{session: newSession(connection), open: open, stop: stop}, nil
+	return &Client{session: newSession(connection), open: open, stop: stop,
+		polls: make(chan struct{}, maxConfirms), turns: make(chan struct{}, maxConfirms)}, nil
 }
 
 // Close ends all waits, cancels the contexts of all leases, and gives the writes in flight up to a

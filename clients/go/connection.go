@@ -129,6 +129,16 @@ func (c *connection) awaitTurn(place Token) (signal <-chan struct{}, forget func
 	}
 }
 
+// pollsYield says whether polls are to be ordinary. Urgent calls have the first claim on a rate, so the
+// polls of many waiters would use all of it.
+func (c *connection) pollsYield() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	refused := c.dispatcher.lastRefusal
+	return len(c.waiters) > maxConfirms && refused != nil && refused.reason == deferredOverRate &&
+		Now().Sub(refused.at) < time.Second
+}
+
 // silence explains a call that had no result, as ErrNotExecuted or ErrUnknown.
 func (c *connection) silence(ctx context.Context, code Code) error {
 	c.mu.Lock()

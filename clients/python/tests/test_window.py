@@ -13,6 +13,8 @@ from tidelock import _calls as c
 from tidelock import _messages as m
 from tidelock._clock import SECOND, believe_until, now
 from tidelock._codec import Opaque, decode
+from tidelock._dispatcher import Refusal
+from tidelock._lanes import MAX_CONFIRMS
 from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, Job, Window
 
 HOUR, REVOKED = 3600, m.Revocation(0, 0)
@@ -103,6 +105,38 @@ async def test_a_confirm_and_a_due_renewal_overtake_the_batch(client: ByHand) ->
     lease = AsyncLease(client._session, handle(1), HOUR, now() + HOUR / 2, auto_renew=True)
     assert (await client.next()).urgent
     lease.detach()
+
+
+async def wait_for_many(client: ByHand, count: int) -> list[Sent]:
+    """Puts so many waits in line, and gives the polls that come out."""
+    client.start(*(client.acquire(str(i), wait=HOUR) for i in range(count)))
+    for place, sent in enumerate(await client.sent()):
+        client.answer(sent, m.Queued(place, 0))
+    await settle()
+    await asyncio.sleep(0.3)  # Their timers are due before this one.
+    return await client.sent()
+
+
+@by_hand
+async def test_many_waits_leave_room_for_a_renewal_a_call_and_a_turn(client: ByHand) -> None:
+    assert len(await wait_for_many(client, 128)) == MAX_CONFIRMS
+    client.start(client.lease_due_in(0).renew())
+    assert (await client.next()).urgent
+    client.start(client.revoke("a"))
+    assert not (await client.next()).urgent
+    for turn in client._session.connection.waiters.values():
+        turn.set()
+    assert [sent.urgent for sent in await client.sent()] == [True] * MAX_CONFIRMS
+
+
+@by_hand
+async def test_the_polls_of_many_waits_are_ordinary_only_over_the_rate(client: ByHand) -> None:
+    first, second, *_ = await wait_for_many(client, MAX_CONFIRMS + 2)
+    client.answer(first, m.Queued(0, 0))
+    assert (await client.next()).urgent
+    client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, int((now() + HOUR) * SECOND))
+    client.answer(second, m.Queued(1, 0))
+    assert not (await client.next()).urgent
 
 
 @by_hand

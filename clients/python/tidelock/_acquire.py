@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import math
 
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
+from ._lanes import MAX_CONFIRMS
 from ._lease import AsyncLease, renew
 from ._session import Session, at_most, expect
 from ._window import Job
@@ -52,7 +54,8 @@ class Waiter:
         while True:
             wait = min(self._left, self._session.config.max_wait)
             try:
-                won = await self._ask(operation := m.Acquire(name, m.new_secret(), terms, wait))
+                operation = m.Acquire(name, m.new_secret(), terms, wait)
+                won = await self._ask(operation, Job())
                 if isinstance(won, AsyncLease):
                     return won
                 return await self._stand_in_line(m.Handle(won.place, operation.secret), won)
@@ -72,9 +75,8 @@ class Waiter:
     def _left(self) -> float:
         return max(0, self._until - now())
 
-    async def _ask(self, operation: m.Operation) -> AsyncLease | m.Queued:
+    async def _ask(self, operation: m.Operation, job: Job) -> AsyncLease | m.Queued:
         try:
-            job = Job(urgent=isinstance(operation, m.Confirm))
             result, first_sent = await self._session.timed_write(operation, job)
             if isinstance(result, m.Queued):
                 return result
@@ -92,17 +94,39 @@ class Waiter:
         try:
             with session.delaying_close():
                 while not isinstance(won, AsyncLease):
-                    poll_interval = max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER)
-                    async with at_most(min(poll_interval, self._left)):
-                        await turn.wait()
-                    turn.clear()
-                    if not self._left or session.closing:
-                        raise errors.BusyError(_WAIT_IS_OVER)
+                    await self._nap(turn, max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER))
                     with contextlib.suppress(*_SILENCE):
-                        won = await self._ask(m.Confirm(place))
+                        won = await self._confirm(place, turn)
                 return won
         except BaseException:
             session.give_back(place)
             raise
         finally:
             del session.connection.waiters[place.token]
+
+    async def _confirm(self, place: m.Handle, turn: asyncio.Event) -> AsyncLease | m.Queued:
+        """Waits for room first. `turn` is set by a notice, and by the lane that admits it."""
+        session = self._session
+        lane = session.turns if turn.is_set() else session.polls
+        lane.enter(turn)
+        try:
+            while not lane.admits(turn):
+                turn.clear()
+                await self._nap(turn)
+                if lane is session.polls and turn.is_set() and not lane.admits(turn):
+                    lane.leave(turn)
+                    (lane := session.turns).enter(turn)
+            turn.clear()
+            # Urgent calls have the first claim on a rate, so many waiters would use all of it.
+            many = len(session.connection.waiters) > MAX_CONFIRMS
+            yields = lane is session.polls and many and session.connection.over_rate
+            return await self._ask(m.Confirm(place), Job(urgent=not yields))
+        finally:
+            lane.leave(turn)
+
+    async def _nap(self, wake: asyncio.Event, seconds: float = math.inf) -> None:
+        """Raises BusyError if the wait is over by its end."""
+        async with at_most(min(seconds, self._left)):
+            await wake.wait()
+        if not self._left or self._session.closing:
+            raise errors.BusyError(_WAIT_IS_OVER)

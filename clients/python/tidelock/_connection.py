@@ -126,6 +126,14 @@ class Connection:
         return errors.NotExecutedError(f"nothing was done: {cause}")
 
     @property
+    def over_rate(self) -> bool:
+        """Whether a frontend has held a call back for the sake of a rate in the last second."""
+        refusal = self._dispatcher.last_refusal
+        if not refusal or refusal.reason is not Deferred.OVER_RATE:
+            return False
+        return _nanoseconds() - refusal.at < SECOND
+
+    @property
     def _rejection(self) -> str | None:
         """Why this client cannot be served, if it cannot."""
         if size := self._dispatcher.other_size:

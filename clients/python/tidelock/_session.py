@@ -11,6 +11,7 @@ from . import errors
 from ._clock import now
 from ._config import Config
 from ._connection import Connection
+from ._lanes import MAX_CONFIRMS, Lane
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
 from ._window import Job, Window
@@ -116,6 +117,7 @@ class Session:
         self.began_closing = asyncio.Event()
         self.renewal_grids = RenewalGrids()
         self.renewer = Renewer(self)
+        self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
         self._identity: _Identity | None = None
         self._window = Window()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.

@@ -126,6 +126,7 @@ class World {
   double loss = 0;
   Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
   std::optional<Bytes> ignored;    // Frontends say nothing of a call that has this in it.
+  std::optional<int> rate;         // Calls a second, of all users. Urgent ones have the first claim.
   Observer* observer = nullptr;    // Of the users that come from now on.
 
  private:
@@ -155,6 +156,8 @@ class World {
       if (mode == Mode::kOverloaded || !serving() || holds(from, call)) {
         const auto reason = mode == Mode::kOverloaded ? kOverloaded : kInProgress;
         wire::put<nopaxos::ToClient>(deferrals, nopaxos::Deferral{call.id, reason, 50ms});
+      } else if (!pays_for(call)) {
+        wire::put<nopaxos::ToClient>(deferrals, nopaxos::Deferral{call.id, kOverRate, 50ms});
       } else {
         wire::put<nopaxos::ToFrontend>(to_execute, call);
       }
@@ -170,6 +173,12 @@ class World {
     }
     return held_until_.contains(key) && now < held_until_[key];
   }
+  bool pays_for(const nopaxos::Call& call) {
+    if (!rate) return true;
+    if (paid_until_ > now + (call.priority == nopaxos::Priority::kUrgent ? 2s : 1s)) return false;
+    paid_until_ = std::max(paid_until_, now) + Duration(1s) / *rate;
+    return true;
+  }
   void answer(nopaxos::ConnectionId to, ByteView datagram) {
     User& user = *std::next(users_.begin(), static_cast<int>(to.low));
     if (user.deaf) return;
@@ -177,6 +186,7 @@ class World {
   }
 
   std::map<std::pair<nopaxos::ConnectionId, nopaxos::CallId>, Instant> held_until_;
+  Instant paid_until_ = start;
   std::list<User> users_;
   std::multimap<Instant, std::function<void()>> events_;
 };

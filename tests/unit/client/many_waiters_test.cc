@@ -1,0 +1,75 @@
+// One client with many waits.
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+using Ending = Acquired::Ending;
+
+// Bob waits for 1,000 names that Ada holds.
+struct ManyWaits : ::testing::Test {
+  ManyWaits() {
+    for (int i = 0; i < 1000; ++i) adas.push_back(ada.hold("busy/" + std::to_string(i), 10min));
+    for (const auto& held : adas) bobs.push_back(bob.acquire(held->belief().name, 10min, 1min));
+    world.run_for(1s);
+  }
+
+  World world;
+  World::User& ada = world.user();
+  World::User& bob = world.user();
+  std::vector<std::shared_ptr<Holding>> adas;
+  std::vector<Later<Acquired>> bobs;
+};
+
+TEST_F(ManyWaits, DoNotHoldBackADueRenewal) {
+  bob.auto_renew = true;
+  const auto held = bob.hold("printer", 3s);
+  world.rate = 200;
+  world.run_for(30s);
+  EXPECT_TRUE(bob.changes.empty());
+  EXPECT_EQ(world.service.census().waiters, 1000);
+}
+
+TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
+  world.rate = 200;
+  world.run_for(10s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+TEST_F(ManyWaits, LeaveAShareOfTheRateThatTheyOnlyJustExceed) {
+  world.rate = 4900;
+  world.run_for(50s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+TEST_F(ManyWaits, LeaveRoomForOrdinaryCallsOnASlowPath) {
+  world.one_way = [] { return 100ms; };
+  world.run_for(10s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+TEST_F(ManyWaits, StayUrgentWithinTheRate) {
+  bob.calls = {};
+  world.run_for(5s);
+  EXPECT_TRUE(bob.calls.ordinary.empty());
+}
+
+TEST_F(ManyWaits, ATurnOvertakesThePolls) {
+  world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
+  world.run_for(5s);
+  for (const std::size_t i : {0U, 300U, 600U, 900U}) {
+    const Instant released = world.now;
+    adas[i]->release(released, {});
+    EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
+    EXPECT_LT(world.now - released, 200ms);
+  }
+}
+
+TEST_F(ManyWaits, EndThoughTheirPollsHadNoRoom) {
+  bob.mute = true;
+  world.run_for(80s);
+  EXPECT_TRUE(std::ranges::all_of(bobs, [](const auto& each) { return each->has_value(); }));
+}
+
+}  // namespace
+}  // namespace tidelock::client

@@ -118,6 +118,7 @@ type placeInLine struct {
 }
 
 func (w *waiter) ask(ctx context.Context, op operation, t *task) ([]*Lease, *placeInLine, error) {
+	t.waits = true
 	leases, place, err := w.client.ask(ctx, op, w.options, t)
 	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
 		w.lostTurn = err.(*Error)
@@ -198,10 +199,11 @@ func (c *Client) ask(ctx context.Context, op operation, options Options, t *task
 	}
 
 	until := believeUntil(firstSent, ttl)
-	// A late grant leaves too little time for its first renewal. A ticket cannot be redeemed again, so
-	// a grant for one is renewed rather than given back, even if later renewals are left to the user.
+	// A late grant leaves too little time for its first renewal. A ticket or a turn in line is for one use,
+	// so a grant for one is renewed rather than given back, even if later renewals are left to the user.
 	_, spentTicket := op.(redeem)
-	if left := until.Sub(Now()); (!options.ManualRenewal && left < ttl*2/3) || (spentTicket && left <= 0) {
+	forOneUse := spentTicket || (t.waits && ctx.Err() == nil)
+	if left := until.Sub(Now()); (!options.ManualRenewal && left < ttl*2/3) || (forOneUse && left <= 0) {
 		until = most(until, c.renewAll(ctx, won))
 	}
 	if until <= Now() {

@@ -101,8 +101,11 @@ func (s *session) timedWrite(ctx context.Context, op operation, t *task) (result
 
 	r := s.send(retrying, w, op)
 	if r == nil && ctx.Err() == nil {
-		resolving, cancel := context.WithTimeout(ctx, s.config.ResolveFor)
-		defer cancel()
+		resolving := ctx // A waiter does not give up, since settle would give back its turn.
+		if !t.waits {
+			resolving, cancel = context.WithTimeout(ctx, s.config.ResolveFor)
+			defer cancel()
+		}
 		r = s.send(resolving, w, resolve{})
 	}
 	if r == nil {

@@ -56,3 +56,27 @@ func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	c.answer(polls[1], queued{Place: 1})
 	equal(t, c.next().urgent, false)
 }
+
+// The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.
+func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
+	c := answeringByHand(t)
+	c.session.config.ResolveFor = time.Millisecond
+	const ttl = time.Second
+	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", Options{TTL: ttl, ManualRenewal: true}) })
+	c.answer(c.next(), queued{Place: 5})
+	c.next()
+	c.session.mu.Lock()
+	c.session.dispatcher.remove(c.newest).onAnswer(nil) // As when its retries are over.
+	c.session.mu.Unlock()
+	resolving := c.next()
+	equal(t, resolving.Operation, operation(resolve{}))
+	time.Sleep(ttl)
+	c.answer(resolving, granted{Token: 6, TTL: ttl})
+
+	renewal := c.next()
+	sent := Now()
+	equal(t, renewal.Operation.(renew).Lease.Token, Token(6))
+	c.answer(renewal, renewed{TTL: time.Hour})
+	lease := must(acquired())
+	equal(t, lease.Safe() && lease.SafeUntil() <= believeUntil(sent, time.Hour), true)
+}

@@ -29,6 +29,7 @@ type task struct {
 	element     *linked.Element
 	renews      *Handle // Nil unless it is a renewal.
 	releases    bool    // Then it is never refused, or its name would stay taken.
+	waits       bool    // It is a waiter's, and is resolved for as long as its context lasts.
 }
 
 func newTask(urgent bool) *task {

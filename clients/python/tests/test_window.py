@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NamedTuple
 
@@ -105,6 +106,24 @@ async def test_a_confirm_and_a_due_renewal_overtake_the_batch(client: ByHand) ->
     lease = AsyncLease(client._session, handle(1), HOUR, now() + HOUR / 2, auto_renew=True)
     assert (await client.next()).urgent
     lease.detach()
+
+
+@by_hand
+async def test_a_turn_that_was_won_as_an_outage_began_is_renewed_and_kept(client: ByHand) -> None:
+    client._session.config.resolve_for = 0.001
+    acquired = client.start(client.acquire("a", ttl=0.1, wait=math.inf, auto_renew=False))
+    client.answer(await client.next(), m.Queued(5, 0))
+    confirm = await client.next()
+    client.dispatcher._calls.pop(confirm.id).on_answer(None)  # As when its retries are over.
+    resolving = await client.next()
+    assert resolving.write.operation == m.Resolve()
+    await asyncio.sleep(0.1)
+    client.answer(resolving, m.Granted(6, 0.1))
+
+    renewal, sent = await client.next(), now()
+    assert isinstance(renewal.write.operation, m.Renew)
+    client.answer(renewal, m.Renewed(HOUR))
+    assert now() < (await acquired).safe_until <= believe_until(sent, HOUR)
 
 
 async def wait_for_many(client: ByHand, count: int) -> list[Sent]:

@@ -23,15 +23,20 @@ _SILENCE = errors.NotExecutedError, errors.UnknownError
 
 
 async def believe(
-    session: Session, operation: m.Operation, result: m.Result, first_sent: float, auto_renew: bool
+    session: Session,
+    operation: m.Operation,
+    result: m.Result,
+    first_sent: float,
+    auto_renew: bool,
+    waits: bool = False,
 ) -> list[AsyncLease]:
     ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
     handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
     try:
-        # A late grant leaves too little time for its first renewal. A ticket cannot be redeemed
-        # again, so a grant for one is renewed rather than given back, even without `auto_renew`.
-        left = until - now()
-        if (auto_renew and left < ttl * 2 / 3) or (isinstance(operation, m.Redeem) and left <= 0):
+        # A late grant leaves too little time for its first renewal. A ticket or a turn in line is
+        # for one use, so its grant is renewed rather than given back, even without `auto_renew`.
+        left, for_one_use = until - now(), waits or isinstance(operation, m.Redeem)
+        if (auto_renew and left < ttl * 2 / 3) or (for_one_use and left <= 0):
             with contextlib.suppress(errors.Error):
                 until = min(await asyncio.gather(*(renew(session, each, 0) for each in handles)))
         if until <= now():
@@ -77,10 +82,12 @@ class Waiter:
 
     async def _ask(self, operation: m.Operation, job: Job) -> AsyncLease | m.Queued:
         try:
-            result, first_sent = await self._session.timed_write(operation, job)
+            result, first_sent = await self._session.timed_write(operation, job, self._until)
             if isinstance(result, m.Queued):
                 return result
-            [lease] = await believe(self._session, operation, result, first_sent, self._auto_renew)
+            [lease] = await believe(
+                self._session, operation, result, first_sent, self._auto_renew, waits=self._left > 0
+            )
             return lease
         except (errors.UnknownError, errors.TooLateError) as error:
             if not isinstance(self._lost_turn, errors.UnknownError):

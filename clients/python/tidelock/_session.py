@@ -147,8 +147,13 @@ class Session:
         result, _ = await self.timed_write(operation, Job())
         return expect(kind, result)
 
-    async def timed_write(self, operation: m.Operation, job: Job) -> tuple[m.Result, float]:
-        """Also says when it was first sent, which is what belief counts from."""
+    async def timed_write(
+        self, operation: m.Operation, job: Job, wanted_until: float = -math.inf
+    ) -> tuple[m.Result, float]:
+        """Also says when it was first sent, which is what belief counts from.
+
+        It is resolved at least until `wanted_until`, since after that what it won is given back.
+        """
         write = result = None
         with self.delaying_close(), contextlib.ExitStack() as unresolved:
             if isinstance(operation, m.Transfer):
@@ -159,7 +164,7 @@ class Session:
                     if write := await self._number(job):
                         result = await self._send(write, operation)
                 if write and result is None:
-                    async with at_most(self.config.resolve_for):
+                    async with at_most(max(self.config.resolve_for, wanted_until - now())):
                         result = await self._send(write, m.Resolve())
             finally:
                 if write and result is None:

@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -111,10 +112,89 @@ TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
   world.run_for(10ms);
   cyd.deaf = true;  // Its first poll wins the lease, but it does not hear so.
   held->release(world.now, {});
-  world.run_for(300ms);
+  world.run_for(2500ms);
   cyd.deaf = false;
 
   EXPECT_EQ(world.await(cyds).reply.outcome, Outcome::kUnknown);
+  EXPECT_EQ(world.await(next_in_line).ending, Ending::kGranted);  // Its turn was given back.
+  EXPECT_LT(world.now - world.start, 5s);
+}
+
+// Cyd is first in line for the scanner, and wins it just as an outage begins.
+struct TurnBeforeAnOutage : Waiting {
+  void sit_out(Duration outage) {
+    const auto held = ada.hold("scanner", 1min);
+    cyds = cyd.acquire("scanner", 3s, 10min);
+    world.run_for(10ms);
+    world.user().acquire("scanner", 1min, 10min);
+    world.run_for(10ms);
+    cyd.deaf = true;
+    held->release(world.now, {});
+    world.run_for(300ms);
+    world.sequencers[0] = Mode::kDead;
+    world.run_for(outage);
+    cyd.deaf = false;
+    world.sequencers[0] = Mode::kActive;
+  }
+  void expect_that_cyd_holds() {
+    world.run_for(1s);
+    ASSERT_TRUE(*cyds);
+    const Holding& holding = *cyds->value().holdings.at(0);
+    EXPECT_TRUE(holding.believes(world.now));
+    EXPECT_LE(holding.belief().until, believe_until(world.now, 3s));
+  }
+
+  World::User& cyd = world.user();
+  Later<Acquired> cyds;
+};
+
+TEST_F(TurnBeforeAnOutage, IsKeptThoughTheOutageOutlastsTheTimeouts) {
+  cyd.auto_renew = true;
+  sit_out(1min);
+  expect_that_cyd_holds();
+}
+
+TEST_F(TurnBeforeAnOutage, IsKeptWithoutAutomaticRenewal) {
+  sit_out(4s);
+  expect_that_cyd_holds();
+}
+
+TEST_F(TurnBeforeAnOutage, IsKeptThoughASecondOutageMeetsItsRenewal) {
+  sit_out(4s);
+  cyd.calls = {};
+  const std::size_t confirms = 1;
+  world.run_until([&] { return cyd.calls.urgent.size() > confirms; });
+  world.sequencers[0] = Mode::kDead;
+  world.run_for(4s);
+  world.sequencers[0] = Mode::kActive;
+  world.run_for(1s);
+  KNOWN_ISSUE(cyds->has_value());
+}
+
+TEST_F(TurnBeforeAnOutage, DoesNotKeepAWaitFromBeingStopped) {
+  sit_out(1min);
+  cyd.deaf = true;
+  cyd.acquirer.stop_waiting(world.now);
+  world.run_for(500ms);
+  EXPECT_EQ(cyds->value().reply.outcome, Outcome::kUnknown);
+}
+
+TEST_F(Waiting, APlaceThatWasWonAsAnOutageBeganIsKept) {
+  const auto held = ada.hold("scanner", 1min);
+  World::User& cyd = world.user();
+  cyd.deaf = true;
+  const auto cyds = cyd.acquire("scanner", 1min, 10min);
+  world.run_for(10ms);
+  world.user().acquire("scanner", 1min, 10min);
+  world.run_for(10ms);
+  world.sequencers[0] = Mode::kDead;
+  world.run_for(1min);
+  cyd.deaf = false;
+  world.sequencers[0] = Mode::kActive;
+  world.run_for(1s);
+  held->release(world.now, {});
+  world.run_for(1s);
+  EXPECT_EQ(cyds->value().ending, Ending::kGranted);
 }
 
 TEST_F(Waiting, AWaitThatWonItsTurnTooLateDoesNotClaimToHaveDoneNothing) {

@@ -115,6 +115,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [slow-but-served](slow-but-served.md): slow disks and a flooded socket delayed handovers, though no holder was at risk.
 - [polls-starved-their-client](polls-starved-their-client.md): a client with many waits lost its leases, and could make no other call.
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.
+- [threads-starved-each-other](threads-starved-each-other.md): one client's waits for a name had no order.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
 
 ### Tests

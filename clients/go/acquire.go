@@ -50,8 +50,21 @@ func (o Options) terms() terms {
 // A name is 1 to 255 bytes of printable ASCII without spaces.
 //
 // A Client has one lease or one place in line for a name, whichever goroutine asks. A second call
-// stays out of the line until the first has let go. Use two Clients to count as two.
+// stays out of the line until the first has let go, behind any earlier such call. Use two Clients to
+// count as two.
 func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Lease, error) {
+	first, leave := c.rivals.enter(name)
+	defer leave()
+	if !isClosed(first) {
+		select {
+		case <-first:
+		case <-ctx.Done():
+		case <-c.open.Done():
+		}
+		if ctx.Err() != nil || c.open.Err() != nil {
+			return nil, waitIsOver(ctx)
+		}
+	}
 	w := waiter{client: c, options: options}
 	for pause := firstPause; ; pause = least(2*pause, longestPause) {
 		wait := c.session.config.MaxWait

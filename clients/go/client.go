@@ -27,6 +27,7 @@ type Client struct {
 	stop    func(cause error)
 	closing sync.Once
 	grids   renewalGrids
+	rivals  rivals
 	// Semaphores for the confirms that are out: the polls, and those that a notice prompted.
 	polls, turns chan struct{}
 }

@@ -1,6 +1,7 @@
 package tidelock
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -79,4 +80,34 @@ func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	c.answer(renewal, renewed{TTL: time.Hour})
 	lease := must(acquired())
 	equal(t, lease.Safe() && lease.SafeUntil() <= believeUntil(sent, time.Hour), true)
+}
+
+func TestOneClientsWaitsForANameAreServedInOrder(t *testing.T) {
+	c := connect(t, patient(t))
+	held := must(c.Acquire(ctx, t.Name(), long))
+	turns := make(chan *Lease)
+	wait := func(ctx context.Context, value string, position int) {
+		go func() {
+			lease, _ := c.Acquire(ctx, t.Name(), Options{TTL: time.Hour, Value: value})
+			turns <- lease
+		}()
+		eventually(t, func() bool {
+			c.rivals.mu.Lock()
+			defer c.rivals.mu.Unlock()
+			return c.rivals.queues[t.Name()] != nil && c.rivals.queues[t.Name()].Len() == position
+		})
+	}
+	impatient, cancel := context.WithCancel(ctx)
+	wait(impatient, "leaves", 1)
+	for i := 0; i < 5; i++ {
+		wait(ctx, fmt.Sprint(i), i+2)
+	}
+	cancel()
+	equal(t, <-turns == nil, true)
+	for i := 0; i < 5; i++ {
+		failsAs(t, held.Release(ctx), nil)
+		held = <-turns
+		equal(t, must(c.Get(ctx, t.Name())).Holders[0].Value, fmt.Sprint(i))
+	}
+	equal(t, len(locked(&c.rivals.mu, &c.rivals.queues)), 0)
 }

@@ -59,7 +59,7 @@ class Client {
   // Names are 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order
   // that they came. It is not re-entrant: a Client has one lease or one place in line for a name,
   // whichever thread asks. A second call fails as kBusy; or, if it may wait, it stays out of the
-  // line until the first has let go. Use two Clients to count as two.
+  // line until the first has let go, behind any earlier such call. Use two Clients to count as two.
   Pending<Lease> acquire(std::string name, LeaseOptions options = {});
   // Up to 16 names, all or none, without waiting. The leases are independent, and in that order.
   Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names,

@@ -126,6 +126,30 @@ async def test_a_turn_that_was_won_as_an_outage_began_is_renewed_and_kept(client
     assert now() < (await acquired).safe_until <= believe_until(sent, HOUR)
 
 
+def test_one_clients_waits_for_a_name_are_served_in_order() -> None:
+    async def story() -> None:
+        name, order = "python/turns", list[int]()
+
+        async def take_turns(who: int) -> None:
+            for _ in range(3):
+                lease = await client.acquire(name, ttl=HOUR / 6, wait=math.inf)
+                order.append(who)
+                await asyncio.sleep(0.02)
+                await lease.release()
+
+        async with AsyncClient(patient()) as client, asyncio.timeout(120):
+            held = await client.acquire(name, ttl=HOUR / 6)
+            tasks = [asyncio.create_task(take_turns(who)) for who in range(3)]
+            await settle()
+            with pytest.raises(errors.BusyError):
+                await client.acquire(name, wait=0.1)
+            await held.release()
+            await asyncio.gather(*tasks)
+        assert order == [0, 1, 2] * 3
+
+    asyncio.run(story())
+
+
 async def wait_for_many(client: ByHand, count: int) -> list[Sent]:
     """Puts so many waits in line, and gives the polls that come out."""
     client.start(*(client.acquire(str(i), wait=HOUR) for i in range(count)))

@@ -7,7 +7,7 @@ import math
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
-from ._lanes import MAX_CONFIRMS
+from ._lanes import MAX_CONFIRMS, Lane
 from ._lease import AsyncLease, renew
 from ._session import Session, at_most, expect
 from ._window import Job
@@ -55,6 +55,23 @@ class Waiter:
         self._lost_turn: errors.Error | None = None
 
     async def acquire(self, name: str, terms: m.Terms) -> AsyncLease:
+        """A client's waits for one name ask one at a time, in the order that they began.
+
+        Otherwise a task that lets go and asks again would nearly always win.
+        """
+        self._session.connection.require_same_process()
+        if not self._left or not isinstance(name, str):  # The request will explain a wrong type.
+            return await self._acquire(name, terms)
+        rivals = self._session.rivals.setdefault(name, Lane(1))
+        rivals.enter(first := asyncio.Event())
+        try:
+            while not rivals.admits(first):
+                await self._nap(first)
+            return await self._acquire(name, terms)
+        finally:
+            rivals.leave(first)
+
+    async def _acquire(self, name: str, terms: m.Terms) -> AsyncLease:
         pause = _FIRST_PAUSE
         while True:
             wait = min(self._left, self._session.config.max_wait)

@@ -91,7 +91,8 @@ class AsyncClient:
         third of the TTL has passed.
 
         A client has one lease or one place in line for a name, whichever task asks. A second call
-        raises BusyError; or, if it may wait, stays out of the line until the first has let go.
+        raises BusyError; or, if it may wait, stays out of the line until the first has let go,
+        behind any earlier such call.
         """
         return await Waiter(self._session, wait, auto_renew).acquire(
             name, m.Terms(ttl, limit, value)

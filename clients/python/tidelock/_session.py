@@ -3,6 +3,7 @@ import collections
 import contextlib
 import dataclasses
 import math
+import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
@@ -118,6 +119,7 @@ class Session:
         self.renewal_grids = RenewalGrids()
         self.renewer = Renewer(self)
         self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
+        self.rivals = weakref.WeakValueDictionary[str, Lane]()  # The waits for each name.
         self._identity: _Identity | None = None
         self._window = Window()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.

@@ -71,5 +71,48 @@ TEST_F(ManyWaits, EndThoughTheirPollsHadNoRoom) {
   EXPECT_TRUE(std::ranges::all_of(bobs, [](const auto& each) { return each->has_value(); }));
 }
 
+// Ada holds the printer, and her other threads wait for it.
+struct OneClientsWaits : ::testing::Test {
+  Later<Acquired> wait(leases::Millis limit = 1min) {
+    auto later = std::make_shared<std::optional<Acquired>>();
+    Claim claim = ada.claim(later);
+    claim.outwaits_itself = true;
+    ada.acquirer.acquire("printer", {10min}, limit, world.now, std::move(claim));
+    return later;
+  }
+
+  World world;
+  World::User& ada = world.user();
+  std::shared_ptr<Holding> held = ada.hold("printer", 10min);
+};
+
+TEST_F(OneClientsWaits, AreServedInOrderThoughEachAsksAgainAsItLetsGo) {
+  std::vector<Later<Acquired>> waits{wait(), wait(), wait()};
+  for (std::size_t turn = 0; turn < 10; ++turn) {
+    world.run_for(70ms);
+    held->release(world.now, {});
+    waits.push_back(wait());
+    held = world.await(waits[turn]).holdings.at(0);
+  }
+}
+
+TEST_F(OneClientsWaits, EachEndsInItsOwnTimeAndHoldsUpNoOther) {
+  const auto first = wait(2s);
+  const auto second = wait(1s);
+  const auto third = wait();
+  EXPECT_TRUE(world.await(second).reply.as<leases::Busy>());
+  EXPECT_FALSE(*first);
+  EXPECT_TRUE(world.await(first).reply.as<leases::Busy>());
+  held->release(world.now, {});
+  EXPECT_EQ(world.await(third).ending, Ending::kGranted);
+}
+
+TEST_F(OneClientsWaits, CanAllBeStopped) {
+  const std::vector waits{wait(), wait(), wait()};
+  ada.acquirer.stop_waiting(world.now);
+  world.run_for(10ms);
+  for (const auto& each : waits) EXPECT_TRUE(*each);
+}
+
 }  // namespace
 }  // namespace tidelock::client

@@ -21,7 +21,12 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 			c.answer(sent, queued{Place: Token(places)})
 		}
 	}
-	time.Sleep(2 * pollInterval)
+	eventually(c.t, func() bool {
+		c.session.mu.Lock()
+		defer c.session.mu.Unlock()
+		return len(c.session.waiters) == count
+	})
+	time.Sleep(2 * pollInterval) // Any poll beyond the limit would show by now.
 	return polls
 }
 

@@ -126,8 +126,8 @@ class World {
   double loss = 0;
   Duration ordinary_calls_wait{};  // At the frontend, while urgent ones pass.
   std::optional<Bytes> ignored;    // Frontends say nothing of a call that has this in it.
-  std::optional<int> rate;         // Calls a second, of all users. Urgent ones have the first claim.
-  Observer* observer = nullptr;    // Of the users that come from now on.
+  std::optional<int> rate;       // Calls a second, of all users. Urgent ones have the first claim.
+  Observer* observer = nullptr;  // Of the users that come from now on.
 
  private:
   // A sequencer's port is its index.

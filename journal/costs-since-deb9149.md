@@ -24,7 +24,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - Promises and replicas' reports carry [what the marker knows](what-a-marker-still-knows.md), in up to 26 bytes. A group that it shows to have lost saved writes waits for an operator.
 - A replica that is admitted after it has set files aside [waits for one sync of its directory](review-of-disks.md). Until then it [reuses no earlier segment](a-hidden-verdict.md), so it can need room for a second journal.
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
-- A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.
+- A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down, nor for 30 s after an unlisted one was heard. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.
 - `campaign` and `--hold` have three child processes, which do their reading and writing.
 - `run --no-namespace` [traces its command](run-without-a-namespace.md), which can no longer use `sudo`, a debugger or LeakSanitizer. Where `ptrace` is forbidden, it refuses to start.
 - A server that restarts, or is silent for 30 s, during a retirement of the cluster key can be cut off until all have the file. A monitor that the servers turn away takes no pass.

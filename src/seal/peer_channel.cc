@@ -62,6 +62,15 @@ std::optional<nopaxos::Node> PeerChannel::node(Party party) {
                                        : nopaxos::sequencer_node(party - nopaxos::kMaxReplicas);
 }
 
+std::vector<nopaxos::Node> PeerChannel::heard_lately(Instant now) const {
+  std::vector<nopaxos::Node> nodes;
+  const auto is_away = [&](const Run& run) { return run.is_away(now); };
+  for (Party party = 0; party < kOperator; ++party) {
+    if (!std::ranges::all_of(runs_[party], is_away)) nodes.push_back(*node(party));
+  }
+  return nodes;
+}
+
 void PeerChannel::seal(nopaxos::Node to, ByteView message, Bytes& out) {
   if (own_.from != kOperator) return seal_to(party(to), message, out);
   Bytes padded;
@@ -157,14 +166,13 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
   retired_below_ = std::max(retired_below_, oldest_epoch(header));
 
   // It would let in clients of a key that we have retired. One that we have heard all along is from
-  // before the retirement, and `retire-cluster-key` waits for those.
+  // before the retirement, and `retire-cluster-key` waits for those: see heard_lately().
   const bool has_old_file = oldest_epoch(header) < oldest_epoch(own_);
-  const auto heard_lately = [&](const Run& each) {
-    return each.id == header.prefix.id && each.salt == header.salt &&
-           now - each.heard_at < kAwayAfter;
+  const auto heard_all_along = [&](const Run& each) {
+    return each.id == header.prefix.id && each.salt == header.salt && !each.is_away(now);
   };
   if (has_old_file && header.from != kOperator && own_.from != kOperator &&
-      std::ranges::none_of(runs, heard_lately)) {
+      std::ranges::none_of(runs, heard_all_along)) {
     return Drop::kUnknownEpoch;
   }
   if (!known) {

@@ -58,6 +58,9 @@ class PeerChannel {
     return std::max(keyring_.keys.front().epoch, retired_below_);
   }
 
+  // The servers that a retirement would not cut off now, so it must wait for them to have the file.
+  [[nodiscard]] std::vector<nopaxos::Node> heard_lately(Instant now) const;
+
   // A node, an operator or all replicas, as a header names them.
   using Party = std::uint8_t;
   static Party party(std::optional<nopaxos::Node> node);
@@ -78,6 +81,8 @@ class PeerChannel {
     ReplayWindow<1024> to_us;
     ReplayWindow<1024> to_all;
     Instant heard_at;
+
+    [[nodiscard]] bool is_away(Instant now) const { return now - heard_at >= kAwayAfter; }
   };
 
   static std::optional<nopaxos::Node> node(Party party);

@@ -171,7 +171,7 @@ TEST_F(Rotation, ARunningProxyThatMissedTheRetirementLetsNoThiefIn) {
   EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
 }
 
-// The retirement does not wait for a proxy that is unlisted and silent. When that one wakes, it
+// The other servers have the file, while the proxy is silent. When the proxy wakes, it
 // takes the calls in its socket, and forwards them before it hears from anyone.
 TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOldKey) {
   const seal::Keyring stolen = keyring();
@@ -191,9 +191,15 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
   proxy->signal(SIGSTOP);
   config::Config lacking = config;
   lacking.proxies.clear();
-  ASSERT_THAT(
-      tidelock("retire-cluster-key --force --timeout 60s -c " + save(lacking, "l.toml").string()),
-      Exits(0, "only the newest"));
+  ASSERT_THAT(step("retire-cluster-key --force -c " + save(lacking, "l.toml").string()),
+              Exits(4, "MAY STILL WORK"));
+  cluster->await(
+      [&](const ClusterStatus& status) {
+        return std::ranges::all_of(status.sequencers, [&](const auto& report) {
+          return report && report->process.keys == keyring().fingerprint();
+        });
+      },
+      60s);
   EXPECT_FALSE(add("intruder", ++tries));
   proxy->signal(SIGCONT);
   std::this_thread::sleep_for(200ms);
@@ -202,6 +208,26 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
   const Ran listed = tidelock("principals --timeout 60s");  // It is behind the thief's call.
   EXPECT_THAT(listed, Exits(0, "name=early"));
   EXPECT_THAT(listed.output, testing::Not(HasSubstr("intruder")));
+}
+
+TEST_F(Rotation, NoStepSucceedsBesideAServerThatTheConfigurationLacks) {
+  copy_to_proxy();
+  config::Config lacking = config;
+  lacking.sequencers.pop_back();
+  lacking.controllers.clear();
+  const std::string own = " -c " + save(lacking, "lacking.toml").string();
+  const std::string named = "sequencer 1 (which this configuration lacks: list it)";
+  ASSERT_TRUE(eventually([&] {
+    const Ran ran = tidelock("rotate-cluster-key --timeout 1s" + own);
+    EXPECT_EQ(ran.exit, 3);
+    return ran.exit != 3 || ran.output.find(named) != std::string::npos;
+  }));
+
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_THAT(step("retire-cluster-key --force" + own), Exits(4, "MAY STILL WORK"));
+  copy_to_proxy();
+  EXPECT_THAT(tidelock("retire-cluster-key --timeout 2s" + own), Exits(3, "MAY STILL WORK"));
+  EXPECT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
 }
 
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {

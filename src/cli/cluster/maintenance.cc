@@ -169,8 +169,8 @@ struct Replace {
     for (const nopaxos::Node node : server::nodes_of(config)) {
       if (node.role == nopaxos::Role::kProxy) continue;  // It sends nothing to replicas.
       const auto knows = [&](const ClusterStatus& status) {
-        const server::ProcessReport* process = status.process(server::member_at(node));
-        return !process || process->replica_addresses == server::digest_addresses(config);
+        const server::PeersReport* peers = status.peers(server::member_at(node));
+        return !peers || peers->replica_addresses == server::digest_addresses(config);
       };
       if (knows(admin.insist(node, server::ReadAddresses{}, knows, kReadingPatience))) continue;
       return server::member_at(node);

@@ -2,6 +2,8 @@
 // servers follow; it is for the operator to copy it to other machines. No key crosses the network.
 #include <absl/strings/str_join.h>
 
+#include <set>
+
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
@@ -11,6 +13,17 @@ namespace tidelock::cli {
 namespace {
 
 using server::ClusterStatus;
+
+std::set<server::Member> heard_in(const server::PeersReport& report) {
+  std::set<server::Member> peers;
+  for (std::size_t role = 0; role < report.heard.size(); ++role) {
+    for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
+      if ((report.heard[role] >> index & 1) == 0) continue;
+      peers.insert(server::member_at({static_cast<nopaxos::Role>(role), index}));
+    }
+  }
+  return peers;
+}
 
 // A step is taken only once every server has the file as it is, and the command succeeds only once
 // every server has the result. --force skips the first of those rules, and never the second.
@@ -61,13 +74,23 @@ class Rollout {
  private:
   [[nodiscard]] std::vector<std::string> laggards(const ClusterStatus& latest) const {
     std::vector<std::string> names;
+    std::set<server::Member> heard;
     for (const server::Member member : server::members_of(config_)) {
       const server::ProcessReport* process = latest.process(member);
       if (!process || process->keys != keyring.fingerprint()) names.push_back(member.name());
+      if (const server::PeersReport* peers = latest.peers(member)) heard.merge(heard_in(*peers));
     }
-    // We cannot ask these, and a proxy that lacks the key would be cut off with its clients.
-    for (const std::uint8_t index : latest.unlisted_proxies()) {
-      names.push_back(server::proxy_member(index).name() + " (which this configuration lacks)");
+    for (const std::optional<server::SequencerReport>& sequencer : latest.sequencers) {
+      if (!sequencer) continue;
+      for (const auto& [process, index, started] : sequencer->controllers) {
+        if (process.keys != keyring.fingerprint()) heard.insert(server::controller_member(index));
+      }
+    }
+    // The cluster is whoever its servers hear, whatever our configuration says. We cannot ask
+    // these.
+    for (const server::Member member : heard) {
+      if (exists(member, config_)) continue;
+      names.push_back(member.name() + " (which this configuration lacks: list it)");
     }
     return names;
   }

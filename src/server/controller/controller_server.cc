@@ -61,7 +61,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
     watchdog_.heard(index, report.status);
     const auto found = wards_.find(index);
     if (found == wards_.end() || !found->second.process) return;
-    follow_replicas(report.process.replica_addresses);
+    follow_replicas(report.peers.replica_addresses);
     Ward& ward = found->second;
     if (ward.has_answered || std::cmp_not_equal(ward.process->pid(), report.process.pid)) return;
     // A process in another PID namespace may have the same id, so ask who has the address.

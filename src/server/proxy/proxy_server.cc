@@ -58,7 +58,7 @@ class ProxyServer final : PeerPort::Listener {
   }
 
   Report on_order(const Order& /*order*/, Instant /*now*/) override {
-    ProxyReport report{peers_.report(), clients_.report()};
+    ProxyReport report{peers_.report(), clients_.report(), peers_.report_peers()};
     report.process.add_part(clients_.keys(), clients_.drops());
     return report;
   }

@@ -214,8 +214,11 @@ TEST_F(Peers, AServerThatWasAwayDuringARetirementIsNotHeardUntilItHasTheFile) {
     EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
   }
 
+  EXPECT_TRUE(replica.heard_lately(now + 28s) == std::vector{nopaxos::proxy_node(0)});
+
   now += 1min;
   EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "unknown_epoch");
+  EXPECT_TRUE(replica.heard_lately(now).empty());
   proxy.rekey(keyring);
   EXPECT_EQ(heard(replica, sealed(proxy, replica_node(0))), "message");
 }

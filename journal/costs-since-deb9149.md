@@ -30,7 +30,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A server that restarts, or is silent for 30 s, during a retirement of the cluster key can be cut off until all have the file. A monitor that the servers turn away takes no pass.
 - `rotate-principal` does not replace a key file from before a restore of a format 6 backup. Delete it first.
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
-- `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
+- `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
 - With one sequencer, `wait-healthy` exits 1.

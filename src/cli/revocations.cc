@@ -15,19 +15,42 @@ namespace {
 using leases::Administer;
 using server::EndedKeys;
 
-// A lost rotation is repeated with a fresh key. The one that it issued may have leaked since.
+// How much longer the record lets `key` work. Nothing if it has no end.
+std::optional<Millis> time_left(const leases::Principal& principal, nopaxos::Credential key,
+                                const std::vector<EndedKeys>& all) {
+  std::optional<Millis> least;
+  for (const EndedKeys& ended : all) {
+    if (ended.first != principal.first || ended.below <= key) continue;
+    const server::DateTick left(ended.in_grace == key ? lead(ended.until, server::date_now()) : 0);
+    least = std::min(least.value_or(Millis::max()), std::chrono::floor<Millis>(left));
+  }
+  return least;
+}
+
+// No key that works may outlast the record's word on it: neither the present one nor the one in
+// grace. A lost rotation is repeated with a fresh key. The one that it issued may have leaked
+// since.
 std::optional<Administer> lost_change(const leases::Principal& principal,
                                       const std::vector<EndedKeys>& all) {
-  std::optional<Millis> grace;
-  for (const EndedKeys& ended : all) {
-    if (ended.first != principal.first || ended.below <= principal.credential) continue;
-    if (ended.below == EndedKeys::kAll) return Administer{principal.name, Administer::Remove{}};
-    const server::DateTick left(
-        ended.in_grace == principal.credential ? lead(ended.until, server::date_now()) : 0);
-    grace = std::min(grace.value_or(Millis::max()), std::chrono::floor<Millis>(left));
+  constexpr Millis kSlack = 1s;  // For the time that a change takes, so that none is made twice.
+  const auto revokes = [&](const EndedKeys& ended) {
+    return ended.first == principal.first && ended.below == EndedKeys::kAll;
+  };
+  if (std::ranges::any_of(all, revokes)) return Administer{principal.name, Administer::Remove{}};
+  if (const std::optional grace = time_left(principal, principal.credential, all)) {
+    return Administer{principal.name, Administer::Rotate{*grace, true, draw_serial()}};
   }
-  if (!grace) return std::nullopt;
-  return Administer{principal.name, Administer::Rotate{*grace, true, draw_serial()}};
+  const std::optional left = time_left(principal, principal.previous, all);
+  if (!left || principal.grace <= *left + std::min(*left, kSlack)) return std::nullopt;
+  return Administer{principal.name, Administer::ShortenGrace{principal.previous, *left}};
+}
+
+std::string_view what_was_done(const Administer& change) {
+  if (std::holds_alternative<Administer::Remove>(change.change)) return "was revoked again";
+  if (std::holds_alternative<Administer::ShortenGrace>(change.change)) {
+    return "had its old key's grace cut back to the date that its rotation set";
+  }
+  return "was rotated again; get its key with `tidelock write-principal-key`";
 }
 
 leases::Principal expected_after(const Administer& request, const leases::Principal& before) {
@@ -105,12 +128,7 @@ std::string repeat_lost_revocations(const config::Config& config, Millis timeout
       if (!change) continue;
       const Result<leases::Principal> changed = admin.change(*change);
       if (!changed) throw Error("{}", changed.failure().message);
-      done += std::holds_alternative<Administer::Remove>(change->change)
-                  ? fmt::format("{} was revoked again.\n", principal.name)
-                  : fmt::format(
-                        "{} was rotated again; get its key with `tidelock "
-                        "write-principal-key`.\n",
-                        principal.name);
+      done += fmt::format("{} {}.\n", principal.name, what_was_done(*change));
     }
   } catch (const Error& error) {
     throw Error("{}not every revocation from this machine was repeated: {}", done, error.what());

@@ -128,9 +128,13 @@ struct Administer {
     Serial serial = 0;  // As for Add.
   };
   struct Remove {};  // Its keys stop working. Only its leases run to their deadlines.
+  struct ShortenGrace {
+    nopaxos::Credential key;  // Unless this is the key in grace, nothing changes.
+    Millis left{};            // At most.
+  };
 
   Bytes principal;
-  std::variant<Add, Amend, Rotate, Remove> change;
+  std::variant<Add, Amend, Rotate, Remove, ShortenGrace> change;
 };
 
 // WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.

@@ -130,6 +130,22 @@ TEST_F(LostKeys, AKeyStaysRevokedThoughItsRevocationWasLost) {
   }
 }
 
+TEST_F(LostKeys, AGraceThatEndedInTheLostWritesStaysEnded) {
+  for (const std::string name : {"ended", "graced"}) {
+    must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));
+  }
+  must("rotate-principal graced " + path("newer.key") + " --grace 1h");
+  must("rotate-principal ended " + path("new.key") + " --grace 15s");
+  leave_two_behind();
+  ASSERT_TRUE(eventually([&] { return read_with(path("ended.key")).exit == 2; }));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+
+  EXPECT_THAT(read_with(path("ended.key")), Exits(2, "this key was revoked"));
+  for (const char* good : {"new.key", "graced.key", "newer.key"}) {
+    EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
+  }
+}
+
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
   for (const std::string name : {"guest", "leaked", "graced"}) {
     must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));

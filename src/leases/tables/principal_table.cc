@@ -61,6 +61,7 @@ Result PrincipalTable::apply(const Administer& request) {
           [&](const Administer::Amend& change) { return amend(*found->second, change); },
           [&](const Administer::Rotate& change) { return rotate(*found->second, change); },
           [&](Administer::Remove) { return remove(*found->second); },
+          [&](Administer::ShortenGrace change) { return shorten_grace(*found->second, change); },
       },
       request.change);
 }
@@ -119,6 +120,14 @@ Result PrincipalTable::rotate(const Account& account, const Administer::Rotate& 
       std::exchange(rotated.credential, credential_of(principal_of(account.credential), serial));
   rotated.grace_until = now_ + change.grace;
   return describe(rotated);
+}
+
+Result PrincipalTable::shorten_grace(const Account& account, Administer::ShortenGrace change) {
+  const LeaseTime until = now_ + change.left;
+  if (account.previous != change.key || account.grace_until <= until) return describe(account);
+  Account& shortened = rows_.edit(account);
+  shortened.grace_until = until;
+  return describe(shortened);
 }
 
 void PrincipalTable::shorten_graces(Duration by) {

@@ -74,6 +74,7 @@ class PrincipalTable {
   Result enroll(const Bytes& name, const Administer::Add& change);
   Result amend(const Account& account, const Administer::Amend& change);
   Result rotate(const Account& account, const Administer::Rotate& change);
+  Result shorten_grace(const Account& account, Administer::ShortenGrace change);
   const Account& index(const Account& account);
   Result remove(const Account& account);
   [[nodiscard]] Principal describe(const Account& account) const;

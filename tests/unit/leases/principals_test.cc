@@ -86,6 +86,19 @@ TEST_F(Access, ARotatedKeyWorksForItsGraceAndTheClientKeepsItsIdentity) {
   EXPECT_EQ(reason(service.send(Register{}, {{}, new_key + kGeneration})), Reason::kDenied);
 }
 
+TEST_F(Access, OnlyTheNamedKeysGraceIsShortenedAndNoneIsLengthened) {
+  const auto old_key = add("runners", holder());
+  const auto new_key = administer("runners", Administer::Rotate{2s}).credential;
+  User ada(service, new_key), bob(service, old_key);
+  EXPECT_EQ(administer("runners", Administer::ShortenGrace{new_key, 0s}).grace, 2s);
+  EXPECT_EQ(administer("runners", Administer::ShortenGrace{old_key, 1s}).grace, 1s);
+  EXPECT_TRUE(is<Granted>(bob.try_acquire("jobs/1")));
+  administer("runners", Administer::ShortenGrace{old_key, 0s});
+  administer("runners", Administer::ShortenGrace{old_key, 1s});
+  EXPECT_EQ(reason(bob.try_acquire("jobs/2")), Reason::kDenied);
+  EXPECT_TRUE(is<Granted>(ada.try_acquire("jobs/2")));
+}
+
 TEST_F(Access, ASecondRotationDoesNotEndAGraceByAccident) {
   User ada(service, add("runners", holder()));
   const auto rotate = [&](Administer::Rotate how) {

@@ -70,6 +70,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [two-keys-with-one-number](two-keys-with-one-number.md): a stolen cluster key lived on when a rotation began again from an old file.
 - [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): servers that started on an old file took the retired key. One with no disk still does, until it reaches another server.
 - [unlisted-servers-and-the-cluster-key](unlisted-servers-and-the-cluster-key.md): a retirement exited 0 without a sequencer that the operator's configuration lacked.
+- [overlapping-key-commands](overlapping-key-commands.md): commands that ran at once overwrote each other's key files.
 - [calls-under-a-retired-key](calls-under-a-retired-key.md): a proxy that had missed a retirement passed on the old key's calls.
 
 ### Failure detection

@@ -33,7 +33,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
-- With one sequencer, `wait-healthy` exits 1.
+- With one sequencer, `wait-healthy` exits 1. An `init` or `restore` waits up to 30 s for another of the same configuration.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL. A cancelled block ends only when all the children of its `gather` have.
 - A Python block that is cancelled for doubt [keeps its name](released-under-a-thread.md) until its last `safe_until`, and so do the blocks around and inside it.

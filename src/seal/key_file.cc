@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <optional>
 #include <system_error>
+#include <thread>
 
 #include "base/error.h"
 #include "wire/codec.h"
@@ -22,6 +23,7 @@ namespace {
 constexpr std::string_view kClusterLabel = "tidelock-cluster-key-3:";
 constexpr std::string_view kAnyClusterLabel = "tidelock-cluster-key-";
 constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
+constexpr std::string_view kDraftInfix = ".draft-";
 constexpr std::size_t kMaxFileSize = 4096;
 
 std::string labelled(std::string_view label, const Bytes& encoded) {
@@ -83,6 +85,20 @@ std::optional<Owner> other_owner(const std::filesystem::path& file) {
   return Owner{status.st_uid, status.st_gid};
 }
 
+void delete_other_drafts(const std::filesystem::path& file, const std::filesystem::path& draft) {
+  const std::string prefix = file.filename().string().append(kDraftInfix);
+  const std::string own = draft.filename();
+  std::error_code problem;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(absolute(file).parent_path(), problem)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(prefix) && name.size() == own.size() && name != own) {
+      ::unlink(entry.path().c_str());
+    }
+  }
+  if (problem) throw Error("cannot read the folder of {}: {}", file.string(), problem.message());
+}
+
 }  // namespace
 
 std::string to_text(const Keyring& keyring) {
@@ -135,26 +151,39 @@ void require_writable(const std::filesystem::path& file) {
   other_owner(file);
 }
 
-void write_key_file(const std::filesystem::path& file, std::string_view text) {
+// A lock would let a stopped command hold up the end of a stolen key. Instead each writer makes its
+// draft, deletes all others, and only then looks at the file. Of two writers that overlap, one thus
+// sees the other's file, or has no draft left to rename and begins again.
+bool write_key_file(const std::filesystem::path& file, std::string_view text,
+                    const std::function<bool()>& may_write) {
+  constexpr int kMaxTries = 100;
   const std::optional<Owner> owner = other_owner(file);
-  std::string draft = file.string() + ".XXXXXX";
-  const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);  // Owner-only from the start.
-  if (descriptor < 0) fail("create", file);
-  const absl::Cleanup tidy = [&] {
-    ::close(descriptor);
-    ::unlink(draft.c_str());
-  };
-  if (owner && ::fchown(descriptor, owner->user, owner->group) != 0)
-    fail("keep the owner of", file);
-  if (::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(descriptor) != 0 || std::rename(draft.c_str(), file.c_str()) != 0) {
-    fail("write", file);
+  for (int tries = 1;; ++tries) {
+    std::string draft = fmt::format("{}{}XXXXXX", file.string(), kDraftInfix);
+    const int descriptor = ::mkostemp(draft.data(), O_CLOEXEC);  // Owner-only from the start.
+    if (descriptor < 0) fail("create", file);
+    const absl::Cleanup tidy = [&] {
+      ::close(descriptor);
+      ::unlink(draft.c_str());
+    };
+    if (owner && ::fchown(descriptor, owner->user, owner->group) != 0)
+      fail("keep the owner of", file);
+    if (::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
+        ::fsync(descriptor) != 0) {
+      fail("write", file);
+    }
+    delete_other_drafts(file, draft);
+    if (!may_write()) return false;
+    if (std::rename(draft.c_str(), file.c_str()) == 0) break;
+    if (errno != ENOENT || tries == kMaxTries) fail("write", file);
+    std::this_thread::sleep_for(std::chrono::milliseconds(random_word() % tries));
   }
 
   const int folder = ::open(absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   if (folder < 0) fail("sync", file);
   const absl::Cleanup closer = [&] { ::close(folder); };
   if (::fsync(folder) != 0) fail("sync", file);
+  return true;
 }
 
 }  // namespace tidelock::seal

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -24,7 +25,10 @@ PrincipalKey read_principal_key(const std::filesystem::path& file);
 void require_writable(const std::filesystem::path& file);
 
 // Creates or replaces `file`, atomically and durably. It keeps its owner, whose programs follow it.
-// `text` comes from to_text().
-void write_key_file(const std::filesystem::path& file, std::string_view text);
+// `text` comes from to_text(). Returns false, having changed nothing, if `may_write` says no.
+// No other call changes the file between a yes and this write, and none waits for another.
+bool write_key_file(
+    const std::filesystem::path& file, std::string_view text,
+    const std::function<bool()>& may_write = [] { return true; });
 
 }  // namespace tidelock::seal

@@ -36,11 +36,15 @@ class Rollout {
 
   void load(const Options& options) {
     config_ = options.load_config();
-    keyring = seal::read_keyring(config_.cluster_key);
+    keyring = in_file_ = seal::read_keyring(config_.cluster_key);
   }
-  void save() {
-    seal::write_key_file(config_.cluster_key, to_text(keyring));
+  // False if the file is no longer the one that this step began from.
+  [[nodiscard]] bool save() {
+    const auto unchanged = [&] { return seal::read_keyring(config_.cluster_key) == in_file_; };
+    if (!seal::write_key_file(config_.cluster_key, to_text(keyring), unchanged)) return false;
+    in_file_ = keyring;
     saved_ = true;
+    return true;
   }
 
   // Waits for all servers to have the keyring.
@@ -59,6 +63,12 @@ class Rollout {
                     saved_ ? "the key file has changed" : "nothing was changed",
                     absl::StrJoin(laggards(status), ", "), config_.cluster_key.string(),
                     saved_ ? "" : ", unless the last step of a rotation ran elsewhere", then));
+  }
+  [[nodiscard]] Exit blame_overlap(const Options& options) const {
+    return fail(options, saved_ ? Exit::kUnknown : Exit::kRefused,
+                fmt::format("THIS STEP WAS NOT TAKEN, because another command has changed {} "
+                            "meanwhile; run this one again",
+                            config_.cluster_key.string()));
   }
   [[nodiscard]] Exit conclude(const Options& options, std::string_view text) const {
     return answer(options, {{"current", keyring.current}, {"keys", keyring.keys.size()}}, text);
@@ -96,6 +106,7 @@ class Rollout {
   }
 
   config::Config config_;
+  seal::Keyring in_file_;
   Millis timeout_ = 5s;
   bool saved_ = false;
 };
@@ -125,12 +136,12 @@ struct Rotate : Rollout {
     if (!resume) {
       if (!may_step()) return blame_laggards(options, "Then run this command again");
       keyring.add_key();
-      save();
+      if (!save()) return blame_overlap(options);
     }
     if (keyring.current != keyring.keys.back().epoch) {
       if (!may_step()) return blame_laggards(options, kThenResume);
       keyring.use_newest_key();
-      save();
+      if (!save()) return blame_overlap(options);
     }
     if (!reaches_all()) return blame_laggards(options, kThenResume);
     return conclude(options,
@@ -170,7 +181,7 @@ struct Retire : Rollout {
                     "ones with `tidelock rotate-principal`, or cut them off with --force");
       }
       keyring.drop_older_keys();
-      save();
+      if (!save()) return blame_overlap(options);
     }
     if (!reaches_all()) return blame_laggards(options, kThenRepeat);
     return conclude(

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <optional>
+#include <tuple>
 
 #include "api/administrator.h"
 #include "base/error.h"
@@ -33,6 +35,10 @@ void show(const Options& options, const leases::Principal& principal) {
   }
 }
 
+std::optional<seal::PrincipalKey> key_in(const fs::path& file) {
+  return fs::exists(file) ? std::optional(seal::read_principal_key(file)) : std::nullopt;
+}
+
 // What these commands share.
 struct Session {
   Session(const Options& given, Millis timeout)
@@ -58,16 +64,21 @@ struct Session {
     return *found;
   }
 
+  // Call this before asking the cluster, so that its answer is no older than that key.
+  void note_key_in(const fs::path& key_file) {
+    seal::require_writable(key_file);
+    earlier_key = key_in(key_file);
+  }
+
   // Running clients follow their file, and with another principal's key would lose their leases
   // and gain its rights.
+  [[nodiscard]] bool is_own(const leases::Principal& principal,
+                            const seal::PrincipalKey& key) const {
+    return leases::principal_of(key.credential) == leases::principal_of(principal.credential) &&
+           key.credential >= principal.first && keyring.once_issued(key);
+  }
   void require_own_file(const leases::Principal& principal, const fs::path& key_file) const {
-    seal::require_writable(key_file);
-    if (!fs::exists(key_file)) return;
-    const seal::PrincipalKey old = seal::read_principal_key(key_file);
-    const bool same_principal =
-        leases::principal_of(old.credential) == leases::principal_of(principal.credential) &&
-        old.credential >= principal.first;
-    if (same_principal && keyring.once_issued(old)) return;
+    if (!earlier_key || is_own(principal, *earlier_key)) return;
     throw Error(
         "{} is not known to be a key of {}, and may be another principal's or cluster's; nothing "
         "was changed. Name another file, or delete this one if no client uses it",
@@ -76,7 +87,16 @@ struct Session {
 
   void write_key(const leases::Principal& principal, const fs::path& key_file) const {
     // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): it cannot see into a Result.
-    seal::write_key_file(key_file, to_text(keyring.issue(principal.credential)));
+    const seal::PrincipalKey key = keyring.issue(principal.credential);
+    // If another command has written the file meanwhile, the later of the two keys stays.
+    seal::write_key_file(key_file, to_text(key), [&] {
+      const std::optional present = key_in(key_file);
+      if (!present || present == earlier_key) return true;
+      if (!is_own(principal, *present)) {
+        throw Error("another command has put another key in {}", key_file.string());
+      }
+      return std::tie(present->credential, present->epoch) <= std::tie(key.credential, key.epoch);
+    });
   }
 
   Exit conclude(Result<leases::Principal> principal, const fs::path& key_file) {
@@ -97,6 +117,7 @@ struct Session {
   config::Config config;
   seal::Keyring keyring;
   api::Administrator administrator;
+  std::optional<seal::PrincipalKey> earlier_key;
 };
 
 struct ListAll {
@@ -203,6 +224,7 @@ struct Rotate : Target {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     Session session(options, timeout);
+    session.note_key_in(key_file);
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     session.require_own_file(found.value(), key_file);
@@ -220,6 +242,7 @@ struct WriteKey : Target {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     Session session(options, timeout);
+    session.note_key_in(key_file);
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     session.require_own_file(found.value(), key_file);

@@ -89,7 +89,8 @@ void Download::listen(Instant deadline,
     if (body && index == donor_.index) handle(report.number, *body);
   });
   if (net::now() - heard_at_ > kLongestSilence) {
-    throw Error("replica {} has stopped giving its snapshot; try again", donor_.index);
+    throw Error("replica {} has stopped giving its snapshot, perhaps for another backup; try again",
+                donor_.index);
   }
 }
 

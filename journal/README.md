@@ -15,6 +15,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [run-with-a-stalled-log](run-with-a-stalled-log.md): the command outlived its lease while the reaper closed a file.
 - [run-without-a-namespace](run-without-a-namespace.md): the ways for work to outlive its lease, and why the reaper now traces the command.
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
+- [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 
 ### Libraries

@@ -43,6 +43,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.
 - A frontend's backlog can be twice as large. While a principal's urgent calls use all of its rate, its ordinary calls get a sixteenth of it. A host that needs most of a rate gets only an equal share beside urgent floods.
 - A batch in the log is one byte longer, and a `Forward` one to five. The cluster key's file grows by 16 bytes more with each retirement.
+- The wire has one more request, `RegisterHolder`. With it, a principal can have [1,000 clients beyond its quota](handles-at-the-quota.md).
 - A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
 
 ## Speed

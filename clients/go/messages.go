@@ -21,7 +21,7 @@ type (
 var variants = map[reflect.Type][]any{
 	typeOf[toFrontend](): {call{}, preamble{}},
 	typeOf[toClient]():   {certificate{}, answer{}, deferral{}, advice{}, route{}},
-	typeOf[request]():    {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}},
+	typeOf[request]():    {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}, registerHolder{}},
 	typeOf[operation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},
 		redeem{}, revoke{}, resolve{}},
 	typeOf[result](): {renewed{}, granted{}, grantedAll{}, queued{}, busy{}, released{},
@@ -38,9 +38,13 @@ type (
 		Client, Number, Acknowledged uint64
 		Operation                    operation
 	}
-	register struct{ Nonce opaque }
-	goodbye  struct{ Client uint64 }
-	get      struct {
+	register       struct{ Nonce opaque }
+	registerHolder struct {
+		Nonce  opaque
+		Handle Handle
+	}
+	goodbye struct{ Client uint64 }
+	get     struct {
 		Name  string
 		After Token
 	}

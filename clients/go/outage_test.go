@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -73,6 +74,19 @@ func TestAClientKeepsItsIdentityWhileItHoldsALease(t *testing.T) {
 	writes := locked(mu, &who.last)
 	go c.session.keepIdentity(who, time.Millisecond)
 	eventually(t, func() bool { return locked(mu, &who.last) > writes })
+}
+
+func TestAHandleWorksThoughItsPrincipalIsAtItsQuotaOfClients(t *testing.T) {
+	config := patient(t)
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	must(0, exec.Command(os.Getenv("TIDELOCK_PROGRAM"), "add-principal", "go-quota", config.KeyFile,
+		"--hold", t.Name(), "--max-clients", "1", "--timeout", "60s").Run())
+	handle := must(connect(t, config).TryAcquire(ctx, t.Name(), forAnHour)).Detach()
+	failsAs(t, errOf(connect(t, config).TryAcquire(ctx, t.Name(), forAnHour)), ErrFull)
+	must(connect(t, config).Renew(ctx, handle, 0))
+	ticket := must(connect(t, config).Transfer(ctx, handle))
+	handle = must(connect(t, config).Redeem(ctx, ticket, forAnHour)).Detach()
+	failsAs(t, connect(t, config).Release(ctx, handle), nil)
 }
 
 func TestAKeyFileThatHangsStopsNoCall(t *testing.T) {

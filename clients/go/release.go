@@ -62,7 +62,7 @@ func (s *session) tryRelease(handle Handle) (again bool, err error) {
 	t.releases = true
 	s.window.enter(ctx, t)
 	defer s.window.leave(t)
-	w, err := s.number(ctx, t)
+	w, err := s.number(ctx, t, release{handle})
 	if err != nil { // The service has no room for our identity.
 		return true, &Error{Code: ErrUnknown, Message: err.(*Error).Message}
 	}

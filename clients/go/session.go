@@ -90,7 +90,7 @@ func (s *session) timedWrite(ctx context.Context, op operation, t *task) (result
 	}
 	retrying, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	w, err := s.number(retrying, t)
+	w, err := s.number(retrying, t, op)
 	if w == nil {
 		s.window.leave(t)
 		if err == nil {
@@ -142,7 +142,7 @@ func (s *session) inBackground(work func()) {
 }
 
 // number returns nil if time ran out, or with an error if the service would not register us.
-func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
+func (s *session) number(ctx context.Context, t *task, op operation) (*numbered, error) {
 	if !enter(ctx, s.numbering) {
 		return nil, nil
 	}
@@ -152,6 +152,9 @@ func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
 			return w, nil
 		}
 		r := s.call(ctx, register{randomOpaque()}, t.urgent)
+		if handle, ok := handleUsedBy(op); ok && failedAs(r, failedFull) { // There may be room for a holder.
+			r = s.call(ctx, registerHolder{randomOpaque(), handle}, t.urgent)
+		}
 		if r == nil {
 			break
 		}
@@ -166,6 +169,20 @@ func (s *session) number(ctx context.Context, t *task) (*numbered, error) {
 		s.identityMu.Unlock()
 	}
 	return nil, nil
+}
+
+func handleUsedBy(op operation) (Handle, bool) {
+	switch op := op.(type) {
+	case renew:
+		return op.Lease, true
+	case release:
+		return op.Handle, true
+	case transfer:
+		return op.Lease, true
+	case redeem:
+		return op.Ticket, true
+	}
+	return Handle{}, false
 }
 
 // nextNumber returns nil if there is no identity.

@@ -21,16 +21,47 @@ Duration ttl_in(const leases::Result& result) {
       result);
 }
 
+std::optional<leases::Handle> handle_used_by(const leases::Operation& operation) {
+  if (const auto* renew = std::get_if<leases::Renew>(&operation)) return renew->lease;
+  if (const auto* release = std::get_if<leases::Release>(&operation)) return release->handle;
+  if (const auto* transfer = std::get_if<leases::Transfer>(&operation)) return transfer->lease;
+  if (const auto* redeem = std::get_if<leases::Redeem>(&operation)) return redeem->ticket;
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Client::enrol(Instant now) {
   if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
+  send_registration(std::nullopt, now);
+}
+
+// If there is no room for a newcomer, there may be for a holder.
+void Client::send_registration(std::optional<leases::Handle> handle, Instant now) {
+  const leases::Nonce nonce{connection_.random()};
   registering_ = connection_.call(
-      leases::Register{{connection_.random()}}, now,
-      [this, now](leases::Result&& result, Instant at) {
+      handle ? leases::Request(leases::RegisterHolder{nonce, *handle}) : leases::Register{nonce},
+      now,
+      [this, now, as_holder = handle.has_value()](leases::Result&& result, Instant at) {
+        const auto* failed = std::get_if<leases::Failed>(&result);
+        if (!as_holder && failed != nullptr && failed->reason == leases::Failed::Reason::kFull) {
+          if (const std::optional proof = queued_handle()) return send_registration(proof, at);
+        }
         on_registered(std::move(result), now, at);
       },
       queued_.urgent.empty() ? Priority::kOrdinary : Priority::kUrgent);
+}
+
+// The newest, since the release of a lease that has ended stays queued while there is no room.
+std::optional<leases::Handle> Client::queued_handle() const {
+  for (const Tasks* queue : {&queued_.urgent, &queued_.ordinary}) {
+    for (auto task = queue->rbegin(); task != queue->rend(); ++task) {
+      const auto* write = std::get_if<Write>(&task->request);
+      if (write == nullptr) continue;
+      if (const std::optional handle = handle_used_by(write->operation)) return handle;
+    }
+  }
+  return std::nullopt;
 }
 
 void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {

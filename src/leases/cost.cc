@@ -33,6 +33,7 @@ std::size_t work_of(const Request& request) {
   return std::visit(Overloaded{
                         [](const Write& write) { return work_of(write.operation); },
                         [](const Register&) -> std::size_t { return 2; },
+                        [](const RegisterHolder&) -> std::size_t { return 2; },
                         [](const Get&) -> std::size_t { return 2; },
                         [](const List&) -> std::size_t { return 16; },
                         [](const Watch&) -> std::size_t { return 10; },

@@ -162,6 +162,13 @@ struct Register {
   Nonce nonce;
 };
 
+// A Register for a client that has come to use a handle. If that is live, there is room for it
+// beyond the limit and the quota of clients: see kHoldersReserve.
+struct RegisterHolder {
+  Nonce nonce;
+  Handle handle;
+};
+
 // Farewell: the client and its results are forgotten. Its leases stay.
 struct Goodbye {
   ClientId client;
@@ -195,7 +202,8 @@ struct Watch {
   std::optional<Revision> after;  // By default the newest, so the answer only says where to start.
 };
 
-using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals, Watch>;
+using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals, Watch,
+                             RegisterHolder>;
 
 // Results.
 

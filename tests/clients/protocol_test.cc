@@ -65,6 +65,7 @@ TEST(Protocol, Requests) {
                              {"revoke", write(Revoke{"a", Token{300}})},
                              {"resolve", write(Resolve{})},
                              {"register", Register{{kS.value}}},
+                             {"register_holder", RegisterHolder{{kT.value}, kH}},
                              {"goodbye", Goodbye{{7}}},
                              {"get", Get{"a", {300}}},
                              {"list", List{"a", "b"}},

@@ -82,6 +82,22 @@ TEST_F(LeaseCommands, ALeasePassesFromOneCommandToTheNextByItsHandle) {
   EXPECT_EQ(run("get printer")["holder_count"], 0);
 }
 
+TEST_F(LeaseCommands, AHandleWorksThoughItsPrincipalIsAtItsQuotaOfClients) {
+  const std::string file = (folder.path() / "runners.key").string();
+  const std::string key = " --timeout 60s --key " + file;
+  run("add-principal runners " + file + " --hold job --max-clients 1 --timeout 60s");
+  const std::string handle = run("acquire job --ttl 1h --timeout 60s").at("handle");
+  Command other = start("acquire job/other --hold --ttl 1h" + key);
+  other.next_line();
+  EXPECT_EQ(run("acquire job/new" + key, 1)["code"], "full");
+
+  run("renew " + handle + key);
+  const std::string ticket = run("transfer " + handle + key).at("ticket");
+  const std::string next = run("redeem --ttl 1h " + ticket + key).at("handle");
+  run("release " + next + key);
+  EXPECT_EQ(run("get job")["holder_count"], 0);
+}
+
 TEST_F(LeaseCommands, NamesCanBeSharedTakenTogetherAndListed) {
   run("acquire pool --limit 2 --ttl 1h");
   run("acquire pool --shared --ttl 1h");

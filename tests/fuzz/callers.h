@@ -95,6 +95,8 @@ class Callers : private nopaxos::OutputSink {
         return Write{{below(8)}, {below(8)}, {below(8)}, operation()};
       case 7:
         return Watch{prefix(), Revision{below(64)}};
+      case 8:
+        return RegisterHolder{{below(8)}, handle()};
       default:
         break;
     }

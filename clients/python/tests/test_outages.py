@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import os
 import shutil
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -62,6 +63,20 @@ def test_a_release_outlives_its_identity(client: Client, name: str) -> None:
     with pytest.raises(errors.UnknownError):
         lease.release()
     eventually(lambda: client.get(name).holder_count == 0)
+
+
+def test_a_handle_works_though_its_principal_is_at_its_quota_of_clients(tmp_path: Path) -> None:
+    config = dataclasses.replace(patient(), key_file=(key := tmp_path / "key"))
+    add = [os.environ["TIDELOCK_PROGRAM"], "add-principal", "python-quota", str(key)]
+    subprocess.run([*add, "--hold=quota", "--max-clients=1", "--timeout=60s"], check=True)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(Client(config)) for _ in range(5)]
+        handle = clients[0].acquire("quota", ttl=LONG).detach()
+        with pytest.raises(errors.FullError):
+            clients[1].acquire("quota/2")
+        clients[1].renew(handle)
+        handle = clients[3].redeem(clients[2].transfer(handle), ttl=LONG).detach()
+        clients[4].release(handle)
 
 
 def test_a_renewal_is_refused_while_a_transfer_may_yet_take_effect(

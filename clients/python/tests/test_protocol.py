@@ -42,6 +42,7 @@ def test_requests() -> None:
         revoke=write(m.Revoke("a", 300)),
         resolve=write(m.Resolve()),
         register=m.Register(S),
+        register_holder=m.RegisterHolder(T, H),
         goodbye=m.Goodbye(7),
         get=m.Get("a", 300),
         list=m.List(prefix="a", after="b"),

@@ -207,7 +207,13 @@ class Watch:
     after: int | None
 
 
-Request = Write | Register | Goodbye | Get | List | Validate | Watch
+@message(8)
+class RegisterHolder:
+    nonce: Opaque
+    handle: Handle
+
+
+Request = Write | Register | Goodbye | Get | List | Validate | Watch | RegisterHolder
 
 # Results, and the notice.
 
@@ -302,6 +308,13 @@ class YourTurn:
 
 def new_secret() -> Opaque:
     return Opaque(secrets.randbits(64))
+
+
+def handle_used_by(operation: Operation) -> Handle | None:
+    match operation:
+        case Renew(handle) | Release(handle) | Transfer(handle) | Redeem(handle):
+            return handle
+    return None
 
 
 def handles_won(operation: Operation, result: Result) -> list[Handle]:

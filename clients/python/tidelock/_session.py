@@ -163,7 +163,7 @@ class Session:
             time_left = await self._take_turn(job, operation)
             try:
                 async with at_most(time_left):
-                    if write := await self._number(job):
+                    if write := await self._number(job, m.handle_used_by(operation)):
                         result = await self._send(write, operation)
                 if write and result is None:
                     async with at_most(max(self.config.resolve_for, wanted_until - now())):
@@ -323,7 +323,7 @@ class Session:
             await asyncio.sleep(backoff)
         await self._window.enter(job := Job(releases=True))
         try:
-            write = await self._number(job)
+            write = await self._number(job, handle)
             result = await self._send(write, m.Release(handle)) if write else None
         except errors.Error as refusal:  # The service has no room for our identity.
             self._begin_release(handle, _REGISTER_BACKOFF)
@@ -341,13 +341,20 @@ class Session:
         if (result := await self._send(write, m.Resolve())) is not None:
             self.give_back(*m.handles_won(operation, result))
 
-    async def _number(self, job: Job) -> _Numbered | None:
+    async def _register(self, job: Job, handle: m.Handle | None) -> m.Result | None:
+        """If there is no room for a newcomer, there may be for a holder."""
+        result = await self.connection.call(m.Register(m.new_secret()), job)
+        if handle and isinstance(result, m.Failed) and result.reason is m.Reason.FULL:
+            return await self.connection.call(m.RegisterHolder(m.new_secret(), handle), job)
+        return result
+
+    async def _number(self, job: Job, handle: m.Handle | None) -> _Numbered | None:
         checked = False
         async with self._numbering:
             while not self.connection.closed:
                 who = self._identity
                 if not who:
-                    result = await self.connection.call(m.Register(m.new_secret()), job)
+                    result = await self._register(job, handle)
                     if result is None:
                         break
                     registered = expect(m.Registered, result)

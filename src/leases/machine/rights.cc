@@ -35,6 +35,7 @@ struct Guard {
 
   Denial operator()(const Write& write) const { return std::visit(*this, write.operation); }
   Denial operator()(const Register&) const { return {}; }
+  Denial operator()(const RegisterHolder& hello) const { return need_to_use(hello.handle); }
   Denial operator()(const Goodbye&) const { return {}; }
   Denial operator()(const Get& get) const { return need(Right::kRead, get.name); }
   Denial operator()(const List& list) const { return need(Right::kRead, list.prefix); }

@@ -169,8 +169,8 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);
   return state_.claims.rows().begin_restore(header.claims, state_.limits.max_leases) &&
-         state_.clients.rows().begin_restore(header.clients,
-                                             state_.limits.max_clients + kOperatorsReserve) &&
+         state_.clients.rows().begin_restore(
+             header.clients, state_.limits.max_clients + kOperatorsReserve + kHoldersReserve) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
          std::max(header.clock.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
          header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&

@@ -16,13 +16,13 @@ void save(Bytes& out, Position position, const Client& client) {
   wire::put(out, client);
 }
 
-Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota) {
+Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota,
+                           std::size_t reserve) {
   const Client* client = by_origin_.find(origin(caller, nonce));
   if (client == nullptr) {
     // Making room by evicting would let one runaway program cost everyone else their results.
-    const std::size_t reserve = caller.credential == kOperator ? kOperatorsReserve : 0;
-    if (size() >= limits_.max_clients + reserve) return full("clients", limits_.max_clients);
-    if (by_owner_.of(principal_of(caller.credential)) >= quota.clients) {
+    if (is_full_for(caller, reserve)) return full("clients", limits_.max_clients);
+    if (by_owner_.of(principal_of(caller.credential)) >= quota.clients + reserve) {
       return over_quota("clients", quota.clients);
     }
     client = &index(rows_.add({++last_id_, caller, nonce, now_ + limits_.client_idle}));
@@ -107,6 +107,13 @@ const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) cons
   const Client* client = by_id_.find(id);
   const bool theirs = client != nullptr && origin(client->caller, {}) == origin(caller, {});
   return theirs ? client : nullptr;
+}
+
+// Holders who are beyond the limit take nothing from the operators' reserve.
+bool ClientTable::is_full_for(const nopaxos::Caller& caller, std::size_t reserve) const {
+  if (caller.credential != kOperator) return size() >= limits_.max_clients + reserve;
+  return size() >= limits_.max_clients + kOperatorsReserve &&
+         by_owner_.of(principal_of(kOperator)) >= kOperatorsReserve;
 }
 
 // The oldest write in flight always has room, or the client could never acknowledge anything.

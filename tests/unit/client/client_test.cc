@@ -151,6 +151,14 @@ TEST(Client, WithoutRoomForAnIdentityItsWritesAreNotExecuted) {
 
 leases::Release release_of(const Reply& grant) { return {{grant.as<Granted>()->token, {7}}}; }
 
+TEST(Client, WithoutRoomForANewcomerItStillRenewsAHandle) {
+  World world({.max_clients = 1});
+  const leases::Handle lease = world.user().hold("printer", 1h)->handle();
+  auto& bob = world.newcomer();
+  EXPECT_EQ(world.await(bob.write(leases::Release{{{99}, {7}}})).outcome, Outcome::kUnknown);
+  EXPECT_NE(world.await(bob.write(leases::Renew{lease})).as<leases::Renewed>(), nullptr);
+}
+
 TEST(Client, AReleaseThatMeetsAnOutageLandsWhenServiceIsBack) {
   // Past retry_for; past resolve_for; and past the identity's eviction.
   for (const Duration outage : {6s, 20s, 400s}) {
@@ -173,6 +181,11 @@ TEST(Client, AReleaseThatCouldNotBeSentLandsWhenItCan) {
   World world({.max_clients = 1});
   auto& ada = world.user();
   const leases::Release release = release_of(world.await(ada.write(take("printer"))));
+  for (std::uint64_t i = 0; i < leases::kHoldersReserve; ++i) {
+    const Bytes body = wire::encode<leases::Request>(leases::RegisterHolder{{i}, release.handle});
+    world.service.execute(world.now - world.start, {ada.id, world.credential},
+                          wire::encode<nopaxos::ToFrontend>(nopaxos::Call{{1'000'000 + i}, body}));
+  }
   auto& cut_off = world.newcomer();
   cut_off.mute = true;
   EXPECT_EQ(world.await(cut_off.write(release)).outcome, Outcome::kUnknown);

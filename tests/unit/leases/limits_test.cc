@@ -119,5 +119,26 @@ TEST(FullTables, RefuseClearlyAndRecover) {
   EXPECT_EQ(reason(ada.try_acquire("d")), Reason::kFull);
 }
 
+TEST(FullTables, HaveABoundedReserveOfClientsForLiveHandlesAndAnotherForOperators) {
+  Service service({.max_clients = 1});
+  User ada(service);
+  const Handle lease = ada.hold("a", {1h});
+  const Handle expired = ada.hold("b", {1s});
+  service.pass(2s);
+  const auto enroll = [&](const Request& request, nopaxos::Credential key) {
+    return is<Registered>(service.send(request, {{++service.last_unique}, key}));
+  };
+  EXPECT_FALSE(enroll(RegisterHolder{{}, expired}, {1}));
+  EXPECT_FALSE(enroll(RegisterHolder{{}, {lease.token, expired.secret}}, {1}));
+  for (std::size_t i = 0; i < kHoldersReserve; ++i)
+    ASSERT_TRUE(enroll(RegisterHolder{{}, lease}, {1}));
+  EXPECT_FALSE(enroll(RegisterHolder{{}, lease}, {1}));
+  for (std::size_t i = 1; i < kOperatorsReserve; ++i) ASSERT_TRUE(enroll(Register{}, kOperator));
+  EXPECT_FALSE(enroll(Register{}, kOperator));
+
+  Service copy({.max_clients = 1});
+  EXPECT_TRUE(restore_into(copy.machine, snapshot_of(service.machine)));
+}
+
 }  // namespace
 }  // namespace tidelock::leases

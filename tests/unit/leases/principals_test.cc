@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -134,6 +135,17 @@ TEST_F(Access, ADeniedWriteStaysDeniedWhenTheRightComesLater) {
   EXPECT_EQ(reason(ada.send(write)), Reason::kDenied);
   administer("runners", Administer::Amend{holder()});
   EXPECT_EQ(reason(ada.send(write)), Reason::kDenied);
+}
+
+TEST_F(Access, AHandleIsRenewedThoughItsPrincipalIsFarBeyondItsQuotaOfClients) {
+  const auto key = add("runners", holder());
+  const Handle lease = User(service, key).hold("jobs/1");
+  administer("runners", Administer::Amend{holder({.clients = 1})});
+  const auto enroll = [&] {
+    return is<Registered>(service.send(RegisterHolder{{}, lease}, {{++service.last_unique}, key}));
+  };
+  for (std::size_t killed = 0; killed < kHoldersReserve; ++killed) ASSERT_TRUE(enroll());
+  KNOWN_ISSUE(enroll());
 }
 
 TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {

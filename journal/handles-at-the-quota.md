@@ -1,0 +1,19 @@
+# A script could not renew at its principal's quota of clients
+
+**Found by:** an independent tester of the commands.
+
+**How it showed.** A script held a lease by its handle, and three `tidelock run` of the same principal lined up for it, with `--max-clients 3`.
+Every `tidelock renew` failed as `full`, and the lease passed to a waiter. That breaks D19. `release`, `transfer` and `redeem` failed too, and so did those calls on a new client of each library.
+
+**Cause.** Each command is a new client, and must register before it writes. The limit on clients could not tell a holder from a newcomer.
+
+**Fix.** A client that is refused as full, and has come to use a handle, sends `RegisterHolder` with it. A live handle is admitted for 1,000 clients beyond the
+principal's quota and the cluster's limit. They take nothing from the operators' reserve. Renewing with no identity would need no reserve, but each copy of that write would take effect.
+
+**Test.** `LeaseCommands.AHandleWorksThough…`, its twins in Go and Python, `Client.WithoutRoomForANewcomer…` and `FullTables.HaveABoundedReserve…`.
+`Client.AReleaseThatCouldNotBeSent…` now fills the reserve first, so that its release still finds no room.
+
+**Cost.** One more request in wire format 4, and one more round trip at the limit. A key that has a lease can have 1,000 clients more than its quota, and those can do all that its others can.
+
+**Still open** (`Access.AHandleIsRenewedThoughItsPrincipalIsFarBeyond…`). The reserve can be full too: after the quota was lowered by over 1,000, or when 1,000 such clients live on or were killed in 5 minutes.
+With no bound, one key could fill the table for all the others.

@@ -8,14 +8,18 @@ Pending<Released> release(Engine& engine, leases::Handle handle) {
   return plain_call<leases::Released>(engine, leases::Operation(leases::Release{handle}));
 }
 
-Pending<Handle> transfer(Engine& engine, leases::Handle lease) {
-  return engine.begin<Handle>([&engine, lease](const auto& meeting, Instant now) {
+Pending<Handle> transfer(Engine& engine, leases::Handle lease, client::ReplyHandler on_reply) {
+  const auto also = std::make_shared<const client::ReplyHandler>(std::move(on_reply));
+  return engine.begin<Handle>([&engine, lease, also](const auto& meeting, Instant now) {
     const leases::Secret secret{net::system_entropy()};
     const auto ticket = [secret](const leases::Transferred& transferred, const client::Reply&) {
       return to_public(leases::Handle{transferred.ticket, secret});
     };
     engine.client().write(leases::Transfer{lease, secret}, now,
-                          expect<leases::Transferred>(engine, meeting, ticket));
+                          [&engine, meeting, ticket, also](const client::Reply& reply) {
+                            if (*also) (*also)(reply);
+                            expect<leases::Transferred>(engine, meeting, ticket)(reply);
+                          });
   });
 }
 

@@ -36,6 +36,8 @@ auto plain_call(Engine& engine, const Request& request) {
 }
 
 [[nodiscard]] Pending<Released> release(Engine& engine, leases::Handle handle);
-[[nodiscard]] Pending<Handle> transfer(Engine& engine, leases::Handle lease);
+// `on_reply`, if any, runs on the engine's core before the caller hears.
+[[nodiscard]] Pending<Handle> transfer(Engine& engine, leases::Handle lease,
+                                       client::ReplyHandler on_reply = {});
 
 }  // namespace tidelock::api

@@ -9,19 +9,27 @@ namespace {
 // In a time namespace the clock can be below zero. A difference from min() would overflow.
 constexpr Clock::time_point kLongAgo{Clock::duration::min() / 2};
 
-void end_belief(detail::LeaseState& state) {
+enum class Why : std::uint8_t { kForGood, kToTransfer };
+
+void end_belief(detail::LeaseState& state, Why why) {
   if (state.engine->inherited()) return;
-  state.engine->inspect([&](Instant now) { state.holding->detach(now); });
+  state.engine->inspect([&](Instant now) {
+    state.holding->detach(now);
+    state.disposal->done |= why == Why::kForGood;
+    if (why == Why::kToTransfer) ++state.disposal->transfers;
+  });
 }
 
+// Whoever has the handle may be believing.
 template <class T>
-Pending<T> give_up(detail::LeaseState& state, Pending<T> (*call)(api::Engine&, leases::Handle)) {
-  if (state.detached) {  // Whoever has the handle may be believing.
-    return api::invalid<T>(*state.engine,
-                           "nothing was done: the lease was detached; use its handle");
-  }
-  end_belief(state);
-  return call(*state.engine, state.handle);
+Pending<T> refuse_detached(api::Engine& engine) {
+  return api::invalid<T>(engine, "nothing was done: the lease was detached; use its handle");
+}
+
+void release_if_untransferred(client::Client& client, const detail::Disposal& disposal,
+                              leases::Handle handle, Instant now) {
+  if (!disposal.destroyed || disposal.done || disposal.transfers > 0) return;
+  client.write(leases::Release{handle}, now, {});
 }
 
 }  // namespace
@@ -31,9 +39,14 @@ detail::LeaseState::~LeaseState() {
     api::leak(std::move(holding));
     return;
   }
-  engine->post([&holdings = engine->holdings(), last_owner = std::move(holding)](Instant now) {
-    holdings.erase(last_owner.get());
-    if (last_owner->standing(now) < Standing::kLost) last_owner->release(now, {});
+  engine->post([&core = *engine, last_owner = std::move(holding), fate = disposal](Instant now) {
+    core.holdings().erase(last_owner.get());
+    fate->destroyed = true;
+    const Standing standing = last_owner->standing(now);
+    if (standing < Standing::kLost) last_owner->release(now, {});
+    if (standing == Standing::kGivenUp) {
+      release_if_untransferred(core.client(), *fate, last_owner->handle(), now);
+    }
   });
 }
 
@@ -70,14 +83,29 @@ Pending<Clock::time_point> Lease::renew(Millis ttl) {
       engine, leases::Operation(leases::Renew{state_->handle, ttl}), start);
 }
 
-Pending<Released> Lease::release() { return give_up(*state_, api::release); }
+Pending<Released> Lease::release() {
+  if (state_->detached) return refuse_detached<Released>(*state_->engine);
+  end_belief(*state_, Why::kForGood);
+  return api::release(*state_->engine, state_->handle);
+}
 
-Pending<Handle> Lease::transfer() { return give_up(*state_, api::transfer); }
+Pending<Handle> Lease::transfer() {
+  api::Engine& engine = *state_->engine;
+  if (state_->detached) return refuse_detached<Handle>(engine);
+  end_belief(*state_, Why::kToTransfer);
+  return api::transfer(
+      engine, state_->handle,
+      [&engine, disposal = state_->disposal, handle = state_->handle](const client::Reply& reply) {
+        --disposal->transfers;
+        disposal->done |= reply.as<leases::Transferred>() != nullptr;
+        release_if_untransferred(engine.client(), *disposal, handle, reply.ended);
+      });
+}
 
 Handle Lease::detach() {
   if (state_->engine->inherited()) return {};
   state_->detached = true;
-  end_belief(*state_);
+  end_belief(*state_, Why::kForGood);
   return api::to_public(state_->handle);
 }
 

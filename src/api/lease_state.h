@@ -7,6 +7,13 @@
 
 namespace tidelock::detail {
 
+// Whether a lease that was given up still needs its release. Part of the engine's core.
+struct Disposal {
+  int transfers = 0;  // Those under way, which a release must not overtake.
+  bool done = false;  // It was detached or transferred, or its release has begun.
+  bool destroyed = false;
+};
+
 // What is behind a Lease. `holding` is part of the engine's core, and is touched only through it.
 struct LeaseState {
   LeaseState(std::shared_ptr<api::Engine> its_engine, std::shared_ptr<client::Holding> its_holding)
@@ -20,6 +27,7 @@ struct LeaseState {
   std::shared_ptr<api::Engine> engine;
   std::shared_ptr<client::Holding> holding;
   leases::Handle handle;
+  std::shared_ptr<Disposal> disposal = std::make_shared<Disposal>();
   std::atomic<bool> detached = false;
 };
 

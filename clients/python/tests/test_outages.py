@@ -166,3 +166,36 @@ def test_a_late_grant_for_a_ticket_is_kept_even_without_automatic_renewal(name: 
         network.lose_requests = True
         threading.Timer(3.5, setattr, (network, "lose_requests", False)).start()
         assert cut_off.redeem(ticket, ttl=3, auto_renew=False).token > ticket.token
+
+
+def test_a_block_releases_a_lease_that_it_failed_to_transfer(
+    client: Client, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(*_: object) -> None:
+        raise errors.NotExecutedError("nothing was done")
+
+    monkeypatch.setattr("tidelock._lease.transfer", fail)
+    with pytest.raises(errors.NotExecutedError), client.acquire(name, ttl=LONG) as lease:
+        lease.transfer()
+    eventually(lambda: client.get(name).holder_count == 0)
+
+
+@pytest.mark.parametrize("revoked", [False, True])
+def test_the_end_of_a_block_waits_for_the_outcome_of_a_transfer(name: str, revoked: bool) -> None:
+    async def story(client: AsyncClient) -> None:
+        async with await client.acquire(name, ttl=LONG) as lease:
+            if revoked:
+                await client.revoke(name)
+            network.lose_requests = True
+            transfer = asyncio.create_task(lease.transfer())
+            await asyncio.sleep(0)
+        network.lose_requests = False
+        if revoked:
+            with pytest.raises(errors.RevokedError):
+                await transfer
+        else:
+            await (await client.redeem(await transfer, ttl=LONG)).release()
+
+    with (network := Relay()).carrying(patient()) as remote:
+        remote._loop.run(story(remote._client))
+        eventually(lambda: remote.get(name).holder_count == 0)

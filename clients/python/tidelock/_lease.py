@@ -78,6 +78,8 @@ class AsyncLease:
         self._handed_over = False  # It was detached, or its release or transfer has begun.
         self._handed_over_by: object = None  # The task that asked for that.
         self._detached = self._in_block = False
+        self._disposed_of = False  # Its release has begun, or its transfer has succeeded.
+        self._transfers = 0  # Those under way, which a release must not overtake.
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
@@ -167,10 +169,17 @@ class AsyncLease:
         return self._transfer(self._who_asks())
 
     async def _release(self, caller: object) -> None:
-        await self._session.release(self._give_up(caller))
+        handle, self._disposed_of = self._give_up(caller), True
+        await self._session.release(handle)
 
     async def _transfer(self, caller: object) -> m.Handle:
-        return await transfer(self._session, self._give_up(caller))
+        self._transfers += 1
+        try:
+            ticket = await transfer(self._session, self._give_up(caller))
+        finally:
+            self._transfers -= 1
+        self._disposed_of = True
+        return ticket
 
     def detach(self) -> m.Handle:
         """Stops believing and renewing, and leaves the lease to whoever has the handle.
@@ -215,21 +224,25 @@ class AsyncLease:
             raise RuntimeError("this lease is in a `with` block already; it has one at a time")
         self._in_block = True
 
+    def _needs_release(self) -> bool:
+        return not (self._detached or self._disposed_of or self._session.connection.inherited)
+
     async def _release_after_block(self, *, wait: bool = True) -> None:
-        if self._handed_over or self._session.connection.inherited:
+        if not self._needs_release():
             return
-        if wait:
+        if wait and not self._transfers:
             with contextlib.suppress(errors.Error):  # Then it goes on in the background.
                 await self.release()
         else:
             self._give_up(_caller())
-            self._give_back_at(self._until)  # A thread or a shielded task may work until then.
+            # A thread or a shielded task of a cancelled block may work until its `safe_until`.
+            self._give_back_at(-math.inf if wait else self._until)
             await asyncio.sleep(0)  # The release takes its place ahead of the caller's next call.
 
     def _give_back_at(self, moment: float) -> None:
-        if self._detached or self._session.closing or self._session.connection.inherited:
+        if self._session.closing or not self._needs_release():
             return
-        if (left := moment - now()) > 0:
+        if (left := LONGEST_NAP if self._transfers else moment - now()) > 0:
             asyncio.get_running_loop().call_later(left, self._give_back_at, moment)
         else:
             self._session.give_back(self._handle)

@@ -92,6 +92,23 @@ TEST_F(Api, ATransferredLeaseIsKeptForWhoeverHasTheTicket) {
   EXPECT_EQ(bob.redeem(ticket).wait().failure().code, Code::kGone);
 }
 
+TEST_F(Api, ALeaseIsReleasedIfItsTransferFails) {
+  for (const bool destroyed_first : {false, true}) {
+    std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();
+    ASSERT_EQ(bob.revoke("printer").wait()->holders, 1);
+    Pending<Handle> transfer = lease->transfer();
+    if (destroyed_first) lease.reset();
+    EXPECT_EQ(transfer.wait().failure().code, Code::kRevoked);
+    lease.reset();
+    ASSERT_TRUE(bob.acquire("printer", {.wait = 1min}).wait());
+  }
+}
+
+TEST_F(Api, DestroyingALeaseDoesNotSpoilItsTransfer) {
+  Pending<Handle> ticket = ada.acquire("printer", {.ttl = 1h}).wait()->transfer();
+  EXPECT_TRUE(bob.redeem(ticket.wait().value(), {.ttl = 1h}).wait());
+}
+
 TEST_F(Api, ADetachedLeaseOutlivesItsClient) {
   const Handle handle =
       Client({service.config_file}).acquire("printer", {.ttl = 1h}).wait()->detach();

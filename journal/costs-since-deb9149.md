@@ -32,6 +32,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
+- `run` [waits for its release](run-and-its-lease.md), so in an outage it exits up to 10 s later.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
 - With one sequencer, `wait-healthy` exits 1. An `init` or `restore` waits up to 30 s for another of the same configuration.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.

@@ -31,6 +31,9 @@ constexpr const char* kStubborn = R"(
   echo $TIDELOCK_TOKEN
   while [ -e lock ] && [ ! -e enough ]; do sleep 0.05; done)";
 
+constexpr const char* kUntilEnough =
+    "echo ready; while [ -e key ] && [ ! -e enough ]; do sleep 0.05; done; exit 42";
+
 constexpr const char* kWithAWorker = R"(
   exec 9>lock; flock 9
   (echo ready; while [ -e lock ]; do sleep 0.05; done) & wait)";
@@ -135,6 +138,46 @@ TEST_P(Job, WaitsItsTurnKnowsItsTokenOutlastsItsTtlAndReleases) {
   EXPECT_EQ(wrapper.line(), "job " + Shell(become + " id -u").line());
   EXPECT_EQ(wrapper.exit_code(), 42);
   EXPECT_EQ(client->get("job").wait()->holder_count, 0);
+}
+
+TEST_P(Job, IsReleasedThoughItEndsInAnOutage) {
+  Shell wrapper = run("--ttl 10m --timeout 60s", kUntilEnough);
+  EXPECT_EQ(wrapper.line(), "ready");
+  wire->set_down(true);
+  std::ofstream(home.path() / "enough").close();
+  std::this_thread::sleep_for(2s);  // Longer than a client takes to close.
+  wire->set_down(false);
+  EXPECT_EQ(wrapper.exit_code(), 42);
+  EXPECT_EQ(client->get("job").wait()->holder_count, 0);
+}
+
+TEST_P(Job, KeepsItsExitCodeAndWarnsIfItsReleaseGetsNoAnswer) {
+  Shell wrapper = run("--ttl 10m --timeout 1s 2>&1", kUntilEnough);
+  EXPECT_EQ(wrapper.line(), "ready");
+  wire->cut();
+  std::ofstream(home.path() / "enough").close();
+  EXPECT_THAT(wrapper.rest(), HasSubstr("the release was not confirmed"));
+  EXPECT_EQ(wrapper.exit_code(), 42);
+}
+
+TEST_P(Job, DoesNotStartUnderALeaseThatArrivesInDoubt) {
+  wire->delay_by(440ms);
+  Shell wrapper = run("--ttl 1s --wait 0s --timeout 60s", "echo ran");
+  EXPECT_EQ(wrapper.rest(), "");
+  EXPECT_EQ(wrapper.exit_code(), 3);
+}
+
+TEST_P(Job, GoesOnWaitingAfterALeaseThatArrivesInDoubt) {
+  wire->delay_by(440ms);
+  Watch watch = client->watch("job").wait().value();
+  Shell wrapper = run("--ttl 1s --timeout 60s", "echo ran");
+  for (int grants = 0; grants < 2;) {
+    const Changes news = watch.next(60s).wait().value();
+    ASSERT_FALSE(news.changes.empty());
+    for (const Change& change : news.changes) grants += change.kind == Change::Kind::kGranted;
+  }
+  wrapper.signal(SIGTERM);
+  EXPECT_EQ(wrapper.rest(), "");
 }
 
 TEST_P(Job, GetsTheWrappersSignals) {

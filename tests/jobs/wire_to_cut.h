@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <thread>
 
 #include "config/config.h"
+#include "net/clock.h"
 #include "net/inbox.h"
 #include "net/poller.h"
 
@@ -25,6 +27,8 @@ class WireToCut {
   }
 
   void cut() { thread_ = {}; }
+  void delay_by(Duration each_way) { delay_ = each_way; }
+  void set_down(bool down) { down_ = down; }
 
  private:
   struct Strand {
@@ -35,18 +39,33 @@ class WireToCut {
     net::UdpSocket socket{net::Address::resolve("127.0.0.1:1").with_port(0)};
   };
 
+  struct Parcel {
+    Instant due;
+    Strand* strand;
+    net::Address to;
+    Bytes bytes;
+  };
+
   void carry() {
     poller_.wait_for(10ms);
     for (Strand& strand : strands_) {
       for (const net::Datagram& datagram : inbox_.receive(strand.socket)) {
         const bool outward = datagram.peer != strand.sequencer;
         if (outward) strand.client = datagram.peer;
-        strand.socket.send(outward ? strand.sequencer : strand.client, datagram.bytes);
+        if (down_) continue;
+        parcels_.push_back({net::now() + delay_.load(), &strand,
+                            outward ? strand.sequencer : strand.client, Bytes(datagram.bytes)});
       }
+    }
+    for (; !parcels_.empty() && parcels_.front().due <= net::now(); parcels_.pop_front()) {
+      parcels_.front().strand->socket.send(parcels_.front().to, parcels_.front().bytes);
     }
   }
 
   std::deque<Strand> strands_;
+  std::deque<Parcel> parcels_;
+  std::atomic<Duration> delay_{};
+  std::atomic<bool> down_ = false;
   net::Poller poller_;
   net::Inbox inbox_;
   std::jthread thread_;

@@ -5,6 +5,7 @@
 #include <initializer_list>
 #include <optional>
 
+#include "net/clock.h"
 #include "net/poller.h"
 #include "tidelock/pending.h"
 
@@ -23,12 +24,13 @@ class Doorbell {
 
   void ring() const { news_.wake(); }
   void ring_when_readable(int fd) { poller_.watch(fd); }
+  void forget(int fd) { poller_.forget(fd); }
   // Returns the signal, if that is what woke it.
   [[nodiscard]] std::optional<Signal> wait(Instant until = kNever);
 
-  // The result of the call, unless a signal comes first.
+  // The result of the call, unless a signal or `until` comes first.
   template <class T>
-  [[nodiscard]] Result<T> await(Pending<T> call) {
+  [[nodiscard]] Result<T> await(Pending<T> call, Instant until = kNever) {
     const auto promise = std::make_shared<std::promise<Result<T>>>();
     std::future<Result<T>> future = promise->get_future();
     call.then([this, promise](Result<T> result) {
@@ -36,7 +38,8 @@ class Doorbell {
       ring();
     });
     while (future.wait_for(0s) != std::future_status::ready) {
-      if (wait()) return Failure{Failure::Code::kUnknown, "interrupted"};
+      if (net::now() >= until || wait(until))
+        return Failure{Failure::Code::kUnknown, "interrupted"};
     }
     return future.get();
   }

@@ -51,6 +51,10 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
   while (!tree.gone()) {
     const Clock::time_point safe_until = lease.safe_until();
     const Duration left = safe_until - ttl / 8 - Clock::now();
+    if (left <= 0s && !started) {
+      log.say("tidelock: the lease is ending already, so the command was not started\n");
+      return static_cast<int>(Exit::kUnavailable);
+    }
     if (left <= 0s) {
       tree.finish();
       log.say("tidelock: the lease is ending, so the command was killed\n");
@@ -69,6 +73,30 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
   }
   const int code = tree.finish();
   return in_doubt ? EX_TEMPFAIL : code;
+}
+
+// A lease that arrives in doubt would have the command stopped as it starts, so it is given back.
+Result<Lease> acquire_held(Client& client, const std::string& name, LeaseOptions terms,
+                           Doorbell& doorbell) {
+  for (;;) {
+    const Instant asked_at = net::now();
+    Result<Lease> lease = doorbell.await(client.acquire(name, terms));
+    if (!lease || lease->standing() == Standing::kHeld) return lease;
+    if (terms.wait == LeaseOptions::kForever) continue;
+    terms.wait -= std::chrono::ceil<Millis>(net::now() - asked_at);
+    if (terms.wait <= 0ms) {
+      return Failure{Failure::Code::kTooLate,
+                     "the grant took most of its TTL to arrive; try a longer TTL"};
+    }
+  }
+}
+
+// It waits no longer than the lease was safe for, since the name is then about to be free anyway.
+void release(Lease& lease, Doorbell& doorbell, Stderr& log) {
+  const Instant until = net::now() + (lease.safe_until() - Clock::now());
+  const Result<Released> released = doorbell.await(lease.release(), until);
+  if (released || released.failure().code == Failure::Code::kGone) return;
+  log.say("tidelock: the release was not confirmed; the name may be taken until it expires\n");
 }
 
 struct Run {
@@ -106,12 +134,16 @@ struct Run {
 
     Stderr log;
     Client client = access.connect(options);
-    Result<Lease> lease = doorbell.await(client.acquire(job.lease_name, terms));
+    Result<Lease> lease = acquire_held(client, job.lease_name, terms, doorbell);
     if (!lease) return report(options, lease.failure());
     // If anything fails from here on, the lease must not be released before the tree is gone.
     const absl::Cleanup end_tree = [&] { tree.finish(); };
     doorbell.ring_when_readable(tree.fd());
-    return static_cast<Exit>(supervise(tree, lease.value(), terms.ttl, doorbell, log));
+    const int code = supervise(tree, lease.value(), terms.ttl, doorbell, log);
+    tree.finish();
+    doorbell.forget(tree.fd());
+    release(lease.value(), doorbell, log);
+    return static_cast<Exit>(code);
   }
 };
 

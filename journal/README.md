@@ -34,6 +34,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [destructor-spun](destructor-spun.md): `~Client()` and a callback that called again.
 - [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
 - [failed-transfers-kept-the-name](failed-transfers-kept-the-name.md): the end of a block, or of a `Lease`, released nothing.
+- [rest-after-a-failed-renewal](rest-after-a-failed-renewal.md): leases fell into doubt after service was back.
 - [go-kept-expired-leases](go-kept-expired-leases.md): 500 bytes each, until `Close`.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.

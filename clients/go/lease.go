@@ -240,12 +240,13 @@ func (l *Lease) keepRenewing(ctx context.Context) {
 	grid := l.client.grids.join()
 	defer l.client.grids.leave(grid)
 	for sleepUntil(ctx, func() Instant { return grid.renewalTime(l.SafeUntil(), l.ttl) }) {
+		askedAt := Now()
 		err := l.renew(ctx, 0, longAgo)
 		if errors.Is(err, ErrRevoked) {
 			return
 		}
 		if err != nil { // One that fails at once must not be repeated at once.
-			nap(l.ttl/20, nil, ctx.Done())
+			nap(l.ttl/20-Now().Sub(askedAt), nil, ctx.Done())
 		}
 	}
 }

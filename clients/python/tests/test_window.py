@@ -371,3 +371,15 @@ async def test_a_release_waits_though_the_backlog_is_full(client: ByHand) -> Non
         del queue[job]
     client.answer(first, REVOKED)
     assert (await client.next()).write.operation == m.Release(handle(7))
+
+
+@by_hand
+async def test_a_renewal_that_took_long_to_fail_is_repeated_at_once(client: ByHand) -> None:
+    lease = AsyncLease(client._session, handle(0), 2, now() + 1, auto_renew=True)
+    renewal = await client.next()
+    await asyncio.sleep(0.11)
+    failed_at = now()
+    client.answer(renewal, m.NotExecuted())
+    await client.next()
+    assert lease._entry
+    assert lease._entry.not_before < failed_at

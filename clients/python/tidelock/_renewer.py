@@ -116,16 +116,17 @@ class Renewer:
             self._session.spawn(self._renew_here(entry, lease))
             return
         if ttl == NO_ANSWER:
-            entry.not_before = now() + lease._ttl / 20
+            entry.not_before = asked_at + lease._ttl / 20
         else:
             lease._extend(believe_until(asked_at, ttl))
             self._session.note_held(ttl)
         self._schedule(entry)
 
     async def _renew_here(self, entry: Entry, lease: "AsyncLease") -> None:
+        asked_at = now()
         try:
             if self._lease_of(entry):
                 await lease._renew()
         except errors.Error:  # One that fails at once must not be repeated at once.
-            entry.not_before = now() + lease._ttl / 20
+            entry.not_before = asked_at + lease._ttl / 20
         self._schedule(entry)

@@ -237,6 +237,9 @@ TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
   ASSERT_TRUE(proxy_obeys(keyring()));
   ASSERT_NO_FATAL_FAILURE(restart_proxy_on(first));
   EXPECT_TRUE(eventually([&] { return !proxy_obeys(first); }));
+  for (const Instant end = net::now() + 60s; net::now() < end; std::this_thread::sleep_for(100ms)) {
+    ASSERT_FALSE(proxy_obeys(first));
+  }
 
   copy_to_proxy();
   EXPECT_TRUE(eventually([&] { return proxy_obeys(keyring()); }));

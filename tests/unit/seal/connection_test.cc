@@ -175,6 +175,17 @@ TEST_F(Connections, AForgedRejectionCannotBreakAWorkingClient) {
   EXPECT_FALSE(ada.complaint());
 }
 
+TEST_F(Connections, AGateWhoseKeysAreAllRetiredBlamesNoClientThatHasTheNewOne) {
+  keyring.add_key();
+  keyring.use_newest_key();
+  gate.set_oldest_key(keyring.current);
+  EXPECT_EQ(knock(gate, request_of(ada)), "unknown_epoch");
+
+  ada.rekey(keyring.issue(kFirstCredential));
+  EXPECT_EQ(knock(gate, hello_of(ada)), "unknown_epoch");
+  EXPECT_EQ(answer, "");
+}
+
 TEST_F(Connections, AClientMovesToARotatedKeyWithoutAPause) {
   const nopaxos::Caller before = caller;
   keyring.add_key();

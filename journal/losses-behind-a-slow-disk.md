@@ -13,4 +13,17 @@ and the leader's patience does not allow for distance. This rule changes nothing
 
 **Cost.** Where saves are slower, one lost batch can hold up the count of answered slots for 45 ms beyond its save. With a majority over 100 ms away, that may be taken for a stall.
 
-**Limit.** By reading: beside such a disk, the losses still look single if every frontend that repeats the calls has a round trip of over 45 ms to the sequencer.
+## A far frontend hid it too
+
+**Found by:** a reading of that fix.
+
+**How it showed.** The same standstill, if the calls' frontend had a round trip of 60 ms to the sequencer. With 120 ms it needed no slow disk.
+
+**Cause.** Lost requests come back by way of their frontend, so again each loss seemed to be the first.
+
+**Fix.** If a second loss follows within 2 s, and no batch as large has been executed meanwhile, its run waits for as long as the requests took to come back.
+Adding the frontends' distance to every run would make a single loss a stall.
+
+**Test.** `Standstill.ALeaderThatGetsNoLargeDatagramsStepsDownThoughTheFrontendIsFarAway`, with round trips of up to 800 ms.
+
+**Cost.** Two such losses in a row can cause a failover though they were bad luck, if their frontend is far away or their caller has gone.

@@ -319,6 +319,31 @@ TEST(Standstill, ALeaderThatGetsNoLargeDatagramsStepsDownThoughANeededDiskIsSlow
   EXPECT_TRUE(call->ended());
 }
 
+// The lost requests come back only after a round trip to their frontend.
+TEST(Standstill, ALeaderThatGetsNoLargeDatagramsStepsDownThoughTheFrontendIsFarAway) {
+  for (const Duration write_time : {0ms, 124ms}) {
+    for (const Duration one_way : {30ms, 60ms, 110ms, 400ms}) {
+      SCOPED_TRACE(fmt::format("writes of {} ms, {} ms away", write_time / 1ms, one_way / 1ms));
+      Cluster cluster({.proxies = 1});
+      ClientHost& client = cluster.add_client({.retry_for = 1h});
+      cluster.trap(from(client) && !to(cluster.proxies()[0]));
+      cluster.world().network.delay(touching(cluster.proxies()[0]) && !with_clients(), one_way);
+      cluster.run_for(1s);
+      ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
+      ReplicaHost& slow = cluster.follower(0);
+      ReplicaHost& dead = cluster.follower(1);
+      cluster.trap(touching(cluster.leader()) && touching(cluster.follower(2)));
+      dead.crash();
+      slow.slow_disk(write_time);
+      cluster.trap(to(cluster.leader()) && larger_than(400));
+      const CallPtr call =
+          client.acquire(std::string(200, 'n'), {.value = Bytes(leases::kMaxValue, 'v')});
+      cluster.run_for(kProgressBound);
+      EXPECT_TRUE(call->ended());
+    }
+  }
+}
+
 TEST(Standstill, ClientsLeaveASequencerThatCannotLearnThatItWasReplaced) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   SequencerHost& replaced = cluster.sequencer();

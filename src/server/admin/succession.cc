@@ -44,6 +44,13 @@ nopaxos::Date agreed_date(std::vector<nopaxos::Date> dates) {
   const std::size_t agreeing = std::ranges::count_if(dates, [&](nopaxos::Date date) {
     return DateTick(lead(own, date) + lead(date, own)) < 1min;
   });
+  // Two have no median. The higher may be ahead only by what the wait for grants makes up for.
+  if (dates.size() == 2 && agreeing == 2 &&
+      DateTick(lead(dates[1], dates[0])) >= nopaxos::kSessionLapsesAfter) {
+    throw Error(
+        "the two replicas that answer have different dates; tokens depend on the date, so set the "
+        "clocks");
+  }
   if (2 * agreeing > dates.size()) return dates[dates.size() / 2];
   throw Error(
       "only {} of the {} replicas that answer have this machine's date, to within a minute; tokens "

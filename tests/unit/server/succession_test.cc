@@ -51,6 +51,13 @@ TEST(Succession, MostReplicasMustHaveTheOperatorsDate) {
   EXPECT_THROW(std::ignore = agreed_date({behind, behind, right}), Error);
 }
 
+TEST(Succession, TwoDatesMustAgreeWithEachOtherToo) {
+  const nopaxos::Date right = date_now();
+  const nopaxos::Date ahead{right.value + DateTick(50s).count()};
+  EXPECT_EQ(agreed_date({right, right}), right);
+  EXPECT_THROW(std::ignore = agreed_date({right, ahead}), Error);
+}
+
 TEST(Succession, AnOperatorCanRaiseTheTokensButNotLowerThem) {
   const std::uint64_t date = successor_limits({}, {}, 0).counts_from;
   EXPECT_GE(successor_limits({}, {}, 0, 5).counts_from, date);

@@ -81,6 +81,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 ### Failure detection
 
 - [stranded-clients](stranded-clients.md): clients that could reach only the standby were not served. Their calls now take a detour.
+- [adding-a-sequencer](adding-a-sequencer.md): the session flapped between the old sequencer and the new, and leases expired.
 - [disk-that-cannot-vote](disk-that-cannot-vote.md): a new disk beside a slow one made the group fail over for ever.
 - [hung-leader](hung-leader.md): a leader whose disk hung never stepped down.
 - [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.

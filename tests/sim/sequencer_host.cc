@@ -13,8 +13,10 @@ void SequencerHost::start() {
   if (up()) return;
   world_.trace("started", address());
   nopaxos::Network& network = *this;
+  Settings settings = world_.plan.settings;
+  settings.sequencers = listed_.value_or(settings.sequencers);
   sequencer_ = std::make_unique<Sequencer>(
-      world_.plan.settings, index(), network, world_.random.entropy(), [this] { return now(); },
+      settings, index(), network, world_.random.entropy(), [this] { return now(); },
       [this] { return now_counting_suspend(); });
   start_frontend();
   wake();

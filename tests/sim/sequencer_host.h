@@ -19,6 +19,8 @@ class SequencerHost final : public FrontendHost {
                  nopaxos::Reason reason = nopaxos::Reason::kFailover);
   void retire();
   void drain() override { retire(); }
+  // From its next start, its configuration has only so many sequencers.
+  void list_sequencers(std::uint8_t count) { listed_ = count; }
 
   [[nodiscard]] bool up() const override { return sequencer_ != nullptr; }
   [[nodiscard]] bool active() const { return up() && status().active; }
@@ -30,6 +32,7 @@ class SequencerHost final : public FrontendHost {
   void on_sending(const nopaxos::Message& message) override;
   void send(nopaxos::Node to, const nopaxos::Message& message) override;
 
+  std::optional<std::uint8_t> listed_;
   std::unique_ptr<nopaxos::Sequencer> sequencer_;
   std::vector<Packet> mailbox_;  // Messages between the sequencer and its own frontend.
 };

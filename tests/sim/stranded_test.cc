@@ -159,6 +159,48 @@ TEST(Stranded, ALeaderThatCannotHearThatThereIsNoDetourStepsDown) {
   expect_kept(cluster, leases, 10s, /*sessions=*/1);
 }
 
+// The old sequencer has not been restarted, and the clients know only it.
+TEST(Stranded, ASequencerThatTheOtherDoesNotListCausesNoFailover) {
+  for (const bool new_one_stamps : {false, true}) {
+    Cluster cluster({.settings = {.sequencer_hosts = 2}});
+    SequencerHost& old = cluster.sequencers()[0];
+    SequencerHost& added = cluster.sequencers()[1];
+    old.crash();
+    old.list_sequencers(1);
+    old.start();
+    cluster.run_for(1s);
+    SequencerHost& stamper = new_one_stamps ? added : old;
+    if (!stamper.active()) stamper.take_over(stamper.status().session.number);
+    cluster.eventually("it stamps", [&] { return stamper.active(); });
+    cluster.trap(touching(added) && with_clients());
+    const std::vector leases = hold(cluster.add_client(), 40);
+    cluster.run_for(1s);
+    cluster.trap(touching(old) && touching(added));
+    expect_kept(cluster, leases, 10s, /*sessions=*/0);
+  }
+}
+
+// The session goes to the sequencer that no client reaches, and may not go back for 3.2 s.
+TEST(Stranded, NoLeaseExpiresWhileAFrontendWithoutADetourWaitsForTheFailover) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  SequencerHost& near = cluster.sequencer();
+  SequencerHost& far = cluster.standby();
+  cluster.trap(touching(far) && with_clients());
+  const std::vector leases = hold(cluster.add_client({.retry_for = 1h}), 40);
+  cluster.run_for(1s);
+  cluster.trap(touching(near) && touching(far));
+  for (SequencerHost* other : {&near, &far}) {
+    cluster.trap(to(other == &near ? far : near) && carrying<Detoured>([other](const auto& passed) {
+                   return passed.sequencer == other->address().index;
+                 }));
+  }
+  cluster.eventually("the session moves", [&] { return far.active(); });
+  cluster.eventually("it moves back", [&] { return !far.active(); });
+  cluster.calm();
+  cluster.run_for(2s);
+  EXPECT_EQ(count_worse(leases, client::Standing::kLapsed), 0) << "expired";
+}
+
 TEST(Stranded, ADetourMovesToWhicheverReplicaReachesBothSequencers) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   const std::vector leases = hold(cluster.add_client(), 200);

@@ -59,6 +59,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [what-a-marker-still-knows](what-a-marker-still-knows.md): a machine that had not rebooted knew of lost writes and higher tokens, and nobody asked it.
 - [one-wrong-date-of-three](one-wrong-date-of-three.md): **partly open.** With three replicas, one clock moved the tokens ahead, and a restore lowered them.
 - [a-backup-during-a-view-change](a-backup-during-a-view-change.md): it could lack an acknowledged write.
+- [logged-but-not-executed](logged-but-not-executed.md): `shorten-wait` overlooked a lease that every log held, and `backup` hung at `halt_at_slot`.
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters for which no fix can exist, with the arguments.
 
 ### Keys

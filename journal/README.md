@@ -60,6 +60,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [one-wrong-date-of-three](one-wrong-date-of-three.md): **partly open.** With three replicas, one clock moved the tokens ahead, and a restore lowered them.
 - [a-backup-during-a-view-change](a-backup-during-a-view-change.md): it could lack an acknowledged write.
 - [logged-but-not-executed](logged-but-not-executed.md): `shorten-wait` overlooked a lease that every log held, and `backup` hung at `halt_at_slot`.
+- [a-heartbeat-of-another-set](a-heartbeat-of-another-set.md): after one, a replica never logged a stamp again.
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters for which no fix can exist, with the arguments.
 
 ### Keys

@@ -45,6 +45,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A frontend's backlog can be twice as large. While a principal's urgent calls use all of its rate, its ordinary calls get a sixteenth of it. A host that needs most of a rate gets only an equal share beside urgent floods.
 - A batch in the log is one byte longer, and a `Forward` one to five. The cluster key's file grows by 16 bytes more with each retirement.
 - The wire has one more request, `RegisterHolder`. With it, a principal can have [1,000 clients beyond its quota](handles-at-the-quota.md).
+- A replica that hears [two sessions](a-heartbeat-of-another-set.md) can buffer twice as many stamps.
 - `accept-loss` and a replica's report carry [the longest TTL in the logs](logged-but-not-executed.md), which `shorten-wait` respects even if that request was refused.
 - A replica's ping has one more field, and lease time is slow while [a frontend has no detour](adding-a-sequencer.md).
 - With one of three replicas down and the other two dates apart, a view change takes one more timeout, and takes [the lower date](one-wrong-date-of-three.md). `accept-loss` refuses if they are 10 s apart.

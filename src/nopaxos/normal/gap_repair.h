@@ -34,20 +34,33 @@ class GapRepair {
  private:
   using Buffer = absl::btree_map<Slot, Bytes>;
 
-  [[nodiscard]] bool in_session() const { return session_ == log_.session().number; }
+  // What has been heard of one session's stamps.
+  struct Stamps {
+    explicit Stamps(const Settings& settings) : asks(settings) {}
+    void start_over(SessionNumber number);
+    Bytes remove(Buffer::iterator stamp);
+
+    SessionNumber session;
+    Slot horizon;
+    Buffer buffer;
+    std::size_t bytes = 0;
+    Asks asks;
+  };
+
+  // Null if that session's stamps are not kept.
+  [[nodiscard]] const Stamps* find(SessionNumber session) const;
+  [[nodiscard]] Stamps* find(SessionNumber session);
   void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
-  [[nodiscard]] bool is_recent(Slot slot) const;
-  Bytes remove(Buffer::iterator stamp);
+  [[nodiscard]] bool is_recent(const Stamps& stamps, Slot slot) const;
 
   Context& context_;
   const Log& log_;
-  SessionNumber session_;  // The latest that has stamped. Only a saved session can have.
-  Slot horizon_;
-  Buffer buffer_;
-  std::size_t buffered_bytes_ = 0;
+  Stamps latest_;  // Of the highest session that has stamped. Only a saved session can have.
+  // Of the log's session, if that is lower. The log may never get to the other, which can be of
+  // another set of disks.
+  Stamps earlier_;
   bool snapshot_expected_ = false;
   std::optional<ReplicaIndex> helper_;  // The peer that last gave an old stamp. It is asked first.
-  Asks asks_;
 };
 
 }  // namespace tidelock::nopaxos

@@ -47,7 +47,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - The wire has one more request, `RegisterHolder`. With it, a principal can have [1,000 clients beyond its quota](handles-at-the-quota.md).
 - A replica that hears [two sessions](a-heartbeat-of-another-set.md) can buffer twice as many stamps.
 - `accept-loss` and a replica's report carry [the longest TTL in the logs](logged-but-not-executed.md), which `shorten-wait` respects even if that request was refused.
-- A replica's ping has one more field, and lease time is slow while [a frontend has no detour](adding-a-sequencer.md).
+- A replica's ping has two more fields, one of which [names its session](a-sequencer-that-missed-its-replacement.md), and lease time is slow while [a frontend has no detour](adding-a-sequencer.md).
 - With one of three replicas down and the other two dates apart, a view change takes one more timeout, and takes [the lower date](one-wrong-date-of-three.md). `accept-loss` refuses if they are 10 s apart.
 - A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
 

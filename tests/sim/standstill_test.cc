@@ -359,7 +359,7 @@ TEST(Standstill, ClientsLeaveASequencerThatCannotLearnThatItWasReplaced) {
   const CallPtr call = client.acquire("second", {});
   elsewhere.lift();
   cluster.run_for(kProgressBound);
-  KNOWN_ISSUE(call->ended());
+  EXPECT_TRUE(call->ended());
 }
 
 TEST(Standstill, TheBestLogIsPassedOverIfNobodyCanFetchIt) {

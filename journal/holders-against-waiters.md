@@ -34,5 +34,11 @@ That would narrow all three cases, but not end them for clients that reach only 
 A frontend knows a call's key, address, connection and urgency. A runner that has the holder's key can open many connections, or use many addresses, that each call exactly as the holder does.
 Whatever the order, the holder then gets no more than each of those. Serving the lightest callers first would only make the runner spread its calls more thinly, and would starve a holder of many leases.
 
-Only the lease machine knows whether an urgent call really renewed a lease that was due. It could report that, and the frontends could treat a connection's calls as ordinary after too many false ones.
-A flood would then need real leases, which `--max-leases` bounds. But a new connection has no record, and honest clients promote whole batches. It changes the protocol, and was not built.
+**Judging urgent calls by their answers was built, and taken out again.** A frontend sees each answer, so it needs no change of protocol. A connection counted as a holder once it got a grant, a renewal or a place in line.
+After 64 units of urgent calls by a host's other connections, their urgent calls became ordinary, queued ones too, until the host had sent none for a second.
+
+- All three stories passed: `SharedRateOfOneHolder.*`, `SharedRate.UrgentCallsFromManyAddresses…` and `SmallWindows.AnUrgentFloodFromTheHoldersOwn…`.
+- Two that pass today failed. With disks of 55 ms, one runner delayed a handover by over a second (`UrgentFlood.OfOneHostDoesNotSlow…`), and several hosts got 1,309 of a rate of 1,000 (`UrgentFlood.OfSeveralHosts…`).
+- It stops only a runner that holds nothing, as those stories' flooders do. One lease for each connection would restore the flood, unless the frontend also remembered when each lease is due.
+- Even that would not protect a holder from its own key. Eight ordinary clients, each with 40 leases of 1 s, made the holder of `SharedRate` lose leases, with or without the change.
+  All their renewals are due, so the principal is over its rate, and [P7 promises nothing](../docs/guarantees.md#what-p7-and-p8-assume).

@@ -41,3 +41,9 @@ Writes of 10 s or more give no service. `Standstill.DisksThatAllTakeElevenSecond
 - **Echoes uphold a session without any save.** Such disks cannot be told from ones that have hung, which is just when an operator accepts a loss. If they recovered later, they would issue lower tokens.
 - **A stamp carries a date,** in place of a new session. A session's date is one write old when it is saved, so nothing less would do. But the date must be the median of a majority's clocks, and must reach
   the log's `resumed`, on which invitations rest. That is a second way to move tokens, and a new batch format, for calls that would take 20 to 30 s.
+
+A third was built and taken out again. **A session that is granted too late still stamps the calls that arrived within 10 s of its offer,** and the next offer waits for their answers.
+Disks of 11 s then served, and every other `Resumption` test passed: a grant under an accepted loss can have ended only after such a call began.
+But the call's token can be far older than its grant. Behind disks of 30 s it was 60 s old, where it is otherwise 0.05 s, and a loss accepted in between would have granted higher tokens first (P6c).
+Today that holds only for calls that were stamped before the lapse. `Resumption.ACallThatBeganAfterTheLapse…` guards against this design.
+A token's date must be written before the token is granted, so no design serves through writes that take longer than an accepted loss waits, unless it gives up as much.

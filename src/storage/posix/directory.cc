@@ -111,6 +111,16 @@ void Directory::note_size(const std::string& file, off_t at_least) const {
   if (found != written_.end()) found->second.size = std::max(found->second.size, at_least);
 }
 
+bool Directory::would_hide_truncation(const std::string& file, off_t end) const {
+  std::unique_lock lock(mutex_);
+  const auto found = written_.find(file);
+  if (found == written_.end() || end < found->second.size) return false;
+  const Written written = found->second;
+  lock.unlock();
+  struct stat status {};
+  return ::fstat(written.descriptor->get(), &status) == 0 && status.st_size < written.size;
+}
+
 void Directory::forget(const std::string& file) const {
   const std::lock_guard lock(mutex_);
   written_.erase(file);

@@ -30,6 +30,8 @@ class Directory {
   // rename() or remove().
   void require_files_in_place() const;
   void note_size(const std::string& file, off_t at_least) const;  // After a write.
+  // Whether a write that ends there would hide a truncation, by giving the file its size back.
+  [[nodiscard]] bool would_hide_truncation(const std::string& file, off_t end) const;
 
   [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
   [[nodiscard]] bool has(const std::string& file) const;

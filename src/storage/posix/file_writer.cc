@@ -15,7 +15,11 @@ void FileWriter::write(const DiskWrite& write) {
   }
   const int fd = descriptor_.get();
   auto offset = static_cast<off_t>(write.offset);
-  for (ByteView rest = buffer_.hold(write.bytes); !rest.empty();) {
+  ByteView rest = buffer_.hold(write.bytes);
+  if (directory_.would_hide_truncation(file_, offset + std::ssize(rest))) {
+    directory_.fail_as_changed(file_, "truncated");
+  }
+  while (!rest.empty()) {
     const ssize_t written = ::pwrite(fd, rest.data(), rest.size(), offset);
     if (written > 0) {
       rest.remove_prefix(written);

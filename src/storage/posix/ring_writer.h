@@ -41,6 +41,7 @@ class RingWriter {
   net::Descriptor descriptor_;
   PageBuffer buffer_;
   ByteView in_flight_;
+  off_t end_ = 0;  // Of that write, in its file.
 };
 
 }  // namespace tidelock::storage

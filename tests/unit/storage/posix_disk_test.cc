@@ -208,6 +208,38 @@ TEST_F(Tampering, AFileThatIsTruncatedFailsTheDisk) {
   }
 }
 
+// With no spare segment at hand, the journal takes a new file, which grows with each write.
+class GrowingFile : public Tampering {
+ protected:
+  void append_page(Lane lane) {
+    const std::uint64_t offset = grown++ * kPage;
+    // Less than a page, so none is read back.
+    const Ticket written = disk->submit(lane, {"grows", offset, "bytes", Sync::kThisWrite});
+    while (disk->finished(lane) < written) std::this_thread::yield();
+  }
+  void grow_and_truncate(Lane lane) {
+    begin();
+    shell("rm -f grows");
+    for (grown = 0; grown < 8;) append_page(lane);
+    fs::resize_file(options.directory / "grows", 4 * kPage);
+  }
+
+  std::uint64_t grown = 0;
+};
+
+TEST_F(GrowingFile, ThatIsTruncatedFailsTheDisk) {
+  grow_and_truncate(Lane::kJournal);
+  expect_failure("grows was truncated");
+}
+
+// The next write would restore the size, and leave a hole.
+TEST_F(GrowingFile, ThatIsTruncatedTakesNoFurtherWrite) {
+  for (const Lane lane : {Lane::kJournal, Lane::kSnapshot}) {
+    grow_and_truncate(lane);
+    EXPECT_THAT([&] { append_page(lane); }, fails_saying("grows was truncated"));
+  }
+}
+
 TEST_F(Tampering, AnOlderCopyWrittenOverTheJournalFailsTheDisk) {
   begin();
   shell("cp log ../aside");

@@ -25,7 +25,8 @@ inline constexpr std::uint64_t kMaxInFlight = 256;  // One client's unacknowledg
 // without one (and up to a second more) the line skips it, but keeps its place for its next
 // Confirm.
 inline constexpr Millis kWaiterSilence = 2s;
-inline constexpr Millis kSkippedPlaceLasts = 30s;
+// P8's 30 s, and a second for the next Confirm. A missed turn can skip a waiter almost at once.
+inline constexpr Millis kSkippedPlaceLasts = 31s;
 
 // Clients of the cluster key beyond Limits::max_clients, so that others cannot lock an operator
 // out.

@@ -69,6 +69,32 @@ TEST_F(Waiters, KeepTheirPlacesThoughNoPollGetsThroughForTenSeconds) {
   expect_bob_to_be_next();
 }
 
+// A missed turn ends the waiter's activity early, so its place has the least time to spare.
+TEST(WaiterWithAShortTurn, KeepsItsPlaceThoughNothingGetsThroughForThirtySeconds) {
+  Cluster cluster({.limits = {.confirm_within = 10ms}});
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client({.retry_for = 1h});
+  ClientHost& cat = cluster.add_client();
+  const CallPtr held = cluster.await(ada.acquire("printer"));
+  const CallPtr bobs = bob.acquire("printer", {.wait = 1h});
+  cluster.run_for(50ms);
+  const CallPtr cats = cat.acquire("printer", {.ttl = 1min, .wait = 1h});
+  cluster.run_for(50ms);
+  const CallPtr dans = cluster.add_client().acquire("printer", {.wait = 1h});
+  cluster.run_for(50ms);
+
+  Trap& requests = cluster.trap(from(bob));
+  ada.release(held->holding());
+  cluster.run_for(30s);
+  requests.lift();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cats->granted());
+  cat.release(cats->holding());
+  cluster.run_for(1s);
+  EXPECT_TRUE(bobs->granted());
+  EXPECT_FALSE(dans->reply);
+}
+
 TEST_F(Waiters, OneThatMissesItsTurnHasTheNext) {
   line_up();
   const CallPtr dans = cluster.add_client().acquire("printer", {.wait = 1h});

@@ -13,7 +13,7 @@ class Model {
   void pass(Millis time) {
     now_ += time;
     std::erase_if(stakes_, [&](const Stake& stake) {
-      return stake.deadline <= now_ || (stake.kind < kHeld && stake.active_until + 30s <= now_);
+      return stake.deadline <= now_ || (stake.kind < kHeld && stake.active_until + 31s <= now_);
     });
     for (Stake& stake : stakes_) {
       if (stake.kind == kCalled && stake.active_until <= now_) stake.kind = kWaiting;

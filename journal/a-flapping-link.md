@@ -13,3 +13,10 @@ One unbroken outage cost none.
 **Tests.** `FlappingLink.*`, and `BlinkingLink.*` for the first try.
 
 **Cost.** Outages in quick succession can delay a handover by twice their length. So the simulator's trial of failovers now begins a second after the storm.
+
+## Handovers are later than P8 allows
+
+**Found by:** an independent tester of the core.
+
+P8a adds an outage's length once, and this rule adds it twice. With a link that is down for 400 ms of each second, a lease of 3 s passed on 11 s late, where P8a allows about 2.5 s.
+It is a known issue: `BlinkingLink.DelaysAHandoverOnlyByItsOutages` is expected to fail. No fix was tried. A sequencer cannot tell a dead holder from one that is still searching, so a shorter wait trades P8a for P7c.

@@ -15,6 +15,7 @@ These break P7 or P8, and are [known issues](../README.md#known-issues). None gi
 | Disks are slow, and one address has very many leases at one frontend. | `SmallWindows.SlowDisksExpireNoLeaseOfSixty…` | [The cap is higher](a-busy-address-and-slow-disks.md), but without one a single host could fill the log. Slowing lease time while saves are slow and a host is at its cap was tried. It kept these leases, but one runner then stalled every handover behind disks of 55 ms (`UrgentFlood.OfOneHostDoesNotSlow…`). |
 | A runner with hundreds of addresses floods a slow group with urgent calls. | `SmallWindows.AnUrgentFloodFromHundreds…` | It looks like a fleet whose renewals are late, and for those lease time must be slow. |
 | A flood, even with no key, makes a frontend's socket drop over a fifth. | `FloodedSocket.DelaysNoHandoverThoughAThird…` | The frontend cannot see whose datagrams the kernel drops. [A lighter flood](slow-but-served.md) is mended. |
+| The sequencers' link to the replicas flaps. | `BlinkingLink.DelaysAHandoverOnlyByItsOutages` | The price of [keeping running holders' leases](a-flapping-link.md#handovers-are-later-than-p8-allows) through it. |
 | Every sync takes 150 ms. | `SlowDisks.DelayAHandoverOnlyByAFewCalls…` | [The delay is down to about 2 s](slow-but-served.md). The rest is the 95 ms that the clock runs after a save, which P5 needs. |
 
 The audit's three faults that run only by name are the fourth, fifth and ninth of these, on real processes.

@@ -364,5 +364,20 @@ TEST(BlinkingLink, DelaysAHandoverByTwiceItsOutagesAtMost) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
+// The link is up for 3 s in every 5. The rest of the limit is for a last outage, and for failovers.
+TEST(BlinkingLink, DelaysAHandoverOnlyByItsOutages) {
+  Cluster cluster;
+  const Holders holders(cluster, 20);
+  const TrueTime began = cluster.world().now();
+  const Filter down{[&](const Packet&) { return (cluster.world().now() - began) % 1s < 400ms; }};
+  cluster.trap(touching(cluster.sequencer(), cluster.standby()) && !with_clients() && down);
+  cluster.run_for(3s + 700ms);
+  const Handover handover(cluster);
+  const bool on_time = handover.is_done_within(3500ms);
+  ASSERT_TRUE(handover.is_done_within(60s));
+  ASSERT_LT(holders.worst_standing(), Standing::kLost);
+  KNOWN_ISSUE(on_time);
+}
+
 }  // namespace
 }  // namespace tidelock::sim

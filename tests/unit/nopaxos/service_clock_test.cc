@@ -6,6 +6,8 @@ namespace tidelock::nopaxos {
 namespace {
 
 struct LeaseTime : testing::Test {
+  LeaseTime() { clock.note_save(now); }
+
   // How far the clock moves while a slot is saved every 20 ms.
   Duration serve_for(Duration duration) {
     const Duration before = clock.read(now);
@@ -24,8 +26,15 @@ TEST_F(LeaseTime, StandsStillWhileNothingIsSavedAndNeverMakesUpForIt) {
   EXPECT_EQ(serve_for(1s), 1s);
 }
 
+TEST_F(LeaseTime, StandsStillUntilTheFirstSave) {
+  clock = {1h, now};
+  clock.note_save(now += 1s);
+  EXPECT_EQ(clock.read(now + 10ms), 10ms);
+}
+
 TEST_F(LeaseTime, SkipsAPauseOfTheSequencer) {
   clock = {50ms, now};
+  clock.note_save(now);
   for (const Duration step : {10ms, 300ms, 10ms, 60ms, 10ms}) clock.note_save(now += step);
   EXPECT_EQ(clock.read(now), 30ms);
 }

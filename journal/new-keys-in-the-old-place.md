@@ -13,3 +13,10 @@
 **Tests.** `Init.NewKeysInTheOldOnesPlace…`. `Init.NewKeysElsewhere…` is expected to fail.
 
 **Cost.** Starting over in one folder waits for `max_ttl`, even under `up`, unless that file is deleted too.
+
+## A return to the old keys
+
+**Found by:** an independent tester of that fix, as a lead.
+
+`restore` read that file, but `accept-loss` did not. After a return to old keys and disks, from a cluster with longer leases, it waited out only the old `max_ttl`.
+Now it waits out the longer, if it runs beside that file. `AcceptLoss.WaitsOutTheLongestLease…`. Old disks that need no `accept-loss` serve at once, as [old servers](what-no-server-can-know.md) do.

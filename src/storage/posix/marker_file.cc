@@ -20,11 +20,15 @@ namespace {
 
 constexpr mode_t kWritableByOthers = S_IWGRP | S_IWOTH;
 
-std::uint64_t this_boot() {
+// Raise it with any change to Contents or Marker. Releases that had no such number used zero.
+constexpr std::uint64_t kLayout = 1;
+
+// To a release with another layout, in either direction, the marker is one from another boot.
+std::uint64_t this_boot_and_layout() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
   if (id.empty()) throw Error("the kernel does not say which boot this is");
-  return checksum(id, 0);
+  return checksum(id, kLayout);
 }
 
 net::Descriptor open_trusted(const std::filesystem::path& path) {
@@ -57,7 +61,7 @@ net::Descriptor open_trusted(const std::filesystem::path& path) {
 
 // A new marker goes into the place that is not current, so a crash leaves the old one or the new.
 struct MarkerFile::Contents {
-  std::uint64_t boot;
+  std::uint64_t boot;                  // This and `version` have the same places in every layout.
   std::atomic<std::uint64_t> version;  // Zero if there is no marker.
   std::array<Marker, 2> places;
   std::atomic<std::int64_t> unused;  // The time of `init`, until it is first verified. Then zero.
@@ -90,7 +94,8 @@ MarkerFile::~MarkerFile() {
 }
 
 void MarkerFile::map(const net::Descriptor& file) {
-  const std::uint64_t boot = this_boot();
+  static_assert(sizeof(Contents) == 176, "another layout needs another kLayout");
+  const std::uint64_t boot = this_boot_and_layout();
   // Allocating it now turns a full tmpfs into an error, and not into a signal later.
   net::require(::fallocate(file.get(), 0, 0, sizeof(Contents)), "allocate it");
   void* mapped =
@@ -98,6 +103,7 @@ void MarkerFile::map(const net::Descriptor& file) {
   if (mapped == MAP_FAILED) throw Error("cannot map it: {}", net::last_error());
   contents_ = static_cast<Contents*>(mapped);
   if (contents_->boot != boot) {
+    contents_->version = 0;  // First, since the other fields may lie in another layout's marker.
     set(std::nullopt);
     contents_->boot = boot;
   }

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <sys/statfs.h>
 
+#include <array>
+#include <bit>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -300,6 +302,25 @@ TEST_F(RealDisk, IgnoresAMarkerFromAnotherBoot) {
   EXPECT_EQ(restart(), Trust::kUnproven);
   append(1);
   EXPECT_EQ(restart(), Trust::kVerified);
+}
+
+// deb9149 wrote this boot's checksum, a version, and two places of a write and a link each.
+TEST_F(RealDisk, TakesNoMarkerOfAnEarlierLayoutAndLeavesNone) {
+  restart();
+  append(1);
+  stop();
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  const std::array<std::uint64_t, 6> old{checksum(boot_id, 0), 2, 1000, 1, 999, 2};
+  const auto bytes = std::bit_cast<std::array<char, sizeof old>>(old);
+  std::ofstream(marker_file()).write(bytes.data(), bytes.size());
+
+  EXPECT_EQ(restart(), Trust::kUnproven);
+  append(1);
+  EXPECT_EQ(restart(), Trust::kVerified);
+  std::array<char, sizeof old> now{};
+  std::ifstream(marker_file()).read(now.data(), now.size());
+  EXPECT_NE(std::bit_cast<decltype(old)>(now)[0], old[0]);  // deb9149 sees another boot.
 }
 
 TEST_F(RealDisk, IgnoresAMarkerThatOthersCouldHaveChanged) {

@@ -16,3 +16,5 @@ and the disk went back to an older log. One read error was enough. Now a lost di
 The sweep also passed once with 100,000 seeds.
 
 **Cost.** One more empty file, and one more sync at a start that sets files aside. Until it is verified, such a disk can need the space and the open files of a second journal.
+If the disk has no room for that, a write fails and the replica exits, as on any full disk. It has not voted, and is still lost at its next start. Reusing the old segments would bring the bug back,
+so the [runbook](../docs/runbook.md#a-disk-is-full-corrupt-or-lost) says to make room.

@@ -21,7 +21,9 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**. Slow disks whose replicas also pause may need one more session.
 - After a cold start, the election waits until one replica has replayed its log.
 - A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
-- Promises and replicas' reports carry [what the marker knows](what-a-marker-still-knows.md), in up to 26 bytes. A group that it shows to have lost saved writes waits for an operator.
+- Promises and replicas' reports carry [what the marker knows](what-a-marker-still-knows.md), in up to 35 bytes, and reports their last no-op. A group that it shows to have lost saved writes, or a later history, waits for an operator.
+- A restart into a release whose [marker has another layout](a-marker-of-another-layout.md) is like a reboot.
+- `accept-loss` waits out the TTL in `cluster.key.max-ttl-ms`, [if that is longer](new-keys-in-the-old-place.md#a-return-to-the-old-keys) than `max_ttl`.
 - A replica that is admitted after it has set files aside [waits for one sync of its directory](review-of-disks.md). Until then it [reuses no earlier segment](a-hidden-verdict.md), so it can need room for a second journal.
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
 - A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down, nor for 30 s after an unlisted one was heard. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.

@@ -51,5 +51,11 @@ A twin exists only if nothing that saw the lost writes is left. The arguments to
 | Two wrong clocks | The same markers: some place that answers `accept-loss` saved that session. | **Refuted** where that machine has not rebooted, and fixed. Otherwise it stands: the three must move to the median, as their twin must, and nothing that answers later has heard of it. The lowest date in place of the median breaks D37 with one clock behind. |
 | A replaced machine with its successor's home | Its marker is older than the lost writes, and the old copies count only if they have rebooted. | Stands. |
 | Old servers | A stand-in on the old machine moves the marker, so that old disk is already lost. On another machine, only the sequencers can have heard of the loss. They refuse the old disks until they restart, and keep nothing on disk. | Stands. |
-| `shorten-wait` | A marker shows that writes were lost, which the operator knows, but not their TTLs. | Stands after a power cut. Otherwise a marker could also hold the longest TTL; that was not built. |
+| `shorten-wait` | A marker shows that writes were lost, which the operator knows, but not their TTLs. | Stands after a power cut. Otherwise a marker could also hold the longest TTL; [that was not built](#the-longest-ttl-in-a-marker). |
 | A new cluster | It has other keys, so it cannot tell its predecessor's marker from that of an unrelated cluster, beside which it must start. | Stands. |
+
+### The longest TTL in a marker
+
+It was considered, and no code was written. A marker moves before a vote, and is written by storage, to which a batch is only bytes. A follower learns a TTL later, when it executes the saved slot.
+So a marker that is fed by the state machine lacks the last leases, which are the ones that get lost. To be in time, each replica would have to decode every request before it votes,
+against the layers, and would count the TTLs of requests that were refused. That is no small change, and it would help only where a machine lost its disk, did not reboot, and still answers.

@@ -48,6 +48,15 @@ Marker JournalWriter::marker_for(const Standing& standing) const {
   return {end_.write, end_.link, standing.promised.number, standing.generation, log_};
 }
 
+// A history that has saved no session of its own has granted nothing, and may yet be abandoned.
+void JournalWriter::note_log(const nopaxos::Prefix& tip, Slot saved) {
+  log_.resumed = std::max(log_.resumed, tip.session.resumed);
+  const bool has_served = tip.origin < tip.session.opened_at && tip.session.opened_at <= saved;
+  if (has_served || tip.birth == log_.birth) {
+    log_ = {tip.birth, saved, tip.session.number, log_.resumed};
+  }
+}
+
 void JournalWriter::prepare(const std::vector<std::string>& unused,
                             std::vector<std::string> before_incident) {
   if (trust_ == Trust::kLost) pool_.protect(std::move(before_incident));
@@ -102,10 +111,7 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   FrameHead head{.run = run_, .write = ++end_.write, .standing = standing, .keep = keep};
   head.standing.trust = trust_;
   last_ = keep + entries.size();
-  if (!entries.empty()) {
-    const nopaxos::Prefix& tip = entries.back()->prefix;
-    log_ = {tip.birth, standing.sync_point, std::max(log_.resumed, tip.session.resumed)};
-  }
+  if (!entries.empty()) note_log(entries.back()->prefix, standing.sync_point);
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));

@@ -49,6 +49,7 @@ class JournalWriter final : public nopaxos::Journal {
   void start_segment();
   void set_trust(nopaxos::Trust trust);
   [[nodiscard]] Marker marker_for(const nopaxos::Standing& standing) const;  // Of the last write.
+  void note_log(const nopaxos::Prefix& tip, nopaxos::Slot saved);
   void note_synced_end();
   void count_trimmed_segments();
   [[nodiscard]] bool has_room(std::size_t bytes) const;

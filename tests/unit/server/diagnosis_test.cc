@@ -161,6 +161,38 @@ TEST_F(Diagnosing, ALongReplayAfterAColdStartIsNoReasonToAcceptALoss) {
   EXPECT_FALSE(status.awaits_replay());
 }
 
+// An election checks the markers against the log that it would take, and not the longest.
+TEST_F(Diagnosing, ALongUnsavedTailHidesNoLossThatAMarkerShows) {
+  restart_all(Trust::kUnproven);
+  for (auto& replica : status.replicas) {
+    replica->status.birth = {7};
+    replica->status.end = {100};
+    replica->status.standing.last_normal = {.number = {2}};
+  }
+  status.replicas[4]->status = {.marked = {.birth = {7}, .saved = {150}}};
+  EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
+
+  status.replicas[0]->status.end = {200};
+  EXPECT_TRUE(status.has_quorum());
+  status.replicas[1]->status.last_noop = {90};
+  EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
+  status.replicas[1]->status.last_noop = {};
+  status.replicas[0]->status.standing.last_normal = {.number = {1}};
+  EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
+}
+
+TEST_F(Diagnosing, OnlyAMarkerOfALaterHistoryIsAReasonToWait) {
+  restart_all(Trust::kUnproven);
+  for (auto& replica : status.replicas) {
+    replica->status.birth = {7};
+    replica->status.session.number = {500};
+  }
+  status.replicas[4]->status = {.marked = {.birth = {8}, .saved = {9000}, .session = {300}}};
+  EXPECT_TRUE(status.has_quorum());
+  status.replicas[4]->status.marked.session = {700};
+  EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
+}
+
 TEST_F(Diagnosing, NoLossIsAcceptedUntilTheReplayHasEnded) {
   restart_all(Trust::kVerified);
   status.sequencers[0]->status.stalled = true;

@@ -32,6 +32,28 @@ TEST(Trust, CopiesBesideTheFilesAreNeitherReadNorReused) {
   }
 }
 
+TEST(Trust, AMarkerTellsOfNoHistoryThatHasSavedNoSession) {
+  Machine machine;
+  machine.append(1);
+  const auto write_with_sync_point = [&](Slot saved) {
+    LoggedEntry entry = entry_at(machine.last.next(), "batch");
+    entry.prefix.origin = {1};
+    entry.prefix.birth = {7};
+    entry.prefix.session = {.number = {9}, .opened_at = {2}, .resumed = {50}};
+    Standing standing = standing_in(1);
+    standing.sync_point = saved;
+    write_to(machine.storage->journal(), standing, machine.last, {entry});
+    ++machine.last;
+    machine.disk.finish_all();
+    machine.storage->poll();
+    return machine.disk.marker().value_or(Marker{}).log;
+  };
+  const nopaxos::MarkedLog attempt = write_with_sync_point({1});
+  EXPECT_FALSE(attempt.shows_loss_in({3}, {1}, {100}));
+  EXPECT_EQ(attempt.resumed.value, 50);
+  EXPECT_TRUE(write_with_sync_point({2}).shows_loss_in({3}, {1}, {100}));
+}
+
 TEST(Trust, FormatRefusesADiskThatHoldsData) {
   Machine machine;
   machine.append(1);

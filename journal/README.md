@@ -82,6 +82,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [unlisted-servers-and-the-cluster-key](unlisted-servers-and-the-cluster-key.md): a retirement exited 0 without a sequencer that the operator's configuration lacked.
 - [overlapping-key-commands](overlapping-key-commands.md): commands that ran at once overwrote each other's key files.
 - [calls-under-a-retired-key](calls-under-a-retired-key.md): a proxy that had missed a retirement passed on the old key's calls.
+- [retired-calls-sank-renewals](retired-calls-sank-renewals.md): that fix dropped other holders' renewals with them.
 
 ### Failure detection
 

@@ -230,6 +230,34 @@ TEST_F(Rotation, NoStepSucceedsBesideAServerThatTheConfigurationLacks) {
   EXPECT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
 }
 
+// No server has the new file yet. The command has told the sequencers, and not the proxy.
+TEST_F(Rotation, AProxyTakesNoCallsThatTheSequencerWouldDropForTheirKey) {
+  const seal::Keyring stolen = keyring();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  std::uint32_t tries = 0;
+  const auto thief_gets_in = [&] {
+    const leases::Administer::Add add{{.quota = leases::kUsualQuota},
+                                      leases::fresh_serial(++tries, 0)};
+    api::Administrator thief(config, stolen, 1s);
+    return static_cast<bool>(thief.change({fmt::format("thief{}", tries), add}));
+  };
+  ASSERT_TRUE(eventually(thief_gets_in));
+
+  config::Config lacking = config;
+  lacking.proxies.clear();
+  lacking.cluster_key = folder.path() / "operator.key";
+  seal::write_key_file(lacking.cluster_key, to_text(keyring()));
+  const std::string command =
+      "retire-cluster-key --force --timeout 1s -c " + save(lacking, "l.toml").string();
+  EXPECT_TRUE(eventually([&] {
+    EXPECT_NE(tidelock(command).exit, 0);
+    const std::uint64_t before = stats_of(proxy_member(0)).calls;
+    return !thief_gets_in() && stats_of(proxy_member(0)).calls == before;
+  }));
+  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+}
+
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
   const seal::Keyring first = keyring();
   ASSERT_NO_FATAL_FAILURE(rotate());

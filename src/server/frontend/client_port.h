@@ -26,10 +26,7 @@ class ClientPort final : frontend::Outlet {
   [[nodiscard]] frontend::Frontend& frontend() { return frontend_; }
 
   // As PeerPort::oldest_key(), which may know better than the file.
-  void set_oldest_key(seal::Epoch epoch) {
-    gate_.set_oldest_key(epoch);
-    frontend_.set_oldest_key(epoch);
-  }
+  void set_oldest_key(seal::Epoch epoch) { frontend_.set_oldest_key(epoch); }
 
   void drain();  // Passes on some of the datagrams that wait.
   // Gives the frontend its turn. Returns when to call these two again.

@@ -42,6 +42,7 @@ class Rig : public testing::Test, private Outlet {
     CallId call;
     Bytes body;
     Priority priority = Priority::kOrdinary;
+    nopaxos::KeyEpoch key = 0;  // Of its Forward.
   };
 
   explicit Rig(const nopaxos::FlowSettings& flow = {}) { restart(flow); }
@@ -154,7 +155,6 @@ class Rig : public testing::Test, private Outlet {
 
   // The latest of each that the frontend has sent.
   nopaxos::ForwardNumber last_forward;
-  nopaxos::KeyEpoch oldest_key = 0;
   std::uint8_t forwarded_to = 0;
   nopaxos::FrontendHeartbeat heartbeat;  // To sequencer 0.
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
@@ -206,17 +206,16 @@ class Rig : public testing::Test, private Outlet {
       return;
     }
     last_forward = forward->number;
-    oldest_key = forward->oldest_key;
     link_tested |= forward->tests_link;
     forwarded_to = to;
     for (const Priority priority : kUrgentFirst)
-      note_forwarded(forward->requests[priority], priority);
+      note_forwarded(forward->requests[priority], priority, forward->key);
   }
 
-  void note_forwarded(ByteView requests, Priority priority) {
+  void note_forwarded(ByteView requests, Priority priority, nopaxos::KeyEpoch key) {
     wire::decode_each<nopaxos::Request>(requests, [&](const nopaxos::Request& request) {
       Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body),
-                     priority};
+                     priority, key};
       if (call.connection == nopaxos::kFrontendsConnection) {
         listing_ = call;
       } else {

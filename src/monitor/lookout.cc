@@ -1,5 +1,6 @@
 #include "monitor/lookout.h"
 
+#include <algorithm>
 #include <condition_variable>
 
 #include "base/error.h"
@@ -99,12 +100,7 @@ void Lookout::look() {
 // `retire-cluster-key` cannot wait for monitors, which no configuration lists. So a monitor whose
 // file still has the old key takes the servers' word.
 void Lookout::note_retirement() {
-  seal::Keyring trimmed = draft_.keyring;
-  trimmed.drop_older_keys();
-  for (const server::Member member : server::members_of(draft_.config)) {
-    const server::ProcessReport* process = draft_.status.process(member);
-    if (process && process->keys == trimmed.fingerprint()) draft_.retired_below = trimmed.current;
-  }
+  draft_.retired_below = std::max(draft_.retired_below, line_->surveyor.oldest_key());
   // One that lacks the new key hears only rejections. Anyone on the path can forge those, so the
   // word of any replica overrules them. A server with an older file than ours knows nothing.
   const std::optional<seal::Complaint>& complaint = draft_.status.complaint;

@@ -175,6 +175,10 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
       std::ranges::none_of(runs, heard_all_along)) {
     return Drop::kUnknownEpoch;
   }
+  // Its file is from before our key, so it could open no answer but the proof of the retirement.
+  if (has_old_file && header.from == kOperator && header.epoch < own_.epoch) {
+    return Drop::kUnknownEpoch;
+  }
   if (!known) {
     if (runs.size() == kMaxRunsPerSender) {
       runs.erase(std::ranges::min_element(runs, {}, &Run::heard_at));

@@ -189,6 +189,38 @@ class Access(Running):
         self.await_answer("api/leases", 401, self.operator)
         self.await_answer("api/leases", 200, self.must("pass"))
 
+    def start_monitor_on_the_first_rotations_file(self, begin_the_next):
+        self.must("rotate-cluster-key", "--timeout", "60s")
+        shutil.copy(self.folder / "cluster.key", self.folder / "copy.key")
+        (self.folder / "copy.toml").write_text(
+            self.config.read_text().replace("cluster.key", "copy.key"))
+        self.must("retire-cluster-key", "--force", "--timeout", "60s")
+        begin_the_next()
+        self.spawn("monitor", "--listen", f"{self.host}:7480", "--config", "copy.toml")
+        self.url = f"http://{self.host}:7480/"
+
+    def test_old_passes_stay_ended_at_a_monitor_that_starts_during_the_next_rotation(self):
+        def add_a_key():  # The command stops there, since no server has its file.
+            ahead = self.folder / "ahead.key"
+            shutil.copy(self.folder / "cluster.key", ahead)
+            (self.folder / "ahead.toml").write_text(
+                self.config.read_text().replace("cluster.key", "ahead.key"))
+            command = ("rotate-cluster-key", "--timeout", "1s", "--config", "ahead.toml")
+            eventually(lambda: self.tidelock(*command).returncode == 4)
+            ahead.rename(self.folder / "cluster.key")
+            eventually(lambda: all(
+                "oldest_epoch=2 newest_epoch=3" in log.read_text()
+                for log in self.folder.glob("*.log") if "keys changed" in log.read_text()))
+
+        self.start_monitor_on_the_first_rotations_file(add_a_key)
+        self.await_answer("api/leases", 401, self.operator)
+        self.await_answer("api/leases", 200, self.must("pass"))
+
+    def test_old_passes_stay_ended_at_a_monitor_that_starts_after_the_next_rotation(self):
+        self.start_monitor_on_the_first_rotations_file(
+            lambda: self.must("rotate-cluster-key", "--timeout", "60s"))
+        self.await_answer("api/overview", 401, self.operator)
+
     def test_old_passes_end_even_at_a_monitor_that_missed_the_whole_rotation(self):
         shutil.copy(self.folder / "cluster.key", self.folder / "copy.key")
         (self.folder / "copy.toml").write_text(

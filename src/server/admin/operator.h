@@ -24,6 +24,8 @@ class Operator {
   // As await(), repeating an order meanwhile.
   ClusterStatus insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
                        Duration patience);
+  // All earlier cluster keys are retired, by our file or by a server's word.
+  [[nodiscard]] seal::Epoch oldest_key() const { return port_.oldest_key(); }
 
  private:
   static constexpr Duration kAskAgainAfter = 20ms;

@@ -48,7 +48,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.
 - A frontend's backlog can be twice as large. While a principal's urgent calls use all of its rate, its ordinary calls get a sixteenth of it. A host that needs most of a rate gets only an equal share beside urgent floods.
 - A batch in the log is one byte longer, and a `Forward` one to five. Calls of different cluster keys take separate `Forward`s, and a `HeartbeatReply` names the oldest key in force. The cluster key's file grows by 16 bytes more with each retirement.
-- The wire has one more request, `RegisterHolder`. With it, a principal can have [1,000 clients beyond its quota](handles-at-the-quota.md).
+- The wire has one more request, `RegisterHolder`. With it, a principal can have [1,000 guests](handles-at-the-quota.md) beside its quota of clients. A snapshot has one more kind of record for them.
 - A replica that hears [two sessions](a-heartbeat-of-another-set.md) can buffer twice as many stamps.
 - `accept-loss` and a replica's report carry [the longest TTL in the logs](logged-but-not-executed.md), which `shorten-wait` respects even if that request was refused.
 - A replica's ping has two more fields, one of which [names its session](a-sequencer-that-missed-its-replacement.md), and lease time is slow while [a frontend has no detour](adding-a-sequencer.md).

@@ -13,7 +13,17 @@ principal's quota and the cluster's limit. They take nothing from the operators'
 **Test.** `LeaseCommands.AHandleWorksThough…`, its twins in Go and Python, `Client.WithoutRoomForANewcomer…` and `FullTables.HaveABoundedReserve…`.
 `Client.AReleaseThatCouldNotBeSent…` now fills the reserve first, so that its release still finds no room.
 
-**Cost.** One more request in wire format 4, and one more round trip at the limit. A key that has a lease can have 1,000 clients more than its quota, and those can do all that its others can.
+**Cost.** One more request in wire format 4, and one more round trip at the limit. A key that has a lease can have 1,000 guests beside its quota.
 
 **Still open** (`Access.AHandleIsRenewedThoughItsPrincipalIsFarBeyond…`). The reserve can be full too: after the quota was lowered by over 1,000, or when 1,000 such clients live on or were killed in 5 minutes.
 With no bound, one key could fill the table for all the others.
+
+## Two faults of that fix
+
+**Found by:** an independent tester of that fix.
+
+- A client from the reserve could acquire, and counted against the cluster's limit. A principal with a quota of 2 had 60 working clients, and locked another out (D48, D52).
+  Such a client is now a guest: it takes nobody's place, and needs a free one to acquire. `FullTables.AClientFromTheHoldersReserve…`.
+- C++ showed only its newest handle, and was refused if that had ended (D19). It now shows each of the newest 256 in turn. `Client.WithoutRoomForANewcomerItRenewsAHandleBetween…`.
+
+The operators' reserve is again exactly 1,000 beyond the limit, as at deb9149, so `FullTables.HaveABoundedReserve…` expects one more of them.

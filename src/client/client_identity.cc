@@ -33,19 +33,23 @@ std::optional<leases::Handle> handle_used_by(const leases::Operation& operation)
 
 void Client::enrol(Instant now) {
   if (identity_ != leases::ClientId{} || registering_ != nopaxos::CallId{}) return;
-  send_registration(std::nullopt, now);
+  send_registration({}, now);
 }
 
-// If there is no room for a newcomer, there may be for a holder.
-void Client::send_registration(std::optional<leases::Handle> handle, Instant now) {
+// If there is no room for a newcomer, there may be for a holder. Any of the `handles` may have
+// ended, so each is shown in turn, from the last.
+void Client::send_registration(std::vector<leases::Handle> handles, Instant now) {
   const leases::Nonce nonce{connection_.random()};
+  const leases::Request request = handles.empty() ? leases::Request(leases::Register{nonce})
+                                                  : leases::RegisterHolder{nonce, handles.back()};
   registering_ = connection_.call(
-      handle ? leases::Request(leases::RegisterHolder{nonce, *handle}) : leases::Register{nonce},
-      now,
-      [this, now, as_holder = handle.has_value()](leases::Result&& result, Instant at) {
+      request, now,
+      [this, now, handles = std::move(handles)](leases::Result&& result, Instant at) {
         const auto* failed = std::get_if<leases::Failed>(&result);
-        if (!as_holder && failed != nullptr && failed->reason == leases::Failed::Reason::kFull) {
-          if (const std::optional proof = queued_handle()) return send_registration(proof, at);
+        if (failed != nullptr && failed->reason == leases::Failed::Reason::kFull) {
+          std::vector next =
+              handles.empty() ? queued_handles() : std::vector(handles.begin(), handles.end() - 1);
+          if (!next.empty()) return send_registration(std::move(next), at);
         }
         on_registered(std::move(result), now, at);
       },
@@ -53,15 +57,17 @@ void Client::send_registration(std::optional<leases::Handle> handle, Instant now
 }
 
 // The newest, since the release of a lease that has ended stays queued while there is no room.
-std::optional<leases::Handle> Client::queued_handle() const {
+std::vector<leases::Handle> Client::queued_handles() const {
+  std::vector<leases::Handle> handles;
   for (const Tasks* queue : {&queued_.urgent, &queued_.ordinary}) {
     for (auto task = queue->rbegin(); task != queue->rend(); ++task) {
       const auto* write = std::get_if<Write>(&task->request);
-      if (write == nullptr) continue;
-      if (const std::optional handle = handle_used_by(write->operation)) return handle;
+      const std::optional handle = write ? handle_used_by(write->operation) : std::nullopt;
+      if (handle && handles.size() < leases::kMaxInFlight) handles.push_back(*handle);
     }
   }
-  return std::nullopt;
+  std::ranges::reverse(handles);
+  return handles;
 }
 
 void Client::on_registered(leases::Result&& result, Instant asked_at, Instant now) {

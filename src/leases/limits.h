@@ -31,9 +31,10 @@ inline constexpr Millis kSkippedPlaceLasts = 31s;
 // Clients of the cluster key beyond Limits::max_clients, so that others cannot lock an operator
 // out.
 inline constexpr std::uint32_t kOperatorsReserve = 1000;
-// Clients beyond Limits::max_clients and beyond each quota, for those that show a live handle. A
-// script's every renewal is a new client, and must not be refused as a newcomer is.
+// Each principal's guests: clients beyond its quota or Limits::max_clients, that have shown a live
+// handle. A script's every renewal is a new client, and must not be refused as a newcomer is.
 inline constexpr std::uint32_t kHoldersReserve = 1000;
+inline constexpr std::uint32_t kMaxGuests = 16 * kHoldersReserve;  // Of all principals.
 // A client whose key is no longer in force has this long to come back with a current one.
 inline constexpr Millis kRetiredKeyIdle = 10s;
 

@@ -2,7 +2,8 @@
 //
 //   kHeader   a SnapshotHeader; first, and only once
 //   kClaim    a Position, a name and a ClaimState
-//   kClient   a Position and a Client
+//   kClient   a Position and a ClientState
+//   kGuest    the same, for a Client that is a guest
 //   kAccount  a Position and an Account
 //   kChange   a Change; in the order of their revisions
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
@@ -28,7 +29,8 @@ enum class RecordKind : std::uint8_t {
   kBound,
   kEndedTtl,
   kAccount,
-  kLast = kAccount
+  kGuest,
+  kLast = kGuest
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

@@ -153,7 +153,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kAccount || kind == RecordKind::kCountedAccount) {
     return read_account(kind, position, in);
   }
-  return kind == RecordKind::kClaim ? read_claim(position, in) : read_client(position, in);
+  return kind == RecordKind::kClaim ? read_claim(position, in) : read_client(kind, position, in);
 }
 
 bool SnapshotReader::read_header(wire::Cursor& in) {
@@ -170,7 +170,7 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.principals.begin_restore(header.last_principal);
   return state_.claims.rows().begin_restore(header.claims, state_.limits.max_leases) &&
          state_.clients.rows().begin_restore(
-             header.clients, state_.limits.max_clients + kOperatorsReserve + kHoldersReserve) &&
+             header.clients, state_.limits.max_clients + kOperatorsReserve + kMaxGuests) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
          std::max(header.clock.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
          header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&
@@ -221,9 +221,9 @@ bool SnapshotReader::add_claims() {
   return added;
 }
 
-bool SnapshotReader::read_client(Position position, wire::Cursor& in) {
-  Client client;
-  wire::get(in, client);
+bool SnapshotReader::read_client(RecordKind kind, Position position, wire::Cursor& in) {
+  Client client{{}, kind == RecordKind::kGuest};
+  wire::get(in, static_cast<ClientState&>(client));
   return in.ok() && state_.clients.restore(position, std::move(client));
 }
 

@@ -63,7 +63,7 @@ class SnapshotReader {
   bool read_ended_ttl(wire::Cursor& in);
   bool read_bound(Position run, wire::Cursor& in);
   bool read_claim(Position position, wire::Cursor& in);
-  bool read_client(Position position, wire::Cursor& in);
+  bool read_client(RecordKind kind, Position position, wire::Cursor& in);
   bool read_account(RecordKind kind, Position position, wire::Cursor& in);
 
   State& state_;

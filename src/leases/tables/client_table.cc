@@ -11,21 +11,22 @@
 namespace tidelock::leases {
 
 void save(Bytes& out, Position position, const Client& client) {
-  wire::put(out, RecordKind::kClient);
+  wire::put(out, client.guest ? RecordKind::kGuest : RecordKind::kClient);
   wire::put(out, position);
-  wire::put(out, client);
+  wire::put(out, static_cast<const ClientState&>(client));
 }
 
 Result ClientTable::enroll(const nopaxos::Caller& caller, Nonce nonce, const Quota& quota,
-                           std::size_t reserve) {
+                           bool is_holder) {
   const Client* client = by_origin_.find(origin(caller, nonce));
   if (client == nullptr) {
     // Making room by evicting would let one runaway program cost everyone else their results.
-    if (is_full_for(caller, reserve)) return full("clients", limits_.max_clients);
-    if (by_owner_.of(principal_of(caller.credential)) >= quota.clients + reserve) {
-      return over_quota("clients", quota.clients);
-    }
-    client = &index(rows_.add({++last_id_, caller, nonce, now_ + limits_.client_idle}));
+    const std::optional<Failed> no_place = lack_of_place(caller, quota);
+    const bool may_be_guest = is_holder && guests_.total() < kMaxGuests &&
+                              guests_.of(principal_of(caller.credential)) < kHoldersReserve;
+    if (no_place && !may_be_guest) return *no_place;
+    client = &index(
+        rows_.add({{++last_id_, caller, nonce, now_ + limits_.client_idle}, no_place.has_value()}));
   }
   return Registered{client->id, limits_.client_idle};
 }
@@ -53,17 +54,24 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   if (stored != client.results.end() && stored->number == write.number) return stored->reply;
   if (const std::optional reply = client.reserve.find(write.number)) return *reply;
 
+  const auto run = [&] {
+    const bool needs_place = client.guest && quota != nullptr &&
+                             (std::holds_alternative<Acquire>(write.operation) ||
+                              std::holds_alternative<AcquireAll>(write.operation));
+    const std::optional no_place = needs_place ? seat(client, *quota) : std::nullopt;
+    return no_place ? Result(*no_place) : execute();
+  };
   if (!has_room(client, quota, write.number)) {
     if (client.reserve.packed.size() >= limits_.result_reserve_bytes) {
       return refuse(too_many_in_flight());
     }
-    encode_result(execute(), scratch_);
+    encode_result(run(), scratch_);
     return client.reserve.add(write.number, scratch_);
   }
   stored = stored == client.results.end() ? &client.results.emplace_back()
                                           : client.results.emplace(stored);
   stored->number = write.number;
-  encode_result(execute(), stored->reply);
+  encode_result(run(), stored->reply);
   results_.add(client.owner());
   return stored->reply;
 }
@@ -109,11 +117,22 @@ const Client* ClientTable::find(const nopaxos::Caller& caller, ClientId id) cons
   return theirs ? client : nullptr;
 }
 
-// Holders who are beyond the limit take nothing from the operators' reserve.
-bool ClientTable::is_full_for(const nopaxos::Caller& caller, std::size_t reserve) const {
-  if (caller.credential != kOperator) return size() >= limits_.max_clients + reserve;
-  return size() >= limits_.max_clients + kOperatorsReserve &&
-         by_owner_.of(principal_of(kOperator)) >= kOperatorsReserve;
+std::optional<Failed> ClientTable::lack_of_place(const nopaxos::Caller& caller,
+                                                 const Quota& quota) const {
+  const std::size_t reserve = caller.credential == kOperator ? kOperatorsReserve : 0;
+  if (size() - guests_.total() >= limits_.max_clients + reserve) {
+    return full("clients", limits_.max_clients);
+  }
+  const PrincipalId owner = principal_of(caller.credential);
+  if (by_owner_.of(owner) - guests_.of(owner) < quota.clients) return std::nullopt;
+  return over_quota("clients", quota.clients);
+}
+
+std::optional<Failed> ClientTable::seat(Client& guest, const Quota& quota) {
+  if (std::optional no_place = lack_of_place(guest.caller, quota)) return no_place;
+  guest.guest = false;
+  guests_.remove(guest.owner());
+  return std::nullopt;
 }
 
 // The oldest write in flight always has room, or the client could never acknowledge anything.
@@ -137,6 +156,7 @@ const Client& ClientTable::index(const Client& client) {
   by_id_.insert(client);
   by_origin_.insert(client);
   by_owner_.add(client.owner());
+  if (client.guest) guests_.add(client.owner());
   results_.add(client.owner(), client.results.size());
   return client;
 }
@@ -144,6 +164,7 @@ const Client& ClientTable::index(const Client& client) {
 void ClientTable::remove(const Client& client) {
   results_.remove(client.owner(), client.results.size());
   by_owner_.remove(client.owner());
+  if (client.guest) guests_.remove(client.owner());
   by_origin_.erase(client);
   by_id_.erase(client);
   rows_.remove(client);

@@ -151,6 +151,16 @@ TEST(Client, WithoutRoomForAnIdentityItsWritesAreNotExecuted) {
 
 leases::Release release_of(const Reply& grant) { return {{grant.as<Granted>()->token, {7}}}; }
 
+TEST(Client, WithoutRoomForANewcomerItRenewsAHandleBetweenTwoThatHaveEnded) {
+  World world({.max_clients = 1});
+  const leases::Handle lease = world.user().hold("printer", 1h)->handle();
+  auto& bob = world.newcomer();
+  const auto before = bob.write(leases::Renew{{{98}, {7}}});
+  const auto live = bob.write(leases::Renew{lease});
+  const auto after = bob.write(leases::Renew{{{99}, {7}}});
+  EXPECT_NE(world.await(live).as<leases::Renewed>(), nullptr);
+}
+
 TEST(Client, WithoutRoomForANewcomerItStillRenewsAHandle) {
   World world({.max_clients = 1});
   const leases::Handle lease = world.user().hold("printer", 1h)->handle();

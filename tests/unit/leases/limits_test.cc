@@ -119,6 +119,34 @@ TEST(FullTables, RefuseClearlyAndRecover) {
   EXPECT_EQ(reason(ada.try_acquire("d")), Reason::kFull);
 }
 
+TEST(FullTables, AClientFromTheHoldersReserveTakesNoNewLeaseAndNobodysPlace) {
+  Service service({.max_clients = 2});
+  User ada(service);
+  const Handle lease = ada.hold("a", {1h});
+  const nopaxos::Caller bob{{++service.last_unique}, {1}};
+  const nopaxos::Caller script{{++service.last_unique}, {1}};
+  const ClientId bobs = std::get<Registered>(service.send(Register{}, bob)).client;
+  const ClientId id = std::get<Registered>(service.send(RegisterHolder{{}, lease}, script)).client;
+  RequestNumber number;
+  const auto write = [&](Service& to, const Operation& operation) {
+    return to.send(Write{id, ++number, {}, operation}, script);
+  };
+  const Acquire acquire{"b", {7}, {1h}};
+  EXPECT_TRUE(is<Renewed>(write(service, Renew{lease})));
+  EXPECT_TRUE(is<Failed>(write(service, acquire)));
+
+  Service copy({.max_clients = 2});
+  ASSERT_TRUE(restore_into(copy.machine, snapshot_of(service.machine)));
+  EXPECT_EQ(copy.machine.fingerprint(), service.machine.fingerprint());
+
+  service.send(Goodbye{bobs}, bob);
+  const ClientId again = std::get<Registered>(service.send(Register{{1}}, bob)).client;
+  EXPECT_TRUE(is<Failed>(write(service, acquire)));
+  service.send(Goodbye{again}, bob);
+  EXPECT_TRUE(is<Granted>(write(service, acquire))) << "it takes the place that is free";
+  EXPECT_FALSE(is<Registered>(service.send(Register{{2}}, bob)));
+}
+
 TEST(FullTables, HaveABoundedReserveOfClientsForLiveHandlesAndAnotherForOperators) {
   Service service({.max_clients = 1});
   User ada(service);
@@ -133,7 +161,7 @@ TEST(FullTables, HaveABoundedReserveOfClientsForLiveHandlesAndAnotherForOperator
   for (std::size_t i = 0; i < kHoldersReserve; ++i)
     ASSERT_TRUE(enroll(RegisterHolder{{}, lease}, {1}));
   EXPECT_FALSE(enroll(RegisterHolder{{}, lease}, {1}));
-  for (std::size_t i = 1; i < kOperatorsReserve; ++i) ASSERT_TRUE(enroll(Register{}, kOperator));
+  for (std::size_t i = 0; i < kOperatorsReserve; ++i) ASSERT_TRUE(enroll(Register{}, kOperator));
   EXPECT_FALSE(enroll(Register{}, kOperator));
 
   Service copy({.max_clients = 1});

@@ -25,6 +25,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [python-blocks-outlived-their-leases](python-blocks-outlived-their-leases.md): nested blocks, second blocks, retries and copies.
 - [released-under-a-thread](released-under-a-thread.md): a Python block that was cancelled for doubt freed its name before its `safe_until`.
 - [blocks-in-generators](blocks-in-generators.md): each step had a new task, and none was cancelled.
+- [generators-cancelled-the-wrong-task](generators-cancelled-the-wrong-task.md): the step's waiter, or the consumer's supervisor.
+- [a-generator-kept-for-ever](a-generator-kept-for-ever.md): the library's own references kept a dropped generator's lease renewed.
+- [a-generator-released-under-a-thread](a-generator-released-under-a-thread.md): asyncio closed it after the cancelled block had ended.
 - [release-after-detach](release-after-detach.md): a deferred release freed a lease under the process that had its handle.
 - [kubernetes-leader-stopped-late](kubernetes-leader-stopped-late.md): with `ReleaseOnCancel`, client-go stopped a leader 5 s into the next term.
 - [clock-below-zero](clock-below-zero.md): zero stood for "long ago", and a forked child was `safe()`.

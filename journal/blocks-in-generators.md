@@ -8,8 +8,8 @@
 after one search in vain the block was never checked again. Since 1fa3c89 the task that had waited for the first step was cancelled, but not the one that ran the
 present step, and once it had ended, so was every task above it. Any step but the first also counted as another task when it released the lease.
 
-**Fix.** Such a block belongs to the task that is taking the generator's step. Between steps it belongs to its consumer, as before, and passes no further once that has
-been cancelled. While it has no task, it is checked every 0.1 s. The search for a block's child tasks now sees into generators too.
+**Fix.** Such a block belongs to the task that is taking the generator's step. Between steps it belongs to its consumer, as before, and passes
+[no further](generators-cancelled-the-wrong-task.md). While it has no task, it is checked every 0.1 s. The search for a block's child tasks now sees into generators too.
 
 **Test.** `clients/python/tests/test_generators.py`.
 

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import enum
-import inspect
 import math
 import weakref
 from collections.abc import Coroutine
@@ -13,7 +12,7 @@ from . import errors
 from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
-from ._tasks import Task, Work, running_generators, tasks_inside, waiting_for, work_of
+from ._tasks import Task, Work, heirs_of, next_doubt_of, running_generators, tasks_inside, work_of
 
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
@@ -83,7 +82,8 @@ class AsyncLease:
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
-        self._generators: list[FrameType] = []  # Those that the block is in.
+        # The innermost that the block is in. An outer one's frame would keep it from being dropped.
+        self._generator: FrameType | None = None
         self._entry = session.renewer.add(self) if auto_renew else None
 
     def __copy__(self) -> Self:
@@ -151,12 +151,13 @@ class AsyncLease:
             self._until = max(self._until, until)
 
     def _who_asks(self) -> object:
-        if self._generators and any(each in self._generators for each in running_generators()):
+        if self._generator and self._generator in running_generators():
             return _ITS_GENERATOR
         return _caller()
 
     def _gave_itself_up(self) -> bool:
-        return self._handed_over_by in (self._task, _ITS_GENERATOR)
+        by = self._handed_over_by
+        return by is not None and by in (self._task(), _ITS_GENERATOR)
 
     # These two note their caller at once, since `gather` or `wait_for` may run them in a new task.
 
@@ -216,7 +217,7 @@ class AsyncLease:
             self._session.renewer.remove(self._entry)
         if self._guard:
             self._guard.cancel()
-            self._guard = self._task.get_loop().call_soon(self._check_block)
+            self._guard = self._loop.call_soon(self._check_block)
 
     def _claim_block(self) -> None:
         """The end of one block would release the lease under the other."""
@@ -258,32 +259,33 @@ class AsyncLease:
             self._in_block = False
             await self._release_after_block(wait=False)
             raise self._in_doubt()
-        self._generators, self._heirs = running_generators(), [task, *waiting_for(task)]
-        # A task for one step would keep its generator, and so the lease, from being dropped.
-        if self._generators and self._heirs[1:] and not inspect.iscoroutine(task.get_coro()):
-            del self._heirs[0]
-        self._guard_task(self._heirs[0], self._heirs[0].cancelling())
-        self._guard = task.get_loop().call_soon(self._check_block)
+        self._loop, self._generator = task.get_loop(), next(iter(running_generators()), None)
+        self._heirs = heirs_of(task, in_generator=bool(self._generator))
+        self._doubts = [next_doubt_of(each) for each in self._heirs if self._generator]
+        self._guard_task(task, task.cancelling())
+        self._guard = self._loop.call_soon(self._check_block)
         return self
 
     def _guard_task(self, task: Task, cancels_before: int) -> None:
-        self._task, self._cancels_before, self._cancels = task, cancels_before, 0
+        self._task, self._cancels_before, self._cancels = weakref.ref(task), cancels_before, 0
         self._cancelled_at: float | None = None  # In the present spell of doubt.
 
-    def _has_task(self) -> bool:
-        """A block outlives a helper task that entered it into an exit stack.
+    def _find_task(self) -> Task | None:
+        """The task that is inside the block, or else the first of its heirs that has not ended.
 
-        It passes to the task that is inside the stack, or else to one that waited for the helper.
-        So it does in a generator, each of whose steps may have another task.
+        A block outlives a helper task that entered it into an exit stack, and each step of a
+        generator may have another task.
         """
-        if self._generators and self._cancels and self._task.cancelled():
-            self._heirs = []  # Its consumer has stopped, and those above that do none of its work.
-        if self._generators or self._task.done():
-            tasks = [tasks_inside(self._task.get_loop()).get(id(self)), self._task, *self._heirs]
-            heir = next((task for task in tasks if task and not task.done()), self._task)
-            if heir is not self._task:
-                self._guard_task(heir, 0)
-        return not self._task.done()
+        if self._generator or self._task() not in self._heirs[:1]:
+            inside = tasks_inside(self._loop)
+            if (
+                found := inside.get(id(self)) or inside.get(id(self._generator))
+            ) and not found.done():
+                self._heirs = [found, *(each for each in self._heirs if each is not found)]
+        task = next(iter(self._heirs), None)
+        if task and task is not self._task():
+            self._guard_task(task, 0)
+        return task
 
     def _children(self) -> list[Task]:
         return self._work.running() if self._work else []
@@ -291,37 +293,42 @@ class AsyncLease:
     def _check_block(self) -> None:
         """A callback, since a task would need more turns of the loop, and the block gets each."""
         self._guard = None
+        # A task that has ended may still refer to the generator, which could then never be dropped.
+        self._heirs = [each for each in self._heirs if not each.done()]
         if self.standing is Standing.HELD and not self._session.closing:
             self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
-        elif not self._has_task():
-            if not self._generators:
+        elif not (task := self._find_task()):
+            if not self._generator:
                 return
             nap = LONGEST_NAP - now() % LONGEST_NAP  # All look for a next step in the same turn.
         elif self._gave_itself_up() and not self._children():
             return
         elif self._cancelled_at is None:
-            self._cancelled_at, nap = now(), self._cancel_block()
+            self._cancelled_at, nap = now(), self._cancel_block(task)
         # A cancellation can be lost, as in Python 3.11's `wait_for`, and we cannot tell that from
         # a block that is winding down. So that has a limit.
         elif (nap := max(self.safe_until, self._cancelled_at + self._ttl / 8) - now()) <= 0:
             for child in self._children():  # A TaskGroup passes on only the first.
                 child.cancel()
-            nap = self._cancel_block()
-        self._guard = self._task.get_loop().call_later(min(nap, LONGEST_NAP), self._check_block)
+            nap = self._cancel_block(task)
+        self._guard = self._loop.call_later(min(nap, LONGEST_NAP), self._check_block)
 
-    def _cancel_block(self) -> float:
+    def _cancel_block(self, task: Task) -> float:
         """Gives the time until the next check."""
-        self._work = self._work or work_of(self._task)
-        self._work.follow(self._task)
-        self._cancels += self._task.cancel()
+        self._work = self._work or work_of(task)
+        self._work.follow(task)
+        self._cancels += task.cancel()
         _winding_down.add(self)
         return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
+
+    def _cancelling(self) -> int:
+        return task.cancelling() if (task := self._task()) else 0
 
     async def __aexit__(self, _: object, ending: BaseException | None, __: object) -> None:
         """`gather` ends with its first cancelled child. The others still need the lease."""
         cancelled = None
-        while (children := self._children()) and _caller() is self._task:
+        while (children := self._children()) and _caller() is self._task():
             if self._entry:  # So that the wait has a limit even if the doubt passes.
                 self._session.renewer.remove(self._entry)
             try:
@@ -329,7 +336,7 @@ class AsyncLease:
             except asyncio.CancelledError as error:
                 cancelled = error
         # Our own cancellations must not replace the error that the block ended with.
-        by_others = self._task.cancelling() > self._cancels_before + self._cancels
+        by_others = self._cancelling() > self._cancels_before + self._cancels
         if cancelled and (ending is None or by_others):
             await self._leave_block(cancelled)
             raise cancelled
@@ -337,19 +344,22 @@ class AsyncLease:
 
     async def _leave_block(self, ending: BaseException | None) -> None:
         standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
-        taken_away, self._generators = self._handed_over and not self._gave_itself_up(), []
+        taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
         _winding_down.discard(self)
         if self._guard:
             self._guard.cancel()
             self._guard = None
-        for _cancel in range(self._cancels):
-            self._task.uncancel()
-        only_by_us = self._cancels > 0 and self._task.cancelling() <= self._cancels_before
+        if task := self._task():
+            for _cancel in range(self._cancels):
+                task.uncancel()
+        only_by_us = self._cancels > 0 and self._cancelling() <= self._cancels_before
         interrupted = only_by_us and isinstance(ending, asyncio.CancelledError)
         # Work that must stop, under this lease or another, cannot wait out a partition here.
         own_or_inner = self._cancels > 0 or _is_doubt(ending)
-        outer = _winding_down and (asyncio.current_task() or self._task).cancelling()
-        await self._release_after_block(wait=not (own_or_inner or outer))
+        outer = _winding_down and (task := asyncio.current_task() or task) and task.cancelling()
+        # A generator is closed some time after its consumer was cancelled, and by another task.
+        dropped = isinstance(ending, GeneratorExit) and any(each.is_set() for each in self._doubts)
+        await self._release_after_block(wait=not (own_or_inner or outer or dropped))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
         if interrupted or (ending is None and unsafe):
             raise self._in_doubt()

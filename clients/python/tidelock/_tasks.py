@@ -34,7 +34,7 @@ def _coroutines(task: object) -> Iterator[tuple[object, FrameType]]:
 
 
 def running_generators() -> list[FrameType]:
-    """The async generators that the caller is in, but not those that are context managers."""
+    """The async generators that the caller is in, from the innermost, but no context managers."""
     found, frame = [], inspect.currentframe()
     while frame:
         is_generator, outer = frame.f_code.co_flags & inspect.CO_ASYNC_GENERATOR, frame.f_back
@@ -72,7 +72,7 @@ class Work:
     """
 
     def __init__(self) -> None:
-        self._roots: set[Task] = set()
+        self._roots: weakref.WeakSet[Task] = weakref.WeakSet()
         self._tasks: set[Task] = set()
 
     def running(self) -> list[Task]:
@@ -88,20 +88,28 @@ class Work:
         while todo:
             found: set[Task] = set()
             for task in todo:
+                if doubt := _next_doubt_of.pop(task, None):
+                    doubt.set()
                 if task.done():
                     self._tasks.discard(task)
                     continue
                 found.update(_awaited_by(task))
                 _after_next_step(task, weakref.WeakMethod(self._look))
-            todo = tuple(found - self._tasks - self._roots)
+            todo = tuple(task for task in found - self._tasks if task not in self._roots)
             self._tasks.update(todo)
 
 
-_work_of: weakref.WeakValueDictionary[Task, Work] = weakref.WeakValueDictionary()
+_work_of: weakref.WeakValueDictionary[weakref.ref[Task], Work] = weakref.WeakValueDictionary()
+_next_doubt_of: weakref.WeakKeyDictionary[Task, asyncio.Event] = weakref.WeakKeyDictionary()
 
 
 def work_of(task: Task) -> Work:
-    return _work_of.setdefault(task, Work())
+    return _work_of.setdefault(weakref.ref(task), Work())
+
+
+def next_doubt_of(task: Task) -> asyncio.Event:
+    """Set when the task is next found among the work of a block that was cancelled for doubt."""
+    return _next_doubt_of.setdefault(task, asyncio.Event())
 
 
 def _after_next_step(task: Task, method: weakref.WeakMethod[Callable[[Task], None]]) -> None:
@@ -125,7 +133,7 @@ def _woken_by(callback: object) -> list[object]:
     return [getattr(owner, "_parent_task", None) if isinstance(owner, asyncio.TaskGroup) else owner]
 
 
-def waiting_for(task: Task) -> list[Task]:
+def _waiting_for(task: Task) -> list[Task]:
     """The tasks that it will return to, directly or not, from the nearest."""
     futures: list[asyncio.Future[Any]] = [task]
     seen = set(futures)
@@ -136,6 +144,16 @@ def waiting_for(task: Task) -> list[Task]:
                     seen.add(each)
                     futures.append(each)
     return [each for each in futures[1:] if isinstance(each, asyncio.Task)]
+
+
+def heirs_of(task: Task, *, in_generator: bool) -> list[Task]:
+    """The task that enters a block, and those that the block passes to, in turn, if that ends.
+
+    A generator has one consumer: the task itself, or its waiter if it runs only an `anext`.
+    """
+    if not in_generator:
+        return [task, *_waiting_for(task)]
+    return [task, *_waiting_for(task)[:1]] if type(task.get_coro()).__name__ in _STEPS else [task]
 
 
 def _open_in(holder: object) -> Iterator[object]:
@@ -153,11 +171,11 @@ def _open_in(holder: object) -> Iterator[object]:
 
 @functools.cache
 def tasks_inside(loop: asyncio.AbstractEventLoop) -> dict[int, Task]:
-    """By the id of each open context manager, the task whose `async with` will leave it."""
+    """By the id of each open context manager and each frame, the task that is inside it."""
     loop.call_soon(tasks_inside.cache_clear)
     return {
-        id(manager): task
+        id(each): task
         for task in asyncio.all_tasks(loop)
-        for step, _ in _coroutines(task)
-        for manager in _open_in(step)
+        for step, frame in _coroutines(task)
+        for each in (frame, *_open_in(step))
     }

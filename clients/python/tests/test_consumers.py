@@ -1,0 +1,186 @@
+"""What a block in an async generator does to the tasks and generators around it."""
+
+import asyncio
+import contextlib
+import gc
+from collections.abc import AsyncGenerator
+from typing import Any
+
+import pytest
+from support import patient
+
+from tidelock import AsyncClient, AsyncLease, errors, now
+
+LONG = 600
+Rows = AsyncGenerator[None, None]
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+class _Wrapper:
+    def __init__(self, lease: AsyncLease) -> None:
+        self._lease = lease
+
+    async def __aenter__(self) -> None:
+        await self._lease.__aenter__()
+
+    async def __aexit__(self, *ending: Any) -> None:
+        await self._lease.__aexit__(*ending)
+
+
+async def _rows(lease: AsyncLease) -> Rows:
+    async with lease:
+        while True:
+            yield
+
+
+async def _until_closed(lease: AsyncLease) -> None:
+    async with asyncio.timeout(30):
+        while lease._in_block:
+            gc.collect()
+            await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize("how", ["wrapper", "stack"])
+@pytest.mark.parametrize("earlier_steps", [0, 1])
+def test_the_step_is_cancelled_and_not_its_waiter(name: str, how: str, earlier_steps: int) -> None:
+    async def work(lease: AsyncLease) -> None:
+        lease._until = now()
+        worked_on.append(await asyncio.sleep(30, True))
+
+    async def wrapper(lease: AsyncLease) -> Rows:
+        async with _Wrapper(lease):
+            for _ in range(earlier_steps):
+                yield
+            await work(lease)
+
+    async def stack(lease: AsyncLease) -> Rows:
+        blocks = contextlib.AsyncExitStack()
+        try:
+            await blocks.enter_async_context(lease)
+            for _ in range(earlier_steps):
+                yield
+            await work(lease)
+        finally:
+            await blocks.aclose()
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            job = wrapper(lease) if how == "wrapper" else stack(lease)
+            for _ in range(earlier_steps + 1):
+                await asyncio.wait([step := asyncio.ensure_future(anext(job))])
+            with pytest.raises(errors.InDoubtError):
+                step.result()
+
+    worked_on: list[bool] = []
+    asyncio.run(story())
+    assert not worked_on
+
+
+@pytest.mark.parametrize("how", ["pipeline", "error", "error-in-doubt", "unawaited"])
+def test_the_library_keeps_no_generator_from_being_dropped(name: str, how: str) -> None:
+    async def first_of(source: Rows) -> Rows:
+        await anext(source)
+        yield
+
+    async def consume(lease: AsyncLease) -> None:
+        rows = _rows(lease)
+        if how == "pipeline":
+            async for _ in first_of(rows):
+                pass
+        elif how == "unawaited":
+            step = asyncio.ensure_future(anext(rows))
+            while not step.done():  # noqa: ASYNC110
+                await asyncio.sleep(0)
+        else:
+            await anext(rows)
+            if how == "error-in-doubt":
+                until, lease._until = lease._until, now()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.sleep(30)
+                lease._extend(until)  # As by a late answer.
+            raise ValueError("its traceback refers to the generator")
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG)
+            await asyncio.gather(consume(lease), return_exceptions=True)
+            await _until_closed(lease)
+            assert not lease.safe
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("steps", ["itself", "task"])
+@pytest.mark.parametrize("end", ["returns", "raises", "before-the-doubt"])
+def test_a_consumers_supervisor_is_not_cancelled(name: str, steps: str, end: str) -> None:
+    async def consume(rows: Rows, lease: AsyncLease) -> None:
+        await (anext(rows) if steps == "itself" else asyncio.ensure_future(anext(rows)))
+        lease._until = now()
+        if end != "before-the-doubt":
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(30)
+        if end == "raises":
+            raise ValueError("its own")
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                (error,) = await asyncio.gather(consume(rows, lease), return_exceptions=True)
+                await asyncio.sleep(0.3)
+                assert isinstance(error, ValueError) if end == "raises" else error is None
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("doubted", ["outer", "outer-of-a-group", "inner"])
+@pytest.mark.parametrize("steps", ["itself", "task"])
+def test_a_generator_that_doubt_drops_keeps_its_name(name: str, doubted: str, steps: str) -> None:
+    async def consume(lease: AsyncLease, other: AsyncLease) -> None:
+        rows = _rows(lease)
+        await (anext(rows) if steps == "itself" else asyncio.ensure_future(anext(rows)))
+        async with other if doubted == "inner" else contextlib.nullcontext():
+            other._until = now()
+            await asyncio.sleep(30)  # As for a thread.
+
+    async def work(lease: AsyncLease, other: AsyncLease) -> None:
+        async with contextlib.nullcontext() if doubted == "inner" else other:
+            if doubted != "outer-of-a-group":
+                return await consume(lease, other)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(consume(lease, other))
+                await asyncio.sleep(30)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name, name + "/other"]
+            lease, other = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                await work(lease, other)
+            await _until_closed(lease)
+            await asyncio.sleep(0.3)  # For a release that should not be on its way.
+            assert ((await client.get(name)).holder_count, lease.safe) == (1, False)
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: a helper that takes one step looks like a consumer")
+def test_a_consumer_is_cancelled_though_a_helper_took_its_first_step(name: str) -> None:
+    async def helper(rows: Rows) -> None:
+        await anext(rows)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                await asyncio.create_task(helper(rows))
+                lease._until = now()
+                with pytest.raises(asyncio.CancelledError):
+                    await asyncio.sleep(1)
+
+    asyncio.run(story())

@@ -98,6 +98,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
 - [losses-behind-a-slow-disk](losses-behind-a-slow-disk.md): a leader that got no large datagrams stayed in office.
+- [failovers-beside-a-slow-disk](failovers-beside-a-slow-disk.md): three ways in which a slow disk made an outage last over 10 s.
 - [a-sequencer-that-missed-its-replacement](a-sequencer-that-missed-its-replacement.md): its frontend kept its clients, and answered none.
 - [lossy-sequencer](lossy-sequencer.md): a sequencer that lost 70% of its datagrams stayed in office.
 - [hopeless-candidate](hopeless-candidate.md): a replica lost four elections in a row while two sound ones backed off.

@@ -47,11 +47,11 @@ the first half ran with three of them, and two failed. The second half ran with 
 - In 9200516 a running holder's lease expired. That led to the fourth fix, with which it passes.
 - In 9202381 a call took 17 s. The leader got no large datagrams, and the majority needed a disk of 124 ms. [That is mended](losses-behind-a-slow-disk.md).
 
-## Still open
+## Beside a slow disk
 
-Of the 400 seeds from 9,400,000, two had a call that took over 10 s. Both fail at 5ddd7f5 too. In both, every sound majority needs a slow disk. No fix has been tried.
+Of the 400 seeds from 9,400,000, two had a call that took over 10 s. Both fail at 5ddd7f5 too. In both, every sound majority needs a slow disk.
 
 - In 9400154 the leader's disk begins to take 8.6 s, and the needed one takes 258 ms. The next two views each come after 2.5 s. Then two faulty replicas stand, and that election is given up only after 4.8 s. The call takes 14 s.
 - In 9400336 one sequencer keeps crashing, and its large datagrams are lost. The leaders go back to it again and again, through 25 views. The call takes 15 s, or 29 s with only the 11 faults that it needs.
 
-`Sweep.CallsEndInTimeThoughTheLeaderIsFaulty…` runs both, and is expected to fail.
+Their [three causes](failovers-beside-a-slow-disk.md) each have a story that needs no particular seed.

@@ -1,0 +1,97 @@
+// Outages in which every sound majority needs a slow disk, or a faulty one needs a slower disk.
+#include "sim/story.h"
+#include "sim/workload.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+// Each story is told with several seeds, so that no one timing decides it.
+constexpr std::uint64_t kSeeds = 3;
+
+// Whether a call whose stamp nearly fills a datagram ends as soon as P5b promises.
+bool large_call_ends_in_time(Cluster& cluster) {
+  const std::vector<Bytes> names{Bytes(232, 'a'), Bytes(232, 'b'), Bytes(232, 'c')};
+  const CallPtr call = cluster.add_client({.retry_for = 1h})
+                           .acquire_all(names, {.value = Bytes(leases::kMaxValue, 'v')});
+  const TrueTime deadline = cluster.world().now() + kProgressBound;
+  while (!call->ended() && cluster.world().now() < deadline) cluster.run_for(10ms);
+  return call->ended();
+}
+
+// The log is trimmed so often that a replica which falls behind soon needs a snapshot.
+Plan with_short_log(std::uint64_t seed, std::size_t leases) {
+  Plan plan{.seed = seed, .clients = 2, .names = 3, .think_time = 10ms, .ballast = leases};
+  plan.settings.snapshot_after_bytes = 4 << 10;
+  plan.settings.log_tail_bytes = 512;
+  plan.settings.sequencer_hosts = 2;
+  return plan;
+}
+
+void fall_behind(Cluster& cluster, ReplicaHost& replica, Duration by) {
+  replica.pause();
+  cluster.run_for(by);
+  replica.resume();
+}
+
+// The first candidate hears one sound replica and one very slow disk. While it waits for that disk
+// it keeps the sound replica's promise, without which the other two cannot elect anyone.
+TEST(NeededDisk, ACandidateThatNeedsAVerySlowDiskMakesWayForOneThatDoesNot) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster cluster({.seed = seed});
+    ReplicaHost& leader = cluster.leader();
+    cluster.follower(3).slow_disk(8600ms);
+    cluster.await(cluster.add_client().acquire("printer"));
+    cluster.run_for(10s);
+    cluster.trap(touching(cluster.follower(0), cluster.follower(3)) &&
+                 touching(leader, cluster.follower(2)));
+    leader.crash();
+    cluster.run_for(100ms);
+    leader.start();
+    late += large_call_ends_in_time(cluster) ? 0 : 1;
+  }
+  KNOWN_ISSUE(late == 0);
+}
+
+// The sound sequencer needs the slow disk's vote, and is replaced before that disk has written a
+// snapshot. The faulty one gets small calls saved without it, so it then needs a newer snapshot.
+TEST(NeededDisk, ASoundSequencerIsKeptWhileANeededReplicaWritesASnapshot) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster cluster(with_short_log(seed, 200));
+    const Workload workload(cluster);
+    cluster.run_for(500ms);
+    ReplicaHost& slow = cluster.follower(3);
+    SequencerHost& faulty = cluster.sequencer();
+    slow.slow_disk(130ms);
+    cluster.follower(0).crash();
+    cluster.trap(touching(cluster.standby()) && touching(cluster.leader(), faulty));
+    cluster.trap(from(faulty) && to(slow));
+    fall_behind(cluster, slow, 500ms);
+    cluster.trap(from(faulty) && (with_clients() || larger_than(900)));
+    late += large_call_ends_in_time(cluster) ? 0 : 1;
+  }
+  KNOWN_ISSUE(late == 0);
+}
+
+// One snapshot would be written in time. But the replica first finishes one that is out of date.
+TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster cluster(with_short_log(seed, 250));
+    const Workload workload(cluster);
+    cluster.run_for(500ms);
+    ReplicaHost& slow = cluster.follower(3);
+    slow.slow_disk(260ms);
+    cluster.follower(0).crash();
+    fall_behind(cluster, slow, 8s);
+    cluster.run_for(1500ms);
+    cluster.follower(1).crash();
+    late += large_call_ends_in_time(cluster) ? 0 : 1;
+  }
+  KNOWN_ISSUE(late == 0);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

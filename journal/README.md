@@ -74,6 +74,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [rotations-that-did-nothing](rotations-that-did-nothing.md): a rotation exited 0 while the stolen key worked, and 3 after it had acted.
 - [keys-issued-twice](keys-issued-twice.md): after a loss, a revoked key became another principal's.
 - [graces-that-came-back](graces-that-came-back.md): `accept-loss` revived a key whose grace had ended.
+- [keys-and-wrong-dates](keys-and-wrong-dates.md): a wrong date revived a key that was rotated out, or wedged `accept-loss`.
 - [lost-revocations](lost-revocations.md): **partly open.** A key worked again if its revocation was lost.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.

@@ -22,9 +22,23 @@ std::optional<Millis> time_left(const leases::Principal& principal, nopaxos::Cre
   for (const EndedKeys& ended : all) {
     if (ended.first != principal.first || ended.below <= key) continue;
     const server::DateTick left(ended.in_grace == key ? lead(ended.until, server::date_now()) : 0);
-    least = std::min(least.value_or(Millis::max()), std::chrono::floor<Millis>(left));
+    least =
+        std::min({least.value_or(Millis::max()), std::chrono::floor<Millis>(left), ended.grace});
   }
   return least;
+}
+
+// For a key that the record does not count as ended, even if an earlier serial came from a date
+// that was ahead. Only for a principal that was not revoked.
+leases::Serial serial_above_record(const leases::Principal& principal,
+                                   const std::vector<EndedKeys>& all) {
+  constexpr leases::Serial kLongestStep = leases::Serial{1} << 24;
+  leases::Serial highest = 0;
+  for (const EndedKeys& ended : all) {
+    if (ended.first == principal.first) highest = std::max(highest, leases::serial_of(ended.below));
+  }
+  const leases::Serial fresh = draw_serial();
+  return fresh > highest ? fresh : highest + 1 + net::system_entropy() % kLongestStep;
 }
 
 // No key that works may outlast the record's word on it: neither the present one nor the one in
@@ -38,7 +52,8 @@ std::optional<Administer> lost_change(const leases::Principal& principal,
   };
   if (std::ranges::any_of(all, revokes)) return Administer{principal.name, Administer::Remove{}};
   if (const std::optional grace = time_left(principal, principal.credential, all)) {
-    return Administer{principal.name, Administer::Rotate{*grace, true, draw_serial()}};
+    return Administer{principal.name,
+                      Administer::Rotate{*grace, true, serial_above_record(principal, all)}};
   }
   const std::optional left = time_left(principal, principal.previous, all);
   if (!left || principal.grace <= *left + std::min(*left, kSlack)) return std::nullopt;
@@ -66,8 +81,11 @@ leases::Principal expected_after(const Administer& request, const leases::Princi
 EndedKeys ended_by(const Administer& request, const leases::Principal& after) {
   if (std::holds_alternative<Administer::Remove>(request.change)) return {after.first};
   const server::DateTick grace = after.grace;
-  return {
-      after.first, after.credential, after.previous, {server::date_now().value + grace.count()}};
+  return {after.first,
+          after.credential,
+          after.previous,
+          {server::date_now().value + grace.count()},
+          after.grace};
 }
 
 // A key that has leaked must end even if this machine's disk is full.
@@ -123,13 +141,18 @@ std::string repeat_lost_revocations(const config::Config& config, Millis timeout
     api::Administrator admin(config, seal::read_keyring(config.cluster_key), timeout);
     auto principals = admin.list();
     if (!principals) throw Error("{}", principals.failure().message);
+    std::string failures;  // One principal's must not leave the keys of the rest working.
     for (const leases::Principal& principal : principals.value()) {
       const std::optional<Administer> change = lost_change(principal, all);
       if (!change) continue;
       const Result<leases::Principal> changed = admin.change(*change);
-      if (!changed) throw Error("{}", changed.failure().message);
-      done += fmt::format("{} {}.\n", principal.name, what_was_done(*change));
+      if (changed) {
+        done += fmt::format("{} {}.\n", principal.name, what_was_done(*change));
+      } else {
+        failures += fmt::format("\n{}: {}", principal.name, changed.failure().message);
+      }
     }
+    if (!failures.empty()) throw Error("{}", failures);
   } catch (const Error& error) {
     throw Error("{}not every revocation from this machine was repeated: {}", done, error.what());
   }

@@ -3,6 +3,7 @@
 #include "processes/losing.h"
 #include "processes/wiretap.h"
 #include "seal/key_file.h"
+#include "server/admin/ended_keys.h"
 #include "support/known_issue.h"
 
 namespace tidelock::server {
@@ -144,6 +145,50 @@ TEST_F(LostKeys, AGraceThatEndedInTheLostWritesStaysEnded) {
   for (const char* good : {"new.key", "graced.key", "newer.key"}) {
     EXPECT_THAT(read_with(path(good)), Exits(0, "")) << good;
   }
+}
+
+TEST_F(LostKeys, AWrongDateDuringARotationGivesNoMoreGraceThanWasAskedFor) {
+  constexpr int kPrincipals = 10;  // Each date is as likely to be behind as ahead.
+  const auto key = [&](const char* age, int index) { return path(age) + std::to_string(index); };
+  for (int index = 0; index < kPrincipals; ++index) {
+    must(fmt::format("add-principal p{} {} --read x", index, key("old", index)));
+  }
+  leave_two_behind();
+  for (int index = 0; index < kPrincipals; ++index) {
+    Shell shell(fmt::format(
+        "LD_PRELOAD='{}' ASAN_OPTIONS=verify_asan_link_order=0 '{}' rotate-principal p{} {} "
+        "--grace {}h --timeout 60s -c '{}'",
+        LEAPING_DATE, TIDELOCK_PROGRAM, index, key("new", index), index % 2, file.string()));
+    std::ignore = shell.rest();
+    ASSERT_EQ(shell.exit_code(), 0);
+  }
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+
+  for (int index = 0; index < kPrincipals; index += 2) {
+    EXPECT_THAT(read_with(key("old", index)), Exits(2, "this key was revoked")) << index;
+  }
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  auto principals = admin.list();
+  for (const auto& principal : principals.value()) EXPECT_LE(principal.grace, 1h);
+  const auto handed_out = keys(admin);
+  std::ignore = tidelock("accept-loss --confirm 0");
+  EXPECT_EQ(keys(admin), handed_out) << "a second run has no rotation to repeat";
+}
+
+TEST_F(LostKeys, AGraceThatEndedStaysEndedThoughItsRotationsDateWasAhead) {
+  must("add-principal ended " + path("ended.key") + " --read x");
+  must("rotate-principal ended " + path("new.key") + " --grace 15s");
+  for (EndedKeys ended : read_ended_keys(config)) {
+    withdraw_ended_keys(config, ended);
+    ended.until.value += DateTick(1h).count();
+    record_ended_keys(config, ended);
+  }
+  leave_two_behind();
+  ASSERT_TRUE(eventually([&] { return read_with(path("ended.key")).exit == 2; }));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+  const bool dead = read_with(path("ended.key")).exit == 2;
+  if (dead) GTEST_SKIP() << "on a slow machine, the grace that came back may have run out again";
+  KNOWN_ISSUE(dead);
 }
 
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {

@@ -31,8 +31,8 @@ constexpr char kWithdrawn = '!';  // It cancels one earlier line with the same n
 
 void append(const config::Config& config, const EndedKeys& ended, char end) {
   const std::string line =
-      fmt::format("\n{} {} {} {} {}{}", cluster_of(config), ended.first.value, ended.below.value,
-                  ended.in_grace.value, ended.until.value, end);
+      fmt::format("\n{} {} {} {} {} {}{}", cluster_of(config), ended.first.value, ended.below.value,
+                  ended.in_grace.value, ended.until.value, ended.grace.count(), end);
   const config::Path file = file_of(config);
   const std::string action = "write " + file.string();
   constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
@@ -68,9 +68,11 @@ std::vector<EndedKeys> read_ended_keys(const config::Config& config) {
   for (std::string line; std::getline(in, line);) {
     std::uint64_t cluster = 0;
     EndedKeys ended;
+    leases::Millis::rep grace = 0;
     char end = 0;
     std::istringstream(line) >> cluster >> ended.first.value >> ended.below.value >>
-        ended.in_grace.value >> ended.until.value >> end;
+        ended.in_grace.value >> ended.until.value >> grace >> end;
+    ended.grace = leases::Millis(grace);
     if (cluster != ours) continue;
     if (end == kRecorded) all.push_back(ended);
     if (end != kWithdrawn) continue;

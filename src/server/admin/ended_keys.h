@@ -16,7 +16,8 @@ struct EndedKeys {
   nopaxos::Credential first;  // Names the principal, in any history.
   nopaxos::Credential below = kAll;
   nopaxos::Credential in_grace{};  // This one of them works
-  nopaxos::Date until{};           // until then.
+  nopaxos::Date until{};           // until then,
+  leases::Millis grace{};          // and for no longer than this, whatever the date.
 
   friend bool operator==(const EndedKeys&, const EndedKeys&) = default;
 };

@@ -75,6 +75,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [keys-issued-twice](keys-issued-twice.md): after a loss, a revoked key became another principal's.
 - [graces-that-came-back](graces-that-came-back.md): `accept-loss` revived a key whose grace had ended.
 - [keys-and-wrong-dates](keys-and-wrong-dates.md): a wrong date revived a key that was rotated out, or wedged `accept-loss`.
+- [revocations-skipped-in-silence](revocations-skipped-in-silence.md): `accept-loss` on a second machine did nothing unless the cluster served.
 - [lost-revocations](lost-revocations.md): **partly open.** A key worked again if its revocation was lost.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.

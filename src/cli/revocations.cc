@@ -133,6 +133,19 @@ Result<leases::Principal> end_keys(const config::Config& config, api::Administra
   return changed;
 }
 
+std::vector<std::string> with_revived_keys(const config::Config& config, Millis timeout) {
+  const std::vector<EndedKeys> all = server::read_ended_keys(config);
+  if (all.empty()) return {};
+  auto principals =
+      api::Administrator(config, seal::read_keyring(config.cluster_key), timeout).list();
+  if (!principals) throw Error("{}", principals.failure().message);
+  std::vector<std::string> names;
+  for (const leases::Principal& principal : principals.value()) {
+    if (lost_change(principal, all)) names.push_back(principal.name);
+  }
+  return names;
+}
+
 std::string repeat_lost_revocations(const config::Config& config, Millis timeout) {
   std::string done;
   try {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "api/administrator.h"
 #include "config/config.h"
@@ -17,6 +18,10 @@ namespace tidelock::cli {
                                                  api::Administrator& admin,
                                                  const leases::Administer& request,
                                                  const leases::Principal& before);
+
+// The principals that repeat_lost_revocations() would change. Throws an Error if it cannot tell.
+[[nodiscard]] std::vector<std::string> with_revived_keys(const config::Config& config,
+                                                         leases::Millis timeout);
 
 // Ends again the remembered keys that the cluster has revived. Returns lines for the operator.
 // Throws an Error if it cannot.

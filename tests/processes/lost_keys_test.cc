@@ -270,6 +270,33 @@ TEST_F(LostKeys, AnotherMachineRepeatsItsOwnRevocationsWithTheSameCommand) {
   EXPECT_THAT(read_with(path("client.key")), Exits(0, ""));
 }
 
+TEST_F(LostKeys, AnotherMachineNeverSkipsItsRevocationsInSilence) {
+  config::Config other = config;
+  other.cluster_key = path("other.key");
+  fs::copy_file(config.cluster_key, other.cluster_key);
+  std::ofstream(path("other.toml")) << config::format(other, path("other.toml"));
+  const auto ever_says = [&](const std::string& options, int exit, const char* words) {
+    return eventually([&] {  // On a busy machine a replica may miss a survey.
+      const Ran ran = tidelock("accept-loss " + options + " -c " + path("other.toml"));
+      return ran.exit == exit && ran.output.find(words) != std::string::npos;
+    });
+  };
+  must("add-principal guest " + path("guest.key") + " --read x");
+  leave_two_behind();
+  must("revoke-principal guest -c " + path("other.toml"));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "run this same command there"));
+
+  EXPECT_TRUE(ever_says("", 1, "for: guest\nTo end them again, add: --confirm keys"));
+  EXPECT_THAT(read_with(path("guest.key")), Exits(0, "")) << "without --confirm, nothing changes";
+  cluster->withhold_answers();
+  EXPECT_TRUE(ever_says("--confirm keys", 4, "MAY WORK AGAIN"));
+  cluster->withhold_answers(false);
+  EXPECT_TRUE(eventually([&] {
+    std::ignore = tidelock("accept-loss --confirm keys -c " + path("other.toml"));
+    return read_with(path("guest.key")).exit == 2;
+  }));
+}
+
 TEST_F(LostKeys, ASecondAcceptLossRepeatsTheRevocationsThatTheFirstCouldNot) {
   must("add-principal guest " + path("guest.key") + " --read x");
   leave_two_behind();

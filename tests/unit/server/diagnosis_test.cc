@@ -190,7 +190,32 @@ TEST_F(Diagnosing, OnlyAMarkerOfALaterHistoryIsAReasonToWait) {
   status.replicas[4]->status = {.marked = {.birth = {8}, .saved = {9000}, .session = {300}}};
   EXPECT_TRUE(status.has_quorum());
   status.replicas[4]->status.marked.session = {700};
+  EXPECT_FALSE(status.has_quorum());
+  EXPECT_THAT(first().problem, HasSubstr("remembers a later history"));
+}
+
+TEST_F(Diagnosing, ARebootIsOfferedOnlyIfALaterHistoryIsAllThatIsInTheWay) {
+  restart_all(Trust::kUnproven);
+  for (auto& replica : status.replicas) {
+    replica->status.birth = {7};
+    replica->status.end = {100};
+  }
+  status.replicas[4]->status.marked = {.birth = {8}, .session = {700}};
+  status.replicas[3]->status.marked = {.birth = {7}, .saved = {100}};
+  EXPECT_THAT(first().problem, HasSubstr("on replica 4,"));
+  EXPECT_THAT(first().advice, HasSubstr("granted nothing"));
+  EXPECT_THAT(first().advice, HasSubstr("reboot the machine of replica 4,"));
+  EXPECT_THAT(first().advice, HasSubstr("if in doubt, REBOOT NO REPLICA"));
+
+  for (const int lost : {2, 3, 4}) status.replicas[lost]->status.standing.trust = Trust::kLost;
+  EXPECT_THAT(first().problem, HasSubstr("remembers a later history"));
+  EXPECT_THAT(first().advice, testing::StartsWith("REBOOT NO REPLICA"));
+  status.replicas[2]->status.standing.trust = Trust::kUnproven;
+  EXPECT_THAT(first().advice, HasSubstr("reboot the machine of"));
+
+  status.replicas[3]->status.marked.saved = {101};
   EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
+  EXPECT_THAT(first().advice, testing::StartsWith("REBOOT NO REPLICA"));
 }
 
 TEST_F(Diagnosing, NoLossIsAcceptedUntilTheReplayHasEnded) {

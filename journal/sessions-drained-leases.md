@@ -18,3 +18,12 @@ Now every run of the simulator fails if lease time gains over 100 ms between two
 **Cost.** Each new session delays a handover by 20 to 40 ms and one save beyond its outage, and by more if frontends are far away. A change of leader alone costs nothing.
 
 **Limit.** The servers know only of calls that reach a frontend. If none is waiting and small batches are answered, a link that would lose large ones is no outage to them, and lease time runs.
+
+## What that fix left
+
+**Found by:** an independent tester of that fix. Both are open, and break P5e. The fix stays, since the old bug expired running holders' leases, and these only make a handover late.
+
+- While one large ordinary call keeps being lost, no session's clock starts, though small calls are answered. The handover waited until the fault was lifted; before the fix it was 13 s late.
+  Untried: stop the clock only for lost batches that have urgent requests. `LeaseTime.RunsThoughOneLargeCall…`.
+- Each session waits its 20 ms even if the last one served until a moment ago. Twenty `failover`s made a handover 0.65 s late, against 0.17 s before, and a loop of them stops lease time.
+  Untried: once a session serves, credit the time since its first answer. That must not take an outage's share past 100 ms. `LeaseTime.TwentyFailovers…`.

@@ -27,3 +27,5 @@ Now every run of the simulator fails if lease time gains over 100 ms between two
   Untried: stop the clock only for lost batches that have urgent requests. `LeaseTime.RunsThoughOneLargeCall…`.
 - Each session waits its 20 ms even if the last one served until a moment ago. Twenty `failover`s made a handover 0.65 s late, against 0.17 s before, and a loop of them stops lease time.
   Untried: once a session serves, credit the time since its first answer. That must not take an outage's share past 100 ms. `LeaseTime.TwentyFailovers…`.
+
+One lead is unresolved. On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.

@@ -13,4 +13,7 @@ A sequencer's own frontends now follow the same word as a proxy's.
 
 **Tests.** `Rotation.AProxyThatWasBrieflyAway…`, with real processes, in place of a unit test of the seal, which cannot tell a call from a heartbeat. `Sequencer.StampsNoCallThatCameUnder…`, `Forwarding.TheCallsOfARetiredKey…`.
 
+**For a while the first of them passed without the fix.** It had begun to survey the stopped proxy, and that inquiry told the proxy of the retirement before it forwarded anything.
+Now it waits until the sequencers have dropped the proxy, and surveys only the other servers. It fails again if the sequencer's check is removed. **Found by:** an independent tester of that fix.
+
 **Cost.** One to five bytes in each `Forward`.

@@ -189,11 +189,18 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
   }));
 
   proxy->signal(SIGSTOP);
+  // Until then the sequencers write to it, and its socket would hold the news of the retirement.
+  cluster->await(
+      [](const ClusterStatus& status) {
+        return std::ranges::all_of(
+            status.sequencers, [](const auto& report) { return report && report->proxies == 0; });
+      },
+      60s);
   config::Config lacking = config;
   lacking.proxies.clear();
   ASSERT_THAT(step("retire-cluster-key --force -c " + save(lacking, "l.toml").string()),
               Exits(4, "MAY STILL WORK"));
-  cluster->await(
+  std::ignore = Operator(lacking).await(  // An inquiry would tell the proxy too.
       [&](const ClusterStatus& status) {
         return std::ranges::all_of(status.sequencers, [&](const auto& report) {
           return report && report->process.keys == keyring().fingerprint();

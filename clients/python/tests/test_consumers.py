@@ -184,3 +184,22 @@ def test_a_consumer_is_cancelled_though_a_helper_took_its_first_step(name: str) 
                     await asyncio.sleep(1)
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: the step's waiter is a step too, and ends")
+def test_a_consumer_is_cancelled_through_two_step_tasks(name: str) -> None:
+    async def stage(source: Rows) -> Rows:
+        await asyncio.ensure_future(anext(source))  # As `wait_for` does in Python 3.11.
+        yield
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            rows = _rows(lease)
+            async with contextlib.aclosing(rows), contextlib.aclosing(stage(rows)) as pipeline:
+                await asyncio.ensure_future(anext(pipeline))
+                lease._until = now()
+                with pytest.raises(asyncio.CancelledError):
+                    await asyncio.sleep(1)
+
+    asyncio.run(story())

@@ -203,3 +203,23 @@ def test_a_consumer_is_cancelled_through_two_step_tasks(name: str) -> None:
                     await asyncio.sleep(1)
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: a generator does not see its consumer's error")
+def test_a_generator_that_a_childs_doubt_drops_keeps_its_name(name: str) -> None:
+    async def child(other: AsyncLease) -> None:
+        async with other:
+            other._until = now()
+            await asyncio.sleep(30)  # As for a thread.
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name, name + "/other"]
+            lease, other = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            with pytest.raises(errors.InDoubtError):
+                async with contextlib.aclosing(_rows(lease)) as rows:
+                    await anext(rows)
+                    await asyncio.create_task(child(other))
+            assert (await client.get(name)).holder_count == 1
+
+    asyncio.run(story())

@@ -223,3 +223,29 @@ def test_a_generator_that_a_childs_doubt_drops_keeps_its_name(name: str) -> None
             assert (await client.get(name)).holder_count == 1
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: the block of a dropped generator waits for no child")
+def test_a_consumers_child_that_lost_its_cancellation_stops(name: str) -> None:
+    async def stubborn(lease: AsyncLease) -> None:
+        lease._ttl, lease._until = 4, now()
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(30)
+        await asyncio.sleep(2)
+
+    async def consume(lease: AsyncLease, children: list[asyncio.Task[None]]) -> None:
+        async for _ in _rows(lease):
+            children.append(asyncio.create_task(stubborn(lease)))
+            await asyncio.gather(asyncio.sleep(30), *children)
+            break
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            children: list[asyncio.Task[None]] = []
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            await asyncio.wait([asyncio.create_task(consume(lease, children))])
+            await _until_closed(lease)
+            await asyncio.wait(children)
+            assert children[0].cancelled()
+
+    asyncio.run(story())

@@ -249,3 +249,45 @@ def test_a_consumers_child_that_lost_its_cancellation_stops(name: str) -> None:
             assert children[0].cancelled()
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: the consumer is the task of the first step")
+def test_a_generator_that_was_handed_on_cancels_its_new_consumer(name: str) -> None:
+    async def worker(rows: Rows, lease: AsyncLease) -> None:
+        await anext(rows)
+        lease._until = now()
+        await asyncio.sleep(1)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                await anext(rows)
+                task = asyncio.create_task(worker(rows, lease))
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.wait([task])
+            await asyncio.wait([task])
+            assert task.cancelled()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: the consumer is the task of the first step")
+def test_a_generator_that_was_handed_on_keeps_its_name(name: str) -> None:
+    async def worker(rows: Rows, other: AsyncLease) -> None:
+        with contextlib.suppress(errors.InDoubtError):
+            async with other:
+                await anext(rows)
+                other._until = now()
+                await asyncio.sleep(30)  # As for a thread.
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name, name + "/other"]
+            lease, other = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                await anext(rows)
+                await asyncio.create_task(worker(rows, other))
+            assert (await client.get(name)).holder_count == 1
+
+    asyncio.run(story())

@@ -291,3 +291,27 @@ def test_a_generator_that_was_handed_on_keeps_its_name(name: str) -> None:
             assert (await client.get(name)).holder_count == 1
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: only the innermost generator's step is looked for")
+def test_the_step_of_a_later_stage_is_cancelled(name: str) -> None:
+    async def stage(source: Rows, lease: AsyncLease) -> Rows:
+        await anext(source)
+        yield
+        lease._until = now()
+        await asyncio.sleep(1)
+        yield
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                pipeline = stage(rows, lease)
+                for _ in range(2):
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await asyncio.wait([step := asyncio.ensure_future(anext(pipeline))])
+            await asyncio.wait([step])
+            await pipeline.aclose()
+            assert step.cancelled()
+
+    asyncio.run(story())

@@ -476,3 +476,31 @@ def test_giving_up_ends_the_belief_though_the_client_is_closed(name: str, how: s
 def test_one_name_is_not_taken_for_a_list_of_letters() -> None:
     with Client(patient()) as client, pytest.raises(errors.InvalidError, match="list of names"):
         client.acquire_all("gpu")
+
+
+@pytest.mark.xfail(reason="a known issue: a block passes up through all of its waiters")
+def test_a_block_that_was_left_open_cancels_no_distant_supervisor(name: str) -> None:
+    async def worker(stack: contextlib.AsyncExitStack, lease: AsyncLease) -> None:
+        await _by_a_helper("task", stack.enter_async_context(lease))
+        raise ValueError("before it could close the stack")
+
+    async def batch(stack: contextlib.AsyncExitStack, lease: AsyncLease) -> None:
+        await asyncio.gather(worker(stack, lease), return_exceptions=True)
+
+    async def supervise(stack: contextlib.AsyncExitStack, lease: AsyncLease) -> None:
+        await asyncio.create_task(batch(stack, lease))
+        lease._until = now()
+        await asyncio.sleep(1)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            stack = contextlib.AsyncExitStack()
+            supervisor = asyncio.create_task(supervise(stack, lease))
+            while not supervisor.done():  # noqa: ASYNC110
+                await asyncio.sleep(0.02)  # A waiter would be an heir too.
+            with contextlib.suppress(errors.InDoubtError):
+                await stack.aclose()
+            assert not supervisor.cancelled()
+
+    asyncio.run(story())

@@ -315,3 +315,19 @@ def test_the_step_of_a_later_stage_is_cancelled(name: str) -> None:
             assert step.cancelled()
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: the block passes to its consumer only at a check")
+def test_a_consumer_may_detach_and_finish_the_generator(name: str) -> None:
+    async def once(lease: AsyncLease) -> Rows:
+        async with lease:
+            yield
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            rows = once(lease := await client.acquire(name, ttl=LONG))
+            await asyncio.ensure_future(anext(rows))
+            lease.detach()
+            await anext(rows, None)
+
+    asyncio.run(story())

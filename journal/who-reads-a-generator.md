@@ -1,0 +1,19 @@
+# Python lost track of who reads a generator
+
+Seven faults that [65231f9](generators-cancelled-the-wrong-task.md) brought or left. asyncio does not say which task reads a generator, so the library infers it.
+
+**Found by:** an independent tester of that fix.
+
+## Still open
+
+Each showed on a real cluster, and has a test that is expected to fail, in `clients/python/tests`. The README's known issues name them.
+
+| how it showed | cause |
+|---|---|
+| Behind two stages of `wait_for(anext(...))`, the consumer worked on in the next holder's lease. A regression. | The step's one heir was a step too, and ended. |
+| A consumer that detached its lease got a false `InDoubtError`. A regression. | The block passed from its first step to the consumer only at a check in doubt. |
+| A block that a failed worker left open cancelled a distant supervisor. A regression of 1fa3c89. | It passed up through all waiters. |
+| A later stage's step worked on under `asyncio.wait`. | Only the innermost generator's frame is looked for, and `wait` passes no cancellation on. |
+| A consumer's child lost one cancellation, and worked on. | asyncio closes a dropped generator in a task of its own, and the block then waits for no child. |
+| A child's `InDoubtError` ended the loop, and the lease was released under a thread. | The generator sees only `GeneratorExit`, and its consumer was never cancelled. |
+| A generator was handed on. Its first reader was cancelled, or its lease released under the new reader's thread. | The consumer is fixed as the block begins. |

@@ -4,13 +4,18 @@ Seven faults that [65231f9](generators-cancelled-the-wrong-task.md) brought or l
 
 **Found by:** an independent tester of that fix.
 
+## Fixed
+
+**Two timeouts in a pipeline** (D15, a regression). Behind two stages of `wait_for(anext(...))`, the consumer worked on in the next holder's lease. The step's one heir was a step too, and ended.
+The consumer is now the nearest waiter that is not just a step. Test: `test_a_consumer_is_cancelled_through_two_step_tasks`.
+A class's `async def __anext__` in a task of its own still counts as a consumer, like [any helper](generators-cancelled-the-wrong-task.md).
+
 ## Still open
 
 Each showed on a real cluster, and has a test that is expected to fail, in `clients/python/tests`. The README's known issues name them.
 
 | how it showed | cause |
 |---|---|
-| Behind two stages of `wait_for(anext(...))`, the consumer worked on in the next holder's lease. A regression. | The step's one heir was a step too, and ended. |
 | A consumer that detached its lease got a false `InDoubtError`. A regression. | The block passed from its first step to the consumer only at a check in doubt. |
 | A block that a failed worker left open cancelled a distant supervisor. A regression of 1fa3c89. | It passed up through all waiters. |
 | A later stage's step worked on under `asyncio.wait`. | Only the innermost generator's frame is looked for, and `wait` passes no cancellation on. |

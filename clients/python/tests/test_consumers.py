@@ -186,7 +186,6 @@ def test_a_consumer_is_cancelled_though_a_helper_took_its_first_step(name: str) 
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: the step's waiter is a step too, and ends")
 def test_a_consumer_is_cancelled_through_two_step_tasks(name: str) -> None:
     async def stage(source: Rows) -> Rows:
         await asyncio.ensure_future(anext(source))  # As `wait_for` does in Python 3.11.

@@ -149,11 +149,13 @@ def _waiting_for(task: Task) -> list[Task]:
 def heirs_of(task: Task, *, in_generator: bool) -> list[Task]:
     """The task that enters a block, and those that the block passes to, in turn, if that ends.
 
-    A generator has one consumer: the task itself, or its waiter if it runs only an `anext`.
+    A generator has one consumer: the first of these that runs more than an `anext`.
     """
-    if not in_generator:
-        return [task, *_waiting_for(task)]
-    return [task, *_waiting_for(task)[:1]] if type(task.get_coro()).__name__ in _STEPS else [task]
+    heirs = [task, *_waiting_for(task)]
+    for count, heir in enumerate(heirs, 1):
+        if in_generator and type(heir.get_coro()).__name__ not in _STEPS:
+            return heirs[:count]
+    return heirs
 
 
 def _open_in(holder: object) -> Iterator[object]:

@@ -10,13 +10,15 @@ Seven faults that [65231f9](generators-cancelled-the-wrong-task.md) brought or l
 The consumer is now the nearest waiter that is not just a step. Test: `test_a_consumer_is_cancelled_through_two_step_tasks`.
 A class's `async def __anext__` in a task of its own still counts as a consumer, like [any helper](generators-cancelled-the-wrong-task.md).
 
+**A false `InDoubtError`** (a regression). A consumer got it by detaching its lease and finishing the generator with no pause, if the first step had run in a task of its own.
+The block passed to the consumer only at a check in doubt. Now the task that ends a block counts as its own. Test: `test_a_consumer_may_detach_and_finish_the_generator`.
+
 ## Still open
 
 Each showed on a real cluster, and has a test that is expected to fail, in `clients/python/tests`. The README's known issues name them.
 
 | how it showed | cause |
 |---|---|
-| A consumer that detached its lease got a false `InDoubtError`. A regression. | The block passed from its first step to the consumer only at a check in doubt. |
 | A block that a failed worker left open cancelled a distant supervisor. A regression of 1fa3c89. | It passed up through all waiters. |
 | A later stage's step worked on under `asyncio.wait`. | Only the innermost generator's frame is looked for, and `wait` passes no cancellation on. |
 | A consumer's child lost one cancellation, and worked on. | asyncio closes a dropped generator in a task of its own, and the block then waits for no child. |

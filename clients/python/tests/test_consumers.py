@@ -316,7 +316,6 @@ def test_the_step_of_a_later_stage_is_cancelled(name: str) -> None:
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: the block passes to its consumer only at a check")
 def test_a_consumer_may_detach_and_finish_the_generator(name: str) -> None:
     async def once(lease: AsyncLease) -> Rows:
         async with lease:

@@ -156,8 +156,9 @@ class AsyncLease:
         return _caller()
 
     def _gave_itself_up(self) -> bool:
+        """The task that ends a block is its own too, even if no check has found that yet."""
         by = self._handed_over_by
-        return by is not None and by in (self._task(), _ITS_GENERATOR)
+        return by is not None and by in (self._task(), _caller(), _ITS_GENERATOR)
 
     # These two note their caller at once, since `gather` or `wait_for` may run them in a new task.
 

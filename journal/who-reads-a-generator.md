@@ -24,3 +24,7 @@ Each showed on a real cluster, and has a test that is expected to fail, in `clie
 | A consumer's child lost one cancellation, and worked on. | asyncio closes a dropped generator in a task of its own, and the block then waits for no child. |
 | A child's `InDoubtError` ended the loop, and the lease was released under a thread. | The generator sees only `GeneratorExit`, and its consumer was never cancelled. |
 | A generator was handed on. Its first reader was cancelled, or its lease released under the new reader's thread. | The consumer is fixed as the block begins. |
+
+**Tried for the distant supervisor, and not kept:** the heirs end at a task that failed. That spares the supervisor, but not only it. If a set-up task takes the lease and then fails,
+a caller that works on under that lease is no longer cancelled, which breaks D15. The two programs have the same tasks, and differ only in what the caller's work means.
+A needless cancellation is the lesser harm. `test_work_stops_though_its_set_up_failed…` keeps it so.

@@ -504,3 +504,22 @@ def test_a_block_that_was_left_open_cancels_no_distant_supervisor(name: str) -> 
             assert not supervisor.cancelled()
 
     asyncio.run(story())
+
+
+def test_work_stops_though_its_set_up_failed_after_taking_the_lease(name: str) -> None:
+    async def set_up(stack: contextlib.AsyncExitStack, lease: AsyncLease) -> None:
+        await _by_a_helper("task", stack.enter_async_context(lease))
+        raise ValueError("a part that the work can do without")
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            stack = contextlib.AsyncExitStack()
+            await asyncio.gather(set_up(stack, lease), return_exceptions=True)
+            lease._until = now()
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(30)
+            with pytest.raises(errors.InDoubtError):
+                await stack.aclose()
+
+    asyncio.run(story())

@@ -10,6 +10,16 @@ The traces show three causes. Each has a story in `tests/sim/needed_disk_test.cc
 | The sound sequencer needs the vote of a replica that is writing a fetched snapshot. The leader waits for six writes, which is too few, and goes back to the faulty sequencer. That one gets small calls saved, so the log is trimmed and the replica needs another snapshot. | 9400336 | `NeededDisk.ASoundSequencer…` | over 40 s | 0.6 s if the replica is not behind |
 | A replica that becomes needed is writing a snapshot which the log has already left behind. It finishes that one, and then writes a second. | 9400154 | `NeededDisk.AReplicaThatIsNeeded…` | 14 s | 9 s with one snapshot |
 
+## Fixes
+
+- **The candidate.** A candidate already gave way if its own disk was slow, and replicas that only a sequencer hears might be faster. Now it does so for any disk that it needs, after 1 s. The story's call takes 1 s.
+- **The sequencer.** After two failovers for `no_answers`, a needed replica's catch-up is not a stall, for up to 6.4 s. The story's call takes 5 s.
+
+Neither rule affects safety. Both stories failed before. Seed 9400336 now passes. In 9400154, which has the third cause too, the call takes 14 s, where it had come to take 17 s.
+
+**Cost.** If the unheard replicas are of no use, each candidate loses one election of 1 s, at most once in 64 s. If the other sequencer would have worked without the laggard, a third failover can come 6.4 s later than before.
+
 ## Still open
 
-All three stories are expected to fail.
+The third story is expected to fail. No fix has been tried: it would have to abandon a snapshot that is being published, which is the storage's business and not the detector's.
+A needed replica whose snapshots take much longer than 6.4 s can still lose its sequencer before it is done.

@@ -51,7 +51,7 @@ TEST(NeededDisk, ACandidateThatNeedsAVerySlowDiskMakesWayForOneThatDoesNot) {
     leader.start();
     late += large_call_ends_in_time(cluster) ? 0 : 1;
   }
-  KNOWN_ISSUE(late == 0);
+  EXPECT_EQ(late, 0);
 }
 
 // The sound sequencer needs the slow disk's vote, and is replaced before that disk has written a
@@ -72,7 +72,7 @@ TEST(NeededDisk, ASoundSequencerIsKeptWhileANeededReplicaWritesASnapshot) {
     cluster.trap(from(faulty) && (with_clients() || larger_than(900)));
     late += large_call_ends_in_time(cluster) ? 0 : 1;
   }
-  KNOWN_ISSUE(late == 0);
+  EXPECT_EQ(late, 0);
 }
 
 // One snapshot would be written in time. But the replica first finishes one that is out of date.

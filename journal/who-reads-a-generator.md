@@ -28,3 +28,8 @@ Each showed on a real cluster, and has a test that is expected to fail, in `clie
 **Tried for the distant supervisor, and not kept:** the heirs end at a task that failed. That spares the supervisor, but not only it. If a set-up task takes the lease and then fails,
 a caller that works on under that lease is no longer cancelled, which breaks D15. The two programs have the same tasks, and differ only in what the caller's work means.
 A needless cancellation is the lesser harm. `test_work_stops_though_its_set_up_failed…` keeps it so.
+
+**Tried for the consumer's child, and not kept:** any task that ends a block waits for its children, unless it is one. That stops the child only if the generator is dropped at once, and not if a variable still refers to it.
+And a task that closes an ended task's exit stack then waits without limit for a child that nobody cancels again. A whole fix must go on cancelling children once the block has no task.
+
+The other three need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md); the error that ended the loop; or the task of every step. No fix was written for them.

@@ -141,6 +141,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [late-expiry](late-expiry.md): a busy frontend slowed lease time though it served every holder.
 - [slow-but-served](slow-but-served.md): slow disks and a flooded socket delayed handovers, though no holder was at risk.
 - [polls-starved-their-client](polls-starved-their-client.md): a client with many waits lost its leases, and could make no other call.
+- [bounded-polls-lost-turns](bounded-polls-lost-turns.md): that fix let later waiters pass a client with many waits.
+- [deaf-waiter-loses-its-place](deaf-waiter-loses-its-place.md): open; a waiter that only resolves is taken for dead.
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.
 - [threads-starved-each-other](threads-starved-each-other.md): one client's waits for a name had no order.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.

@@ -18,4 +18,6 @@ must not keep a name from everybody else by renewing it.
 **Tests.** `TurnBeforeAnOutage.*`, `Waiting.APlaceThatWasWonAsAnOutageBeganIsKept`, `TestATurnThatWasWon…`, `test_a_turn_that_was_won…`.
 `Waiting.AWaitWhoseConfirmWentUnansweredEndsAsUnknown` now loses its answers until the wait is over, since an earlier answer wins the lease.
 
-**Cost.** None measured.
+`Waiting.AWaitWhoseTurnBecameUnknown…` shows what that test no longer does: an unknown turn is remembered while the wait goes on.
+
+**Cost.** [A waiter that hears no answers](deaf-waiter-loses-its-place.md) loses its place after 30 s.

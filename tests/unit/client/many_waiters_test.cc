@@ -1,4 +1,5 @@
 // One client with many waits.
+#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -63,6 +64,67 @@ TEST_F(ManyWaits, ATurnOvertakesThePolls) {
     EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
     EXPECT_LT(world.now - released, 200ms);
   }
+}
+
+// Cyd is second in line for some of the names.
+struct ManyWaitsAndARival : ManyWaits {
+  void queue_rivals() {
+    for (std::size_t i = 0; i < adas.size(); i += adas.size() / 20) {
+      cyds.push_back(cyd.acquire(adas[i]->belief().name, 10min, 1min));
+    }
+    world.run_for(100ms);
+  }
+  // Over so much time. Gives how many of the names Cyd has won.
+  std::ptrdiff_t release_all(Duration time) {
+    for (const auto& held : adas) {
+      held->release(world.now, {});
+      world.run_for(time / adas.size());
+    }
+    world.run_for(5s);
+    return std::ranges::count_if(cyds, [](const auto& each) { return each->has_value(); });
+  }
+  // Bob is left with so many waits, and has a backlog of reads.
+  std::ptrdiff_t turns_lost_over_the_rate(std::size_t waits) {
+    for (; adas.size() > waits; adas.pop_back()) adas.back()->release(world.now, {});
+    world.run_for(1s);
+    queue_rivals();
+    world.rate = 1000;
+    for (int i = 0; i < 10'000; ++i) bob.get("printer");
+    world.run_for(3500ms);
+    return release_all(0s);
+  }
+
+  World::User& cyd = world.user();
+  std::vector<Later<Acquired>> cyds;
+};
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnThoughAllComeAtOnce) {
+  queue_rivals();
+  world.one_way = [] { return 25ms; };
+  world.run_for(2s);
+  EXPECT_EQ(release_all(0s), 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnOnASlowPath) {
+  queue_rivals();
+  world.one_way = [] { return 80ms; };
+  world.run_for(8s);
+  EXPECT_EQ(release_all(10s), 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnOnAVerySlowPath) {
+  queue_rivals();
+  world.one_way = [] { return 200ms; };
+  world.run_for(8s);
+  KNOWN_ISSUE(release_all(10s) == 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {
+  EXPECT_EQ(turns_lost_over_the_rate(40), 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnThoughTheClientIsOverItsRate) {
+  KNOWN_ISSUE(turns_lost_over_the_rate(200) == 0);
 }
 
 TEST_F(ManyWaits, EndThoughTheirPollsHadNoRoom) {

@@ -120,6 +120,24 @@ TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
   EXPECT_LT(world.now - world.start, 5s);
 }
 
+// The unknown turn is remembered, though the wait goes on and then runs out in the line.
+TEST_F(Waiting, AWaitWhoseTurnBecameUnknownDoesNotEndAsBusy) {
+  World::User& cyd = world.user();
+  const auto held = ada.hold("scanner", 1min);
+  const auto cyds = cyd.acquire("scanner", 1s, 8min);
+  world.run_for(10ms);
+  const auto next_in_line = world.user().acquire("scanner", 10min, 1min);
+  world.run_for(10ms);
+  cyd.deaf = true;  // Its first poll wins the lease, but it does not hear so.
+  held->release(world.now, {});
+  world.run_for(300ms);
+  cyd.mute = true;  // Until it is evicted, and the result with it.
+  world.run_for(7min);
+  cyd.deaf = cyd.mute = false;
+  world.run_for(2min);
+  EXPECT_EQ(cyds->value().reply.outcome, Outcome::kUnknown);
+}
+
 // Cyd is first in line for the scanner, and wins it just as an outage begins.
 struct TurnBeforeAnOutage : Waiting {
   void sit_out(Duration outage) {
@@ -177,6 +195,22 @@ TEST_F(TurnBeforeAnOutage, DoesNotKeepAWaitFromBeingStopped) {
   cyd.acquirer.stop_waiting(world.now);
   world.run_for(500ms);
   EXPECT_EQ(cyds->value().reply.outcome, Outcome::kUnknown);
+}
+
+TEST_F(Waiting, AWaiterThatHearsNoAnswersKeepsItsPlace) {
+  const auto held = ada.hold("scanner", 10min);
+  World::User& cyd = world.user();
+  const auto cyds = cyd.acquire("scanner", 1min, 10min);
+  world.run_for(10ms);
+  world.user().acquire("scanner", 1min, 10min);
+  world.run_for(10ms);
+  cyd.deaf = true;
+  world.run_for(45s);
+  cyd.deaf = false;
+  world.run_for(2s);
+  held->release(world.now, {});
+  world.run_for(1s);
+  KNOWN_ISSUE(cyds->has_value());
 }
 
 TEST_F(Waiting, APlaceThatWasWonAsAnOutageBeganIsKept) {

@@ -191,6 +191,27 @@ TEST_F(LostKeys, AGraceThatEndedStaysEndedThoughItsRotationsDateWasAhead) {
   KNOWN_ISSUE(dead);
 }
 
+TEST_F(LostKeys, AKeyFromAfterTheLossStaysValidThoughALostRotationsDateWasAhead) {
+  must("add-principal leaked " + path("old.key") + " --read x");
+  leave_two_behind();
+  must("rotate-principal leaked " + path("lost.key") + " --grace 0s");
+  const std::vector<EndedKeys> elsewhere = read_ended_keys(config);
+  for (const EndedKeys& ended : elsewhere) withdraw_ended_keys(config, ended);
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "or repeat the change"));
+  must("rotate-principal leaked " + path("new.key") + " --grace 0s");
+  ASSERT_THAT(read_with(path("new.key")), Exits(0, ""));
+
+  for (EndedKeys ended : elsewhere) {  // The record of a machine whose date was a day ahead.
+    ended.below.value += leases::credential_of(0, leases::fresh_serial(24 * 3600, 0)).value;
+    record_ended_keys(config, ended);
+  }
+  const bool stays_valid = !eventually([&] {  // On a busy machine a replica may miss a survey.
+    std::ignore = tidelock("accept-loss --confirm keys");
+    return read_with(path("new.key")).exit == 2;
+  });
+  KNOWN_ISSUE(stays_valid);
+}
+
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
   for (const std::string name : {"guest", "leaked", "graced"}) {
     must(fmt::format("add-principal {} {}.key --read x", name, path(name.c_str())));

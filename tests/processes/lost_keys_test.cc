@@ -318,6 +318,25 @@ TEST_F(LostKeys, AnotherMachineNeverSkipsItsRevocationsInSilence) {
   }));
 }
 
+TEST_F(LostKeys, AGraceFromAfterTheLossStandsStillInAnOutage) {
+  must("add-principal graced " + path("old.key") + " --read x");
+  leave_two_behind();
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+  must("rotate-principal graced " + path("new.key") + " --grace 1h");
+  for (EndedKeys ended : read_ended_keys(config)) {  // As after an outage of two hours.
+    withdraw_ended_keys(config, ended);
+    ended.until.value -= DateTick(2h).count();
+    record_ended_keys(config, ended);
+  }
+  ASSERT_THAT(read_with(path("old.key")), Exits(0, ""));
+
+  const bool keeps_its_grace = !eventually([&] {  // On a busy machine a replica may miss a survey.
+    std::ignore = tidelock("accept-loss --confirm keys");
+    return read_with(path("old.key")).exit == 2;
+  });
+  KNOWN_ISSUE(keeps_its_grace);
+}
+
 TEST_F(LostKeys, ASecondAcceptLossRepeatsTheRevocationsThatTheFirstCouldNot) {
   must("add-principal guest " + path("guest.key") + " --read x");
   leave_two_behind();

@@ -23,3 +23,6 @@ Then those four reboot, and the real disks return. Every disk and marker is as i
 The twin is beyond the limit of two forgotten disks, as the bug before 34e7cab was, but today it is safe. So the code stays as it was, and the operator, who may know which story is true, decides.
 
 **Tests.** `SecondSet.ItsMarkerStopsNothingIfItNeverGranted` and `SecondSet.ItsMarkersCondemnNoDisk…` are expected to fail. The two `SecondSet.ItsMarkerStopsTheFirstSet…` pass, and failed in the trial; one is the twin.
+
+**The sequencers.** An independent tester found that the reboot which `status` offers is not enough if a sequencer remembers the second set, and that `status` then advised `accept-loss`.
+The advice now says to stop all sequencers first (`Diagnosing.ARebootAloneIsNot…`).

@@ -13,3 +13,5 @@
 **Cost.** One `fstat` for each write to a growing file. Prepared segments do not grow.
 
 **Limit.** A truncation between that check and its write still leaves a hole that only the next start finds, like [bytes changed in place](../docs/guarantees.md#files-that-change-under-a-running-replica).
+An independent tester of that fix hit it in 3 of 51 truncations, so it is a known issue: `GrowingFile.ThatIsTruncatedJustBefore…`.
+Untried: `SEEK_HOLE` after each such write, which would condemn sound files where the filesystem stores zeros as holes; or `O_APPEND`, and a check of the size afterwards.

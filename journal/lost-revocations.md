@@ -26,3 +26,10 @@ that took part in it. What is left is the same in both, and the key must be dead
 - Frontends know the list of principals, but only in memory, and a power cut is the usual start of a loss.
 
 Expected to fail: `LostKeys.AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo`.
+
+## Two keys that end too soon
+
+**Found by:** an independent tester of the fixes above. Both are open, and no fix was tried yet.
+
+- A lost rotation's date was ahead, and the operator repeated it by hand. That key's serial is below the record's, so the next `accept-loss` ends it (D39). Only `accept-loss` draws its serials above the record. `LostKeys.AKeyFromAfterTheLoss…`.
+- After any accepted loss, `accept-loss` judges later graces by the date too, and cuts one that stood still in an outage (D38). `LostKeys.AGraceFromAfterTheLoss…`.

@@ -4,7 +4,6 @@
 #include <gmock/gmock.h>
 
 #include "server/admin/backup.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -230,7 +229,7 @@ TEST_F(Diagnosing, ARebootAloneIsNotOfferedWhileASequencerRemembersTheLaterHisto
   ASSERT_THAT(first().problem, HasSubstr("a sequencer remembers a saved session"));
   const bool advice_suffices = advice.find("which keeps every lease") == std::string::npos ||
                                advice.find("sequencer") != std::string::npos;
-  KNOWN_ISSUE(advice_suffices);
+  EXPECT_TRUE(advice_suffices) << advice;
 }
 
 TEST_F(Diagnosing, NoLossIsAcceptedUntilTheReplayHasEnded) {

@@ -21,3 +21,6 @@ to renewals. Over a rate, up to 96 waits stay urgent, and those of a client with
 **Tests.** `ManyWaitsAndARival.*`, of which two are expected to fail.
 
 **Cost.** A due renewal may find 224 Confirms ahead of it, where it found 64. Over a rate, a client with over 32 waits makes up for a lost notice only after a second.
+
+**Also open, and found while fixing this.** A due renewal still waits behind the Confirms that are out. With 500 waits and `--connection-rate 50`, a real C++ client lost all 10 of its leases of 3 s; with no waits it lost none.
+No fix was tried. `ManyWaits.DoNotHoldBackADueRenewalUnderATinyRate`.

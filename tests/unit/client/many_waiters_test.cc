@@ -31,6 +31,15 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewal) {
   EXPECT_EQ(world.service.census().waiters, 1000);
 }
 
+// The renewals need a tenth of it.
+TEST_F(ManyWaits, DoNotHoldBackADueRenewalUnderATinyRate) {
+  bob.auto_renew = true;
+  const auto held = bob.hold("printer", 3s);
+  world.rate = 10;
+  world.run_for(30s);
+  KNOWN_ISSUE(bob.changes.empty());
+}
+
 TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
   world.rate = 200;
   world.run_for(10s);

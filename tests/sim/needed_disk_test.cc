@@ -54,6 +54,42 @@ TEST(NeededDisk, ACandidateThatNeedsAVerySlowDiskMakesWayForOneThatDoesNot) {
   EXPECT_EQ(late, 0);
 }
 
+// A candidate gives way only once in 64 s, even if that helped.
+TEST(NeededDisk, TheSameCandidateMakesWayInASecondOutage) {
+  Cluster cluster({.seed = 1});
+  ReplicaHost& leader = cluster.leader();
+  ReplicaHost& slow = cluster.follower(3);
+  const Filter split = touching(cluster.follower(0), slow) && touching(leader, cluster.follower(2));
+  const auto restart_leader = [&] {
+    ReplicaHost& replica = cluster.leader();
+    replica.crash();
+    cluster.run_for(100ms);
+    replica.start();
+  };
+  slow.slow_disk(8600ms);
+  cluster.await(cluster.add_client().acquire("printer"));
+  cluster.run_for(10s);
+  Trap& first_cut = cluster.trap(split);
+  restart_leader();
+  ASSERT_TRUE(large_call_ends_in_time(cluster));
+  first_cut.lift();
+  cluster.run_for(5s);
+  for (int restarts = 0; restarts < 5 && &cluster.leader() != &leader; ++restarts) {
+    restart_leader();
+    cluster.run_for(4s);
+  }
+  ASSERT_EQ(&cluster.leader(), &leader);
+
+  cluster.trap(split);
+  restart_leader();
+  const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("scanner");
+  cluster.run_for(kProgressBound);
+  const bool in_time = call->ended();
+  cluster.eventually(
+      "the call ends", [&] { return call->ended(); }, 60s);
+  KNOWN_ISSUE(in_time);
+}
+
 // The sound sequencer needs the slow disk's vote, and is replaced before that disk has written a
 // snapshot. The faulty one gets small calls saved without it, so it then needs a newer snapshot.
 TEST(NeededDisk, ASoundSequencerIsKeptWhileANeededReplicaWritesASnapshot) {

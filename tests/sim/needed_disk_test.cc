@@ -155,5 +155,25 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   KNOWN_ISSUE(late == 0);
 }
 
+// The replica that only the sequencers hear is of no use. Each candidate that gives way for it
+// costs one more write on the slow disk, which every majority needs.
+TEST(NeededDisk, AReplicaThatOnlySequencersHearDelaysAnElectionNoMoreThanADeadOne) {
+  const auto call_ends_in_time = [](bool dead) {
+    Cluster cluster({.seed = 1});
+    cluster.follower(2).slow_disk(1700ms);
+    cluster.await(cluster.add_client().acquire("printer"));
+    cluster.run_for(10s);
+    cluster.trap(touching(cluster.follower(3)) &&
+                 touching(cluster.follower(0), cluster.follower(1), cluster.follower(2)));
+    if (dead) cluster.follower(3).crash();
+    cluster.leader().crash();
+    const bool in_time = large_call_ends_in_time(cluster);
+    EXPECT_TRUE(in_time || large_call_ends_in_time(cluster));
+    return in_time;
+  };
+  ASSERT_TRUE(call_ends_in_time(/*dead=*/true));
+  KNOWN_ISSUE(call_ends_in_time(/*dead=*/false));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -23,3 +23,11 @@ Neither rule affects safety. Both stories failed before. Seed 9400336 now passes
 
 The third story is expected to fail. No fix has been tried: it would have to abandon a snapshot that is being published, which is the storage's business and not the detector's.
 A needed replica whose snapshots take much longer than 6.4 s can still lose its sequencer before it is done.
+That is `NeededDisk.ALongSnapshot…`.
+
+**Found by** an independent tester of that fix, on real processes, and open:
+
+- A candidate gives way only once in 64 s, even if that helped. The same outage a second time lasted over 45 s. `NeededDisk.TheSameCandidate…`.
+- Where the unheard replica is of no use, candidates give way in vain: a failover beside a disk of 1.4 s took 12.6 s, against 8.4 s before the fix. The old bug was worse, so the fix stays. `NeededDisk.AReplicaThatOnlySequencersHear…`.
+
+The same tester found the stories less strict than the two seeds that they had replaced, so those seeds run again, and the third story must end within 30 s.

@@ -150,7 +150,10 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
     fall_behind(cluster, slow, 8s);
     cluster.run_for(1500ms);
     cluster.follower(1).crash();
-    late += large_call_ends_in_time(cluster) ? 0 : 1;
+    if (large_call_ends_in_time(cluster)) continue;
+    ++late;
+    ASSERT_TRUE(large_call_ends_in_time(cluster) || large_call_ends_in_time(cluster))
+        << "it is a delay, and no standstill";
   }
   KNOWN_ISSUE(late == 0);
 }

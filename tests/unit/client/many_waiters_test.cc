@@ -46,6 +46,18 @@ TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
   EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
 }
 
+TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyNinetySix) {
+  for (; adas.size() > 96; adas.pop_back()) adas.back()->release(world.now, {});
+  world.run_for(1s);
+  ASSERT_EQ(world.service.census().waiters, 96);
+  bob.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 10; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
+  world.rate = 50;
+  world.run_for(30s);
+  KNOWN_ISSUE(bob.changes.empty());
+}
+
 TEST_F(ManyWaits, LeaveAShareOfTheRateThatTheyOnlyJustExceed) {
   world.rate = 4900;
   world.run_for(50s);

@@ -70,6 +70,16 @@ TEST_F(ManyWaits, LeaveRoomForOrdinaryCallsOnASlowPath) {
   EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
 }
 
+TEST_F(ManyWaits, LeaveRoomForOrdinaryCallsBesideAThousandLeases) {
+  bob.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 1000; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
+  world.one_way = [] { return 80ms; };
+  world.run_for(10s);
+  ASSERT_TRUE(bob.changes.empty());
+  KNOWN_ISSUE(world.await(bob.get("printer")).outcome == Outcome::kDone);
+}
+
 TEST_F(ManyWaits, StayUrgentWithinTheRate) {
   bob.calls = {};
   world.run_for(5s);

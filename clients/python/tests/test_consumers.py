@@ -316,6 +316,34 @@ def test_the_step_of_a_later_stage_is_cancelled(name: str) -> None:
     asyncio.run(story())
 
 
+@pytest.mark.xfail(reason="a known issue: a consumer that is a generator counts as a step")
+def test_a_failed_generator_passes_no_block_to_its_supervisor(name: str) -> None:
+    async def job(lease: AsyncLease) -> Rows:
+        kept.append(rows := _rows(lease))  # As the traceback of a stored error does.
+        await asyncio.ensure_future(anext(rows))
+        int("no number")
+        yield
+
+    async def supervise(lease: AsyncLease) -> None:
+        with pytest.raises(ValueError, match="no number"):
+            await asyncio.ensure_future(anext(job(lease)))
+        lease._until = now()
+        lease._doom()
+        for _ in range(10):
+            await asyncio.sleep(0)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            await asyncio.wait([supervisor := asyncio.create_task(supervise(lease))])
+            await kept[0].aclose()
+            assert not supervisor.cancelled()
+            supervisor.result()
+
+    kept: list[Rows] = []
+    asyncio.run(story())
+
+
 def test_a_consumer_may_detach_and_finish_the_generator(name: str) -> None:
     async def once(lease: AsyncLease) -> Rows:
         async with lease:

@@ -13,7 +13,7 @@ waiter, and no ordinary request leaves while an urgent one waits. Under a rate, 
 a notice prompted have 32 places of their own, so a turn waits for no poll. A client with over 32 waits sends its polls as ordinary
 calls while frontends say that it is over a rate. A client with up to 32 waits behaves as before.
 
-The bounds have [since been raised](bounded-polls-lost-turns.md). We did not make all polls ordinary: then any flood would have live waiters skipped.
+We did not make all polls ordinary: then any flood would have live waiters skipped.
 
 **Tests.** `ManyWaits.*`, `TestManyWaitsLeaveRoom…`, `test_many_waits_leave_room…`, and the tests of the rate beside the last two. In the cases above no belief
 lapses now (the least margin was 1.96 s), all waits are in line, and every call succeeds.

@@ -33,3 +33,6 @@ A needless cancellation is the lesser harm. `test_work_stops_though_its_set_up_f
 And a task that closes an ended task's exit stack then waits without limit for a child that nobody cancels again. A whole fix must go on cancelling children once the block has no task.
 
 The other three need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md); the error that ended the loop; or the task of every step. No fix was written for them.
+
+**The price of the fix for two step tasks,** found by an independent tester of it: a reader that is itself a generator is passed over, so if it fails and its error is kept, its supervisor can be cancelled later.
+The old bug was worse. `test_a_failed_generator_passes_no_block…` is expected to fail.

@@ -15,12 +15,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
 	timePerWaiter = 2 * time.Millisecond
-	// So many polls may be out, and so many confirms that a notice prompted. So polls leave room in the
-	// window for ordinary requests, and all confirms for renewals.
-	maxPolls, maxTurns = maxInFlight * 3 / 8, maxInFlight / 2
-	// Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
-	// Over a rate, more than fewPlaces poll rarely, and more than maxPolls as ordinary requests.
-	fewPlaces, rarePoll = 32, time.Second
+	// So many polls may be out, and as many confirms that a notice prompted. So however many waiters
+	// there are, they leave room for renewals and for ordinary requests.
+	maxConfirms = 32
 
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 )
@@ -149,15 +146,11 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 	turn, forget := session.awaitTurn(place.Token)
 	defer forget()
 	for {
-		pause := most(pollInterval, time.Duration(place.ahead)*timePerWaiter)
-		if session.overRateWith(fewPlaces) {
-			pause = most(pause, rarePoll)
-		}
-		lane := w.client.enterLane(ctx, pause, turn)
+		lane := w.client.enterLane(ctx, most(pollInterval, time.Duration(place.ahead)*timePerWaiter), turn)
 		if lane == nil {
 			break
 		}
-		urgent := lane == w.client.turns || !session.overRateWith(maxPolls)
+		urgent := lane == w.client.turns || !session.pollsYield()
 		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle}, newTask(urgent))
 		<-lane
 		if stillQueued != nil {

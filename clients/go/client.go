@@ -49,7 +49,7 @@ func New(config Config) (*Client, error) {
 	}
 	open, stop := withCancelCause(context.Background())
 	return &Client{session: newSession(connection), open: open, stop: stop,
-		polls: make(chan struct{}, maxPolls), turns: make(chan struct{}, maxTurns)}, nil
+		polls: make(chan struct{}, maxConfirms), turns: make(chan struct{}, maxConfirms)}, nil
 }
 
 // Close ends all waits, cancels the contexts of all leases, and gives the writes in flight up to a

@@ -129,12 +129,13 @@ func (c *connection) awaitTurn(place Token) (signal <-chan struct{}, forget func
 	}
 }
 
-// overRateWith says whether it was over a rate in the last second, and has more than so many places in line.
-func (c *connection) overRateWith(places int) bool {
+// pollsYield says whether polls are to be ordinary. Urgent calls have the first claim on a rate, so the
+// polls of many waiters would use all of it.
+func (c *connection) pollsYield() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	refused := c.dispatcher.lastRefusal
-	return len(c.waiters) > places && refused != nil && refused.reason == deferredOverRate &&
+	return len(c.waiters) > maxConfirms && refused != nil && refused.reason == deferredOverRate &&
 		Now().Sub(refused.at) < time.Second
 }
 

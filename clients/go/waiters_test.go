@@ -13,7 +13,7 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 		name := fmt.Sprint(i)
 		later(func() (*Lease, error) { return c.Acquire(ctx, name, long) })
 	}
-	for places := 0; places < count || len(polls) < maxPolls; {
+	for places := 0; places < count || len(polls) < maxConfirms; {
 		if sent := c.next(); sent.urgent {
 			polls = append(polls, sent)
 		} else {
@@ -32,8 +32,8 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 
 func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 	c := answeringByHand(t)
-	polls := c.waitForMany(maxPolls + 8)
-	equal(t, len(polls), maxPolls)
+	polls := c.waitForMany(maxConfirms + 8)
+	equal(t, len(polls), maxConfirms)
 	c.awaitQueues(0, 0)
 	c.renewDetached(1)
 	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
@@ -52,7 +52,7 @@ func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 
 func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	c := answeringByHand(t)
-	polls := c.waitForMany(maxPolls + 2)
+	polls := c.waitForMany(maxConfirms + 2)
 	c.answer(polls[0], queued{Place: 1})
 	equal(t, c.next().urgent, true)
 

@@ -7,7 +7,7 @@ import math
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
-from ._lanes import MAX_POLLS, Lane
+from ._lanes import MAX_CONFIRMS, Lane
 from ._lease import AsyncLease, renew
 from ._session import Session, at_most, expect
 from ._window import Job
@@ -17,9 +17,6 @@ from ._window import Job
 _POLL_INTERVAL = 0.2
 _TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
-# Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
-# Over a rate, more than so many poll rarely, and more than MAX_POLLS as ordinary requests.
-_FEW_PLACES, _RARE_POLL = 32, 1
 _WAIT_IS_OVER = "the wait was over before the name could be had"
 _TOO_LATE = "the grant took longer than its TTL to arrive; try a longer TTL"
 _SILENCE = errors.NotExecutedError, errors.UnknownError
@@ -121,8 +118,7 @@ class Waiter:
         try:
             with session.delaying_close():
                 while not isinstance(won, AsyncLease):
-                    interval = _RARE_POLL if self._over_rate_with(_FEW_PLACES) else _POLL_INTERVAL
-                    await self._nap(turn, max(interval, won.ahead * _TIME_PER_WAITER))
+                    await self._nap(turn, max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER))
                     with contextlib.suppress(*_SILENCE):
                         won = await self._confirm(place, turn)
                 return won
@@ -145,14 +141,12 @@ class Waiter:
                     lane.leave(turn)
                     (lane := session.turns).enter(turn)
             turn.clear()
-            yields = lane is session.polls and self._over_rate_with(MAX_POLLS)
+            # Urgent calls have the first claim on a rate, so many waiters would use all of it.
+            many = len(session.connection.waiters) > MAX_CONFIRMS
+            yields = lane is session.polls and many and session.connection.over_rate
             return await self._ask(m.Confirm(place), Job(urgent=not yields))
         finally:
             lane.leave(turn)
-
-    def _over_rate_with(self, places: int) -> bool:
-        connection = self._session.connection
-        return len(connection.waiters) > places and connection.over_rate
 
     async def _nap(self, wake: asyncio.Event, seconds: float = math.inf) -> None:
         """Raises BusyError if the wait is over by its end."""

@@ -3,11 +3,9 @@
 import asyncio
 from collections import OrderedDict
 
-from ._window import MAX_IN_FLIGHT
-
-# So many polls may be out, and so many confirms that a notice prompted. So polls leave room in the
-# window for ordinary requests, and all confirms for renewals.
-MAX_POLLS, MAX_TURNS = MAX_IN_FLIGHT * 3 // 8, MAX_IN_FLIGHT // 2
+# So many polls may be out, and as many confirms that a notice prompted. So however many waiters
+# there are, they leave room for renewals and for ordinary requests.
+MAX_CONFIRMS = 32
 
 
 class Lane:

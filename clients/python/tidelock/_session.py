@@ -12,7 +12,7 @@ from . import errors
 from ._clock import now
 from ._config import Config
 from ._connection import Connection
-from ._lanes import MAX_POLLS, MAX_TURNS, Lane
+from ._lanes import MAX_CONFIRMS, Lane
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
 from ._window import Job, Window
@@ -118,7 +118,7 @@ class Session:
         self.began_closing = asyncio.Event()
         self.renewal_grids = RenewalGrids()
         self.renewer = Renewer(self)
-        self.polls, self.turns = Lane(MAX_POLLS), Lane(MAX_TURNS)
+        self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
         self.rivals = weakref.WeakValueDictionary[str, Lane]()  # The waits for each name.
         self._identity: _Identity | None = None
         self._window = Window()

@@ -100,3 +100,26 @@ At e43ad3a, 103 of the 113 scripts that first showed the bugs of deb9149, or gua
 | a rotation that is left at its first stop | Its set-up no longer leaves one, since exit 3 now changes nothing. [Set up again](review-of-keys.md), it holds. |
 | `wait-healthy` with one sequencer | Its set-up needs the exit 0 that was the bug. |
 | 9,000 leases behind one address | Not judged: a Python holder did not report its leases within 60 s, before any fault. On one core that happens again, and is no hang: the starved holder's own renewals keep its next `acquire` waiting until that fails as not executed, and the script waits on for the dead process. Run once more by itself, it held, as did its control; deb9149 lost all 9,000. |
+
+## At b8c2170
+
+After the last fixes, by a reader who wrote none of the code. All 93 lines of the first list still have their words and their assumptions, and no trial or check has changed since dc81040.
+`tests/promises/run` ran once, with seed 252330, in 8 minutes on 32 cores. Other tests ran beside it, and the load fell from 68 to 14. `busy_python.py` was not run.
+
+**74 runs and 5.9 million calls: 67 kept, 6 known, 1 broken, and all judged. Of the promises, 40 were kept, 6 broken, 29 broken by known issues, and 36 left to other tests.**
+
+**Broken: in `steady` with proxies, a handover was 36 ms over its bound** (P8a; P7b, P8b, D44, D55 and D56 share the check or the run). After all sequencers were paused for 5 s, a dead holder's lease passed on
+5,169 ms after its deadline, where 5,133 ms were allowed. No answer was wrong, and no lease was lost. The load was 44, but meanwhile no server was seen to wait 20 ms for a CPU, and no sync was slow;
+only a Go holder waited, for 34 ms. The heir's own waits are not recorded. So starvation is not shown, and **the cause is open**. Service was back 56 ms after the pause, in a new session,
+and [each session waits 20 ms](sessions-drained-leases.md#what-that-fix-left), which explains only a part.
+That run was repeated once, with the same seed, to diagnose it. At a load of under 5, the same handover took 5,034 ms. The repeat kept every check, which does not clear the miss.
+
+| known | what broke |
+|---|---|
+| `clients_cut_off`, `one_visitor` | All 490 leases expired (P7c). |
+| `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
+| `slow_disks` | One had not passed on after 40 s (P8a, P5e). |
+| `three_disks_forget` | Saved writes were lost, and with them the one order. This time **two clients also believed** that they held one name (B1), as the known issue says they can. No other run had two believers, and none had a lower token. |
+| `old_cluster_key` | 15 calls with a valid key were rejected while the servers ran on the old file (B9, B13). |
+
+Each of the six still shows its issue. `stranded_at_the_standby` and `runners_on_both_sides` kept every check.

@@ -1,4 +1,4 @@
-"""A block in an async generator is run by whichever task takes the generator's next step."""
+"""A block in an async generator that yields once is run by whichever task takes the next step."""
 
 import asyncio
 import contextlib
@@ -18,16 +18,15 @@ def name(request: pytest.FixtureRequest) -> str:
     return f"python/{request.node.name}"
 
 
-async def _job(lease: AsyncLease, step: float = 30) -> Job:
+async def _job(lease: AsyncLease) -> Job:
     async with lease:
         yield
         lease._until = now()
-        await asyncio.sleep(step)
-        yield
+        await asyncio.sleep(30)
 
 
 async def _step(job: Job) -> None:
-    await anext(job)
+    await anext(job, None)
 
 
 async def _unawaited(job: Job) -> None:
@@ -78,15 +77,23 @@ def test_a_step_is_cancelled_though_it_begins_after_the_doubt(name: str) -> None
 
 @pytest.mark.xfail(reason="a known issue: nothing tells the library that a step begins")
 def test_a_short_step_is_cancelled_too(name: str) -> None:
+    worked_on: list[bool] = []
+
+    async def short(lease: AsyncLease) -> Job:
+        async with lease:
+            yield
+            worked_on.append(await asyncio.sleep(0, True))
+
     async def story() -> None:
         async with AsyncClient(patient()) as client:
-            job = _job(lease := await client.acquire(name, ttl=LONG, auto_renew=False), step=0)
+            job = short(lease := await client.acquire(name, ttl=LONG, auto_renew=False))
             await _unawaited(job)
             lease._until = now()
             await asyncio.sleep(0.3)
             try:
                 with pytest.raises(errors.InDoubtError):
-                    await anext(job)
+                    await anext(job, None)
+                assert not worked_on
             finally:
                 await job.aclose()
 
@@ -95,9 +102,9 @@ def test_a_short_step_is_cancelled_too(name: str) -> None:
 
 def test_a_consumer_is_cancelled_between_steps_and_nobody_else_after_it(name: str) -> None:
     async def consume(job: Job, lease: AsyncLease) -> None:
-        await asyncio.wait_for(anext(job), LONG)
-        lease._until = now()
-        await asyncio.sleep(30)
+        async for _ in job:
+            lease._until = now()
+            await asyncio.sleep(30)
 
     async def story() -> None:
         async with AsyncClient(patient()) as client:
@@ -126,7 +133,9 @@ def test_any_step_may_give_the_lease_up_and_go_on(name: str, how: str) -> None:
     async def story() -> None:
         async with AsyncClient(patient()) as client:
             job = steps(await client.acquire(name, ttl=LONG))
-            for _ in range(3):
+            async for _ in job:
+                break
+            for _ in range(2):
                 await _take("wait", job)
 
     asyncio.run(story())

@@ -147,6 +147,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [deaf-waiter-loses-its-place](deaf-waiter-loses-its-place.md): open; a waiter that only resolves is taken for dead.
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.
 - [threads-starved-each-other](threads-starved-each-other.md): one client's waits for a name had no order.
+- [a-bad-wait-queued](a-bad-wait-queued.md): in Go and Python, a wait with a bad TTL ended as busy.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
 
 ### Tests

@@ -45,6 +45,11 @@ func (o Options) terms() terms {
 	return terms{o.TTL, o.Limit, o.Value}
 }
 
+// mayBeValid goes by the limits of every cluster. One's own longest TTL is known only to it.
+func (t terms) mayBeValid() bool {
+	return millisRoundedUp(t.TTL) >= 100 && t.TTL <= 365*24*time.Hour && t.Limit <= Shared && len(t.Value) <= 256
+}
+
 // Acquire waits in line, first come first served, until the name is granted or ctx ends, through
 // outages too. After that ctx has no bearing on the lease.
 // A name is 1 to 255 bytes of printable ASCII without spaces.
@@ -55,7 +60,7 @@ func (o Options) terms() terms {
 func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Lease, error) {
 	first, leave := c.rivals.enter(name)
 	defer leave()
-	if !isClosed(first) {
+	if !isClosed(first) && options.terms().mayBeValid() { // Otherwise the service says what is wrong.
 		select {
 		case <-first:
 		case <-ctx.Done():

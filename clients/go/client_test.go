@@ -121,6 +121,18 @@ func TestGoroutinesOfOneClientTakeTurns(t *testing.T) {
 	equal(t, must(second()).Token() > first.Token(), true)
 }
 
+func TestABadWaitDoesNotQueueBehindItsClientsOtherWaits(t *testing.T) {
+	c := connect(t, patient(t))
+	_, leave := c.rivals.enter(t.Name())
+	defer leave()
+	limited, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for _, bad := range []Options{{TTL: 10}, {TTL: -time.Second}, {TTL: 9000 * time.Hour},
+		{Limit: Shared + 1}, {Value: string(make([]byte, 257))}} {
+		failsAs(t, errOf(c.Acquire(limited, t.Name(), bad)), ErrInvalid)
+	}
+}
+
 func TestAWaitWhoseGrantCameTooLateSaysSo(t *testing.T) {
 	c, network := behindRelay(t, patient(t))
 	onlooker := connect(t, patient(t))

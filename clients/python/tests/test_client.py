@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from support import Relay, eventually, patient, vectors
@@ -99,6 +100,28 @@ def test_threads_of_one_client_take_turns(client: Client, name: str) -> None:
         second = background(client.acquire, name, ttl=LONG, wait=math.inf)
         time.sleep(0.1)
     assert second.result().token > first.token
+
+
+@pytest.mark.parametrize(
+    "bad",
+    [
+        *({"ttl": ttl} for ttl in (0.05, -1, math.inf, math.nan, "10")),
+        *({"limit": limit} for limit in (0, 1001, 1.5)),
+        *({"value": value} for value in (bytes(257), "text")),
+    ],
+)
+def test_a_bad_wait_does_not_queue_behind_its_clients_other_waits(bad: dict[str, Any]) -> None:
+    name = "python/bad-wait"
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, await client.acquire(name, ttl=LONG):
+            rival = asyncio.create_task(client.acquire(name, wait=math.inf))
+            await asyncio.sleep(0)
+            with pytest.raises(errors.InvalidError):
+                await client.acquire(name, wait=30, **bad)
+            rival.cancel()
+
+    asyncio.run(story())
 
 
 def test_a_wait_whose_grant_came_too_late_says_so(client: Client, name: str) -> None:

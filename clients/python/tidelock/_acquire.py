@@ -7,6 +7,7 @@ import math
 from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
+from ._codec import encode
 from ._lanes import MAX_CONFIRMS, Lane
 from ._lease import AsyncLease, renew
 from ._session import Session, at_most, expect
@@ -17,6 +18,7 @@ from ._window import Job
 _POLL_INTERVAL = 0.2
 _TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
+_LONGEST_TTL = 365 * 24 * 3600
 _WAIT_IS_OVER = "the wait was over before the name could be had"
 _TOO_LATE = "the grant took longer than its TTL to arrive; try a longer TTL"
 _SILENCE = errors.NotExecutedError, errors.UnknownError
@@ -47,6 +49,16 @@ async def believe(
     return [AsyncLease(session, handle, ttl, until, auto_renew) for handle in handles]
 
 
+def _may_be_valid(name: str, terms: m.Terms) -> bool:
+    """By the limits of every cluster. One's own longest TTL is known only to it."""
+    try:
+        encode(m.Acquire(name, m.new_secret(), terms, 0))
+    except (ValueError, OverflowError, AttributeError, TypeError):
+        return False
+    in_range = 100 <= round(terms.ttl * 1000) <= _LONGEST_TTL * 1000 and 1 <= terms.limit <= 1000
+    return in_range and len(terms.value) <= 256
+
+
 class Waiter:
     def __init__(self, session: Session, wait: float, auto_renew: bool) -> None:
         self._session, self._until, self._auto_renew = session, now() + wait, auto_renew
@@ -60,7 +72,7 @@ class Waiter:
         Otherwise a task that lets go and asks again would nearly always win.
         """
         self._session.connection.require_same_process()
-        if not self._left or not isinstance(name, str):  # The request will explain a wrong type.
+        if not self._left or not _may_be_valid(name, terms):  # The request will say what is wrong.
             return await self._acquire(name, terms)
         rivals = self._session.rivals.setdefault(name, Lane(1))
         rivals.enter(first := asyncio.Event())

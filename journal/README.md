@@ -43,7 +43,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [go-kept-expired-leases](go-kept-expired-leases.md): 500 bytes each, until `Close`.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
-- [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expires its own leases (open).
+- [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
 
 ### Disks and histories
 

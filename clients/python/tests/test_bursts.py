@@ -1,14 +1,40 @@
 """Very many calls that begin in one turn of the event loop."""
 
 import asyncio
+import contextlib
 
 import pytest
 from support import patient
 
-from tidelock import AsyncClient
+from tidelock import AsyncClient, errors
+from tidelock._window import MAX_QUEUED
 
 
-@pytest.mark.xfail(reason="a known issue: all their set-up runs before the next renewal")
+def test_a_renewal_does_not_wait_for_the_set_up_of_a_burst() -> None:
+    """It counts the calls that are set up before a renewal can leave."""
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire("python/burst/counted", ttl=600, auto_renew=False)
+            window = client._session._window
+            reads = [asyncio.create_task(client.validate("x", 1)) for _ in range(MAX_QUEUED)]
+            lease._until -= 300  # So it is due.
+            renewal = asyncio.create_task(lease.renew())
+            await asyncio.sleep(0)
+            (job,) = window._renewals[lease._handle]
+            await job.out.wait()
+            assert len(window._ordinary) < 2000
+            await renewal
+            for read in reads[::2]:
+                read.cancel()
+            for read in reads[1::2]:  # None is left behind.
+                with contextlib.suppress(errors.NotExecutedError):
+                    await read
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: all their first steps run before the next renewal")
 def test_a_lease_outlasts_a_gather_of_very_many_reads() -> None:
     async def story() -> bool:
         async with AsyncClient(patient()) as client:

@@ -13,6 +13,7 @@ from ._clock import now
 from ._config import Config
 from ._connection import Connection
 from ._lanes import MAX_CONFIRMS, Lane
+from ._pace import Pace
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
 from ._window import Job, Window
@@ -121,7 +122,7 @@ class Session:
         self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
         self.rivals = weakref.WeakValueDictionary[str, Lane]()  # The waits for each name.
         self._identity: _Identity | None = None
-        self._window = Window()
+        self._window, self._pace = Window(), Pace()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
         self._numbering = asyncio.Lock()
         self._finished = asyncio.Event()  # Set when a write finishes.
@@ -291,6 +292,8 @@ class Session:
         """Waits for a place in the window, and gives the time that is left for retries."""
         self.connection.require_same_process()
         began, retry_for = now(), self.config.retry_for
+        if not job.urgent and job.renews is None and (turn := self._pace.admit()):
+            await turn
         try:
             async with at_most(retry_for):
                 if await self._window.enter(job):

@@ -433,6 +433,42 @@ TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
   EXPECT_TRUE(fs::exists(backup));
 }
 
+TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
+  start();
+  const auto saved = [](const ClusterStatus& status, std::uint8_t replica) {
+    const auto& report = status.replicas[replica];
+    return report ? report->status.standing.sync_point : nopaxos::Slot{};
+  };
+  // Beyond `slot` by enough that its disk says so too.
+  const auto await_saved = [&](std::uint8_t replica, nopaxos::Slot slot) {
+    const auto beyond = [&](const ClusterStatus& now) { return lead(saved(now, replica), slot) > 20; };
+    return cluster->await(beyond, 60s).replicas[replica].value().status.end;
+  };
+  const nopaxos::Slot halt = await_saved(0, {});
+  await_saved(0, halt);
+  const std::string key = folder.path() / "late.key";
+  ASSERT_THAT(tidelock("add-principal late " + key + " --read x --timeout 60s"), Exits(0, ""));
+  const ClusterStatus added = await_health();
+  const nopaxos::Slot end =
+      await_saved(1, added.sequencers[added.active_sequencer().value()]->status.saved);
+  cluster->kill(replica_member(1));
+  await_saved(0, await_saved(0, end));
+  for (const std::uint8_t replica : {0, 2, 3, 4}) cluster->kill(replica_member(replica));
+
+  cluster->start(replica_member(1));
+  cluster->await([](const ClusterStatus& now) { return now.replicas[1].has_value(); }, 60s);
+  config.protocol.halt_at_slot = halt.value;
+  std::ofstream(file) << config::format(config, file);
+  cluster->start(replica_member(0));
+  cluster->await(
+      [](const ClusterStatus& now) { return now.replicas[0] && now.replicas[0]->status.halted; },
+      60s);
+  EXPECT_TRUE(eventually([&] {  // On a busy machine a replica may miss a survey.
+    fs::remove(backup);
+    return tidelock("backup " + backup).output.find(" 2 principals") != std::string::npos;
+  }));
+}
+
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {
   start();
   back_up();

@@ -342,6 +342,15 @@ TEST_F(Diagnosing, ADiskOfAnotherHistoryIsTheLastChoiceForABackup) {
   EXPECT_EQ(choose_donor(status), 1);
 }
 
+TEST_F(Diagnosing, AHaltedReplicaCountsForABackupOnlyWithWhatItHasExecuted) {
+  restart_all(Trust::kVerified);
+  status.replicas[0]->status = {.standing = {.sync_point = {100}}, .halted = true, .executed = {80}};
+  status.replicas[1]->status.standing.sync_point = {90};
+  EXPECT_EQ(choose_donor(status), 1);
+  status.replicas[1]->status.standing.sync_point = {70};
+  EXPECT_EQ(choose_donor(status), 0);
+}
+
 TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamed) {
   status.sequencers[0]->status.session.number = {2};
   EXPECT_THAT(first().problem, HasSubstr("session that the replicas' log lacks"));

@@ -82,6 +82,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [revocations-skipped-in-silence](revocations-skipped-in-silence.md): `accept-loss` on a second machine did nothing unless the cluster served.
 - [lost-revocations](lost-revocations.md): **partly open.** A key worked again if its revocation was lost.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
+- [a-folder-that-cannot-be-read](a-folder-that-cannot-be-read.md): a rotation ended the old key, and could not write the new one.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
 - [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.
 - [redirected-proxies](redirected-proxies.md): a copy of a proxy's datagram drew its answers away.

@@ -145,8 +145,8 @@ PrincipalKey read_principal_key(const std::filesystem::path& file) {
 }
 
 void require_writable(const std::filesystem::path& file) {
-  if (::access(absolute(file).parent_path().c_str(), W_OK) != 0) {
-    throw Error("cannot write in the folder of {}; nothing was changed", file.string());
+  if (::access(absolute(file).parent_path().c_str(), R_OK | W_OK | X_OK) != 0) {
+    throw Error("cannot read and write in the folder of {}; nothing was changed", file.string());
   }
   other_owner(file);
 }

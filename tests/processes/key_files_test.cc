@@ -101,6 +101,26 @@ TEST_F(KeyFiles, ARotationByRootKeepsTheOwner) {
   }
 }
 
+// The write would fail only after the old key had ended.
+TEST_F(KeyFiles, NoKeyIsRotatedIntoAFolderThatCannotBeRead) {
+  const fs::path box = folder.path() / "box";
+  fs::create_directory(box);
+  fs::permissions(box, fs::perms::owner_write | fs::perms::owner_exec);
+  const char* unprivileged =
+      ::geteuid() == 0 ? "setpriv --bounding-set=-dac_override,-dac_read_search" : "";
+  Shell probe(fmt::format("{0} '{1}' --version 2>&1 && ! {0} ls '{2}' 2>&1", unprivileged,
+                          TIDELOCK_PROGRAM, box.string()));
+  std::ignore = probe.rest();
+  Shell rotation(fmt::format("{} '{}' rotate-principal ops '{}/ops.key' --grace 0s --timeout 60s "
+                             "-c '{}' 2>&1",
+                             unprivileged, TIDELOCK_PROGRAM, box.string(), file.string()));
+  const std::string said = rotation.rest();
+  fs::permissions(box, fs::perms::owner_all);
+  if (probe.exit_code() != 0) GTEST_SKIP() << "root cannot give up its right to read here";
+  EXPECT_THAT((Ran{rotation.exit_code(), said}), Exits(2, "nothing was changed"));
+  EXPECT_THAT(patiently("get x --key " + key), Exits(0, ""));
+}
+
 // Or a thief could leave the stolen key in /tmp, and be given the next one.
 TEST_F(KeyFiles, OneThatAnyUserCouldHavePlantedIsNotReplaced) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root can give a file away";

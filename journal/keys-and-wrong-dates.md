@@ -13,5 +13,18 @@ Each further run rotated again, and ended the key that had been handed out (D39)
 
 **Cost.** One more number in each line of `cluster.key.revoked`, which no release has written yet.
 
-**Still open.** A grace above zero that ended in the lost writes can come back, for no longer than the date's error or the grace itself. Only dates are left to say how much of it has passed: the surviving disks saw none of it, and a monotonic clock does not outlast a power cut.
-Ending every grace at a loss would deny clients that were promised their time. Expected to fail: `LostKeys.AGraceThatEndedStaysEndedThoughItsRotationsDateWasAhead`.
+## A grace that had ended still came back
+
+**How it showed.** With the same wrong date, a grace above zero that ended in the lost writes came back, for no longer than the date's error or the grace itself.
+
+**Cause.** Only dates are left to say how much of it has passed, and one machine gave both.
+
+**Fix.** `rotate-principal` and `accept-loss` take the replicas' date if a majority of the group is on one side of their own. A grace from another history whose recorded beginning is still over a minute away
+had a wrong date, and is ended: nothing shows that it had time left.
+
+**Tests.** `LostKeys.AGraceIsRecordedByTheReplicasDate` and `LostKeys.AGraceThatEndedStaysEndedThoughItsRotationsDate…`.
+
+**Cost.** A rotation with a grace first surveys the servers: 200 ms more if one is silent, and a fifth of `--timeout` if it cannot reach them. `--grace 0s` does not wait for that.
+
+**Still open, and no fix exists,** if most of those dates were wrong too, or could not be had, by so little that the beginning is not in the future. The record and the disks are then those of a right date and a later rotation, whose grace must go on (D39).
+The surviving disks saw none of the grace, and a monotonic clock does not outlast a power cut. Expected to fail: `LostKeys.AGraceThatEndedStaysEndedThoughMostDates…`.

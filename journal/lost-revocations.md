@@ -27,9 +27,4 @@ that took part in it. What is left is the same in both, and the key must be dead
 
 Expected to fail: `LostKeys.AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo`.
 
-## Two keys that end too soon
-
-**Found by:** an independent tester of the fixes above. Both are open, and no fix was tried yet.
-
-- A lost rotation's date was ahead, and the operator repeated it by hand. That key's serial is below the record's, so the next `accept-loss` ends it (D39). Only `accept-loss` draws its serials above the record. `LostKeys.AKeyFromAfterTheLoss…`.
-- After any accepted loss, `accept-loss` judges later graces by the date too, and cuts one that stood still in an outage (D38). `LostKeys.AGraceFromAfterTheLoss…`.
+The repeats could also end [a key](a-key-from-after-the-loss.md) or [a grace](a-grace-from-after-the-loss.md) that no loss had touched.

@@ -441,7 +441,9 @@ TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
   };
   // Beyond `slot` by enough that its disk says so too.
   const auto await_saved = [&](std::uint8_t replica, nopaxos::Slot slot) {
-    const auto beyond = [&](const ClusterStatus& now) { return lead(saved(now, replica), slot) > 20; };
+    const auto beyond = [&](const ClusterStatus& now) {
+      return lead(saved(now, replica), slot) > 20;
+    };
     return cluster->await(beyond, 60s).replicas[replica].value().status.end;
   };
   const nopaxos::Slot halt = await_saved(0, {});

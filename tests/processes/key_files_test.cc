@@ -111,9 +111,10 @@ TEST_F(KeyFiles, NoKeyIsRotatedIntoAFolderThatCannotBeRead) {
   Shell probe(fmt::format("{0} '{1}' --version 2>&1 && ! {0} ls '{2}' 2>&1", unprivileged,
                           TIDELOCK_PROGRAM, box.string()));
   std::ignore = probe.rest();
-  Shell rotation(fmt::format("{} '{}' rotate-principal ops '{}/ops.key' --grace 0s --timeout 60s "
-                             "-c '{}' 2>&1",
-                             unprivileged, TIDELOCK_PROGRAM, box.string(), file.string()));
+  Shell rotation(
+      fmt::format("{} '{}' rotate-principal ops '{}/ops.key' --grace 0s --timeout 60s "
+                  "-c '{}' 2>&1",
+                  unprivileged, TIDELOCK_PROGRAM, box.string(), file.string()));
   const std::string said = rotation.rest();
   fs::permissions(box, fs::perms::owner_all);
   if (probe.exit_code() != 0) GTEST_SKIP() << "root cannot give up its right to read here";

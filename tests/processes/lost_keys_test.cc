@@ -1,4 +1,6 @@
 // Keys that were issued or ended by writes which the cluster has since lost.
+#include <atomic>
+
 #include "api/administrator.h"
 #include "processes/losing.h"
 #include "processes/wiretap.h"
@@ -35,6 +37,42 @@ class LostKeys : public Losing {
       const bool tells = kind_of(datagram) == seal::Kind::kToClient && keys(admin) != before;
       return tells ? std::vector<Bytes>{} : std::vector{datagram};
     };
+  }
+
+  // The option for a machine that has its own record.
+  [[nodiscard]] std::string on_another_machine() const {
+    config::Config other = config;
+    other.cluster_key = path("other.key");
+    fs::copy_file(config.cluster_key, other.cluster_key);
+    std::ofstream(path("other.toml")) << config::format(other, path("other.toml"));
+    return " -c " + path("other.toml");
+  }
+  void edit_record(const std::function<void(EndedKeys&)>& edit) const {
+    for (EndedKeys ended : read_ended_keys(config)) {
+      withdraw_ended_keys(config, ended);
+      edit(ended);
+      record_ended_keys(config, ended);
+    }
+  }
+  // Until it has nothing more to repeat. On a busy machine a replica may miss a survey.
+  void repeat_what_was_lost() const {
+    ASSERT_TRUE(eventually([&] {
+      return tidelock("accept-loss --confirm keys").output.find("can go on") != std::string::npos;
+    }));
+  }
+  // Two rotations of `leaked` whose dates were a day ahead, and that `accept-loss` did not repeat.
+  void lose_two_rotations_from_tomorrow() {
+    must("add-principal leaked " + path("old.key") + " --read x");
+    leave_two_behind();
+    for (int i = 0; i < 2; ++i) must("rotate-principal leaked " + path("lost.key") + " --grace 0s");
+    std::vector<EndedKeys> lost = read_ended_keys(config);
+    ASSERT_EQ(lost.size(), 2);
+    fs::remove(config.cluster_key.string() + ".revoked");
+    ASSERT_THAT(lose_the_other_three(), Exits(0, "or repeat the change"));
+    for (nopaxos::Credential* key : {&lost[0].below, &lost[1].in_grace, &lost[1].below}) {
+      key->value += leases::credential_of(0, leases::fresh_serial(24 * 3600, 0)).value;
+    }
+    for (const EndedKeys& ended : lost) record_ended_keys(config, ended);
   }
 
   // Replicas 0 and 1 hear of nothing after this.
@@ -186,9 +224,83 @@ TEST_F(LostKeys, AGraceThatEndedStaysEndedThoughItsRotationsDateWasAhead) {
   leave_two_behind();
   ASSERT_TRUE(eventually([&] { return read_with(path("ended.key")).exit == 2; }));
   ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+  EXPECT_THAT(read_with(path("ended.key")), Exits(2, "this key was revoked"));
+}
+
+TEST_F(LostKeys, AGraceIsRecordedByTheReplicasDate) {
+  const nopaxos::Date before = date_now();
+  Shell shell(fmt::format(
+      "LD_PRELOAD='{}' ASAN_OPTIONS=verify_asan_link_order=0 '{}' rotate-principal default {} "
+      "--grace 1h --timeout 5m -c '{}'",
+      LEAPING_DATE, TIDELOCK_PROGRAM, path("new.key"), file.string()));
+  std::ignore = shell.rest();
+  ASSERT_EQ(shell.exit_code(), 0);
+  const std::uint64_t took = lead(date_now(), before);
+  const std::uint64_t began = read_ended_keys(config).back().until.value - DateTick(1h).count();
+  EXPECT_GE(began, before.value);
+  EXPECT_LE(began, before.value + 2 * took);
+}
+
+TEST_F(LostKeys, AGraceThatEndedStaysEndedThoughMostDatesWereALittleAhead) {
+  must("add-principal ended " + path("ended.key") + " --read x");
+  must("rotate-principal ended " + path("new.key") + " --grace 15s");
+  edit_record([](EndedKeys& ended) { ended.until.value += DateTick(1min).count(); });
+  leave_two_behind();
+  ASSERT_TRUE(eventually([&] { return read_with(path("ended.key")).exit == 2; }));
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
   const bool dead = read_with(path("ended.key")).exit == 2;
   if (dead) GTEST_SKIP() << "on a slow machine, the grace that came back may have run out again";
   KNOWN_ISSUE(dead);
+}
+
+TEST_F(LostKeys, ARotationByHandIsAboveEveryLostOneOfItsMachine) {
+  ASSERT_NO_FATAL_FAILURE(lose_two_rotations_from_tomorrow());
+  must("rotate-principal leaked " + path("new.key") + " --grace 0s");
+  repeat_what_was_lost();
+  EXPECT_THAT(read_with(path("new.key")), Exits(0, ""));
+}
+
+TEST_F(LostKeys, ARotationOnAnotherMachineOutlastsTwoLostOnesWhoseDatesWereAhead) {
+  ASSERT_NO_FATAL_FAILURE(lose_two_rotations_from_tomorrow());
+  must("rotate-principal leaked " + path("new.key") + " --grace 0s" + on_another_machine());
+  ASSERT_THAT(read_with(path("new.key")), Exits(0, ""));
+  repeat_what_was_lost();
+  KNOWN_ISSUE(read_with(path("new.key")).exit == 0);
+}
+
+TEST_F(LostKeys, AKeyThatWasIssuedDuringAKilledRotationStaysEnded) {
+  must("add-principal leaked " + path("old.key") + " --read x");
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  Wiretap::Meddler once_released;
+  std::atomic<bool> released = false;
+  // The command writes its record after it has listed the principals, and before it sends a change.
+  const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+    if (released) return once_released(datagram);
+    const bool listed = fs::exists(config.cluster_key.string() + ".revoked");
+    return listed ? std::vector<Bytes>{} : std::vector{datagram};
+  });
+  Shell shell(fmt::format("exec '{}' rotate-principal leaked {} --grace 0s --timeout 10m -c '{}'",
+                          TIDELOCK_PROGRAM, path("new.key"), tap.file.string()));
+  ASSERT_TRUE(eventually([&] { return !read_ended_keys(config).empty(); }));
+  must("rotate-principal leaked " + path("meanwhile.key") + " --grace 0s" + on_another_machine());
+  leave_two_behind();
+  once_released = deaf_after_a_change_of(keys(admin), admin);
+  released = true;
+  ASSERT_TRUE(eventually([&] { return read_with(path("meanwhile.key")).exit == 2; }));
+  shell.signal(SIGKILL);
+  ASSERT_EQ(shell.exit_code(), 128 + SIGKILL);
+  ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
+  KNOWN_ISSUE(read_with(path("meanwhile.key")).exit == 2);
+}
+
+TEST_F(LostKeys, ALineThatCannotBeReadIsNamedAndTheRestAreRepeated) {
+  must("add-principal guest " + path("guest.key") + " --read x");
+  leave_two_behind();
+  std::ofstream(config.cluster_key.string() + ".revoked")
+      << seal::read_keyring(config.cluster_key).cluster().value << " of another shape;";
+  must("revoke-principal guest");
+  EXPECT_THAT(lose_the_other_three(), Exits(4, "line 1 of"));
+  EXPECT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
 }
 
 TEST_F(LostKeys, AKeyFromAfterTheLossStaysValidThoughALostRotationsDateWasAhead) {
@@ -209,7 +321,7 @@ TEST_F(LostKeys, AKeyFromAfterTheLossStaysValidThoughALostRotationsDateWasAhead)
     std::ignore = tidelock("accept-loss --confirm keys");
     return read_with(path("new.key")).exit == 2;
   });
-  KNOWN_ISSUE(stays_valid);
+  EXPECT_TRUE(stays_valid);
 }
 
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheCommandNeverLearnedThatItWas) {
@@ -334,7 +446,7 @@ TEST_F(LostKeys, AGraceFromAfterTheLossStandsStillInAnOutage) {
     std::ignore = tidelock("accept-loss --confirm keys");
     return read_with(path("old.key")).exit == 2;
   });
-  KNOWN_ISSUE(keeps_its_grace);
+  EXPECT_TRUE(keeps_its_grace);
 }
 
 TEST_F(LostKeys, ASecondAcceptLossRepeatsTheRevocationsThatTheFirstCouldNot) {

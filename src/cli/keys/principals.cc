@@ -49,9 +49,9 @@ struct Session {
 
   // `before` is the principal whose keys `request` ends, if it ends any.
   Exit change(const Administer& request, const fs::path& key_file = {},
-              const leases::Principal* before = nullptr) {
+              const leases::Principal* before = nullptr, const ClusterTime& time = {}) {
     if (!key_file.empty()) seal::require_writable(key_file);
-    return conclude(before != nullptr ? end_keys(config, administrator, request, *before)
+    return conclude(before != nullptr ? end_keys(config, administrator, request, *before, time)
                                       : administrator.change(request),
                     key_file);
   }
@@ -228,8 +228,12 @@ struct Rotate : Target {
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     session.require_own_file(found.value(), key_file);
-    return session.change({name, Administer::Rotate{grace, force, draw_serial()}}, key_file,
-                          &found.value());
+    // Only a grace needs the time, so the end of a leaked key waits for no survey.
+    const ClusterTime time =
+        grace > 0ms ? ClusterTime::ask(session.config, timeout / 5) : ClusterTime();
+    const leases::Serial serial = draw_serial(session.config, found.value());
+    return session.change({name, Administer::Rotate{grace, force, serial}}, key_file,
+                          &found.value(), time);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "base/error.h"
@@ -30,9 +31,10 @@ constexpr char kRecorded = ';';
 constexpr char kWithdrawn = '!';  // It cancels one earlier line with the same numbers.
 
 void append(const config::Config& config, const EndedKeys& ended, char end) {
-  const std::string line =
+  std::string line =
       fmt::format("\n{} {} {} {} {} {}{}", cluster_of(config), ended.first.value, ended.below.value,
                   ended.in_grace.value, ended.until.value, ended.grace.count(), end);
+  if (ended.history) line += fmt::format("v2 {};", ended.history->value);
   const config::Path file = file_of(config);
   const std::string action = "write " + file.string();
   constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC;
@@ -49,6 +51,54 @@ void append(const config::Config& config, const EndedKeys& ended, char end) {
   storage::sync_directory(absolute(file).parent_path());
 }
 
+// Whether `line` begins as append() writes it. After a power cut, zeros may stand for the rest.
+bool has_known_shape(std::string line) {
+  constexpr std::size_t kLongest = 200;
+  static const std::regex shape(R"(\d*( \d+){0,4} ?|\d+( \d+){5}([;!](v|v2|v2 \d*|v2 \d+;)?)?)");
+  line.erase(line.find_last_not_of(std::string_view("\0\r", 2)) + 1);
+  return line.size() < kLongest && std::regex_match(line, shape);
+}
+
+struct Record {
+  std::vector<EndedKeys> all;
+  std::size_t strange_line = 0;  // The first one's number, from 1.
+};
+
+Record read_record(const config::Config& config) {
+  std::ifstream in(file_of(config));
+  if (!in && errno == ENOENT) return {};
+  if (!in) throw Error("cannot read {}: {}", file_of(config).string(), net::last_error());
+  const std::uint64_t ours = cluster_of(config);
+  Record record;
+  std::size_t number = 0;
+  for (std::string line; std::getline(in, line);) {
+    ++number;
+    std::istringstream words(line);
+    std::uint64_t cluster = 0;
+    if (words >> cluster && cluster != ours && words.peek() == ' ') continue;
+    if (record.strange_line == 0 && !has_known_shape(line)) record.strange_line = number;
+    if (cluster != ours) continue;
+
+    EndedKeys ended;
+    leases::Millis::rep grace = 0;
+    char end = 0;
+    words >> ended.first.value >> ended.below.value >> ended.in_grace.value >> ended.until.value >>
+        grace >> end;
+    ended.grace = leases::Millis(grace);
+    std::string version;
+    nopaxos::Slot history;
+    if (words >> version >> history.value && version == "v2" && words.peek() == ';') {
+      ended.history = history;
+    }
+    if (end == kRecorded) record.all.push_back(ended);
+    if (end != kWithdrawn) continue;
+    const auto found = std::ranges::find(record.all, ended);
+    if (found != record.all.end()) record.all.erase(found);
+  }
+  if (in.bad()) throw Error("cannot read {}: {}", file_of(config).string(), net::last_error());
+  return record;
+}
+
 }  // namespace
 
 void record_ended_keys(const config::Config& config, const EndedKeys& ended) {
@@ -60,25 +110,16 @@ void withdraw_ended_keys(const config::Config& config, const EndedKeys& recorded
 }
 
 std::vector<EndedKeys> read_ended_keys(const config::Config& config) {
-  std::ifstream in(file_of(config));
-  if (!in && errno == ENOENT) return {};
-  if (!in) throw Error("cannot read {}: {}", file_of(config).string(), net::last_error());
-  const std::uint64_t ours = cluster_of(config);
-  std::vector<EndedKeys> all;
-  for (std::string line; std::getline(in, line);) {
-    std::uint64_t cluster = 0;
-    EndedKeys ended;
-    leases::Millis::rep grace = 0;
-    char end = 0;
-    std::istringstream(line) >> cluster >> ended.first.value >> ended.below.value >>
-        ended.in_grace.value >> ended.until.value >> grace >> end;
-    ended.grace = leases::Millis(grace);
-    if (cluster != ours) continue;
-    if (end == kRecorded) all.push_back(ended);
-    if (end != kWithdrawn) continue;
-    if (const auto found = std::ranges::find(all, ended); found != all.end()) all.erase(found);
-  }
-  return all;
+  return read_record(config).all;
+}
+
+void require_whole_record(const config::Config& config) {
+  const std::size_t line = read_record(config).strange_line;
+  if (line == 0) return;
+  throw Error(
+      "line {} of {} is damaged, or from a later release, and may stand for a revoked key. Use "
+      "that release; or repeat this machine's revocations by hand, and delete the line",
+      line, file_of(config).string());
 }
 
 }  // namespace tidelock::server

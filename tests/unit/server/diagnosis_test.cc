@@ -344,7 +344,8 @@ TEST_F(Diagnosing, ADiskOfAnotherHistoryIsTheLastChoiceForABackup) {
 
 TEST_F(Diagnosing, AHaltedReplicaCountsForABackupOnlyWithWhatItHasExecuted) {
   restart_all(Trust::kVerified);
-  status.replicas[0]->status = {.standing = {.sync_point = {100}}, .halted = true, .executed = {80}};
+  status.replicas[0]->status = {
+      .standing = {.sync_point = {100}}, .halted = true, .executed = {80}};
   status.replicas[1]->status.standing.sync_point = {90};
   EXPECT_EQ(choose_donor(status), 1);
   status.replicas[1]->status.standing.sync_point = {70};

@@ -92,6 +92,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [redirected-proxies](redirected-proxies.md): a copy of a proxy's datagram drew its answers away.
 - [messages-too-large-to-pass-on](messages-too-large-to-pass-on.md): a forged message aborted the server that relayed it.
 - [dead-keys-held-up-a-retirement](dead-keys-held-up-a-retirement.md): a revoked client counted as a user of the old cluster key.
+- [a-retirement-that-forgot](a-retirement-that-forgot.md): after a restart, it cut off a client that had just used the old key.
 - [two-keys-with-one-number](two-keys-with-one-number.md): a stolen cluster key lived on when a rotation began again from an old file.
 - [old-copies-of-the-cluster-key](old-copies-of-the-cluster-key.md): servers that started on an old file took the retired key. One with no disk still does, until it reaches another server.
 - [unlisted-servers-and-the-cluster-key](unlisted-servers-and-the-cluster-key.md): a retirement exited 0 without a sequencer that the operator's configuration lacked.

@@ -35,6 +35,8 @@ struct FromPeer {
 // most wire::kMaxMessage.
 class PeerChannel {
  public:
+  static constexpr Duration kAwayAfter = 30s;  // Of silence. It exceeds any heartbeat interval.
+
   // Between two servers a message may be this long, since nothing is put around it.
   static constexpr std::size_t kFullPlain = wire::kMaxDatagram - sizeof(PeerHeader) - kTagSize;
 
@@ -70,7 +72,6 @@ class PeerChannel {
   static constexpr Party kOperator = kFirstProxy + nopaxos::kMaxProxies;
   static constexpr Party kAllReplicas = kOperator + 1;
   static constexpr std::size_t kMaxRunsPerSender = 16;
-  static constexpr Duration kAwayAfter = 30s;  // Of silence. It exceeds any heartbeat interval.
 
   // What we have heard from one other channel under one cluster key.
   struct Run {

@@ -29,6 +29,85 @@ TEST_F(Proxies, TheOldKeyIsNotRetiredWhileTheirClientsUseIt) {
               Exits(1, "clients still use"));
 }
 
+// A retirement is due once the old key has been unused for a while, whoever saw its last use.
+class Retirement : public Proxies {
+ protected:
+  void begin(std::size_t proxies = 2) {
+    configure(proxies);
+    start_without_failovers();
+    for (const std::uint8_t i : {0, 1}) {
+      if (proxies > 0) cluster->cut_off_clients(sequencer_member(i));
+    }
+    client.reset();
+  }
+  void rotate() const {
+    ASSERT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, "use the new cluster key"));
+  }
+  // For longer than `unused_for`, so that what came before counts for nothing.
+  void idle() const { std::this_thread::sleep_for(unused_for + 1s); }
+  void use_old_key() {
+    used_at = net::now();
+    ASSERT_THAT(tidelock("get x --timeout 60s"), Exits(0, ""));
+  }
+  void expect_no_early_retirement() const {
+    const std::string retire =
+        fmt::format("retire-cluster-key --timeout 60s --unused-for {}s", unused_for.count());
+    ASSERT_TRUE(eventually([&] { return tidelock(retire).exit == 0; }));
+    EXPECT_GE(net::now() - used_at, unused_for);
+  }
+
+  std::chrono::seconds unused_for = 4s;
+  Instant used_at;
+};
+
+TEST_F(Retirement, WaitsForAUseThatASequencerSaw) {
+  begin(0);
+  rotate();
+  idle();
+  use_old_key();
+  expect_no_early_retirement();
+}
+
+TEST_F(Retirement, WaitsForAUseThatAProxySaw) {
+  begin();
+  rotate();
+  idle();
+  use_old_key();
+  expect_no_early_retirement();
+}
+
+TEST_F(Retirement, WaitsForAUseFromBeforeTheRotation) {
+  begin();
+  idle();
+  use_old_key();
+  rotate();
+  expect_no_early_retirement();
+}
+
+TEST_F(Retirement, WaitsForAUseFromBeforeARestart) {
+  begin();
+  rotate();
+  idle();
+  use_old_key();
+  for (const std::uint8_t i : {0, 1}) {
+    cluster->kill(proxy_member(i));
+    cluster->start(proxy_member(i));
+  }
+  expect_no_early_retirement();
+}
+
+TEST_F(Retirement, WaitsForAUseThatARemovedProxySaw) {
+  begin();
+  rotate();
+  unused_for = 35s;  // The servers name a proxy for 30 s after its last word.
+  idle();
+  use_old_key();
+  for (const std::uint8_t i : {0, 1}) cluster->kill(proxy_member(i));
+  config.proxies.clear();
+  std::ignore = save(config, "tidelock.toml");
+  expect_no_early_retirement();
+}
+
 TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
   configure(2);
   start_without_failovers();

@@ -177,8 +177,10 @@ struct Retire : Rollout {
       if (!may_step()) return blame_laggards(options, kThenRepeat);
       if (!force && old_key_in_use()) {
         return fail(options, Exit::kRefused,
-                    "clients still use keys that come from the old cluster key; give them new "
-                    "ones with `tidelock rotate-principal`, or cut them off with --force");
+                    "clients still use keys that come from the old cluster key, or it is too soon "
+                    "after the rotation or a frontend's start or end to tell. Give them new "
+                    "ones with `tidelock rotate-principal` and wait for --unused-for, or cut them "
+                    "off with --force");
       }
       keyring.drop_older_keys();
       if (!save()) return blame_overlap(options);

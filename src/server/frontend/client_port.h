@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "frontend/frontend.h"
+#include "net/clock.h"
 #include "net/outbox.h"
 #include "net/poller.h"
 #include "seal/gate.h"
@@ -64,7 +64,10 @@ class ClientPort final : frontend::Outlet {
   seal::Gate gate_;
 
   Instant now_;
-  std::optional<Instant> old_key_used_at_;  // By a client that its retirement would cut off.
+  // By a client that its retirement would cut off. We cannot vouch for the time before we started,
+  // or before that key became the old one, so those count as uses.
+  Instant old_key_used_at_ = net::now();
+  seal::Epoch current_key_ = keys_.key().current;
   Drops drops_;
   std::size_t socketful_ = kMaxBacklog / kLeastRoom;  // The most that waited when it began.
   std::size_t read_ = 0;                              // Of this socketful.

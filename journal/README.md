@@ -61,6 +61,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-copy-from-before-a-rebuild](a-copy-from-before-a-rebuild.md): one old copy stopped the group after a power cut.
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.
 - [a-code-that-kept-changing](a-code-that-kept-changing.md): views that failed kept `accept-loss` from being confirmed.
+- [an-old-machine-hid-its-successor](an-old-machine-hid-its-successor.md): `status` blamed the network while a replaced machine still ran.
 - [backup-from-a-lone-leader](backup-from-a-lone-leader.md): without a majority, the last leader gave no backup.
 - [what-a-marker-still-knows](what-a-marker-still-knows.md): a machine that had not rebooted knew of lost writes and higher tokens, and nobody asked it.
 - [one-wrong-date-of-three](one-wrong-date-of-three.md): **partly open.** With three replicas, one clock moved the tokens ahead, and a restore lowered them.

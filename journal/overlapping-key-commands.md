@@ -15,6 +15,7 @@ Each writer makes a draft, deletes all other drafts, tests its condition, and re
 so it was made after that began, and so after the second's draft. Then the first's sweep deleted that draft, which cannot have been renamed. A writer whose draft is gone begins again.
 
 `init` and `restore` also add to the configuration, so they take turns by a lock on that file. No other command takes it.
+Any local user who can read the file can hold that lock. The command then changes nothing, exits 2 after 30 s, and names the file; no server takes the lock. We leave that, since the same user could bind the servers' ports.
 
 **Tests.** `Overlaps.*`, which stop a command before its draft or before its rename, and run another meanwhile.
 

@@ -126,6 +126,31 @@ TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   EXPECT_TRUE(load.goes_on());
 }
 
+TEST_F(Lifecycle, AnOldMachineThatStillRunsDoesNotHideItsSuccessor) {
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;  // So that no link lapses.
+  const std::uint8_t leader = start().leader().value();
+  const std::uint8_t moved = (leader + 1) % 5;
+  config::Replica& it = config.replicas[moved];
+  it = {it.address.with_port(7420), folder.path() / "new", it.marker_directory / "new"};
+  fs::create_directory(it.data);
+  write_config();
+  Tether tether;
+  std::ignore = Process::spawn(
+      {TIDELOCK_PROGRAM, {"replica", std::to_string(moved), "--config", file}, "/dev/null"},
+      tether);
+  ASSERT_TRUE(eventually([&] { return tidelock(fmt::format("replace {}", moved)).exit == 0; }));
+
+  Operator admin(config);
+  Instant unheard_at = net::now();  // Each machine tries its links ten times a second.
+  EXPECT_TRUE(eventually([&] {
+    const ClusterStatus status = admin.survey(10s);
+    const bool heard =
+        status.replicas[leader] && status.replicas[moved] && status.unheard_by(leader).empty();
+    if (!heard) unheard_at = net::now();
+    return net::now() - unheard_at > 5s;
+  }));
+}
+
 // A controller kills a silent sequencer only if some other server answers it.
 TEST_F(Lifecycle, AControllerFollowsTheReplicasToTheirNewMachines) {
   start();

@@ -2,8 +2,6 @@
 
 [8bf0a10](released-under-a-thread.md) missed this case.
 
-[A later rule](whose-block.md) replaced this fix, and says what is open now.
-
 **Found by:** an independent tester of that fix.
 
 **How it showed.** In `async with outer: async for lease in rows(): await to_thread(step)`, `outer` was revoked. The lease of the block in `rows` was released at once, and the step ran 3 s into the next holder's lease.

@@ -1,7 +1,5 @@
 # A Python block in an async generator was not cancelled
 
-[A later rule](whose-block.md) replaced this fix, and says what is open now.
-
 **Found by:** an independent tester of the clients.
 
 **How it showed.** A generator with an `async with lease` was stepped by `wait_for(anext(job), 5)`. It took 49 steps in the next holder's lease, and went on (D15).

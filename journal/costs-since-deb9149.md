@@ -43,8 +43,6 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL. A cancelled block ends only when all the children of its `gather` have.
 - A Python block that is cancelled for doubt [keeps its name](released-under-a-thread.md) until its last `safe_until`, and so do the blocks around and inside it, and those of the generators that it drops.
 - Python sets up [256 ordinary calls](a-burst-of-python-calls.md) in a turn of its event loop, so a call behind a burst is refused later.
-- Some Python blocks that mostly worked are [refused](whose-block.md#cost): those in a generator whose steps run in tasks of their own, or that no loop reads, and an unawaited `enter_async_context` on a bare stack.
-  After any doubt in the process, a generator that is closed early keeps its name until its last `safe_until`.
 - A cut between the sequencers causes no failover, unless the standby would serve more frontends. Calls [take a detour](stranded-clients.md) through one replica, and the standby's probes add 700 kB a second each way.
 - A client that stalls for 100 ms, and has no reply, [tries other frontends](a-long-search.md#the-search-still-counted-turns) beside its own.
 - A frontend whose link keeps losing renewals [probes](a-lossy-proxy.md#most-proxies-were-lossy) up to 800 times a second.

@@ -2,8 +2,6 @@
 
 Two regressions, of [10e07ef](blocks-in-generators.md) and [1fa3c89](python-blocks-outlived-their-leases.md).
 
-[A later rule](whose-block.md) replaced this fix, and says what is open now.
-
 **Found by:** an independent tester of that fix.
 
 **How it showed.** Both break D15.

@@ -60,4 +60,4 @@ The cost: a callback for each of those steps, even if the block drops its cancel
 just as if that task had entered it (`test_work_stops_though_a_helper…`). The cost: each block reads its task's done callbacks as it begins, which are private too. And if a helper leaks an open block, doubt now cancels the task that waited for it.
 
 **Still open** (`test_work_stops_though_a_helper…[unawaited]`). If nobody waits for that helper yet when it enters the block, nothing names a task: asyncio does not record who started one.
-Guessing from who refers to the stack would cancel bystanders. A helper that is nothing but `enter_async_context` is [now refused](whose-block.md).
+Guessing from who refers to the stack would cancel bystanders.

@@ -2,8 +2,6 @@
 
 Seven faults that [65231f9](generators-cancelled-the-wrong-task.md) brought or left. asyncio does not say which task reads a generator, so the library infers it.
 
-[A later rule](whose-block.md) replaced this fix, and says what is open now.
-
 **Found by:** an independent tester of that fix.
 
 ## Fixed
@@ -15,9 +13,9 @@ A class's `async def __anext__` in a task of its own still counts as a consumer,
 **A false `InDoubtError`** (a regression). A consumer got it by detaching its lease and finishing the generator with no pause, if the first step had run in a task of its own.
 The block passed to the consumer only at a check in doubt. Now the task that ends a block counts as its own. Test: `test_a_consumer_may_detach_and_finish_the_generator`.
 
-## Left open at the time
+## Still open
 
-Each showed on a real cluster, and got a test that was expected to fail.
+Each showed on a real cluster, and has a test that is expected to fail, in `clients/python/tests`. The README's known issues name them.
 
 | how it showed | cause |
 |---|---|
@@ -37,4 +35,4 @@ And a task that closes an ended task's exit stack then waits without limit for a
 The other three need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md); the error that ended the loop; or the task of every step. No fix was written for them.
 
 **The price of the fix for two step tasks,** found by an independent tester of it: a reader that is itself a generator is passed over, so if it fails and its error is kept, its supervisor can be cancelled later.
-The old bug was worse. `test_a_failed_generator_passes_no_block…` shows it.
+The old bug was worse. `test_a_failed_generator_passes_no_block…` is expected to fail.

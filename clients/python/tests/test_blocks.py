@@ -360,13 +360,9 @@ async def _by_a_helper(how: str, work: Coroutine[Any, Any, object]) -> None:
     ],
 )
 def test_work_stops_though_a_helper_put_its_lease_on_a_bare_exit_stack(name: str, how: str) -> None:
-    async def set_up(stack: contextlib.AsyncExitStack, lease: AsyncLease) -> None:
-        await stack.enter_async_context(lease)  # With no coroutine around it, this is refused.
-
     async def work(lease: AsyncLease) -> None:
         stack = contextlib.AsyncExitStack()
-        enter = set_up if how == "unawaited" else contextlib.AsyncExitStack.enter_async_context
-        await _by_a_helper(how, enter(stack, lease))
+        await _by_a_helper(how, stack.enter_async_context(lease))
         lease._until = now()
         try:
             with pytest.raises(asyncio.CancelledError):

@@ -1,4 +1,4 @@
-"""A block in an async generator that yields once is run by whichever task takes the next step."""
+"""A block in an async generator is run by whichever task takes the generator's next step."""
 
 import asyncio
 import contextlib
@@ -18,15 +18,16 @@ def name(request: pytest.FixtureRequest) -> str:
     return f"python/{request.node.name}"
 
 
-async def _job(lease: AsyncLease) -> Job:
+async def _job(lease: AsyncLease, step: float = 30) -> Job:
     async with lease:
         yield
         lease._until = now()
-        await asyncio.sleep(30)
+        await asyncio.sleep(step)
+        yield
 
 
 async def _step(job: Job) -> None:
-    await anext(job, None)
+    await anext(job)
 
 
 async def _unawaited(job: Job) -> None:
@@ -77,23 +78,15 @@ def test_a_step_is_cancelled_though_it_begins_after_the_doubt(name: str) -> None
 
 @pytest.mark.xfail(reason="a known issue: nothing tells the library that a step begins")
 def test_a_short_step_is_cancelled_too(name: str) -> None:
-    worked_on: list[bool] = []
-
-    async def short(lease: AsyncLease) -> Job:
-        async with lease:
-            yield
-            worked_on.append(await asyncio.sleep(0, True))
-
     async def story() -> None:
         async with AsyncClient(patient()) as client:
-            job = short(lease := await client.acquire(name, ttl=LONG, auto_renew=False))
+            job = _job(lease := await client.acquire(name, ttl=LONG, auto_renew=False), step=0)
             await _unawaited(job)
             lease._until = now()
             await asyncio.sleep(0.3)
             try:
                 with pytest.raises(errors.InDoubtError):
-                    await anext(job, None)
-                assert not worked_on
+                    await anext(job)
             finally:
                 await job.aclose()
 
@@ -102,9 +95,9 @@ def test_a_short_step_is_cancelled_too(name: str) -> None:
 
 def test_a_consumer_is_cancelled_between_steps_and_nobody_else_after_it(name: str) -> None:
     async def consume(job: Job, lease: AsyncLease) -> None:
-        async for _ in job:
-            lease._until = now()
-            await asyncio.sleep(30)
+        await asyncio.wait_for(anext(job), LONG)
+        lease._until = now()
+        await asyncio.sleep(30)
 
     async def story() -> None:
         async with AsyncClient(patient()) as client:
@@ -133,9 +126,7 @@ def test_any_step_may_give_the_lease_up_and_go_on(name: str, how: str) -> None:
     async def story() -> None:
         async with AsyncClient(patient()) as client:
             job = steps(await client.acquire(name, ttl=LONG))
-            async for _ in job:
-                break
-            for _ in range(2):
+            for _ in range(3):
                 await _take("wait", job)
 
     asyncio.run(story())

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import enum
-import inspect
 import math
 import weakref
 from collections.abc import Coroutine
@@ -12,9 +11,8 @@ from . import _messages as m
 from . import errors
 from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
-from ._scope import callers, scope_of
 from ._session import Session, at_most, expect
-from ._tasks import Task, Work, left_behind, tasks_inside, work_of
+from ._tasks import Task, Work, heirs_of, next_doubt_of, running_generators, tasks_inside, work_of
 
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
@@ -22,7 +20,6 @@ _ITS_GENERATOR = object()  # In place of a task: the generator that a block is i
 
 # The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
 _winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
-_last_doubt = -math.inf  # When any block was last cancelled for doubt, or raised InDoubtError.
 
 
 class Standing(enum.Enum):
@@ -59,11 +56,6 @@ def _is_doubt(error: BaseException | None) -> bool:
     return isinstance(error, errors.InDoubtError)
 
 
-def _note_doubt() -> None:
-    global _last_doubt
-    _last_doubt = now()
-
-
 class AsyncLease:
     """A name that was granted. If you drop it, it is no longer renewed.
 
@@ -72,7 +64,6 @@ class AsyncLease:
     if another task gives the lease up. A block that outlasts the lease is cancelled again until it
     ends. A cancellation stops no thread, so that release waits for the last `safe_until`.
     A lease has one block at a time, and a block does not begin unless the lease is safe.
-    A generator that yields inside a block must be read in a loop, or yield only once.
     """
 
     def __init__(
@@ -91,7 +82,8 @@ class AsyncLease:
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
-        self._generator: FrameType | None = None  # The one that yields inside the block.
+        # The innermost that the block is in. An outer one's frame would keep it from being dropped.
+        self._generator: FrameType | None = None
         self._entry = session.renewer.add(self) if auto_renew else None
 
     def __copy__(self) -> Self:
@@ -159,7 +151,7 @@ class AsyncLease:
             self._until = max(self._until, until)
 
     def _who_asks(self) -> object:
-        if self._generator and self._generator in callers():
+        if self._generator and self._generator in running_generators():
             return _ITS_GENERATOR
         return _caller()
 
@@ -258,26 +250,19 @@ class AsyncLease:
             self._session.give_back(self._handle)
 
     def _in_doubt(self) -> errors.InDoubtError:
-        _note_doubt()
         return errors.InDoubtError(f"the lease with token {self.token} fell into doubt, or ended")
 
     async def __aenter__(self) -> Self:
         task = asyncio.current_task()
         assert task
-        scope = await scope_of(task, getattr(inspect.currentframe(), "f_back", None))
         self._claim_block()
         if not self.safe:
             self._in_block = False
             await self._release_after_block(wait=False)
             raise self._in_doubt()
-        if scope.refusal:
-            self._in_block = False
-            await self._release_after_block()  # As if the block's first line had raised.
-            raise RuntimeError(scope.refusal)
-        self._loop, self._generator = task.get_loop(), scope.generator
-        self._heirs = scope.heirs
-        amid_doubt = scope.generator and any(each._loop is self._loop for each in [*_winding_down])
-        self._calm_since = -math.inf if amid_doubt else now()
+        self._loop, self._generator = task.get_loop(), next(iter(running_generators()), None)
+        self._heirs = heirs_of(task, in_generator=bool(self._generator))
+        self._doubts = [next_doubt_of(each) for each in self._heirs if self._generator]
         self._guard_task(task, task.cancelling())
         self._guard = self._loop.call_soon(self._check_block)
         return self
@@ -289,8 +274,8 @@ class AsyncLease:
     def _find_task(self) -> Task | None:
         """The task that is inside the block, or else the first of its heirs that has not ended.
 
-        A block outlives a helper task that entered it into an exit stack, and another task may
-        go on with a generator.
+        A block outlives a helper task that entered it into an exit stack, and each step of a
+        generator may have another task.
         """
         if self._generator or self._task() not in self._heirs[:1]:
             inside = tasks_inside(self._loop)
@@ -315,7 +300,6 @@ class AsyncLease:
             self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
         elif not (task := self._find_task()):
-            self._let_go_of_work()
             if not self._generator:
                 return
             nap = LONGEST_NAP - now() % LONGEST_NAP  # All look for a next step in the same turn.
@@ -337,23 +321,7 @@ class AsyncLease:
         self._work.follow(task)
         self._cancels += task.cancel()
         _winding_down.add(self)
-        _note_doubt()
         return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
-
-    def _let_go_of_work(self) -> None:
-        """What a cancelled task left running must stop, though the block or its task has ended."""
-        work, self._work = self._work, None
-        if work and work.running() and (tasks := left_behind(work, self._task())):
-            grace = max(self.safe_until - now(), self._ttl / 8)
-            self._loop.call_later(grace, self._stop, tasks, Work(), 1)
-
-    def _stop(self, tasks: list[Task], work: Work, count: int) -> None:
-        if tasks := [each for each in {*tasks, *work.running()} if not each.done()]:
-            for task in tasks:
-                work.follow(task)
-                task.cancel()
-            nap = 0 if count % _CANCELS_IN_A_ROW else self._ttl / 200
-            self._loop.call_later(min(nap, LONGEST_NAP), self._stop, tasks, work, count + 1)
 
     def _cancelling(self) -> int:
         return task.cancelling() if (task := self._task()) else 0
@@ -376,8 +344,7 @@ class AsyncLease:
         await self._leave_block(ending)
 
     async def _leave_block(self, ending: BaseException | None) -> None:
-        self._let_go_of_work()
-        standing, self._in_block, self._heirs = self.standing, False, []
+        standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
         taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
         _winding_down.discard(self)
         if self._guard:
@@ -391,8 +358,8 @@ class AsyncLease:
         # Work that must stop, under this lease or another, cannot wait out a partition here.
         own_or_inner = self._cancels > 0 or _is_doubt(ending)
         outer = _winding_down and (task := asyncio.current_task() or task) and task.cancelling()
-        # A generator is not told why it is closed, so any doubt since it began may be the cause.
-        dropped = isinstance(ending, GeneratorExit) and _last_doubt >= self._calm_since
+        # A generator is closed some time after its consumer was cancelled, and by another task.
+        dropped = isinstance(ending, GeneratorExit) and any(each.is_set() for each in self._doubts)
         await self._release_after_block(wait=not (own_or_inner or outer or dropped))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
         if interrupted or (ending is None and unsafe):

@@ -8,15 +8,13 @@ import contextlib
 import functools
 import gc
 import inspect
-import itertools
-import sys
 import weakref
 from collections.abc import Callable, Iterator
 from types import AsyncGeneratorType, FrameType, FunctionType, MethodType
 from typing import Any
 
 Task = asyncio.Task[Any]
-WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
+_WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
 _END_OF_GROUP = getattr(asyncio.TaskGroup.__aexit__, "__code__", None)
 # What `anext`, `athrow` and `aclose` give. Each refers first to what it runs.
 _STEPS = ("async_generator_asend", "async_generator_athrow", "anext_awaitable")
@@ -35,17 +33,19 @@ def _coroutines(task: object) -> Iterator[tuple[object, FrameType]]:
         step = getattr(step, f"{prefix}_await", None)
 
 
-def variables(frame: FrameType) -> dict[str, object]:
-    """Before Python 3.13, `f_locals` leaves a copy in the frame, which would keep leases alive."""
-    found = dict(copy := frame.f_locals)
-    ours_alone = type(copy) is dict and sys.getrefcount(copy) <= 3
-    if ours_alone and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-        copy.clear()
+def running_generators() -> list[FrameType]:
+    """The async generators that the caller is in, from the innermost, but no context managers."""
+    found, frame = [], inspect.currentframe()
+    while frame:
+        is_generator, outer = frame.f_code.co_flags & inspect.CO_ASYNC_GENERATOR, frame.f_back
+        if is_generator and not (outer and outer.f_globals is vars(contextlib)):
+            found.append(frame)
+        frame = outer
     return found
 
 
 def _awaited_in(frame: FrameType) -> list[object]:
-    if frame.f_code is WAIT_FOR:
+    if frame.f_code is _WAIT_FOR:
         return [frame.f_locals.get("fut")]
     if frame.f_code is _END_OF_GROUP:
         return list(getattr(frame.f_locals.get("self"), "_tasks", ()))
@@ -88,6 +88,8 @@ class Work:
         while todo:
             found: set[Task] = set()
             for task in todo:
+                if doubt := _next_doubt_of.pop(task, None):
+                    doubt.set()
                 if task.done():
                     self._tasks.discard(task)
                     continue
@@ -98,18 +100,16 @@ class Work:
 
 
 _work_of: weakref.WeakValueDictionary[weakref.ref[Task], Work] = weakref.WeakValueDictionary()
+_next_doubt_of: weakref.WeakKeyDictionary[Task, asyncio.Event] = weakref.WeakKeyDictionary()
 
 
 def work_of(task: Task) -> Work:
     return _work_of.setdefault(weakref.ref(task), Work())
 
 
-def left_behind(work: Work, task: Task | None) -> list[Task]:
-    """The part of the work that the task no longer waits for."""
-    awaited = Work()
-    if task:
-        awaited.follow(task)
-    return list({*work.running()} - {*awaited.running()})
+def next_doubt_of(task: Task) -> asyncio.Event:
+    """Set when the task is next found among the work of a block that was cancelled for doubt."""
+    return _next_doubt_of.setdefault(task, asyncio.Event())
 
 
 def _after_next_step(task: Task, method: weakref.WeakMethod[Callable[[Task], None]]) -> None:
@@ -146,22 +146,16 @@ def _waiting_for(task: Task) -> list[Task]:
     return [each for each in futures[1:] if isinstance(each, asyncio.Task)]
 
 
-def heirs_of(task: Task) -> list[Task]:
-    """The task that enters a block, and those that the block passes to, in turn, if that ends."""
-    return [task, *_waiting_for(task)]
+def heirs_of(task: Task, *, in_generator: bool) -> list[Task]:
+    """The task that enters a block, and those that the block passes to, in turn, if that ends.
 
-
-def caller_of_wait_for(task: Task) -> tuple[Task, list[FrameType]] | None:
-    """The task that is in `wait_for` for this one, and its frames from the innermost."""
-    for waiter in _waiting_for(task)[:1]:
-        frames = [frame for _, frame in _coroutines(waiter)][::-1]
-        if frames and frames[0].f_code is WAIT_FOR and task in _awaited_in(frames[0]):
-            return waiter, frames
-    return None
-
-
-def is_unawaited(task: Task) -> bool:
-    return not getattr(task, "_callbacks", True)
+    A generator has one consumer: the first of these that runs more than an `anext`.
+    """
+    heirs = [task, *_waiting_for(task)]
+    for count, heir in enumerate(heirs, 1):
+        if in_generator and type(heir.get_coro()).__name__ not in _STEPS:
+            return heirs[:count]
+    return heirs
 
 
 def _open_in(holder: object) -> Iterator[object]:
@@ -170,27 +164,11 @@ def _open_in(holder: object) -> Iterator[object]:
         methods = [each[-1] for each in getattr(holder, "_exit_callbacks", ())]
     else:
         methods = gc.get_referents(holder)  # `async with` keeps the method in its frame.
-    for method, following in itertools.pairwise([*methods, None]):
-        is_method = isinstance(method, MethodType | FunctionType)
-        if is_method and getattr(method, "__name__", "") == "__aexit__":
-            yield (manager := getattr(method, "__self__", following))  # As from Python 3.14.
+    for method in methods:
+        if isinstance(method, MethodType) and getattr(method, "__name__", "") == "__aexit__":
+            yield (manager := method.__self__)
             if type(manager).__module__ == "contextlib":
                 yield from _open_in(getattr(manager, "gen", manager))
-
-
-def _read_by(step: object, frame: FrameType) -> Iterator[FrameType]:
-    """The generators that a coroutine is in an `async for` over, and those that they read."""
-    held = [each for each in gc.get_referents(step) if isinstance(each, AsyncGeneratorType)]
-    # `async for` has a reference of its own, beside those of the variables.
-    code = frame.f_code
-    for name, value in variables(frame).items() if held else ():
-        in_cell = name in code.co_cellvars + code.co_freevars
-        if isinstance(value, AsyncGeneratorType) and value in held and not in_cell:
-            held.remove(value)
-    for generator in held:
-        if generator.ag_frame and not generator.ag_running:
-            yield generator.ag_frame
-            yield from _read_by(generator, generator.ag_frame)
 
 
 @functools.cache
@@ -201,5 +179,5 @@ def tasks_inside(loop: asyncio.AbstractEventLoop) -> dict[int, Task]:
         id(each): task
         for task in asyncio.all_tasks(loop)
         for step, frame in _coroutines(task)
-        for each in (frame, *_open_in(step), *_read_by(step, frame))
+        for each in (frame, *_open_in(step))
     }

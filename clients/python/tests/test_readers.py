@@ -1,0 +1,216 @@
+"""However one task reads a generator with a block in it, the block begins, and doubt stops it."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from typing import Any, Self
+
+import pytest
+from support import patient
+
+from tidelock import AsyncClient, AsyncLease, errors, now
+
+LONG = 600
+Rows = AsyncGenerator[Any, None]
+Work = Callable[[], Awaitable[None]]
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+def _tell(name: str, story: Callable[[AsyncLease, Work], Awaitable[None]]) -> None:
+    """The story's `work` puts the lease into doubt, and has to be cancelled."""
+
+    async def tell() -> None:
+        async def work() -> None:
+            lease._until = now() + LONG / 5
+            await asyncio.sleep(30)
+            pytest.fail("it worked on")
+
+        async with AsyncClient(patient()) as client:
+            await story(lease := await client.acquire(name, ttl=LONG, auto_renew=False), work)
+
+    asyncio.run(tell())
+
+
+async def _rows(lease: AsyncLease) -> Rows:
+    async with lease:
+        while True:
+            yield True
+
+
+async def _take(rows: Rows) -> list[object]:
+    async for row in rows:
+        return [row]
+    return []
+
+
+async def _wait(step: Awaitable[object]) -> object:
+    await asyncio.wait([task := asyncio.ensure_future(step)])
+    return task.result()
+
+
+async def _wait_for(step: Awaitable[object]) -> object:
+    return await asyncio.wait_for(step, LONG)
+
+
+async def batches(rows: Rows) -> Rows:
+    while batch := await _take(rows):
+        yield batch
+
+
+async def comprehension(rows: Rows) -> Rows:
+    while True:
+        yield [await anext(rows) for _ in range(3)]
+
+
+async def without_header(rows: Rows) -> Rows:
+    await _take(rows)
+    async for row in rows:
+        yield row
+
+
+@pytest.mark.parametrize("step", [_wait_for, _wait])
+@pytest.mark.parametrize("stage", [batches, comprehension, without_header])
+def test_the_reader_of_a_later_stage_is_cancelled(name: str, stage: Any, step: Any) -> None:
+    async def story(lease: AsyncLease, work: Work) -> None:
+        rows = _rows(lease)
+        async with contextlib.aclosing(rows), contextlib.aclosing(stage(rows)) as staged:
+            with pytest.raises(asyncio.CancelledError):
+                while await step(anext(staged)):
+                    await work()
+
+    _tell(name, story)
+
+
+class _Cursor:
+    def __init__(self, rows: Rows) -> None:
+        self._rows = rows
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def fetch(self) -> object:
+        return await anext(self._rows)
+
+    async def __anext__(self) -> object:
+        return await self.fetch()
+
+
+async def loop(rows: Any, work: Work) -> None:
+    async for _ in rows:
+        await work()
+
+
+async def cursor(rows: Rows, work: Work) -> None:
+    await loop(_Cursor(rows), work)
+
+
+async def peek_first(rows: Rows, work: Work) -> None:
+    await anext(rows)
+    await loop(rows, work)
+
+
+async def helper(rows: Rows, work: Work) -> None:
+    while await _Cursor(rows).fetch():
+        await work()
+
+
+async def heartbeat(rows: Rows, work: Work) -> None:
+    while await _wait(anext(rows)):
+        await work()
+
+
+@pytest.mark.parametrize("read", [loop, cursor, peek_first, helper, heartbeat])
+def test_any_reader_is_cancelled(name: str, read: Any) -> None:
+    async def story(lease: AsyncLease, work: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            with pytest.raises(asyncio.CancelledError):
+                await read(rows, work)
+
+    _tell(name, story)
+
+
+def test_a_reader_needs_no_frame_of_its_own(name: str) -> None:
+    """Compiled code has none, as in a streaming handler of grpc.aio."""
+
+    async def handler(lease: AsyncLease, work: Work) -> Rows:
+        async with lease:
+            while True:
+                await work()
+                yield True
+
+    async def story(lease: AsyncLease, work: Work) -> None:
+        with pytest.raises(errors.InDoubtError):
+            await asyncio.ensure_future(anext(handler(lease, work)))
+
+    _tell(name, story)
+
+
+def test_a_block_may_follow_an_error_that_was_caught(name: str) -> None:
+    """A generator that is resumed by `throw` does not see its reader's frame."""
+
+    async def rows(lease: AsyncLease) -> Rows:
+        failing = (running := asyncio.get_running_loop()).create_future()
+        running.call_soon(failing.set_exception, ValueError())
+        with contextlib.suppress(ValueError):
+            await failing
+        async with lease:
+            while True:
+                yield True
+
+    async def story(lease: AsyncLease, work: Work) -> None:
+        async with contextlib.aclosing(rows(lease)) as source:
+            with pytest.raises(asyncio.CancelledError):
+                await loop(source, work)
+
+    _tell(name, story)
+
+
+@pytest.mark.parametrize("how", ["attribute", "finally"])
+def test_a_generator_may_call_a_job_with_an_exit_stack(name: str, how: str) -> None:
+    class Job:
+        stack = contextlib.AsyncExitStack()
+
+        async def run(self, lease: AsyncLease, work: Work) -> None:
+            try:
+                async with self.stack if how == "attribute" else contextlib.nullcontext():
+                    await self.stack.enter_async_context(lease)
+                    await work()
+            finally:
+                await self.stack.aclose()
+
+    async def progress(lease: AsyncLease, work: Work) -> Rows:
+        while True:
+            await Job().run(lease, work)
+            yield True
+
+    async def story(lease: AsyncLease, work: Work) -> None:
+        with pytest.raises((errors.InDoubtError, asyncio.CancelledError)):
+            await anext(progress(lease, work))
+
+    _tell(name, story)
+
+
+@pytest.mark.parametrize("end", ["fails", "is-cancelled"])
+def test_a_generator_that_yields_once_spares_the_supervisor(name: str, end: str) -> None:
+    async def once(lease: AsyncLease) -> Rows:
+        async with lease:
+            yield True
+
+    async def worker(fixture: Rows, work: Work) -> None:
+        await anext(fixture)
+        if end == "fails":
+            raise ValueError("its own")
+        await work()
+
+    async def story(lease: AsyncLease, work: Work) -> None:
+        async with contextlib.aclosing(once(lease)) as fixture:
+            (error,) = await asyncio.gather(worker(fixture, work), return_exceptions=True)
+            assert isinstance(error, ValueError if end == "fails" else asyncio.CancelledError)
+            lease._until = now()
+            await asyncio.sleep(0.3)
+
+    _tell(name, story)

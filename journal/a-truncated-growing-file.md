@@ -12,6 +12,18 @@
 
 **Cost.** One `fstat` for each write to a growing file. Prepared segments do not grow.
 
-**Limit.** A truncation between that check and its write still leaves a hole that only the next start finds, like [bytes changed in place](../docs/guarantees.md#files-that-change-under-a-running-replica).
-An independent tester of that fix hit it in 3 of 51 truncations, so it is a known issue: `GrowingFile.ThatIsTruncatedJustBefore…`.
-Untried: `SEEK_HOLE` after each such write, which would condemn sound files where the filesystem stores zeros as holes; or `O_APPEND`, and a check of the size afterwards.
+## A truncation between the check and its write
+
+**Found by:** an independent tester of that fix, in 3 of 51 truncations.
+
+**Cause.** No check before a write can see a truncation that follows it, and the write then gives the size back.
+
+**Fix.** After such a write, the page just before it is read back, and must be as it was written. A truncation takes the end of a file, so if it took any earlier data, it took some of that page.
+`SEEK_HOLE` would miss the loss of less than a block, and condemn filesystems that store zeros as holes. `O_APPEND` does not suit a journal that writes its last page again.
+
+**Tests.** `GrowingFile.ThatIsTruncatedJustBefore…` and `…ThatLosesOneByte…`.
+
+**Cost.** One read of a page for each write that reaches the end of its file. The journal's thread makes those writes, and not io_uring. Every write has up to two more pages checksummed.
+
+**Limit.** A truncation at that very moment still goes unnoticed if it takes only zeros, as from a spare segment, or what the write puts back. The file then has all its bytes, so nothing is lost.
+`GrowingFile.ThatIsASpareSegment…` is expected to fail. A last byte of 1 in each piece of a spare passed it, and was taken out again: the tests that damage a journal find its end by the zeros.

@@ -105,20 +105,61 @@ void Directory::remember(const std::string& file, int descriptor) const {
   written_.try_emplace(file, Written{copy, status.st_size});
 }
 
-void Directory::note_size(const std::string& file, off_t at_least) const {
+void Directory::note_write(const std::string& file, off_t offset, ByteView pages) const {
+  const off_t end = offset + std::ssize(pages);
+  pages.remove_prefix(pages.size() - std::min(pages.size(), 2 * kPage));
   const std::lock_guard lock(mutex_);
   const auto found = written_.find(file);
-  if (found != written_.end()) found->second.size = std::max(found->second.size, at_least);
+  if (found == written_.end() || pages.empty()) return;
+  found->second.size = std::max(found->second.size, end);
+  for (; !pages.empty(); pages.remove_prefix(kPage)) {
+    const off_t page_end = end - off_t(pages.size() - kPage);
+    found->second.last_pages[page_end / kPage % 2] = {page_end,
+                                                      checksum(pages.substr(0, kPage), 0)};
+  }
 }
 
-bool Directory::would_hide_truncation(const std::string& file, off_t end) const {
-  std::unique_lock lock(mutex_);
+Directory::Written Directory::known(const std::string& file) const {
+  const std::lock_guard lock(mutex_);
   const auto found = written_.find(file);
-  if (found == written_.end() || end < found->second.size) return false;
-  const Written written = found->second;
-  lock.unlock();
+  return found == written_.end() ? Written{} : found->second;
+}
+
+bool Directory::reaches_end(const std::string& file, off_t end) const {
+  return end >= known(file).size;
+}
+
+void Directory::require_size(const std::string& file) const {
+  const Written written = known(file);
   struct stat status {};
-  return ::fstat(written.descriptor->get(), &status) == 0 && status.st_size < written.size;
+  if (written.descriptor && ::fstat(written.descriptor->get(), &status) == 0 &&
+      status.st_size < written.size) {
+    fail_as_changed(file, "truncated");
+  }
+}
+
+// A truncation takes the end of the file, so it has zeroed that page's end, if it took anything.
+void Directory::require_page_before(const std::string& file, off_t offset) const {
+  const Page page = known(file).last_pages[offset / kPage % 2];
+  if (page.end != offset) return;
+  PageBuffer buffer;
+  const std::optional<ByteView> found = read_page(file, offset - off_t{kPage}, buffer);
+  if (!found || checksum(*found, 0) == page.checksum) return;
+  require_files_in_place();
+  fail_as_changed(file, "overwritten or truncated");
+}
+
+std::optional<ByteView> Directory::read_page(const std::string& file, off_t offset,
+                                             PageBuffer& buffer) const {
+  const int opened = try_open(file, O_RDONLY);
+  if (opened < 0) return std::nullopt;
+  const net::Descriptor descriptor(opened, "open " + file);
+  // A cached page would slow the journal's next write.
+  ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+  const std::span<char> page = buffer.room(kPage);
+  const ssize_t got = ::pread(descriptor.get(), page.data(), kPage, offset);
+  if (got < 0) return std::nullopt;
+  return ByteView(page.data(), got);
 }
 
 void Directory::forget(const std::string& file) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "net/descriptor.h"
+#include "storage/posix/page_buffer.h"
 
 namespace tidelock::storage {
 
@@ -29,9 +31,16 @@ class Directory {
   // Likewise if a file that was opened for writing has lost its name or has shrunk, other than by
   // rename() or remove().
   void require_files_in_place() const;
-  void note_size(const std::string& file, off_t at_least) const;  // After a write.
-  // Whether a write that ends there would hide a truncation, by giving the file its size back.
-  [[nodiscard]] bool would_hide_truncation(const std::string& file, off_t end) const;
+  void note_write(const std::string& file, off_t offset, ByteView pages) const;  // Once it is done.
+
+  // A write that reaches the known end of its file would give a truncated file its size back. So
+  // the size is checked before such a write, and the page just before it is read back afterwards.
+  [[nodiscard]] bool reaches_end(const std::string& file, off_t end) const;
+  void require_size(const std::string& file) const;
+  void require_page_before(const std::string& file, off_t offset) const;
+  // From the disk, into `buffer`. Nothing if the read fails.
+  [[nodiscard]] std::optional<ByteView> read_page(const std::string& file, off_t offset,
+                                                  PageBuffer& buffer) const;
 
   [[nodiscard]] std::vector<std::string> files() const;  // Sorted.
   [[nodiscard]] bool has(const std::string& file) const;
@@ -51,11 +60,17 @@ class Directory {
   [[noreturn]] void fail_as_changed(const std::string& file, std::string_view how) const;
 
  private:
+  struct Page {
+    off_t end = -1;
+    std::uint64_t checksum = 0;
+  };
   struct Written {
     std::shared_ptr<net::Descriptor> descriptor;  // It keeps the inode's number from being reused.
     off_t size = 0;
+    std::array<Page, 2> last_pages{};  // Two, since the journal writes its last page again.
   };
 
+  [[nodiscard]] Written known(const std::string& file) const;
   void remember(const std::string& file, int descriptor) const;
   void forget(const std::string& file) const;
 

@@ -14,11 +14,12 @@ void FileWriter::write(const DiskWrite& write) {
     open(write.file, sync_each_write);
   }
   const int fd = descriptor_.get();
-  auto offset = static_cast<off_t>(write.offset);
-  ByteView rest = buffer_.hold(write.bytes);
-  if (directory_.would_hide_truncation(file_, offset + std::ssize(rest))) {
-    directory_.fail_as_changed(file_, "truncated");
-  }
+  const auto start = static_cast<off_t>(write.offset);
+  const ByteView pages = buffer_.hold(write.bytes);
+  const bool reaches_end = directory_.reaches_end(file_, start + std::ssize(pages));
+  if (reaches_end) directory_.require_size(file_);
+  off_t offset = start;
+  ByteView rest = pages;
   while (!rest.empty()) {
     const ssize_t written = ::pwrite(fd, rest.data(), rest.size(), offset);
     if (written > 0) {
@@ -30,7 +31,8 @@ void FileWriter::write(const DiskWrite& write) {
       directory_.fail_to_write(file_, errno);
     }
   }
-  if (!write.bytes.empty()) directory_.note_size(file_, offset);
+  if (reaches_end) directory_.require_page_before(file_, start);
+  directory_.note_write(file_, start, pages);
   if (write.sync == Sync::kWholeFile) {
     if (::fdatasync(fd) != 0) directory_.fail_to_write(file_, errno);
     // After an earlier process's failed sync, the cache may hold pages that the disk does not.

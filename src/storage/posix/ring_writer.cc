@@ -33,8 +33,9 @@ bool RingWriter::start(const DiskWrite& write) {
   if (!usable_ || write.sync != Sync::kThisWrite || write.bytes.size() > kMaxWrite) return false;
   if (write.file != file_ && !open(write.file)) return false;
   const ByteView bytes = buffer_.hold(write.bytes);
-  end_ = static_cast<off_t>(write.offset + bytes.size());
-  if (directory_.would_hide_truncation(file_, end_)) return false;  // The thread reports it.
+  offset_ = static_cast<off_t>(write.offset);
+  // Its checks would hold up the caller.
+  if (directory_.reaches_end(file_, offset_ + std::ssize(bytes))) return false;
   io_uring_prep_write(io_uring_get_sqe(&ring_), descriptor_.get(), bytes.data(), bytes.size(),
                       write.offset);
   usable_ = io_uring_submit(&ring_) == 1;
@@ -51,9 +52,9 @@ RingWriter::Progress RingWriter::progress() {
     directory_.fail_to_write(file_, -result);
   }
   io_uring_cqe_seen(&ring_, completion);
-  const std::size_t size = std::exchange(in_flight_, {}).size();
-  if (std::cmp_not_equal(result, size)) return Progress::kGivenUp;
-  directory_.note_size(file_, end_);
+  const ByteView pages = std::exchange(in_flight_, {});
+  if (std::cmp_not_equal(result, pages.size())) return Progress::kGivenUp;
+  directory_.note_write(file_, offset_, pages);
   return Progress::kDone;
 }
 

@@ -25,7 +25,8 @@ class RingWriter {
   RingWriter& operator=(const RingWriter&) = delete;
   ~RingWriter();
 
-  // False if the write needs a thread: it is large, its file is new, or io_uring is not allowed.
+  // False if the write needs a thread: it is large, it reaches the end of its file, or io_uring is
+  // not allowed.
   [[nodiscard]] bool start(const DiskWrite& write);
   // Of the write that was started. Throws an Error, at every call, if the disk failed it.
   [[nodiscard]] Progress progress();
@@ -41,7 +42,7 @@ class RingWriter {
   net::Descriptor descriptor_;
   PageBuffer buffer_;
   ByteView in_flight_;
-  off_t end_ = 0;  // Of that write, in its file.
+  off_t offset_ = 0;  // Of that write, in its file.
 };
 
 }  // namespace tidelock::storage

@@ -1,8 +1,6 @@
 #include "storage/posix/tamper_check.h"
 
-#include <fcntl.h>
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -86,13 +84,9 @@ void TamperCheck::read_back_samples() {
 
 // A read that fails shows nothing.
 bool TamperCheck::differs_on_disk(const Sample& sample) {
-  const int opened = directory_.try_open(sample.file, O_RDONLY);
-  if (opened < 0) return false;
-  const net::Descriptor file(opened, "open a segment");
-  ::fcntl(file.get(), F_SETFL, O_DIRECT);  // A cached page would slow the journal's next write.
-  const std::span<char> page = buffer_.room(kPage);
-  const ssize_t got = ::pread(file.get(), page.data(), kPage, static_cast<off_t>(sample.offset));
-  return got >= 0 && ByteView(page.data(), got) != sample.page;
+  const std::optional<ByteView> page =
+      directory_.read_page(sample.file, static_cast<off_t>(sample.offset), buffer_);
+  return page && *page != sample.page;
 }
 
 }  // namespace tidelock::storage

@@ -13,6 +13,7 @@
 
 #include "net/clock.h"
 #include "storage/file_header.h"
+#include "storage/segment_pool.h"
 #include "unit/storage/machine.h"
 #include "wire/codec.h"
 
@@ -250,12 +251,48 @@ TEST_F(GrowingFile, ThatIsTruncatedJustBeforeAWriteFailsTheDisk) {
   const std::uintmax_t size = fs::file_size(file);
   fs::resize_file(file, 4 * kPage);
   fs::resize_file(file, size);
+  EXPECT_THAT([&] { append_page(Lane::kSnapshot); }, fails_saying("truncated"));
+}
+
+// The journal writes its last page again, which mends that page alone. One byte leaves no hole.
+TEST_F(GrowingFile, ThatLosesOneByteJustBeforeItsLastPageIsWrittenAgainFailsTheDisk) {
+  const auto write = [&](std::uint64_t page, std::size_t size) {
+    const Ticket written =
+        disk->submit(Lane::kJournal, {"grows", page * kPage, Bytes(size, 'x'), Sync::kThisWrite});
+    while (disk->finished(Lane::kJournal) < written) std::this_thread::yield();
+  };
+  for (const bool prepared : {false, true}) {
+    begin();
+    shell("rm -f grows");
+    if (prepared) disk->write_now({"grows", 0, Bytes(4 * kPage, '\0'), Sync::kWholeFile});
+    write(0, 2 * kPage + 10);
+    write(2, 20);
+    const fs::path file = options.directory / "grows";
+    fs::resize_file(file, 2 * kPage - 1);
+    fs::resize_file(file, 4 * kPage);
+    EXPECT_THAT([&] { write(2, kPage + 30); }, fails_saying("truncated")) << prepared;
+  }
+}
+
+// The hole reads back as the zeros that it replaces.
+TEST_F(GrowingFile, ThatIsASpareSegmentIsNoException) {
+  begin();
+  disk->write_now({.file = "grows"});
+  SegmentPool pool(*disk, {.segment_bytes = 64 * kPage, .piece_bytes = kPage}, {"grows"});
+  pool.offer("grows");
+  pool.poll();
+  const Ticket idle = disk->submit(Lane::kPreparation, {.file = "grows"});
+  while (disk->finished(Lane::kPreparation) < idle) std::this_thread::yield();
+  const fs::path file = options.directory / "grows";
+  const std::uintmax_t size = fs::file_size(file);
+  fs::resize_file(file, size / 2);
+  fs::resize_file(file, size);
   try {
-    append_page(Lane::kSnapshot);
-    write_for(1s);
+    while (fs::file_size(file) < 64 * kPage) pool.poll();
   } catch (const Error&) {
     return;  // A periodic check may fall between the two sizes.
   }
+  ASSERT_EQ(disk->read("grows", 0, 64 * kPage), Bytes(64 * kPage, '\0'));
   GTEST_SKIP() << "failed as expected, a known issue: the hole goes unnoticed";
 }
 

@@ -19,15 +19,21 @@ Neither rule affects safety. Both stories failed before. Seed 9400336 now passes
 
 **Cost.** If the unheard replicas are of no use, each candidate loses one election of 1 s, at most once in 64 s. If the other sequencer would have worked without the laggard, a third failover can come 6.4 s later than before.
 
+## Giving way too seldom, and too late
+
+**Found by:** an independent tester of that fix, on real processes.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| The same outage a second time lasted over 45 s. | A candidate gave way only once in 64 s, even if that had helped. | The guess does not count if a call is answered before the slow write could have ended. | `NeededDisk.TheSameCandidate…` |
+| Where the unheard replica was of no use, a failover beside a disk of 1.4 s took 12.6 s, and not 8.4 s. | Candidates gave way 1 s apart, so each one's promise took the slow disk another write. | They give way after two timeouts, as they did for their own disk. The two rules are now one. | `NeededDisk.AReplicaThatOnlySequencersHear…` |
+
+**Cost.** Candidates now also give way for a needed disk that would have answered within 1 s. If that is in vain, each loses one election of 0.1 s, at most once in 64 s.
+
 ## Still open
 
 The third story is expected to fail. No fix has been tried: it would have to abandon a snapshot that is being published, which is the storage's business and not the detector's.
 A needed replica whose snapshots take much longer than 6.4 s can still lose its sequencer before it is done.
 That is `NeededDisk.ALongSnapshot…`.
 
-**Found by** an independent tester of that fix, on real processes, and open:
-
-- A candidate gives way only once in 64 s, even if that helped. The same outage a second time lasted over 45 s. `NeededDisk.TheSameCandidate…`.
-- Where the unheard replica is of no use, candidates give way in vain: a failover beside a disk of 1.4 s took 12.6 s, against 8.4 s before the fix. The old bug was worse, so the fix stays. `NeededDisk.AReplicaThatOnlySequencersHear…`.
-
-The same tester found the stories less strict than the two seeds that they had replaced, so those seeds run again, and the third story must end within 30 s.
+The tester found the stories less strict than the two seeds that they had replaced, so those seeds run again, and the third story must end within 30 s.

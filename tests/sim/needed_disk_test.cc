@@ -54,7 +54,7 @@ TEST(NeededDisk, ACandidateThatNeedsAVerySlowDiskMakesWayForOneThatDoesNot) {
   EXPECT_EQ(late, 0);
 }
 
-// A candidate gives way only once in 64 s, even if that helped.
+// A candidate gives way only once in 64 s, unless that helped.
 TEST(NeededDisk, TheSameCandidateMakesWayInASecondOutage) {
   Cluster cluster({.seed = 1});
   ReplicaHost& leader = cluster.leader();
@@ -87,7 +87,7 @@ TEST(NeededDisk, TheSameCandidateMakesWayInASecondOutage) {
   const bool in_time = call->ended();
   cluster.eventually(
       "the call ends", [&] { return call->ended(); }, 60s);
-  KNOWN_ISSUE(in_time);
+  EXPECT_TRUE(in_time);
 }
 
 // The sound sequencer needs the slow disk's vote, and is replaced before that disk has written a
@@ -158,8 +158,8 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   KNOWN_ISSUE(late == 0);
 }
 
-// The replica that only the sequencers hear is of no use. Each candidate that gives way for it
-// costs one more write on the slow disk, which every majority needs.
+// The replica that only the sequencers hear is of no use. The candidates that give way for it
+// must not each cost one more write on the slow disk, which every majority needs.
 TEST(NeededDisk, AReplicaThatOnlySequencersHearDelaysAnElectionNoMoreThanADeadOne) {
   const auto call_ends_in_time = [](bool dead) {
     Cluster cluster({.seed = 1});
@@ -175,7 +175,7 @@ TEST(NeededDisk, AReplicaThatOnlySequencersHearDelaysAnElectionNoMoreThanADeadOn
     return in_time;
   };
   ASSERT_TRUE(call_ends_in_time(/*dead=*/true));
-  KNOWN_ISSUE(call_ends_in_time(/*dead=*/false));
+  EXPECT_TRUE(call_ends_in_time(/*dead=*/false));
 }
 
 }  // namespace

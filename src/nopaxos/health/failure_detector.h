@@ -78,6 +78,7 @@ class FailureDetector {
   StarvationMeter starvation_;
   Instant decided_at_;
   std::optional<Instant> answered_at_;
+  Instant avoided_write_ends_;
   bool timed_out_ = false;    // The last verdict came from a timeout.
   bool failed_last_ = false;  // No other replica has stood since this one failed.
 };

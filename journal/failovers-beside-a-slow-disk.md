@@ -30,10 +30,23 @@ Neither rule affects safety. Both stories failed before. Seed 9400336 now passes
 
 **Cost.** Candidates now also give way for a needed disk that would have answered within 1 s. If that is in vain, each loses one election of 0.1 s, at most once in 64 s.
 
+## A failover made the needed snapshot useless
+
+The third story's snapshot was not out of date when the replica became needed: the stamps that it had buffered led from there to the log's end.
+
+**Cause.** The leader took the wait for a stall, and failed over. A new session empties that buffer, and the logs had been trimmed, so the replica needed a second snapshot.
+
+**Fix.** The wait of 6.4 s also comes before the first failover, if the replicas that the leader or any sequencer hears have no majority without that laggard. No failover could be answered sooner.
+The second failover does not wait, so a leader that is itself at fault still steps down.
+
+**Test.** `NeededDisk.AReplicaThatIsNeeded…`. **Cost.** If such a laggard is stuck through the leader's fault, the first failover comes up to 6.4 s later.
+
 ## Still open
 
-The third story is expected to fail. No fix has been tried: it would have to abandon a snapshot that is being published, which is the storage's business and not the detector's.
-A needed replica whose snapshots take much longer than 6.4 s can still lose its sequencer before it is done.
-That is `NeededDisk.ALongSnapshot…`.
+Seed 9400154 still takes 14 s, and was not traced again. Its leader is faulty too, so its failover cannot wait. `Sweep.CallsEndInTimeThough…` is expected to fail. To abandon a useless snapshot was not tried.
+
+A needed replica whose snapshots take much longer than 6.4 s still loses its sequencer before it is done, and with it that snapshot. That is `NeededDisk.ALongSnapshot…`.
+No fix was tried. The leader cannot see whether a laggard makes progress, so a longer wait would also delay a failover that would work. Its reports would have to say so, or the leader would have to keep
+its log from the snapshot on, and both change the messages.
 
 The tester found the stories less strict than the two seeds that they had replaced, so those seeds run again, and the third story must end within 30 s.

@@ -137,7 +137,7 @@ TEST(NeededDisk, ALongSnapshotDoesNotCostTheSoundSequencerItsOffice) {
   KNOWN_ISSUE(call->ended());
 }
 
-// One snapshot would be written in time. But the replica first finishes one that is out of date.
+// One snapshot would be written in time. But a failover meanwhile would make it useless.
 TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   std::uint64_t late = 0;
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
@@ -155,7 +155,7 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
     ASSERT_TRUE(large_call_ends_in_time(cluster) || large_call_ends_in_time(cluster))
         << "it is a delay, and no standstill";
   }
-  KNOWN_ISSUE(late == 0);
+  EXPECT_EQ(late, 0);
 }
 
 // The replica that only the sequencers hear is of no use. The candidates that give way for it

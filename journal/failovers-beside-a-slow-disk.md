@@ -26,9 +26,9 @@ Neither rule affects safety. Both stories failed before. Seed 9400336 now passes
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | The same outage a second time lasted over 45 s. | A candidate gave way only once in 64 s, even if that had helped. | The guess does not count if a call is answered before the slow write could have ended. | `NeededDisk.TheSameCandidate…` |
-| Where the unheard replica was of no use, a failover beside a disk of 1.4 s took 12.6 s, and not 8.4 s. | Candidates gave way 1 s apart, so each one's promise took the slow disk another write. | They give way after two timeouts, as they did for their own disk. The two rules are now one. | `NeededDisk.AReplicaThatOnlySequencersHear…` |
+| Where the unheard replica was of no use, a failover beside a disk of 1.4 s took 12.6 s, and not 8.4 s. | Candidates gave way 1 s apart, so each one's promise took the slow disk another write. | If one write takes over 1 s, they give way after two timeouts. | `NeededDisk.AReplicaThatOnlySequencersHear…` |
 
-**Cost.** Candidates now also give way for a needed disk that would have answered within 1 s. If that is in vain, each loses one election of 0.1 s, at most once in 64 s.
+To give way that early for any slow disk was tried first. In seed 61002176 candidates then spent their one guess on short writes, and a call took 20 s.
 
 ## A failover made the needed snapshot useless
 

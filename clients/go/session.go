@@ -19,8 +19,17 @@ type session struct {
 	unfinished atomic.Int64  // Writes that close should wait for.
 	givingUp   tokenSet
 
+	registration *registration // Nil unless one has been sent, and has given no identity yet. numbering guards it.
+
 	identityMu sync.Mutex // Also guards the fields of every identity.
 	identity   *identity  // Nil while it has none.
+}
+
+// A registration outlives the call that began it: a copy may yet be executed, and only copies with the
+// same nonce get the same identity. It ends with that identity, whose numbers must not start again.
+type registration struct {
+	nonce     opaque
+	firstSent Instant
 }
 
 type identity struct {
@@ -151,9 +160,12 @@ func (s *session) number(ctx context.Context, t *task, op operation) (*numbered,
 		if w := s.nextNumber(t); w != nil {
 			return w, nil
 		}
-		r := s.call(ctx, register{randomOpaque()}, t.urgent)
+		if s.registration == nil {
+			s.registration = &registration{randomOpaque(), Now()}
+		}
+		r := s.call(ctx, register{s.registration.nonce}, t.urgent)
 		if handle, ok := handleUsedBy(op); ok && failedAs(r, failedFull) { // There may be room for a holder.
-			r = s.call(ctx, registerHolder{randomOpaque(), handle}, t.urgent)
+			r = s.call(ctx, registerHolder{s.registration.nonce, handle}, t.urgent)
 		}
 		if r == nil {
 			break
@@ -164,7 +176,8 @@ func (s *session) number(ctx context.Context, t *task, op operation) (*numbered,
 		}
 		s.identityMu.Lock()
 		s.identity = &identity{registered: who, done: map[uint64]bool{},
-			awaitingRoom: map[uint64]chan struct{}{}, lastSeen: Now(), holdsUntil: longAgo}
+			awaitingRoom: map[uint64]chan struct{}{}, lastSeen: s.registration.firstSent, holdsUntil: longAgo}
+		s.registration = nil
 		go s.keepIdentity(s.identity, who.IdleLimit/8)
 		s.identityMu.Unlock()
 	}

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from . import _messages as m
 from . import errors
 from ._clock import now
+from ._codec import Opaque
 from ._config import Config
 from ._connection import Connection
 from ._lanes import MAX_CONFIRMS, Lane
@@ -122,6 +123,8 @@ class Session:
         self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
         self.rivals = weakref.WeakValueDictionary[str, Lane]()  # The waits for each name.
         self._identity: _Identity | None = None
+        # The nonce of a registration that has given no identity yet, and when it was first sent.
+        self._registration: tuple[Opaque, float] | None = None
         self._window, self._pace = Window(), Pace()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
         self._numbering = asyncio.Lock()
@@ -344,12 +347,19 @@ class Session:
         if (result := await self._send(write, m.Resolve())) is not None:
             self.give_back(*m.handles_won(operation, result))
 
-    async def _register(self, job: Job, handle: m.Handle | None) -> m.Result | None:
-        """If there is no room for a newcomer, there may be for a holder."""
-        result = await self.connection.call(m.Register(m.new_secret()), job)
+    async def _register(self, job: Job, handle: m.Handle | None) -> _Identity | None:
+        """The nonce outlives this call: a copy may yet be executed, and only copies with the same
+        nonce get the same identity. It ends with that identity, whose numbers must not start again.
+        """
+        nonce, first_sent = self._registration = self._registration or (m.new_secret(), now())
+        result = await self.connection.call(m.Register(nonce), job)
+        # If there is no room for a newcomer, there may be for a holder.
         if handle and isinstance(result, m.Failed) and result.reason is m.Reason.FULL:
-            return await self.connection.call(m.RegisterHolder(m.new_secret(), handle), job)
-        return result
+            result = await self.connection.call(m.RegisterHolder(nonce, handle), job)
+        if result is None:
+            return None
+        registered, self._registration = expect(m.Registered, result), None
+        return _Identity(registered.client, registered.idle_limit, first_sent)
 
     async def _number(self, job: Job, handle: m.Handle | None) -> _Numbered | None:
         checked = False
@@ -357,11 +367,9 @@ class Session:
             while not self.connection.closed:
                 who = self._identity
                 if not who:
-                    result = await self._register(job, handle)
-                    if result is None:
+                    self._identity = await self._register(job, handle)
+                    if not self._identity:
                         break
-                    registered = expect(m.Registered, result)
-                    self._identity = _Identity(registered.client, registered.idle_limit, now())
                     self._start_keepalives(self._identity)
                 elif who.may_be_evicted(self.connection.key_changed_at) and not checked:
                     if not (checked := await self._send_keepalive(who)):

@@ -1,0 +1,17 @@
+# Go and Python registered a new identity at each retry
+
+**Found by:** an independent tester of the clients.
+
+**How it showed.** One client made its first write during an outage of 4 s, with a deadline of 200 ms. When service was back it had filled its principal's
+`--max-clients` alone. Its own wait ended as `full`, and other runners were refused for 5 minutes (D14, P5b).
+
+**Cause.** The service gives one identity to all copies of a `Register` with the same nonce. Go and Python drew a new nonce whenever a call had given up, though its copy was still on its way.
+
+**Fix.** The nonce belongs to the client, and lasts until it has given an identity. That identity counts as last seen when the nonce was first sent, since it may be that old.
+
+No identity is shared, and no numbers start again. The service looks a nonce up under its connection, which no other client has, and a forked child cannot use. A nonce is dropped
+before its identity's first write, so a registration after an eviction has a new one.
+
+**Test.** `TestRegistrationsThatGetNoAnswerMakeOneIdentity` and `test_registrations_that_get_no_answer…`.
+
+**Cost.** One keepalive, if the registration took over half of `client_idle`.

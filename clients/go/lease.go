@@ -16,7 +16,8 @@ type Standing string
 
 const (
 	Held Standing = "held"
-	// InDoubt is safe for now, but a quarter of the TTL is left or it was revoked. Wind down.
+	// InDoubt is safe for now, but a quarter of the TTL is left, it was revoked, or its client was
+	// closed. Wind down.
 	InDoubt Standing = "in_doubt"
 	// Lapsed is not safe. Lease time pauses in an outage, so a renewal may yet return it to Held,
 	// with the same token and no other holder in between.
@@ -205,16 +206,19 @@ func (l *Lease) end(how Standing) {
 
 // review returns the standing, and ends the spell unless that is Held.
 func (l *Lease) review() Standing {
-	now := Now()
+	now, closed := Now(), l.client.open.Err() != nil
 	if l.ending == "" && l.revoked && now >= l.until {
 		l.end(Lost)
 	}
-	if l.ending == "" && !l.revoked && now < l.until.Add(-l.ttl/4) {
+	if l.ending == "" && !l.revoked && !closed && now < l.until.Add(-l.ttl/4) {
 		return Held
 	}
-	if l.revoked {
+	switch {
+	case l.revoked:
 		l.doubt(causeRevoked)
-	} else {
+	case closed:
+		l.doubt(causeClosed)
+	default:
 		l.doubt(causeInDoubt)
 	}
 	if l.ending != "" {

@@ -116,3 +116,10 @@ func TestALateGrantForATicketIsKeptEvenWithManualRenewal(t *testing.T) {
 	network.loseRequests.Store(false)
 	failsAs(t, errOf(redeemed()), nil)
 }
+
+func TestALeaseIsInDoubtOnceItsClientIsClosed(t *testing.T) {
+	c := connect(t, patient(t))
+	lease := must(c.TryAcquire(ctx, t.Name(), forAnHour))
+	c.Close()
+	equal(t, []any{lease.Standing(), lease.Safe()}, []any{InDoubt, true})
+}

@@ -199,3 +199,9 @@ def test_the_end_of_a_block_waits_for_the_outcome_of_a_transfer(name: str, revok
     with (network := Relay()).carrying(patient()) as remote:
         remote._loop.run(story(remote._client))
         eventually(lambda: remote.get(name).holder_count == 0)
+
+
+def test_a_lease_is_in_doubt_once_its_client_is_closed(name: str) -> None:
+    with Client(patient()) as client:
+        lease = client.acquire(name, ttl=LONG)
+    assert (lease.standing, lease.safe) == (Standing.IN_DOUBT, True)

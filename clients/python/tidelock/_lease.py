@@ -24,7 +24,7 @@ _winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
 
 class Standing(enum.Enum):
     HELD = "held"
-    # Safe for now, but a quarter of the TTL is left or it was revoked. Wind down.
+    # Safe for now, but a quarter of the TTL is left, it was revoked, or its client is closed.
     IN_DOUBT = "in_doubt"
     # Not safe. Lease time pauses in an outage, so a renewal may yet return it to HELD, with the
     # same token and no other holder in between.
@@ -115,7 +115,8 @@ class AsyncLease:
             return self._ending
         if left <= 0:
             return Standing.LOST if self._revoked else Standing.LAPSED
-        return Standing.IN_DOUBT if self._revoked or left <= self._ttl / 4 else Standing.HELD
+        renewable = not (self._revoked or self._session.closing)
+        return Standing.HELD if renewable and left > self._ttl / 4 else Standing.IN_DOUBT
 
     async def wait_for_doubt(self) -> None:
         """Returns as soon as it is anything but HELD, or its client is closed."""

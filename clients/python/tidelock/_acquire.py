@@ -65,6 +65,7 @@ class Waiter:
         # A turn that it won too late, or may have won. If it then gets nothing, this is how it
         # ends, since any other failure would say that it had never held the name.
         self._lost_turn: errors.Error | None = None
+        self._failure: errors.Error | None = None  # Of the last attempt.
 
     async def acquire(self, name: str, terms: m.Terms) -> AsyncLease:
         """A client's waits for one name ask one at a time, in the order that they began.
@@ -84,6 +85,14 @@ class Waiter:
             rivals.leave(first)
 
     async def _acquire(self, name: str, terms: m.Terms) -> AsyncLease:
+        try:
+            return await self._ask_until_over(name, terms)
+        finally:
+            # An error that we kept would be in a cycle with the frames of its traceback. Those have
+            # the caller's leases, which would be renewed until the next collection.
+            self._failure = self._lost_turn = None
+
+    async def _ask_until_over(self, name: str, terms: m.Terms) -> AsyncLease:
         pause = _FIRST_PAUSE
         while True:
             wait = min(self._left, self._session.config.max_wait)
@@ -95,14 +104,14 @@ class Waiter:
                 return await self._stand_in_line(m.Handle(won.place, operation.secret), won)
             # It is in its own way, missed its turn, heard of its grant too late, or met an outage.
             except (errors.BusyError, errors.TooLateError, *_SILENCE) as error:
-                failure: errors.Error = error
+                self._failure = error
             except errors.GoneError:
-                failure = errors.BusyError(_WAIT_IS_OVER)
+                self._failure = errors.BusyError(_WAIT_IS_OVER)
             except errors.Error as error:
                 raise self._lost_turn or error from None
             await asyncio.sleep(min(pause, self._left))
             if not self._left or self._session.closing:
-                raise self._lost_turn or failure
+                raise self._lost_turn or self._failure
             pause = min(2 * pause, _LONGEST_PAUSE)
 
     @property

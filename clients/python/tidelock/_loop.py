@@ -68,7 +68,7 @@ class Loop:
         if not started:
             work.close()
             raise errors.NotExecutedError("nothing was done: the client is closed")
-        return started[0].result()
+        return started.pop().result()  # Or its error would be in a cycle with the caller's frame.
 
     def stop(self, close: Callable[[], Awaitable[None]] | None = None) -> None:
         """Runs `close`, and returns when every call has ended, as each then soon does."""

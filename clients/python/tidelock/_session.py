@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import math
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
 from . import _messages as m
@@ -54,21 +54,36 @@ def expect(kind: type[T], result: m.Result) -> T:
     raise errors.UnknownError(f"the service answered with an unexpected {result}")
 
 
-@contextlib.asynccontextmanager
-async def at_most(seconds: float | None) -> AsyncIterator[None]:
-    """Leaves the block, with no error, when the time is up."""
-    task, limit = asyncio.current_task(), asyncio.timeout(seconds)
+class _AtMost:
+    """Not a generator: from Python 3.12, an error that is thrown into one ends up in a cycle."""
+
+    def __init__(self, seconds: float | None) -> None:
+        self._limit = asyncio.timeout(seconds)
+
+    async def __aenter__(self) -> None:
+        self._cancels_before = _cancelling()
+        await self._limit.__aenter__()
+
+    async def __aexit__(self, kind: Any, error: BaseException | None, trace: Any) -> bool:
+        try:
+            await self._limit.__aexit__(kind, error, trace)
+        except TimeoutError:
+            return True
+        if isinstance(error, asyncio.CancelledError):
+            # Before 3.11.3, this is how the time is up in a task that has been cancelled earlier.
+            return self._limit.expired() and _cancelling() <= self._cancels_before
+        return isinstance(error, TimeoutError)
+
+
+def _cancelling() -> int:
+    task = asyncio.current_task()
     assert task
-    cancels_before = task.cancelling()
-    try:
-        async with limit:
-            yield
-    except TimeoutError:
-        pass
-    except asyncio.CancelledError:
-        # Before 3.11.3, this is how the time is up in a task that has been cancelled earlier.
-        if not limit.expired() or task.cancelling() > cancels_before:
-            raise
+    return task.cancelling()
+
+
+def at_most(seconds: float | None) -> _AtMost:
+    """Leaves the block, with no error, when the time is up."""
+    return _AtMost(seconds)
 
 
 @dataclasses.dataclass
@@ -233,7 +248,8 @@ class Session:
 
         def forget(task: asyncio.Task[T]) -> None:
             self._tasks.remove(task)
-            with contextlib.suppress(errors.Error, asyncio.CancelledError):
+            # Raising an Error here would put it in a cycle with the task, and so keep its frames.
+            if not (task.cancelled() or isinstance(task.exception(), errors.Error)):
                 task.result()
 
         task = asyncio.create_task(work)

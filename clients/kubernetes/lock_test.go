@@ -145,3 +145,42 @@ func TestAnEmptyIdentityIsRefused(t *testing.T) {
 		t.Fatal("every candidate without an identity would lead")
 	}
 }
+
+// Only an elector that thinks that it leads must be kept from a new lease.
+func TestACandidateThatHasSteppedDownTakesAFreeNameAtOnce(t *testing.T) {
+	t.Parallel()
+	client, err := tidelock.Open(os.Getenv("TIDELOCK_CONFIG"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, wanted := context.Background(), record{HolderIdentity: "ada", LeaseDurationSeconds: 600}
+	lock, _ := NewLock(client, "election/"+t.Name(), "ada")
+	leads := func() bool {
+		limit := time.Now().Add(time.Minute)
+		for lock.Update(ctx, wanted) != nil && time.Now().Before(limit) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return lock.lease != nil
+	}
+	loseTerm := func() {
+		if err := lock.lease.Release(ctx); err != nil {
+			t.Log(err) // The release goes on.
+		}
+	}
+	if !leads() {
+		t.Fatal("it never led")
+	}
+	elected, stepDown := context.WithCancel(ctx)
+	lock.Guard(func(context.Context, tidelock.Token) {})(elected)
+	loseTerm()
+	stepDown()
+	if !leads() {
+		t.Fatal("it refused a free name")
+	}
+
+	loseTerm()
+	if lock.Update(ctx, wanted) == nil || lock.Update(ctx, wanted) == nil {
+		t.Fatal("the end of an earlier term let a new lease pass for a renewal")
+	}
+}

@@ -15,3 +15,11 @@ before its identity's first write, so a registration after an eviction has a new
 **Test.** `TestRegistrationsThatGetNoAnswerMakeOneIdentity` and `test_registrations_that_get_no_answer…`.
 
 **Cost.** One keepalive, if the registration took over half of `client_idle`.
+
+## Still open
+
+Each run of a command is a new client. One that gives up in an outage leaves a `Register` that is executed later, and nobody to say `Goodbye`. So a script that retries
+leaves one identity for each try, for 5 minutes. `tests/faults/retried_commands.py` shows it. These were only reasoned about:
+
+- Evict an identity that has never written after a few seconds. That is the better cure, but it changes the replicated state machine, and the `idle_limit` that released clients rely on.
+- Have a command read before it registers. That costs every command a round trip through the log, even a `renew` that is about to be late.

@@ -17,6 +17,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.
+- [what-run-changed](what-run-changed.md): the command missed late mounts and lost its access to files, and gets a group's signal twice (open).
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 
 ### Libraries

@@ -15,5 +15,8 @@ That turn now takes 0.9 s. The case above held in four runs of four, with at lea
 
 **Cost.** A call behind a burst waits one turn for each 256 ahead of it, even if it is then refused.
 
+**A regression of that fix,** found by an independent tester of it. The wait for a turn had no limit, so beside a busy task a call with `retry_for = 1` took 5.7 s (D13).
+That wait now counts towards `retry_for`, and all overdue calls fail in the next turn. Test: `test_a_call_behind_a_burst_keeps_its_timeout`.
+
 **Still open.** With 50,000 reads the leases still expired, in two runs of two. The likely cause is that making the tasks, and their first steps up to that wait, hold the loop for too long. The library cannot spread those.
 `test_a_lease_outlasts_a_gather_of_very_many_reads` is expected to fail.

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import time
 
 import pytest
 from support import patient
 
 from tidelock import AsyncClient, errors
+from tidelock._pace import CALLS_IN_A_TURN
 from tidelock._window import MAX_QUEUED
 
 
@@ -30,6 +33,24 @@ def test_a_renewal_does_not_wait_for_the_set_up_of_a_burst() -> None:
             for read in reads[1::2]:  # None is left behind.
                 with contextlib.suppress(errors.NotExecutedError):
                     await read
+
+    asyncio.run(story())
+
+
+def test_a_call_behind_a_burst_keeps_its_timeout() -> None:
+    """It counts the turns of the loop that the last call takes, once its time is up."""
+
+    async def story() -> None:
+        async with AsyncClient(dataclasses.replace(patient(), retry_for=0.2)) as client:
+            calls = range(40 * CALLS_IN_A_TURN)
+            reads = [asyncio.create_task(client.validate("x", 1)) for _ in calls]
+            await asyncio.sleep(0)
+            time.sleep(0.3)  # noqa: ASYNC251
+            for _ in range(10):
+                await asyncio.sleep(0)
+            in_time = reads[-1].done()
+            results = await asyncio.gather(*reads, return_exceptions=True)
+            assert in_time and isinstance(results[-1], errors.NotExecutedError)
 
     asyncio.run(story())
 

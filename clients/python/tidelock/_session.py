@@ -310,13 +310,14 @@ class Session:
     async def _take_turn(self, job: Job, operation: m.Operation | None = None) -> float:
         """Waits for a place in the window, and gives the time that is left for retries."""
         self.connection.require_same_process()
-        began, retry_for = now(), self.config.retry_for
-        if not job.urgent and job.renews is None and (turn := self._pace.admit()):
-            await turn
+        deadline = now() + (retry_for := self.config.retry_for)
+        paced = not job.urgent and job.renews is None
+        if paced and (turn := self._pace.admit(deadline)) and not await turn:
+            raise self.connection.silence(may_have_effect=False)
         try:
-            async with at_most(retry_for):
+            async with at_most(deadline - now()):
                 if await self._window.enter(job):
-                    return max(began + retry_for - now(), retry_for / 2)
+                    return max(deadline - now(), retry_for / 2)
         finally:
             if isinstance(operation, m.Renew):  # From now on, another needs a request of its own.
                 self._renewals.pop(operation, None)

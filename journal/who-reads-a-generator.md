@@ -21,7 +21,6 @@ Each showed on a real cluster, and has a test that is expected to fail, in `clie
 |---|---|
 | A block that a failed worker left open cancelled a distant supervisor. A regression of 1fa3c89. | It passed up through all waiters. |
 | A later stage's step worked on under `asyncio.wait`. | Only the innermost generator's frame is looked for, and `wait` passes no cancellation on. |
-| A consumer's child lost one cancellation, and worked on. | asyncio closes a dropped generator in a task of its own, and the block then waits for no child. |
 | A child's `InDoubtError` ended the loop, and the lease was released under a thread. | The generator sees only `GeneratorExit`, and its consumer was never cancelled. |
 | A generator was handed on. Its first reader was cancelled, or its lease released under the new reader's thread. | The consumer is fixed as the block begins. |
 
@@ -30,7 +29,7 @@ a caller that works on under that lease is no longer cancelled, which breaks D15
 A needless cancellation is the lesser harm. `test_work_stops_though_its_set_up_failed…` keeps it so.
 
 **Tried for the consumer's child, and not kept:** any task that ends a block waits for its children, unless it is one. That stops the child only if the generator is dropped at once, and not if a variable still refers to it.
-And a task that closes an ended task's exit stack then waits without limit for a child that nobody cancels again. A whole fix must go on cancelling children once the block has no task.
+And a task that closes an ended task's exit stack then waits without limit for a child that nobody cancels again. A whole fix must go on cancelling children once the block has no task, as [a later one](a-readers-children.md) does.
 
 The other three need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md); the error that ended the loop; or the task of every step. No fix was written for them.
 

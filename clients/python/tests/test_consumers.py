@@ -224,7 +224,6 @@ def test_a_generator_that_a_childs_doubt_drops_keeps_its_name(name: str) -> None
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: the block of a dropped generator waits for no child")
 def test_a_consumers_child_that_lost_its_cancellation_stops(name: str) -> None:
     async def stubborn(lease: AsyncLease) -> None:
         lease._ttl, lease._until = 4, now()
@@ -355,5 +354,56 @@ def test_a_consumer_may_detach_and_finish_the_generator(name: str) -> None:
             await asyncio.ensure_future(anext(rows))
             lease.detach()
             await anext(rows, None)
+
+    asyncio.run(story())
+
+
+def test_a_consumers_child_stops_though_the_generator_is_kept(name: str) -> None:
+    async def stubborn(lease: AsyncLease) -> None:
+        lease._ttl, lease._until = 0.8, now()
+        for _ in range(2):
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(10)
+        await asyncio.sleep(10)
+
+    async def consume(rows: Rows, lease: AsyncLease) -> None:
+        await anext(rows)
+        children.append(asyncio.create_task(stubborn(lease)))
+        await asyncio.gather(asyncio.sleep(30), *children)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            async with contextlib.aclosing(_rows(lease)) as rows:
+                await asyncio.wait([asyncio.create_task(consume(rows, lease))])
+                await asyncio.wait(children)
+                assert children[0].cancelled()
+
+    children: list[asyncio.Task[None]] = []
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("doubt", ["ends-the-loop", "passes"])
+def test_a_consumers_later_work_is_not_cancelled(name: str, doubt: str) -> None:
+    async def later(lease: AsyncLease) -> None:
+        await _until_closed(lease)
+        await asyncio.sleep(0.5)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            await anext(rows := _rows(lease))
+            lease._until = now() + LONG / 5
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(30)
+            job = asyncio.create_task(later(lease))
+            if doubt == "passes":
+                lease._extend(now() + LONG)
+                with pytest.raises(TimeoutError):  # The `gather` leaves the job behind.
+                    await asyncio.gather(job, asyncio.wait_for(asyncio.sleep(30), 0.3))
+            lease._ttl, lease._ended_at = 0.8, now()  # What is left behind would have 0.1 s.
+            del rows
+            await (asyncio.wait([job]) if doubt == "passes" else job)
+            assert not job.cancelled()
 
     asyncio.run(story())

@@ -12,7 +12,16 @@ from . import errors
 from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
-from ._tasks import Task, Work, heirs_of, next_doubt_of, running_generators, tasks_inside, work_of
+from ._tasks import (
+    Task,
+    Work,
+    heirs_of,
+    left_behind,
+    next_doubt_of,
+    running_generators,
+    tasks_inside,
+    work_of,
+)
 
 _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets each await of a cycle.
 
@@ -301,6 +310,7 @@ class AsyncLease:
             self._cancelled_at = None
             nap = self._until - self._ttl / 4 - now()
         elif not (task := self._find_task()):
+            self._let_go_of_work()
             if not self._generator:
                 return
             nap = LONGEST_NAP - now() % LONGEST_NAP  # All look for a next step in the same turn.
@@ -324,6 +334,21 @@ class AsyncLease:
         _winding_down.add(self)
         return 0 if self._cancels % _CANCELS_IN_A_ROW else self._ttl / 200
 
+    def _let_go_of_work(self) -> None:
+        """What a cancelled task left running must stop, though the block or its task has ended."""
+        work, self._work = self._work, None
+        if work and self._cancelled_at is not None and (tasks := left_behind(work, self._task())):
+            grace = max(self.safe_until - now(), self._ttl / 8)
+            self._loop.call_later(grace, self._stop, tasks, Work(), 1)
+
+    def _stop(self, tasks: list[Task], work: Work, count: int) -> None:
+        if tasks := [each for each in {*tasks, *work.running()} if not each.done()]:
+            for task in tasks:
+                work.follow(task)
+                task.cancel()
+            nap = 0 if count % _CANCELS_IN_A_ROW else self._ttl / 200
+            self._loop.call_later(min(nap, LONGEST_NAP), self._stop, tasks, work, count + 1)
+
     def _cancelling(self) -> int:
         return task.cancelling() if (task := self._task()) else 0
 
@@ -345,7 +370,8 @@ class AsyncLease:
         await self._leave_block(ending)
 
     async def _leave_block(self, ending: BaseException | None) -> None:
-        standing, self._in_block, self._work, self._heirs = self.standing, False, None, []
+        self._let_go_of_work()
+        standing, self._in_block, self._heirs = self.standing, False, []
         taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
         _winding_down.discard(self)
         if self._guard:

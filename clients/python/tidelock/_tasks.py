@@ -107,6 +107,14 @@ def work_of(task: Task) -> Work:
     return _work_of.setdefault(weakref.ref(task), Work())
 
 
+def left_behind(work: Work, task: Task | None) -> list[Task]:
+    """The part of the work that the task no longer waits for."""
+    awaited = Work()
+    if task and work.running():
+        awaited.follow(task)
+    return list({*work.running()} - {*awaited.running()})
+
+
 def next_doubt_of(task: Task) -> asyncio.Event:
     """Set when the task is next found among the work of a block that was cancelled for doubt."""
     return _next_doubt_of.setdefault(task, asyncio.Event())

@@ -1,0 +1,13 @@
+# The children of a Python generator's reader worked on
+
+**Found by:** an independent tester of [an earlier fix](generators-cancelled-the-wrong-task.md).
+
+**How it showed.** In `async for lease in rows(): await gather(...)`, children that lost one cancellation, as Python 3.11's `wait_for` does, made 1,000 writes in the next holder's lease (D15).
+
+**Cause.** Children were cancelled again only while the block was open and had a task. But `gather` ends with its first cancelled child, and then the reader ends or drops the generator.
+
+**Fix.** What a cancelled task leaves running is cancelled until it ends, even after the block or the task has ended. That spares what the task still waits for, and everything if the doubt has passed.
+
+**Test.** `test_a_consumers_child…` and `test_a_consumers_later_work_is_not_cancelled`, in `clients/python/tests/test_consumers.py`.
+
+**Cost.** As in any other block, a child's clean-up is cut short once the lease is no longer safe, after at least an eighth of the TTL. It cannot be told from a lost cancellation.

@@ -9,8 +9,19 @@
 **Cause.** A block asked whether the task that ended it was being cancelled for doubt. But asyncio closes a dropped generator later, in a task of its own.
 
 **Fix.** A generator's block remembers that its consumer was cancelled for doubt. If the generator is then closed, the release waits for the last `safe_until`.
-The consumer is [that of the first step](generators-cancelled-the-wrong-task.md): a task that the generator was handed to later must wait for its own threads.
+The consumer is [that of the first step](generators-cancelled-the-wrong-task.md).
 
 **Test.** `test_a_generator_that_doubt_drops_keeps_its_name`, in `clients/python/tests/test_consumers.py`.
 
 **Cost.** That name passes on up to a TTL later, even if the consumer survived the doubt and closes the generator long afterwards.
+
+## Two more cases
+
+**Found by:** an independent tester of that fix.
+
+The lease was still released under a thread if a child task's `InDoubtError` ended the loop, or if doubt cancelled a task that the generator had been handed to. The first consumer was cancelled in neither.
+The block now also remembers that a task for which its consumer waited ended with that error, or that a cancelled task held the generator. The cost is the same.
+Tests: `test_a_generator_that_a_childs_doubt…`, `test_a_generator_that_was_handed_on_keeps_its_name`, `test_a_dropped_generator_keeps_its_name…`.
+
+**Still open** (`…[boxed]`): a later reader that has the generator only inside another object.
+[3dd4e82](whose-block.md) covered that by keeping the name after any doubt in the process. But then an unrelated lease's doubt made a plain `break` keep a name for a TTL.

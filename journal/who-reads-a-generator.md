@@ -21,8 +21,7 @@ Each showed on a real cluster, and has a test that is expected to fail, in `clie
 |---|---|
 | A block that a failed worker left open cancelled a distant supervisor. A regression of 1fa3c89. | It passed up through all waiters. |
 | A later stage's step worked on under `asyncio.wait`. | Only the innermost generator's frame is looked for, and `wait` passes no cancellation on. |
-| A child's `InDoubtError` ended the loop, and the lease was released under a thread. | The generator sees only `GeneratorExit`, and its consumer was never cancelled. |
-| A generator was handed on. Its first reader was cancelled, or its lease released under the new reader's thread. | The consumer is fixed as the block begins. |
+| A generator was handed on. Its first reader was cancelled, or its lease released under the new reader's thread ([partly fixed](a-generator-released-under-a-thread.md#two-more-cases)). | The consumer is fixed as the block begins. |
 
 **Tried for the distant supervisor, and not kept:** the heirs end at a task that failed. That spares the supervisor, but not only it. If a set-up task takes the lease and then fails,
 a caller that works on under that lease is no longer cancelled, which breaks D15. The two programs have the same tasks, and differ only in what the caller's work means.
@@ -31,7 +30,7 @@ A needless cancellation is the lesser harm. `test_work_stops_though_its_set_up_f
 **Tried for the consumer's child, and not kept:** any task that ends a block waits for its children, unless it is one. That stops the child only if the generator is dropped at once, and not if a variable still refers to it.
 And a task that closes an ended task's exit stack then waits without limit for a child that nobody cancels again. A whole fix must go on cancelling children once the block has no task, as [a later one](a-readers-children.md) does.
 
-The other three need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md); the error that ended the loop; or the task of every step. No fix was written for them.
+The other two need more than the library now knows: the frames of the outer generators, which [kept them from being dropped](a-generator-kept-for-ever.md), or the task of every step. [Reading bytecode](whose-block.md) for that failed.
 
 **The price of the fix for two step tasks,** found by an independent tester of it: a reader that is itself a generator is passed over, so if it fails and its error is kept, its supervisor can be cancelled later.
 The old bug was worse. `test_a_failed_generator_passes_no_block…` is expected to fail.

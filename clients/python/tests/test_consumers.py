@@ -204,7 +204,6 @@ def test_a_consumer_is_cancelled_through_two_step_tasks(name: str) -> None:
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: a generator does not see its consumer's error")
 def test_a_generator_that_a_childs_doubt_drops_keeps_its_name(name: str) -> None:
     async def child(other: AsyncLease) -> None:
         async with other:
@@ -270,7 +269,6 @@ def test_a_generator_that_was_handed_on_cancels_its_new_consumer(name: str) -> N
     asyncio.run(story())
 
 
-@pytest.mark.xfail(reason="a known issue: the consumer is the task of the first step")
 def test_a_generator_that_was_handed_on_keeps_its_name(name: str) -> None:
     async def worker(rows: Rows, other: AsyncLease) -> None:
         with contextlib.suppress(errors.InDoubtError):
@@ -405,5 +403,47 @@ def test_a_consumers_later_work_is_not_cancelled(name: str, doubt: str) -> None:
             del rows
             await (asyncio.wait([job]) if doubt == "passes" else job)
             assert not job.cancelled()
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        *("error", "pipeline", "caught", "unrelated"),
+        pytest.param("boxed", marks=pytest.mark.xfail(reason="a known issue: it shows no reader")),
+    ],
+)
+def test_a_dropped_generator_keeps_its_name_only_for_its_readers_doubt(name: str, how: str) -> None:
+    async def stage(source: Rows) -> Rows:
+        async for _ in source:
+            yield
+
+    async def child(other: AsyncLease, box: list[Rows], _held: Rows | None) -> None:
+        with contextlib.nullcontext() if how == "error" else contextlib.suppress(Exception):
+            async with other:
+                if how in ("pipeline", "boxed"):
+                    await anext(box[0])
+                other._until = now()
+                await asyncio.sleep(30)  # As for a thread.
+
+    async def consume(lease: AsyncLease, other: AsyncLease) -> None:
+        await anext((box := [stage(_rows(lease))])[0])
+        task = asyncio.create_task(child(other, box, box[0] if how == "pipeline" else None))
+        while how == "unrelated" and not task.done():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        try:
+            await task
+        finally:
+            box.clear()  # The error's traceback refers to this frame.
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name, name + "/other"]
+            lease, other = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                await consume(lease, other)
+            await _until_closed(lease)
+            assert lease._disposed_of == (how in ("caught", "unrelated"))  # Released at once.
 
     asyncio.run(story())

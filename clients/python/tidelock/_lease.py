@@ -15,9 +15,13 @@ from ._session import Session, at_most, expect
 from ._tasks import (
     Task,
     Work,
+    follow_error_of,
     heirs_of,
+    is_doubt,
     left_behind,
+    next_doubt_around,
     next_doubt_of,
+    note_errors,
     running_generators,
     tasks_inside,
     work_of,
@@ -57,12 +61,6 @@ def _caller() -> object:
     with contextlib.suppress(RuntimeError):
         return asyncio.current_task()
     return None
-
-
-def _is_doubt(error: BaseException | None) -> bool:
-    if isinstance(error, BaseExceptionGroup):
-        return any(map(_is_doubt, error.exceptions))
-    return isinstance(error, errors.InDoubtError)
 
 
 class AsyncLease:
@@ -260,6 +258,8 @@ class AsyncLease:
             self._session.give_back(self._handle)
 
     def _in_doubt(self) -> errors.InDoubtError:
+        if isinstance(task := _caller(), asyncio.Task):
+            follow_error_of(task)
         return errors.InDoubtError(f"the lease with token {self.token} fell into doubt, or ended")
 
     async def __aenter__(self) -> Self:
@@ -273,6 +273,8 @@ class AsyncLease:
         self._loop, self._generator = task.get_loop(), next(iter(running_generators()), None)
         self._heirs = heirs_of(task, in_generator=bool(self._generator))
         self._doubts = [next_doubt_of(each) for each in self._heirs if self._generator]
+        if self._generator:
+            self._doubts.append(next_doubt_around(self._generator))
         self._guard_task(task, task.cancelling())
         self._guard = self._loop.call_soon(self._check_block)
         return self
@@ -383,10 +385,13 @@ class AsyncLease:
         only_by_us = self._cancels > 0 and self._cancelling() <= self._cancels_before
         interrupted = only_by_us and isinstance(ending, asyncio.CancelledError)
         # Work that must stop, under this lease or another, cannot wait out a partition here.
-        own_or_inner = self._cancels > 0 or _is_doubt(ending)
+        own_or_inner = self._cancels > 0 or is_doubt(ending)
         outer = _winding_down and (task := asyncio.current_task() or task) and task.cancelling()
         # A generator is closed some time after its consumer was cancelled, and by another task.
-        dropped = isinstance(ending, GeneratorExit) and any(each.is_set() for each in self._doubts)
+        if dropped := isinstance(ending, GeneratorExit):
+            note_errors()
+            dropped = any(each.is_set() for each in self._doubts)
+        self._doubts = []
         await self._release_after_block(wait=not (own_or_inner or outer or dropped))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
         if interrupted or (ending is None and unsafe):

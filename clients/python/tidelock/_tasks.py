@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterator
 from types import AsyncGeneratorType, FrameType, FunctionType, MethodType
 from typing import Any
 
+from . import errors
+
 Task = asyncio.Task[Any]
 _WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
 _END_OF_GROUP = getattr(asyncio.TaskGroup.__aexit__, "__code__", None)
@@ -88,8 +90,7 @@ class Work:
         while todo:
             found: set[Task] = set()
             for task in todo:
-                if doubt := _next_doubt_of.pop(task, None):
-                    doubt.set()
+                _note_doubt_of(task)
                 if task.done():
                     self._tasks.discard(task)
                     continue
@@ -100,7 +101,9 @@ class Work:
 
 
 _work_of: weakref.WeakValueDictionary[weakref.ref[Task], Work] = weakref.WeakValueDictionary()
-_next_doubt_of: weakref.WeakKeyDictionary[Task, asyncio.Event] = weakref.WeakKeyDictionary()
+_next_doubt_of = weakref.WeakKeyDictionary[Task, asyncio.Event]()
+_next_doubt_around = weakref.WeakValueDictionary[int, asyncio.Event]()  # By the id of a frame.
+_may_fail = weakref.WeakKeyDictionary[Task, list[asyncio.Event]]()
 
 
 def work_of(task: Task) -> Work:
@@ -116,8 +119,60 @@ def left_behind(work: Work, task: Task | None) -> list[Task]:
 
 
 def next_doubt_of(task: Task) -> asyncio.Event:
-    """Set when the task is next found among the work of a block that was cancelled for doubt."""
-    return _next_doubt_of.setdefault(task, asyncio.Event())
+    """Set when the task is next among a cancelled block's work, or a child's doubt fails it."""
+    if task not in _next_doubt_of or _next_doubt_of[task].is_set():
+        _next_doubt_of[task] = asyncio.Event()
+    return _next_doubt_of[task]
+
+
+def next_doubt_around(generator: FrameType) -> asyncio.Event:
+    """Set when a task that holds the generator is next among a cancelled block's work."""
+    return _next_doubt_around.setdefault(id(generator), asyncio.Event())
+
+
+def _generators_in(*holders: object) -> Iterator[FrameType]:
+    """Those in the variables and loops of these coroutines, and in theirs."""
+    todo, seen = list(holders), set()
+    while todo:
+        for each in gc.get_referents(todo.pop()):
+            if type(each) is AsyncGeneratorType and each not in seen and each.ag_frame:
+                seen.add(each)
+                todo.append(each)
+                yield each.ag_frame
+
+
+def _note_doubt_of(task: Task) -> None:
+    if doubt := _next_doubt_of.pop(task, None):
+        doubt.set()
+    if _next_doubt_around:
+        for frame in _generators_in(*(step for step, _ in _coroutines(task))):
+            if doubt := _next_doubt_around.pop(id(frame), None):
+                doubt.set()
+
+
+def is_doubt(error: BaseException | None) -> bool:
+    if isinstance(error, BaseExceptionGroup):
+        return any(map(is_doubt, error.exceptions))
+    return isinstance(error, errors.InDoubtError)
+
+
+def follow_error_of(task: Task) -> None:
+    """Doubt ends a block in this task. If it ends the task too, the waiters have met it."""
+    waiters = _waiting_for(task) if _next_doubt_of else []
+    if doubts := [_next_doubt_of[each] for each in waiters if each in _next_doubt_of]:
+        if task not in _may_fail:
+            task.add_done_callback(note_errors)
+        _may_fail[task] = doubts
+
+
+def note_errors(ended: Task | None = None) -> None:
+    """A waiter wakes before our callback, so it asks about every task."""
+    for ref in [weakref.ref(ended)] if ended else _may_fail.keyrefs():
+        if (task := ref()) and task.done():
+            doubts = _may_fail.pop(task, [])
+            if is_doubt(getattr(task, "_exception", None)):  # `exception` would silence its log.
+                for doubt in doubts:
+                    doubt.set()
 
 
 def _after_next_step(task: Task, method: weakref.WeakMethod[Callable[[Task], None]]) -> None:

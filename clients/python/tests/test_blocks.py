@@ -523,3 +523,28 @@ def test_work_stops_though_its_set_up_failed_after_taking_the_lease(name: str) -
                 await stack.aclose()
 
     asyncio.run(story())
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="it has no eager tasks")
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_work_stops_though_an_eager_task_entered_its_block(name: str, cancelled: bool) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            asyncio.get_running_loop().set_task_factory(vars(asyncio)["eager_task_factory"])
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            stack = contextlib.AsyncExitStack()
+            helper = asyncio.create_task(stack.enter_async_context(lease))
+            if cancelled:
+                helper.cancel()
+                await asyncio.wait([helper])
+                await stack.aclose()
+                assert (await client.get(name)).holder_count == 0
+                return
+            await helper
+            lease._until = now()
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(10)
+            with pytest.raises(errors.InDoubtError):
+                await stack.aclose()
+
+    asyncio.run(story())

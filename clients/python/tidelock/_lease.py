@@ -15,6 +15,7 @@ from ._session import Session, at_most, expect
 from ._tasks import (
     Task,
     Work,
+    begins_eagerly,
     follow_error_of,
     heirs_of,
     is_doubt,
@@ -266,6 +267,13 @@ class AsyncLease:
         task = asyncio.current_task()
         assert task
         self._claim_block()
+        if begins_eagerly(task):
+            try:
+                await asyncio.sleep(0)  # Then its heirs are waiting for it, as for any other task.
+            except asyncio.CancelledError:
+                self._in_block = False
+                await self._release_after_block()
+                raise
         if not self.safe:
             self._in_block = False
             await self._release_after_block(wait=False)

@@ -8,6 +8,8 @@ import contextlib
 import functools
 import gc
 import inspect
+import itertools
+import sys
 import weakref
 from collections.abc import Callable, Iterator
 from types import AsyncGeneratorType, FrameType, FunctionType, MethodType
@@ -18,6 +20,7 @@ from . import errors
 Task = asyncio.Task[Any]
 _WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
 _END_OF_GROUP = getattr(asyncio.TaskGroup.__aexit__, "__code__", None)
+_RESUMABLE = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR | inspect.CO_GENERATOR
 # What `anext`, `athrow` and `aclose` give. Each refers first to what it runs.
 _STEPS = ("async_generator_asend", "async_generator_athrow", "anext_awaitable")
 
@@ -219,6 +222,16 @@ def heirs_of(task: Task, *, in_generator: bool) -> list[Task]:
         if in_generator and type(heir.get_coro()).__name__ not in _STEPS:
             return heirs[:count]
     return heirs
+
+
+def begins_eagerly(task: Task) -> bool:
+    """Is the running task still inside its creator's `create_task`, so that nobody waits for it?"""
+    if sys.version_info < (3, 12) or getattr(task, "_callbacks", True):
+        return False
+    frame, kinds = inspect.currentframe(), []
+    while frame := frame and frame.f_back:
+        kinds.append(bool(frame.f_code.co_flags & _RESUMABLE))
+    return sum(resumable for resumable, _ in itertools.groupby(kinds)) > 1
 
 
 def _open_in(holder: object) -> Iterator[object]:

@@ -1,0 +1,6 @@
+# On later Pythons, a block could have no task
+
+**Found by:** running the client's tests on later Pythons. CI runs one version, so it may not show these.
+
+**Eager tasks** (3.12). A helper or a generator's step entered a block inside `create_task`, before anybody waited for it. When it ended the block had no heir, and its creator worked on (D15).
+Such a task now pauses for one turn of the loop first, which is the cost. Test: `test_work_stops_though_an_eager_task…`.

@@ -548,3 +548,17 @@ def test_work_stops_though_an_eager_task_entered_its_block(name: str, cancelled:
                 await stack.aclose()
 
     asyncio.run(story())
+
+
+def test_the_task_inside_a_stack_stops_though_it_awaited_no_helper(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            with pytest.raises(errors.InDoubtError):
+                async with contextlib.AsyncExitStack() as stack:
+                    await _by_a_helper("unawaited", stack.enter_async_context(lease))
+                    lease._until = now()
+                    await asyncio.sleep(30)
+                    pytest.fail("it worked on")
+
+    asyncio.run(story())

@@ -240,9 +240,11 @@ def _open_in(holder: object) -> Iterator[object]:
         methods = [each[-1] for each in getattr(holder, "_exit_callbacks", ())]
     else:
         methods = gc.get_referents(holder)  # `async with` keeps the method in its frame.
-    for method in methods:
-        if isinstance(method, MethodType) and getattr(method, "__name__", "") == "__aexit__":
-            yield (manager := method.__self__)
+    for method, following in itertools.pairwise([*methods, None]):
+        # Python 3.14 keeps the function and its object side by side.
+        kinds = MethodType | FunctionType if sys.version_info >= (3, 14) else MethodType
+        if isinstance(method, kinds) and getattr(method, "__name__", "") == "__aexit__":
+            yield (manager := getattr(method, "__self__", following))
             if type(manager).__module__ == "contextlib":
                 yield from _open_in(getattr(manager, "gen", manager))
 

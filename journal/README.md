@@ -31,6 +31,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [whose-block](whose-block.md): reading bytecode to find that task refused correct programs, and was undone.
 - [a-readers-children](a-readers-children.md): a child that lost one cancellation outlived a generator's block.
 - [later-pythons](later-pythons.md): a block had no task on Python 3.12 and later.
+- [a-later-loop](a-later-loop.md): a helper took the first row, and the loop over the rest was not cancelled.
 - [a-generator-kept-for-ever](a-generator-kept-for-ever.md): the library's own references kept a dropped generator's lease renewed.
 - [a-generator-released-under-a-thread](a-generator-released-under-a-thread.md): asyncio closed it after the cancelled block had ended.
 - [release-after-detach](release-after-detach.md): a deferred release freed a lease under the process that had its handle.

@@ -214,3 +214,29 @@ def test_a_generator_that_yields_once_spares_the_supervisor(name: str, end: str)
             await asyncio.sleep(0.3)
 
     _tell(name, story)
+
+
+@pytest.mark.parametrize("staged", [False, True])
+def test_a_loop_is_cancelled_though_a_helper_took_the_first_row(name: str, staged: bool) -> None:
+    async def story(lease: AsyncLease, work: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            await asyncio.create_task(_take(rows))
+            reader = asyncio.create_task(loop(without_header(rows) if staged else rows, work))
+            await asyncio.wait([reader])  # This task holds the generator too, and is spared.
+            await asyncio.sleep(0.3)
+            assert reader.cancelled(), reader.exception()
+
+    _tell(name, story)
+
+
+def test_the_search_for_a_loop_keeps_no_generator_from_being_dropped(name: str) -> None:
+    async def story(lease: AsyncLease, _: Work) -> None:
+        await asyncio.create_task(_take(rows := _rows(lease)))
+        lease._until = now()
+        await asyncio.sleep(0.3)
+        del rows
+        async with asyncio.timeout(30):
+            while lease._in_block:  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
+
+    _tell(name, story)

@@ -23,6 +23,7 @@ from ._tasks import (
     next_doubt_around,
     next_doubt_of,
     note_errors,
+    readers_of,
     running_generators,
     tasks_inside,
     work_of,
@@ -303,6 +304,8 @@ class AsyncLease:
                 found := inside.get(id(self)) or inside.get(id(self._generator))
             ) and not found.done():
                 self._heirs = [found, *(each for each in self._heirs if each is not found)]
+        if self._generator and not self._heirs:  # Any sooner, it would delay an heir's turn.
+            self._heirs = readers_of(self._generator, self._loop)
         task = next(iter(self._heirs), None)
         if task and task is not self._task():
             self._guard_task(task, 0)

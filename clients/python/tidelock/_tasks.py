@@ -259,3 +259,47 @@ def tasks_inside(loop: asyncio.AbstractEventLoop) -> dict[int, Task]:
         for step, frame in _coroutines(task)
         for each in (frame, *_open_in(step))
     }
+
+
+def _variables(frame: FrameType) -> dict[str, object]:
+    """Before Python 3.13, `f_locals` leaves a copy in the frame, which would keep leases alive."""
+    found = dict(copy := frame.f_locals)
+    ours_alone = type(copy) is dict and sys.getrefcount(copy) <= 3
+    if ours_alone and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        copy.clear()
+    return found
+
+
+def _read_by(step: object, frame: FrameType) -> Iterator[FrameType]:
+    """The generators that a coroutine is in an `async for` over, and those that they read."""
+    held = [each for each in gc.get_referents(step) if type(each) is AsyncGeneratorType]
+    code = frame.f_code
+    # `async for` has a reference of its own, beside those of the variables.
+    for name, value in _variables(frame).items() if held else ():
+        in_cell = name in code.co_cellvars + code.co_freevars
+        if type(value) is AsyncGeneratorType and value in held and not in_cell:
+            held.remove(value)
+    for generator in held:
+        if generator.ag_frame and not generator.ag_running:
+            yield generator.ag_frame
+            yield from _read_by(generator, generator.ag_frame)
+
+
+@functools.cache
+def _holders(loop: asyncio.AbstractEventLoop) -> dict[int, list[Task]]:
+    """By the id of each generator's frame, the tasks that hold that generator."""
+    loop.call_soon(_holders.cache_clear)
+    found: dict[int, list[Task]] = {}
+    for task in asyncio.all_tasks(loop):
+        for frame in _generators_in(*(step for step, _ in _coroutines(task))):
+            found.setdefault(id(frame), []).append(task)
+    return found
+
+
+def readers_of(generator: FrameType, loop: asyncio.AbstractEventLoop) -> list[Task]:
+    """The tasks that are in an `async for` over it, also through other generators."""
+    return [
+        task
+        for task in _holders(loop).get(id(generator), ())
+        if any(generator in _read_by(*each) for each in _coroutines(task))
+    ]

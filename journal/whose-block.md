@@ -24,4 +24,6 @@ A block's task is again found as in 9837135, whose tests are back as they stood.
 
 **Test.** `clients/python/tests/test_readers.py`: 16 of its 17 cases fail on 3dd4e82.
 
-**Cost.** The old bugs are open again, and are in the README's known issues.
+**What was kept,** each as a fix of its own, and most in a narrower form: [a reader's children](a-readers-children.md), [a name kept after doubt](a-generator-released-under-a-thread.md#two-more-cases), [a later loop](a-later-loop.md), and [later Pythons](later-pythons.md).
+
+**Cost.** The other old bugs are open again, and are in the README's known issues.

@@ -45,6 +45,8 @@ The second failover does not wait, so a leader that is itself at fault still ste
 
 Seed 9400154 still takes 14 s, and was not traced again. Its leader is faulty too, so its failover cannot wait. `Sweep.CallsEndInTimeThough…` is expected to fail. To abandon a useless snapshot was not tried.
 
+Of the 2,500 fresh seeds from 61,000,000, only 61001196 fails, both at 9837135 and with these fixes. Its leader's writes take 9 s, a needed disk's take 147 ms, and a call takes over 30 s. It was not traced, and is in the same test.
+
 A needed replica whose snapshots take much longer than 6.4 s still loses its sequencer before it is done, and with it that snapshot. That is `NeededDisk.ALongSnapshot…`.
 No fix was tried. The leader cannot see whether a laggard makes progress, so a longer wait would also delay a failover that would work. Its reports would have to say so, or the leader would have to keep
 its log from the snapshot on, and both change the messages.

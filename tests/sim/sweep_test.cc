@@ -54,7 +54,7 @@ TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
 // Expected to fail. Any change can move a seed's timing, so a pass does not show that it is mended.
 TEST(Sweep, CallsEndInTimeThoughTheLeaderIsFaultyAndANeededDiskIsSlow) {
   std::string slow;
-  for (const std::uint64_t seed : {9'400'154, 9'400'336}) {
+  for (const std::uint64_t seed : {9'400'154, 9'400'336, 61'001'196}) {
     const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
     if (result.violations.empty()) continue;
     ASSERT_THAT(result.violations.at(seed), testing::HasSubstr("a call was slow"));

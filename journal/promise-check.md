@@ -124,5 +124,5 @@ That run was repeated once, with the same seed, to diagnose it. At a load of und
 
 Each of the six still shows its issue. `stranded_at_the_standby` and `runners_on_both_sides` kept every check.
 
-The simulator misses that bound too, in some of ten seeds with the same fault: `LeaseTime.APauseOfAllSequencers…` is expected to fail. Nobody has shown that the cause is the same.
+The simulator missed that bound too, with the same fault and by as much. [Its cause](a-pause-looked-like-distance.md) was found and fixed later.
 After this check, 0b29d81 put the clients' bounds on Confirms back to what they were before be3e591. The check was not repeated for that.

@@ -15,17 +15,46 @@ That time is 20 ms, or 10 ms more than the round trip to the furthest frontend i
 **Tests.** `OutageWithManySessions.*`, and `LeaseTime.OneFailoverDelays…` for P8. The sweep could not see this bug: its trial of outages lasts 2.5 s, and asks only whether a lease of 2 s survives.
 Now every run of the simulator fails if lease time gains over 100 ms between two answered slots. With the old clock, that check fails the story of lost votes, but none of seeds 1 to 60.
 
-**Cost.** Each new session delays a handover by 20 to 40 ms and one save beyond its outage, and by more if frontends are far away. A change of leader alone costs nothing.
+**Cost.** A session that follows a stall delays a handover by 20 ms and one save beyond its outage, and by more if frontends are far away. A change of leader alone costs nothing.
 
 **Limit.** The servers know only of calls that reach a frontend. If none is waiting and small batches are answered, a link that would lose large ones is no outage to them, and lease time runs.
 
 ## What that fix left
 
-**Found by:** an independent tester of that fix. Both are open, and break P5e. The fix stays, since the old bug expired running holders' leases, and these only make a handover late.
+**Found by:** an independent tester of that fix. Both bugs broke P5e.
 
-- While one large ordinary call keeps being lost, no session's clock starts, though small calls are answered. The handover waited until the fault was lifted; before the fix it was 13 s late.
-  Untried: stop the clock only for lost batches that have urgent requests. `LeaseTime.RunsThoughOneLargeCall…`.
-- Each session waits its 20 ms even if the last one served until a moment ago. Twenty `failover`s made a handover 0.65 s late, against 0.17 s before, and a loop of them stops lease time.
-  Untried: once a session serves, credit the time since its first answer. That must not take an outage's share past 100 ms. `LeaseTime.TwentyFailovers…`.
+### One large call stopped lease time
 
-One lead is unresolved. On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.
+**How it showed.** The links to the replicas dropped large datagrams, and one client kept sending a large acquire. Small calls were answered, but no handover happened until the fault was lifted.
+
+**Cause.** The clock followed the failure detector's signal, which stands still while any batch keeps being lost.
+
+**Fix.** The clock has a signal of its own. It passes lost batches that had no urgent request, once a later call has been executed. While batches keep being lost, each has requests of one priority only,
+or the large call would take the same renewals with it every time.
+
+**Tests.** `LeaseTime.RunsThoughOneLargeCall…`, `LeaseTime.ALargeCallThatKeepsBeingLost…`, and `OutageWithManySessions.AllStampsButTicks…` for the other side.
+The simulator's check of 100 ms now counts from the new signal.
+
+**Still open.** If the lost batches are one client's renewals, lease time stops for all: P5d and P7c need that for its leases, and there is one clock. `LeaseTime.RunsThoughOneClientsLargeRenewals…`.
+
+### Failovers added up
+
+**How it showed.** Twenty `failover`s made a handover 0.65 s late, and a loop of them stopped lease time.
+
+**Cause.** Each session waited 20 ms and for its next tick, even if the last one had served until a moment ago. And the time since a session's last saved stamp is lost, which is up to a tick.
+
+**Fix.** The 20 ms are for a session that follows a stall. If it was ordered, or its predecessor has gone, and no frontend was late with an urgent call in the last second, it waits only for two round trips.
+Such a session also ticks every 2 ms at first, and less often as it ages. Every session stamps a tick as soon as its wait is over.
+
+Crediting the wait afterwards is not safe. Lease time would run faster than real time between two stamps, so a lease could end before its holder's belief.
+
+**Tests.** `LeaseTime.TwentyFailovers…`, `LeaseTime.TenCrashes…`, and `OutageWithManySessions.…AnOperatorKeepsOrderingFailovers` for the other side.
+
+**Cost.** About 70 more ticks after such a failover.
+
+**Still open.** An old session of an idle cluster still loses the time since its last tick, and one that follows a stall still waits 20 ms. To count the first, two sequencers' clocks would have to be compared.
+`LeaseTime.ManyFailoversOfAnIdle…`.
+
+### A lead
+
+On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.

@@ -18,6 +18,8 @@ const (
 	// So many polls may be out, and as many confirms that a notice prompted. So however many waiters
 	// there are, they leave room for renewals and for ordinary requests.
 	maxConfirms = 32
+	// Over a rate, a due renewal waits for each urgent poll that is out.
+	maxUrgentPollsOverRate = 4
 
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 )
@@ -155,8 +157,9 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 		if lane == nil {
 			break
 		}
-		urgent := lane == w.client.turns || !session.pollsYield()
-		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle}, newTask(urgent))
+		// Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
+		yields := lane == w.client.polls && session.isOverRate() && session.hasManyPlaces()
+		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle}, newTask(!yields))
 		<-lane
 		if stillQueued != nil {
 			place.ahead = stillQueued.ahead
@@ -176,7 +179,9 @@ func (c *Client) enterLane(ctx context.Context, pause time.Duration, turn <-chan
 	for due := timer.C; ctx.Err() == nil && c.open.Err() == nil; {
 		select {
 		case <-due:
-			lane = c.polls
+			if lane = c.polls; c.session.isOverRate() && !c.session.hasManyPlaces() {
+				lane = c.pollsOverRate
+			}
 		case <-turn:
 			lane, due, turn = c.turns, nil, nil
 		case lane <- struct{}{}:

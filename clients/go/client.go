@@ -29,7 +29,7 @@ type Client struct {
 	grids   renewalGrids
 	rivals  rivals
 	// Semaphores for the confirms that are out: the polls, and those that a notice prompted.
-	polls, turns chan struct{}
+	polls, pollsOverRate, turns chan struct{}
 }
 
 // Open is New with the cluster's tidelock.toml as it stands.
@@ -49,7 +49,8 @@ func New(config Config) (*Client, error) {
 	}
 	open, stop := withCancelCause(context.Background())
 	return &Client{session: newSession(connection), open: open, stop: stop,
-		polls: make(chan struct{}, maxConfirms), turns: make(chan struct{}, maxConfirms)}, nil
+		polls: make(chan struct{}, maxConfirms), turns: make(chan struct{}, maxConfirms),
+		pollsOverRate: make(chan struct{}, maxUrgentPollsOverRate)}, nil
 }
 
 // Close ends all waits, cancels the contexts of all leases, and gives the writes in flight up to a

@@ -129,14 +129,18 @@ func (c *connection) awaitTurn(place Token) (signal <-chan struct{}, forget func
 	}
 }
 
-// pollsYield says whether polls are to be ordinary. Urgent calls have the first claim on a rate, so the
-// polls of many waiters would use all of it.
-func (c *connection) pollsYield() bool {
+func (c *connection) hasManyPlaces() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiters) > maxConfirms
+}
+
+// isOverRate says whether a frontend has held a call back for the sake of a rate in the last second.
+func (c *connection) isOverRate() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	refused := c.dispatcher.lastRefusal
-	return len(c.waiters) > maxConfirms && refused != nil && refused.reason == deferredOverRate &&
-		Now().Sub(refused.at) < time.Second
+	return refused != nil && refused.reason == deferredOverRate && Now().Sub(refused.at) < time.Second
 }
 
 // silence explains a call that had no result, as ErrNotExecuted or ErrUnknown.

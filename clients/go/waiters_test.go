@@ -63,6 +63,23 @@ func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	equal(t, c.next().urgent, false)
 }
 
+func TestOverTheRateARenewalIsBehindOnlyAFewPolls(t *testing.T) {
+	c := answeringByHand(t)
+	polls := c.waitForMany(maxConfirms)
+	c.session.mu.Lock()
+	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
+	c.session.mu.Unlock()
+	for _, poll := range polls {
+		c.answer(poll, queued{Place: poll.Operation.(confirm).Place.Token})
+	}
+	for i := 0; i < maxUrgentPollsOverRate; i++ {
+		equal(t, c.next().urgent, true)
+	}
+	time.Sleep(2 * pollInterval) // Any poll beyond the limit would show by now.
+	c.renewDetached(1)
+	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
+}
+
 // The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.
 func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	c := answeringByHand(t)

@@ -15,7 +15,7 @@ from tidelock import _messages as m
 from tidelock._clock import SECOND, believe_until, now
 from tidelock._codec import Opaque, decode
 from tidelock._dispatcher import Refusal
-from tidelock._lanes import MAX_CONFIRMS
+from tidelock._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE
 from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, Job, Window
 
 HOUR, REVOKED = 3600, m.Revocation(0, 0)
@@ -180,6 +180,16 @@ async def test_the_polls_of_many_waits_are_ordinary_only_over_the_rate(client: B
     client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, int((now() + HOUR) * SECOND))
     client.answer(second, m.Queued(1, 0))
     assert not (await client.next()).urgent
+
+
+@by_hand
+async def test_over_the_rate_a_renewal_is_behind_only_a_few_polls(client: ByHand) -> None:
+    client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, int((now() + HOUR) * SECOND))
+    polls = await wait_for_many(client, MAX_CONFIRMS)
+    assert [sent.urgent for sent in polls] == [True] * MAX_URGENT_POLLS_OVER_RATE
+    for turn in client._session.connection.waiters.values():
+        turn.set()
+    assert len(await client.sent()) == MAX_CONFIRMS - MAX_URGENT_POLLS_OVER_RATE
 
 
 @by_hand

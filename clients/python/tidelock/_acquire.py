@@ -118,6 +118,10 @@ class Waiter:
     def _left(self) -> float:
         return max(0, self._until - now())
 
+    @property
+    def _has_many_places(self) -> bool:
+        return len(self._session.connection.waiters) > MAX_CONFIRMS
+
     async def _ask(self, operation: m.Operation, job: Job) -> AsyncLease | m.Queued:
         try:
             result, first_sent = await self._session.timed_write(operation, job, self._until)
@@ -152,18 +156,19 @@ class Waiter:
     async def _confirm(self, place: m.Handle, turn: asyncio.Event) -> AsyncLease | m.Queued:
         """Waits for room first. `turn` is set by a notice, and by the lane that admits it."""
         session = self._session
-        lane = session.turns if turn.is_set() else session.polls
+        few = session.connection.over_rate and not self._has_many_places
+        lane = session.turns if turn.is_set() else session.polls_over_rate if few else session.polls
         lane.enter(turn)
         try:
             while not lane.admits(turn):
                 turn.clear()
                 await self._nap(turn)
-                if lane is session.polls and turn.is_set() and not lane.admits(turn):
+                if lane is not session.turns and turn.is_set() and not lane.admits(turn):
                     lane.leave(turn)
                     (lane := session.turns).enter(turn)
             turn.clear()
             # Urgent calls have the first claim on a rate, so many waiters would use all of it.
-            many = len(session.connection.waiters) > MAX_CONFIRMS
+            many = self._has_many_places
             yields = lane is session.polls and many and session.connection.over_rate
             return await self._ask(m.Confirm(place), Job(urgent=not yields))
         finally:

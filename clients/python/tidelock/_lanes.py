@@ -6,6 +6,8 @@ from collections import OrderedDict
 # So many polls may be out, and as many confirms that a notice prompted. So however many waiters
 # there are, they leave room for renewals and for ordinary requests.
 MAX_CONFIRMS = 32
+# Over a rate, a due renewal waits for each urgent poll that is out.
+MAX_URGENT_POLLS_OVER_RATE = 4
 
 
 class Lane:

@@ -13,7 +13,7 @@ from ._clock import now
 from ._codec import Opaque
 from ._config import Config
 from ._connection import Connection
-from ._lanes import MAX_CONFIRMS, Lane
+from ._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE, Lane
 from ._pace import Pace
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
@@ -136,6 +136,7 @@ class Session:
         self.renewal_grids = RenewalGrids()
         self.renewer = Renewer(self)
         self.polls, self.turns = Lane(MAX_CONFIRMS), Lane(MAX_CONFIRMS)
+        self.polls_over_rate = Lane(MAX_URGENT_POLLS_OVER_RATE)
         self.rivals = weakref.WeakValueDictionary[str, Lane]()  # The waits for each name.
         self._identity: _Identity | None = None
         # The nonce of a registration that has given no identity yet, and when it was first sent.

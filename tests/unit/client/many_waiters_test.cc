@@ -49,7 +49,8 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyThirtyTwo) {
   for (int i = 0; i < 10; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
   world.rate = 25;
   world.run_for(30s);
-  KNOWN_ISSUE(bob.changes.empty());
+  EXPECT_TRUE(bob.changes.empty());
+  EXPECT_EQ(world.service.census().waiters, 32);
 }
 
 TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
@@ -160,6 +161,10 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnOnAVerySlowPath) {
   world.one_way = [] { return 200ms; };
   world.run_for(8s);
   KNOWN_ISSUE(release_all(10s) == 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreThirtyTwoAndTheClientIsOverItsRate) {
+  EXPECT_EQ(turns_lost_over_the_rate(32), 0);
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {

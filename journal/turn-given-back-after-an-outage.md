@@ -12,8 +12,12 @@ released rather than renewed, unless it was [for a ticket](late-grant-spent-the-
 **Fix.** In all three libraries, a waiter's write is resolved for as long as the wait lasts, and a late grant is renewed before it is handed over.
 Belief then counts from the first copy of that renewal. Once the wait is over, the write ends as unknown and what it won is given back, as before.
 
-**Still open.** There is one renewal. If a second outage makes that late too, the waiter gives the lease back: a waiter that hears no answers in time
-must not keep a name from everybody else by renewing it.
+**A second outage.** At first there was one renewal, which ended after 10 s. If another outage made it late too, the waiter gave the lease back. If that left the lease in doubt, `tidelock run` did.
+Now the renewal is also resolved while the wait lasts, and is repeated until the lease can be believed, and is not in doubt if it renews itself.
+`TurnBeforeAnOutage.…SecondOutage…`, `.IsNotHandedOverInDoubt`, and the twins in Go and Python.
+
+**Still open.** There are at most eight renewals. A waiter that never hears in time, as with a TTL that is shorter than a save, must not keep a name from everybody else by renewing it.
+It now keeps the name for eight round trips, where it did for one. `TurnBeforeAnOutage.IsKeptThoughEveryRenewal…`.
 
 **Tests.** `TurnBeforeAnOutage.*`, `Waiting.APlaceThatWasWonAsAnOutageBeganIsKept`, `TestATurnThatWasWon…`, `test_a_turn_that_was_won…`.
 `Waiting.AWaitWhoseConfirmWentUnansweredEndsAsUnknown` now loses its answers until the wait is over, since an earlier answer wins the lease.

@@ -20,6 +20,8 @@ const (
 	maxConfirms = 32
 	// Over a rate, a due renewal waits for each urgent poll that is out.
 	maxUrgentPollsOverRate = 4
+	// Of a turn whose grant came late. A waiter that never hears in time must not keep the name.
+	maxTurnRenewals = 8
 
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 )
@@ -227,7 +229,15 @@ func (c *Client) ask(ctx context.Context, op operation, options Options, t *task
 	_, spentTicket := op.(redeem)
 	forOneUse := spentTicket || (t.waits && ctx.Err() == nil)
 	if left := until.Sub(Now()); (!options.ManualRenewal && left < ttl*2/3) || (forOneUse && left <= 0) {
-		until = most(until, c.renewAll(ctx, won))
+		if t.waits {
+			inDoubt := ttl / 4
+			if options.ManualRenewal {
+				inDoubt = 0
+			}
+			until = c.renewTurn(ctx, won[0], until, inDoubt)
+		} else {
+			until = most(until, c.renewAll(ctx, won))
+		}
 	}
 	if until <= Now() {
 		c.session.giveBack(won...)
@@ -238,6 +248,24 @@ func (c *Client) ask(ctx context.Context, op operation, options Options, t *task
 		leases[i] = c.newLease(handle, ttl, until, !options.ManualRenewal)
 	}
 	return leases, nil, nil
+}
+
+// renewTurn gives the new end of belief. Another outage may meet the renewal, so it is resolved while
+// the wait lasts, and repeated if it leaves too little time.
+func (c *Client) renewTurn(ctx context.Context, lease Handle, until Instant, tooLittle time.Duration) Instant {
+	for tries := 0; tries < maxTurnRenewals && ctx.Err() == nil && c.open.Err() == nil; tries++ {
+		t := newTask(true)
+		t.waits = true
+		r, firstSent, err := c.session.timedWrite(ctx, renew{Lease: lease}, t)
+		done, err := expect[renewed](r, err)
+		if err == nil {
+			until = most(until, believeUntil(firstSent, done.TTL))
+		}
+		if until.Sub(Now()) > tooLittle || (err != nil && !isSilence(err)) {
+			break
+		}
+	}
+	return until
 }
 
 // renewAll says until when all the leases are safe, or gives longAgo if a renewal failed.

@@ -104,6 +104,29 @@ func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	equal(t, lease.Safe() && lease.SafeUntil() <= believeUntil(sent, time.Hour), true)
 }
 
+func TestATurnIsKeptThoughASecondOutageMeetsItsRenewal(t *testing.T) {
+	c := answeringByHand(t)
+	c.session.config.ResolveFor = time.Millisecond
+	const ttl = 100 * time.Millisecond
+	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", Options{TTL: ttl, ManualRenewal: true}) })
+	c.answer(c.next(), queued{Place: 5})
+	turn := c.next()
+	time.Sleep(ttl)
+	c.answer(turn, granted{Token: 6, TTL: ttl})
+	c.next()
+	c.session.mu.Lock()
+	c.session.dispatcher.remove(c.newest).onAnswer(nil) // As when its retries are over.
+	c.session.mu.Unlock()
+	resolving := c.next()
+	time.Sleep(ttl)
+	c.answer(resolving, renewed{TTL: ttl})
+
+	renewal := c.next()
+	equal(t, renewal.Operation.(renew).Lease.Token, Token(6))
+	c.answer(renewal, renewed{TTL: time.Hour})
+	equal(t, must(acquired()).Safe(), true)
+}
+
 func TestOneClientsWaitsForANameAreServedInOrder(t *testing.T) {
 	c := connect(t, patient(t))
 	held := must(c.Acquire(ctx, t.Name(), long))

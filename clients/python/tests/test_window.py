@@ -126,6 +126,25 @@ async def test_a_turn_that_was_won_as_an_outage_began_is_renewed_and_kept(client
     assert now() < (await acquired).safe_until <= believe_until(sent, HOUR)
 
 
+@by_hand
+async def test_a_turn_is_kept_though_a_second_outage_meets_its_renewal(client: ByHand) -> None:
+    client._session.config.resolve_for = 0.001
+    acquired = client.start(client.acquire("a", ttl=0.1, wait=math.inf, auto_renew=False))
+    client.answer(await client.next(), m.Queued(5, 0))
+    confirm = await client.next()
+    await asyncio.sleep(0.1)
+    client.answer(confirm, m.Granted(6, 0.1))
+    client.dispatcher._calls.pop((await client.next()).id).on_answer(None)  # Its retries are over.
+    resolving = await client.next()
+    await asyncio.sleep(0.1)
+    client.answer(resolving, m.Renewed(0.1))
+
+    renewal = await client.next()
+    assert isinstance(renewal.write.operation, m.Renew)
+    client.answer(renewal, m.Renewed(HOUR))
+    assert now() < (await acquired).safe_until
+
+
 def test_one_clients_waits_for_a_name_are_served_in_order() -> None:
     async def story() -> None:
         name, order = "python/turns", list[int]()

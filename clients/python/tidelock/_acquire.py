@@ -19,6 +19,8 @@ _POLL_INTERVAL = 0.2
 _TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
 _LONGEST_TTL = 365 * 24 * 3600
+# Of a turn whose grant came late. A waiter that never hears in time must not keep the name.
+_MAX_TURN_RENEWALS = 8
 _WAIT_IS_OVER = "the wait was over before the name could be had"
 _TOO_LATE = "the grant took longer than its TTL to arrive; try a longer TTL"
 _SILENCE = errors.NotExecutedError, errors.UnknownError
@@ -30,17 +32,22 @@ async def believe(
     result: m.Result,
     first_sent: float,
     auto_renew: bool,
-    waits: bool = False,
+    waits_until: float = -math.inf,
 ) -> list[AsyncLease]:
     ttl = (result if isinstance(result, m.GrantedAll) else expect(m.Granted, result)).ttl
     handles, until = m.handles_won(operation, result), believe_until(first_sent, ttl)
     try:
         # A late grant leaves too little time for its first renewal. A ticket or a turn in line is
         # for one use, so its grant is renewed rather than given back, even without `auto_renew`.
+        waits = now() < waits_until
         left, for_one_use = until - now(), waits or isinstance(operation, m.Redeem)
         if (auto_renew and left < ttl * 2 / 3) or (for_one_use and left <= 0):
             with contextlib.suppress(errors.Error):
-                until = min(await asyncio.gather(*(renew(session, each, 0) for each in handles)))
+                if waits:
+                    in_doubt = ttl / 4 if auto_renew else 0
+                    until = await _renew_turn(session, handles[0], until, in_doubt, waits_until)
+                else:
+                    until = min(await asyncio.gather(*(renew(session, one, 0) for one in handles)))
         if until <= now():
             raise errors.TooLateError(_TOO_LATE)
     except BaseException:
@@ -57,6 +64,20 @@ def _may_be_valid(name: str, terms: m.Terms) -> bool:
         return False
     in_range = 100 <= round(terms.ttl * 1000) <= _LONGEST_TTL * 1000 and 1 <= terms.limit <= 1000
     return in_range and len(terms.value) <= 256
+
+
+async def _renew_turn(
+    session: Session, lease: m.Handle, until: float, too_little: float, waits_until: float
+) -> float:
+    """Another outage may meet the renewal, so it is resolved while the wait lasts, and repeated."""
+    for _ in range(_MAX_TURN_RENEWALS):
+        with contextlib.suppress(*_SILENCE):
+            job = Job(urgent=True)
+            result, sent = await session.timed_write(m.Renew(lease, 0), job, waits_until)
+            until = believe_until(sent, expect(m.Renewed, result).ttl)
+        if not until - too_little <= now() < waits_until or session.closing:
+            break
+    return until
 
 
 class Waiter:
@@ -128,7 +149,7 @@ class Waiter:
             if isinstance(result, m.Queued):
                 return result
             [lease] = await believe(
-                self._session, operation, result, first_sent, self._auto_renew, waits=self._left > 0
+                self._session, operation, result, first_sent, self._auto_renew, self._until
             )
             return lease
         except (errors.UnknownError, errors.TooLateError) as error:

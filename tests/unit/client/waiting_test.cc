@@ -154,6 +154,20 @@ struct TurnBeforeAnOutage : Waiting {
     cyd.deaf = false;
     world.sequencers[0] = Mode::kActive;
   }
+  // It begins as Cyd's next renewal is answered, and that answer is lost.
+  void sit_out_another(Duration outage) {
+    std::optional<std::size_t> calls;
+    world.run_until([&] {
+      if (!calls) calls = cyd.calls.urgent.size();
+      return cyd.calls.urgent.size() > *calls;
+    });
+    cyd.deaf = true;
+    world.run_for(1ms);
+    world.sequencers[0] = Mode::kDead;
+    world.run_for(outage);
+    cyd.deaf = false;
+    world.sequencers[0] = Mode::kActive;
+  }
   void expect_that_cyd_holds() {
     world.run_for(1s);
     ASSERT_TRUE(*cyds);
@@ -185,6 +199,31 @@ TEST_F(TurnBeforeAnOutage, IsKeptThoughASecondOutageMeetsItsRenewal) {
   world.sequencers[0] = Mode::kDead;
   world.run_for(4s);
   world.sequencers[0] = Mode::kActive;
+  world.run_for(1s);
+  EXPECT_TRUE(cyds->has_value());
+  expect_that_cyd_holds();
+}
+
+TEST_F(TurnBeforeAnOutage, IsKeptThoughTheSecondOutageOutlastsTheTimeouts) {
+  sit_out(4s);
+  sit_out_another(5min);
+  expect_that_cyd_holds();
+}
+
+// `tidelock run` would give such a lease back, and go to the back of the line.
+TEST_F(TurnBeforeAnOutage, IsNotHandedOverInDoubt) {
+  cyd.auto_renew = true;
+  sit_out(4s);
+  sit_out_another(2400ms);
+  EXPECT_EQ(world.await(cyds).holdings.at(0)->standing(world.now), Standing::kHeld);
+}
+
+TEST_F(TurnBeforeAnOutage, IsKeptThoughEveryRenewalMeetsAnOutage) {
+  sit_out(4s);
+  for (int i = 0; i < Acquirer::kMaxTurnRenewals; ++i) {
+    ASSERT_FALSE(*cyds);
+    sit_out_another(4s);
+  }
   world.run_for(1s);
   KNOWN_ISSUE(cyds->has_value());
 }

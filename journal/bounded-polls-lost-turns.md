@@ -18,5 +18,4 @@ Untried: raise only the bound on prompted Confirms, and let a notice promote a p
 
 **Still open.** The bound stays, since without it the client lost its leases or could make no other call. `ManyWaitsAndARival.*` are expected to fail.
 
-**Also open.** A due renewal still waits behind the Confirms that are out. At `--connection-rate 50`, real clients' leases of 3 s lapsed with 32 waits, and were lost with 500; with no waits none was.
-`ManyWaits.…OnlyThirtyTwo`.
+A due renewal also [waited behind the polls that were out](polls-ahead-of-renewals.md). That is mended.

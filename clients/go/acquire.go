@@ -181,7 +181,12 @@ func (c *Client) enterLane(ctx context.Context, pause time.Duration, turn <-chan
 	for due := timer.C; ctx.Err() == nil && c.open.Err() == nil; {
 		select {
 		case <-due:
-			if lane = c.polls; c.session.isOverRate() && !c.session.hasManyPlaces() {
+			switch {
+			case !c.session.isOverRate() || c.session.hasManyPlaces():
+				lane = c.polls
+			case c.session.isShortOfNumbers():
+				timer.Reset(pause)
+			default:
 				lane = c.pollsOverRate
 			}
 		case <-turn:

@@ -210,6 +210,14 @@ func (s *session) nextNumber(t *task) *numbered {
 	return &numbered{who, t, who.last, now}
 }
 
+// isShortOfNumbers says whether urgent writes are running far ahead of an old one. If they used up the
+// write numbers, the whole batch would become urgent, and stand ahead of the next renewal.
+func (s *session) isShortOfNumbers() bool {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	return s.identity != nil && s.identity.last-s.identity.acknowledged >= maxInFlight*5/8
+}
+
 // send sends op under w's number until it has a result, which finishes w. It is nil if it gave up.
 func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 	for {

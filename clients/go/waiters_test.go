@@ -80,6 +80,22 @@ func TestOverTheRateARenewalIsBehindOnlyAFewPolls(t *testing.T) {
 	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
 }
 
+func TestOverTheRatePollsLeaveTheLastWriteNumbersToRenewals(t *testing.T) {
+	c := answeringByHand(t)
+	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
+	joining := c.next()
+	c.session.mu.Lock()
+	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
+	c.session.mu.Unlock()
+	c.session.identityMu.Lock()
+	c.session.identity.last += 200 // As if they were taken behind a write that is still out.
+	c.session.identityMu.Unlock()
+	c.answer(joining, queued{Place: 5})
+	time.Sleep(2 * pollInterval) // A poll would show by now.
+	c.renewDetached(1)
+	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
+}
+
 // The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.
 func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	c := answeringByHand(t)

@@ -212,6 +212,22 @@ async def test_over_the_rate_a_renewal_is_behind_only_a_few_polls(client: ByHand
 
 
 @by_hand
+async def test_over_the_rate_polls_leave_the_last_write_numbers_to_renewals(client: ByHand) -> None:
+    client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, int((now() + HOUR) * SECOND))
+    client.start(client.acquire("a", wait=HOUR))
+    joining = await client.next()
+    who = client._session._identity
+    assert who
+    who.open.update(range(who.last + 1, who.last + 201))  # As if those writes were out.
+    who.last += 200
+    client.answer(joining, m.Queued(5, 0))
+    await asyncio.sleep(0.3)
+    assert not await client.sent()
+    who.open.clear()
+    assert (await client.next()).urgent
+
+
+@by_hand
 async def test_waiting_renewals_share_a_request_sent_after_all_were_asked(client: ByHand) -> None:
     client.start(client.revoke("a"))
     batch, lease = await client.next(), client.lease_due_in(60)

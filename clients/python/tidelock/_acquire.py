@@ -143,6 +143,11 @@ class Waiter:
     def _has_many_places(self) -> bool:
         return len(self._session.connection.waiters) > MAX_CONFIRMS
 
+    @property
+    def _polls_are_scarce(self) -> bool:
+        """They are urgent, though the client is over its rate."""
+        return self._session.connection.over_rate and not self._has_many_places
+
     async def _ask(self, operation: m.Operation, job: Job) -> AsyncLease | m.Queued:
         try:
             result, first_sent = await self._session.timed_write(operation, job, self._until)
@@ -165,6 +170,8 @@ class Waiter:
             with session.delaying_close():
                 while not isinstance(won, AsyncLease):
                     await self._nap(turn, max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER))
+                    if not turn.is_set() and self._polls_are_scarce and session.is_short_of_numbers:
+                        continue
                     with contextlib.suppress(*_SILENCE):
                         won = await self._confirm(place, turn)
                 return won
@@ -177,8 +184,8 @@ class Waiter:
     async def _confirm(self, place: m.Handle, turn: asyncio.Event) -> AsyncLease | m.Queued:
         """Waits for room first. `turn` is set by a notice, and by the lane that admits it."""
         session = self._session
-        few = session.connection.over_rate and not self._has_many_places
-        lane = session.turns if turn.is_set() else session.polls_over_rate if few else session.polls
+        polls = session.polls_over_rate if self._polls_are_scarce else session.polls
+        lane = session.turns if turn.is_set() else polls
         lane.enter(turn)
         try:
             while not lane.admits(turn):

@@ -17,7 +17,7 @@ from ._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE, Lane
 from ._pace import Pace
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
-from ._window import Job, Window
+from ._window import MAX_IN_FLIGHT, Job, Window
 
 T = TypeVar("T")
 
@@ -154,6 +154,16 @@ class Session:
     @property
     def closing(self) -> bool:
         return self.began_closing.is_set()
+
+    @property
+    def is_short_of_numbers(self) -> bool:
+        """Whether urgent writes are running far ahead of an old one.
+
+        If they used up the write numbers, the whole batch would become urgent, and stand ahead of
+        the next renewal.
+        """
+        who = self._identity
+        return who is not None and who.last - who.acknowledged >= MAX_IN_FLIGHT * 5 // 8
 
     async def read(self, kind: type[T], request: m.Request) -> T:
         time_left = await self._take_turn(job := Job())

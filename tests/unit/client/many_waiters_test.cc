@@ -53,6 +53,21 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyThirtyTwo) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
+// Polls that starve a batch of writes use up the write numbers, and the batch then becomes urgent.
+TEST_F(ManyWaits, DoNotPutABatchOfWritesAheadOfADueRenewal) {
+  for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
+  world.run_for(1s);
+  bob.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 10; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
+  world.rate = 40;
+  world.run_for(5s);
+  for (int i = 0; i < 500; ++i) bob.write(take("more/" + std::to_string(i)));
+  world.run_for(30s);
+  EXPECT_TRUE(bob.changes.empty());
+  EXPECT_EQ(world.service.census().waiters, 32);
+}
+
 TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
   world.rate = 200;
   world.run_for(10s);

@@ -14,7 +14,8 @@ But an independent tester showed that 96 waits at `--connection-rate 50` then ex
 ordinary call while syncs took 80 ms. Both are worse than a lost turn. They are now tests: `ManyWaits.…OnlyNinetySix`, `ManyWaits.LeaveRoomForOrdinaryCallsBeside…`.
 
 Keeping all polls urgent, and pausing them, expired 9 of 10 leases with 500 waits at a rate of 100: a frontend refuses calls over that rate, so a renewal competes with every urgent poll.
-Untried: raise only the bound on prompted Confirms, and let a notice promote a poll that is out.
+Raising only the bound on prompted Confirms, to 128, kept every turn of a mass release. But at a rate of 50 the client's own leases then lapsed: `ManyWaits.…AllTurnsComeAtOnce`.
+A notice cannot help a poll that is out, since a waiter that has been silent for 2 s gets none. One poll for all of a client's places would end the conflict, but changes the protocol.
 
 **Still open.** The bound stays, since without it the client lost its leases or could make no other call. `ManyWaitsAndARival.*` are expected to fail.
 

@@ -68,6 +68,17 @@ TEST_F(ManyWaits, DoNotPutABatchOfWritesAheadOfADueRenewal) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
+TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughAllTurnsComeAtOnce) {
+  bob.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 10; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
+  for (const auto& each : adas) each->release(world.now, {});
+  world.run_for(2ms);
+  world.rate = 50;
+  world.run_for(30s);
+  EXPECT_TRUE(bob.changes.empty());
+}
+
 TEST_F(ManyWaits, LeaveAShareOfTheRateToOrdinaryCalls) {
   world.rate = 200;
   world.run_for(10s);

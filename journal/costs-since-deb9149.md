@@ -51,7 +51,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A cut between the sequencers causes no failover, unless the standby would serve more frontends. Calls [take a detour](stranded-clients.md) through one replica, and the standby's probes add 700 kB a second each way.
 - A client that stalls for 100 ms, and has no reply, [tries other frontends](a-long-search.md#the-search-still-counted-turns) beside its own.
 - A frontend whose link keeps losing renewals [probes](a-lossy-proxy.md#most-proxies-were-lossy) up to 800 times a second.
-- Lease time [starts later](sessions-drained-leases.md) in a session that follows a stall, by 20 ms and one save; by more if frontends are far away. Any other session stamps about 70 more ticks.
+- Lease time [starts later](sessions-drained-leases.md) in a session that follows a stall, by 20 to 40 ms and one save; by more if frontends are far away. Any other session stamps about 70 more ticks.
 - Over a rate, a client with up to 32 waits has [only four polls out](polls-ahead-of-renewals.md). A waiter that never hears in time [keeps the name](turn-given-back-after-an-outage.md) for eight round trips.
 - A dead waiter's place takes up room for [a second longer](a-short-turn.md).
 - A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.

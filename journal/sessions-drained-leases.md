@@ -15,7 +15,7 @@ That time is 20 ms, or 10 ms more than the round trip to the furthest frontend i
 **Tests.** `OutageWithManySessions.*`, and `LeaseTime.OneFailoverDelays…` for P8. The sweep could not see this bug: its trial of outages lasts 2.5 s, and asks only whether a lease of 2 s survives.
 Now every run of the simulator fails if lease time gains over 100 ms between two answered slots. With the old clock, that check fails the story of lost votes, but none of seeds 1 to 60.
 
-**Cost.** A session that follows a stall delays a handover by 20 ms and one save beyond its outage, and by more if frontends are far away. A change of leader alone costs nothing.
+**Cost.** A session that follows a stall delays a handover by 20 to 40 ms and one save beyond its outage, and by more if frontends are far away. A change of leader alone costs nothing.
 
 **Limit.** The servers know only of calls that reach a frontend. If none is waiting and small batches are answered, a link that would lose large ones is no outage to them, and lease time runs.
 
@@ -44,7 +44,7 @@ The simulator's check of 100 ms now counts from the new signal.
 **Cause.** Each session waited 20 ms and for its next tick, even if the last one had served until a moment ago. And the time since a session's last saved stamp is lost, which is up to a tick.
 
 **Fix.** The 20 ms are for a session that follows a stall. If it was ordered, or its predecessor has gone, and no frontend was late with an urgent call in the last second, it waits only for two round trips.
-Such a session also ticks every 2 ms at first, and less often as it ages. Every session stamps a tick as soon as its wait is over.
+Such a session also ticks every 2 ms at first, and less often as it ages.
 
 Crediting the wait afterwards is not safe. Lease time would run faster than real time between two stamps, so a lease could end before its holder's belief.
 
@@ -52,7 +52,7 @@ Crediting the wait afterwards is not safe. Lease time would run faster than real
 
 **Cost.** About 70 more ticks after such a failover.
 
-**Still open.** An old session of an idle cluster still loses the time since its last tick, and one that follows a stall still waits 20 ms. To count the first, two sequencers' clocks would have to be compared.
+**Still open.** An old session of an idle cluster still loses the time since its last tick, and one that follows a stall still waits 20 to 40 ms. To count the first, two sequencers' clocks would have to be compared.
 `LeaseTime.ManyFailoversOfAnIdle…`.
 
 ### A lead

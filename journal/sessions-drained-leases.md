@@ -58,3 +58,4 @@ Crediting the wait afterwards is not safe. Lease time would run faster than real
 ### A lead
 
 On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.
+With the fixes above, and at a lower load, one run of 20 s and 40 sessions took nothing. That does not find the cause.

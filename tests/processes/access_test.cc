@@ -178,6 +178,9 @@ TEST_F(Access, TheClusterKeyIsRotatedWithoutOneFailedCall) {
   std::this_thread::sleep_for(2 * seal::KeyringWatch::kInterval);
   renewer.await_more();
   EXPECT_THAT(patiently("retire-cluster-key --unused-for 1h"), Exits(1, "clients still use"));
+  std::this_thread::sleep_for(16s);  // The rotation itself counts as a use.
+  renewer.await_more();
+  EXPECT_THAT(patiently("retire-cluster-key --unused-for 15s"), Exits(1, "clients still use"));
 
   EXPECT_THAT(patiently("rotate-principal runners " + key), Exits(0, ""));
   std::this_thread::sleep_for(2 * seal::PrincipalKeyWatch::kInterval);

@@ -27,6 +27,10 @@ TEST_F(Proxies, TheOldKeyIsNotRetiredWhileTheirClientsUseIt) {
   fleet.await_more_calls();
   EXPECT_THAT(tidelock("retire-cluster-key --unused-for 1h --timeout 60s"),
               Exits(1, "clients still use"));
+  std::this_thread::sleep_for(16s);  // The rotation itself counts as a use.
+  fleet.await_more_calls();
+  EXPECT_THAT(tidelock("retire-cluster-key --unused-for 15s --timeout 60s"),
+              Exits(1, "clients still use"));
 }
 
 // A retirement is due once the old key has been unused for a while, whoever saw its last use.

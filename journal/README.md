@@ -178,6 +178,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-rates-and-lease-time](review-of-rates-and-lease-time.md): an attack on the fixes that followed it.
 - [review-of-copies](review-of-copies.md): the same for the rule that a disk and its copy never count together.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
+- [a-grant-recorded-late](a-grant-recorded-late.md): the audit blamed a grant for a later renewal's belief.
 - [review-of-mutants](review-of-mutants.md): four refreshed mutants had become easier to catch.
 - [review-of-disks](review-of-disks.md): a lost disk could go back to an older log, in four ways.
 - [review-of-commands-and-operations](review-of-commands-and-operations.md): five more bugs, and a verdict on each changed test.

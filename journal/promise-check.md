@@ -126,3 +126,26 @@ Each of the six still shows its issue. `stranded_at_the_standby` and `runners_on
 
 The simulator missed that bound too, with the same fault and by as much. [Its cause](a-pause-looked-like-distance.md) was found and fixed later.
 After this check, 0b29d81 put the clients' bounds on Confirms back to what they were before be3e591. The check was not repeated for that.
+
+## At 9837135
+
+By a reader who wrote none of the code. All 93 lines of the first list still have their words and their assumptions. `make promises` ran once, with seed 773425, in 22 minutes, three runs at a time on 12 cores.
+Other tests ran on the other cores, and the load was 34 to 113. `busy_python.py` was run afterwards, and held.
+
+**74 runs and 5.3 million calls: 64 kept, 6 known, 4 broken, and all judged. Of the promises, 34 were kept, 13 broken, 28 broken by known issues, and 36 left to other tests.** No broken run was repeated.
+The six known trials showed their issues again. Only `three_disks_forget` had a wrong answer or two believers, and no run had a lower token.
+
+- **`steady` with proxies: a handover was 33 ms over its bound, after a pause of all sequencers** (P8a; P7b, P8b, D44, D55 and D56 share the check or the run). It is the miss of b8c2170, and **the cause is now known.**
+  A sequencer that wakes takes the stale echoes in the proxies' queued heartbeats for a round trip of up to 300 ms. A new session's clock waits for that round trip, so lease time stands still for some 125 ms while calls are answered.
+  With proxies and default settings, 8 of 8 handovers were 117 to 157 ms late. Without proxies, 18 were at most 57 ms late; in a trial build that ignores those echoes, 6 were at most 46 ms late.
+- **The other three were running when the whole virtual machine was suspended.** As it resumed, every process stalled for 2 to 5 s, and Python's for longest; servers waited up to 2.4 s for a CPU.
+  - `rolling_restart` with proxies: a Python client had no service for 4.4 s, holders lapsed, and the Python holder lost its 50 leases (P5c, P7a, P7c, D23, D33).
+  - `revoked_flood` without proxies: holders lapsed, and the Python holder was not yet safe again at the end (P7a, P7b, P7c, D52). The trial's record of starvation stalled too, and excused neither run.
+  - `revoked_flood` with proxies: `marginsKept` (D8). That is the check's mistake. The recorder notes a grant's end before it reads `safe_until()`. It stalled for up to 123 ms between the two, and the value fits an automatic renewal in that time.
+
+**A second load and checker** went after what this check does not judge: `list`, the atomicity of `acquire_all`, every kind of change in all three libraries' watches, and `safe_until()` against the service's own deadline.
+It ran groups of 3, 5 and 7, multicast, full tables, evictions, and datagrams that were repeated up to 4 s late. 800,000 calls through 553 faults broke nothing.
+Waiters in each library kept their places when cut off for 29.7 s, 36 handovers took at most 57 ms, and none of 32 outages was seen to take over 77 ms from a lease.
+
+**The first reproductions' controls** ran in full: 111 of 113 held. The keyless flood has no control. `python_hangs.py` ran out of its 25 s on crowded cores; timed there, its calls went on steadily for about 25 s, and by itself it held.
+Six cases got new set-ups. Each still fails at deb9149, and now holds, as does its control. But two wrong clocks lower the tokens if the machines also reboot, which is a known issue.

@@ -1,5 +1,8 @@
 #include "audit/recorder/witness.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace tidelock::audit {
 namespace {
 
@@ -51,6 +54,16 @@ Record end(Record record, const Result<T>& result) {
   return record;
 }
 
+// Read it before noting the call's end. Later, it could be from a renewal that was sent since.
+Record granted(const Lease& lease) {
+  return {{"token", lease.token()}, {"safe_until", nanoseconds(lease.safe_until())}};
+}
+
+Record end_grant(Record record, Result<Lease>& result) {
+  if (result) record.update(granted(result.value()));
+  return end(std::move(record), result);
+}
+
 void describe(Record& /*record*/, Released /*answer*/) {}
 void describe(Record& record, Clock::time_point until) {
   record["safe_until"] = nanoseconds(until);
@@ -93,7 +106,7 @@ std::optional<Held> Witness::acquire(const std::string& name, LeaseOptions terms
   const Claim claim{name, terms};
   const Record record = begin(label_, "acquire", claim);
   Result<Lease> result = client_.acquire(name, terms).wait();
-  const Record ended = end(record, result);
+  const Record ended = end_grant(record, result);
   return note_grant(ended, claim, std::move(result));
 }
 
@@ -102,6 +115,8 @@ std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, Le
   terms.value = history_.unique_word();
   const Record record = begin(label_, "acquire", {.terms = terms});
   Result<std::vector<Lease>> result = client_.acquire_all(names, terms).wait();
+  std::vector<Record> grants;
+  if (result) std::ranges::transform(result.value(), std::back_inserter(grants), granted);
   const Record ended = end(record, result);
 
   std::vector<Held> all;
@@ -109,6 +124,7 @@ std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, Le
     Record part = ended;
     part["name"] = name;
     if (result) {
+      part.update(grants.at(all.size()));
       all.push_back(*note_grant(part, {name, terms}, std::move(result.value().at(all.size()))));
       continue;
     }
@@ -126,15 +142,11 @@ std::optional<Held> Witness::redeem(const Claim& ticket) {
   claim.terms.value = history_.unique_word();
   const Record record = begin(label_, "redeem", claim);
   Result<Lease> result = client_.redeem(ticket.handle, claim.terms).wait();
-  const Record ended = end(record, result);
+  const Record ended = end_grant(record, result);
   return note_grant(ended, claim, std::move(result));
 }
 
-std::optional<Held> Witness::note_grant(Record record, Claim claim, Result<Lease> result) {
-  if (result) {
-    record["token"] = result->token();
-    record["safe_until"] = nanoseconds(result->safe_until());
-  }
+std::optional<Held> Witness::note_grant(const Record& record, Claim claim, Result<Lease> result) {
   history_.add(record);
   if (!result) return std::nullopt;
   claim.handle = {result->token()};

@@ -54,7 +54,7 @@ class Witness {
   [[nodiscard]] History& history() { return history_; }
 
  private:
-  std::optional<Held> note_grant(Record record, Claim claim, Result<Lease> result);
+  std::optional<Held> note_grant(const Record& record, Claim claim, Result<Lease> result);
   template <class T>
   Ending ending(Record record, Pending<T> call);
 

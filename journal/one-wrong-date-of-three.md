@@ -13,27 +13,34 @@
 
 **Cost.** With one of three replicas down and the other two clocks over a timeout apart, a view change takes one timeout longer.
 
-## A clock that is behind held the tokens back
-
-That fix brought this. With one of three down, the lower date was taken even if it was wrong, unless it was behind the log. That does harm only if the two are old disks that run again
-after an accepted loss or a restore, which the runbook forbids. The higher date did harm at any restore.
-
-**Cause.** The log's date refuted only what was earlier than the last session, however long ago that was.
-
-**Fix.** The candidate adds the time for which it has known that session, by `CLOCK_BOOTTIME`, less 1% for drift. A date that is 10 s before that is wrong, so the other is right.
-A smaller error does no harm, since the two histories do not save within 10 s of each other.
-
-**Tests.** `Resumption.OneClockOfTwoThatIsBehindDoesNotHoldTheTokensBack`, `Resumption.OneWrongClockOfTwo…AfterASleep`. **Cost.** None.
-
 ## Still open
 
-The lower date is still taken if the candidate was restarted, or if the error is within the allowance for drift. `Resumption.OneClockOfTwo…AfterARestart` is expected to fail.
+This is new with that fix. With one of three down, a clock that is behind, though not behind the log, holds the tokens back. That does harm only if those two are old disks that run again
+after an accepted loss or a restore, which the runbook forbids. The higher date did harm at any restore. `Resumption.OneClockOfTwoThatIsBehind…` is expected to fail.
 
-No rule can close this and go on serving. Let the third replica be down for a day, and the two clocks, monotonic ones included, drift a minute apart. In one run the first is fast, and in its twin the second is slow.
-Every server sees the same in both. The higher date lowers the tokens after a restore in the first run, and the lower does so beside a later history in the second. These were rejected on paper:
+### A fix that was undone
 
-- **A sequencer's date as the third.** It may share the first clock, in both runs.
-- **A wait,** until the dates agree or the lower has reached the higher. That is safe in both runs, but stops a sound majority after any restart for one wrong clock, against P5b and D24.
-  It would not keep those old disks from giving a lease two holders.
-- **The time in the marker,** so that it outlives a restart. It would help against a step of the date, but not against the twin. And a container may have another `CLOCK_BOOTTIME` after a restart,
-  which would refute the right date, and bring back the worse bug.
+In 26838cf the candidate added to the log's date the time for which it had known that session, by `CLOCK_BOOTTIME`, and refuted a date that was 10 s before the sum.
+
+**Found by:** an independent tester of that fix, on real processes.
+
+That sum is no second witness. It comes from the machine whose date may be wrong, and it carries an old error of the log forward. So it refuted the right date, and a restore lowered the tokens again:
+after a resume whose length was measured wrongly, on a machine whose clocks all ran fast, and when all dates but one had been set right. That is the worse bug, so the commit was undone.
+
+**Test.** `Resumption.OneClockOfTwoThatWasNotSetRight…`.
+
+### Why no rule can tell
+
+Let the third replica be down for a day, and the two clocks, monotonic ones included, drift a minute apart. In one run the first is fast, and in its twin the second is slow.
+Every server sees the same in both. The higher date lowers the tokens after a restore in the first run, and the lower does so beside a later history in the second.
+
+A second reader tried these against that argument, on paper. It stands.
+
+| idea | why it fails |
+|---|---|
+| A sequencer's, a proxy's or a client's date as the third | Each may share the first clock, in both runs. And any runner with a key could then move the tokens. |
+| The time in the marker, or both promisers' monotonic clocks | They drift with their dates, in both runs. |
+| The higher date, and a margin at `restore` | The error has no bound, and a backup that was taken earlier knows nothing of it. |
+| The lower date, and a margin at `restore` | That raises the later history's tokens, which makes the second run worse. |
+| A wait, until the lower date has reached the higher | It stops a sound majority for one wrong clock, against P5b and D24. Nor is it safe, as was first claimed: in the second run, another history can begin and end during the wait. |
+| No service until the dates agree | That is safe for the tokens, but against P5b and D24 too. It would not keep those old disks from giving a lease two holders. |

@@ -139,6 +139,8 @@ TEST(PowerCutAfterInit, SparesTheConfigurationTheKeysAndTheDisks) {
 
   server::create_config(folder.path() / "new" / "tidelock.toml", config);
   EXPECT_TRUE(survives());
+  server::count_tokens_above(folder.path() / "new" / "tidelock.toml", 1000);
+  EXPECT_TRUE(survives());
   server::create_cluster_key(config);
   EXPECT_TRUE(survives());
   server::create_disk(config, 0);

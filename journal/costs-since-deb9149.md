@@ -4,14 +4,14 @@ Each bug's own file has its costs in full. This is the sum, for an operator of a
 
 ## Formats
 
-| | at deb9149 | now | an older one |
-|---|---|---|---|
-| wire | 3 | 4 | is told both versions |
-| disk | 9 | 10 | is refused untouched |
-| cluster key | 2 | 3 | is refused untouched |
-| backup | 6 | 7 | can still be restored |
+| | at deb9149 | at 9837135 | now | an older one |
+|---|---|---|---|---|
+| wire | 3 | 4 | [5](a-change-to-a-namesake.md) | is told both versions |
+| disk | 9 | 10 | 11 | is refused untouched |
+| cluster key | 2 | 3 | 3 | is refused untouched |
+| backup | 6 | 7 | 7 | can still be restored |
 
-So there is no rolling upgrade. Take a backup with the old release, stop the old cluster, and [restore](../docs/lifecycle.md#restore) it with the new one.
+So there is no rolling upgrade from either. Take a backup with the old release, stop the old cluster, and [restore](../docs/lifecycle.md#restore) it with the new one.
 Every lease ends, every principal needs a new key, and every client needs the new library.
 
 ## Behaviour

@@ -5,6 +5,8 @@
 
 #include "base/error.h"
 #include "cli/output.h"
+#include "cli/principal_update.h"
+#include "leases/principal_version.h"
 #include "net/entropy.h"
 #include "seal/key_file.h"
 #include "server/admin/ended_keys.h"
@@ -191,12 +193,15 @@ std::string repeat_lost_revocations(const config::Config& config, const ClusterT
     if (!principals) throw Error("{}", principals.failure().message);
     std::string failures;  // One principal's must not leave the keys of the rest working.
     for (const leases::Principal& principal : principals.value()) {
-      const std::optional<Administer> change = lost_change(principal, all, time);
-      if (!change) continue;
-      const Result<leases::Principal> changed = admin.change(*change);
-      if (changed) {
-        done += fmt::format("{} {}.\n", principal.name, what_was_done(*change));
-      } else {
+      const auto repeat = [&](const leases::Principal& seen) -> Result<leases::Principal> {
+        std::optional<Administer> change = lost_change(seen, all, time);
+        if (!change) return seen;
+        change->based_on = version_of(seen);
+        Result<leases::Principal> changed = admin.change(*change);
+        if (changed) done += fmt::format("{} {}.\n", seen.name, what_was_done(*change));
+        return changed;
+      };
+      if (const auto changed = update_principal(admin, principal, repeat); !changed) {
         failures += fmt::format("\n{}: {}", principal.name, changed.failure().message);
       }
     }

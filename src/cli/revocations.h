@@ -16,9 +16,9 @@ namespace tidelock::cli {
 [[nodiscard]] leases::Serial draw_serial(const config::Config& config,
                                          const leases::Principal& principal);
 
-// Makes a `request` that ends keys of `before`. It is recorded before it is sent, and counts as
-// done unless it is known to have failed. If it cannot be recorded, it is made with a warning.
-// `time` is from before the request.
+// Makes a `request` that is based on `before`, and ends keys of it. It is recorded before it is
+// sent, and counts as done unless it is known to have failed. If it cannot be recorded, it is made
+// with a warning. `time` is from before the request.
 [[nodiscard]] Result<leases::Principal> end_keys(const config::Config& config,
                                                  api::Administrator& admin,
                                                  const leases::Administer& request,

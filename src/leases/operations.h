@@ -117,8 +117,7 @@ struct Administer {
   };
   struct Amend {
     Policy policy;
-    // The Principal::amendments that `policy` was based on. If that has moved on, this fails.
-    std::optional<std::uint64_t> based_on;
+    bool only_without_leases = false;  // For a policy under which holders would lose theirs.
   };
   struct Rotate {
     Millis grace{};  // How long the present key goes on working.
@@ -135,6 +134,8 @@ struct Administer {
 
   Bytes principal;
   std::variant<Add, Amend, Rotate, Remove, ShortenGrace> change;
+  // The version_of() the principal that the caller read. If it has another now, this fails.
+  std::optional<std::uint64_t> based_on;
 };
 
 // WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.

@@ -18,7 +18,7 @@ namespace tidelock::seal {
 
 // Covers these layouts and the encoding of every message inside them. Every change to either
 // raises it, here, in the Go and Python clients, and in docs/protocol.md.
-inline constexpr std::uint8_t kVersion = 4;
+inline constexpr std::uint8_t kVersion = 5;
 inline constexpr std::array<char, 2> kMagic{'T', 'L'};
 
 enum class Kind : std::uint8_t {

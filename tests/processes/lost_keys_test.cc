@@ -290,7 +290,7 @@ TEST_F(LostKeys, AKeyThatWasIssuedDuringAKilledRotationStaysEnded) {
   shell.signal(SIGKILL);
   ASSERT_EQ(shell.exit_code(), 128 + SIGKILL);
   ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
-  KNOWN_ISSUE(read_with(path("meanwhile.key")).exit == 2);
+  EXPECT_THAT(read_with(path("meanwhile.key")), Exits(2, "this key was revoked"));
 }
 
 TEST_F(LostKeys, ALineThatCannotBeReadIsNamedAndTheRestAreRepeated) {

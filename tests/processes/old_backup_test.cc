@@ -1,4 +1,4 @@
-// A backup of format 6, whose principals' keys were counted from zero.
+// Backups of earlier releases. In format 6, the principals' keys were counted from zero.
 #include <absl/strings/escaping.h>
 
 #include <fstream>
@@ -21,7 +21,26 @@ constexpr const char* kBackup =
     "03010772756e6e657273838004d1929288cad2130101046a6f622fa08d064da08d06e0c65ba09c01a0c21e80dddb"
     "0180b8992900040100056a6f622f310100000500e6c39ae308999767cce429b784";
 
+// Taken by 9837135, whose wire version is 4 and disk format 10.
+constexpr const char* kLaterBackup =
+    "746964656c6f636b206261636b757020370a1034313034626561366365303962356563b81780b89929f403e0a712"
+    "c08db701c09a0cc0843dc0843d801090a10f0000070e3132372e302e302e313a373430300e3132372e302e302e31"
+    "3a373430310e3132372e302e302e313a373430320e3132372e302e302e313a373430330e3132372e302e302e313a"
+    "373430340e3132372e302e302e313a373430360e3132372e302e302e313a37343038c9bef0b3b58c990318011d04"
+    "bd7dee7c060600dfc0f24601dfc0f2468bc188e281bc900104020101000001010202008ac188e281bc90018bc188"
+    "e281bc900100000100056a6f622f318bc188e281bc900109e0a6a8fd7409b30200010200b81787a09dd30b000044"
+    "56460e0f6f5422b2feb4bfc09cadb8040007000764656661756c7401000001010100a08d0680897aa08d06e0c65b"
+    "a09c01a0c21e80dddb0180b899290007010772756e6e65727382808cccbbf3e0e403828094a4baf3e0e403bd8589"
+    "b9c9d213828094a4baf3e0e4030101046a6f622fa08d064da08d06e0c65ba09c01a0c21e80dddb0180b899290104"
+    "8bc188e281bc900100056a6f622f318bc188e281bc90010000050087a09dd30b669fbafdd65adbd6";
+
 using OldBackup = Running;
+
+TEST_F(OldBackup, OfTheLastDiskFormatIsStillRead) {
+  const std::string backup = folder.path() / "backup";
+  std::ofstream(backup, std::ios::binary) << absl::HexStringToBytes(kLaterBackup);
+  EXPECT_THAT(tidelock("check-backup " + backup), Exits(0, "1 leases, 2 principals"));
+}
 
 TEST_F(OldBackup, IsRestoredWithItsPrincipalsWhoseKeysCanBeRotated) {
   const std::string backup = folder.path() / "backup";

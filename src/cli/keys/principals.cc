@@ -11,7 +11,9 @@
 #include "cli/flags.h"
 #include "cli/keys/policy_flags.h"
 #include "cli/output.h"
+#include "cli/principal_update.h"
 #include "cli/revocations.h"
+#include "leases/principal_version.h"
 #include "seal/key_file.h"
 
 namespace tidelock::cli {
@@ -46,15 +48,6 @@ struct Session {
         config(options.load_config()),
         keyring(seal::read_keyring(config.cluster_key)),
         administrator(config, keyring, timeout) {}
-
-  // `before` is the principal whose keys `request` ends, if it ends any.
-  Exit change(const Administer& request, const fs::path& key_file = {},
-              const leases::Principal* before = nullptr, const ClusterTime& time = {}) {
-    if (!key_file.empty()) seal::require_writable(key_file);
-    return conclude(before != nullptr ? end_keys(config, administrator, request, *before, time)
-                                      : administrator.change(request),
-                    key_file);
-  }
 
   Result<leases::Principal> find(const std::string& name) {
     auto all = administrator.list();
@@ -99,7 +92,7 @@ struct Session {
     });
   }
 
-  Exit conclude(Result<leases::Principal> principal, const fs::path& key_file) {
+  Exit conclude(Result<leases::Principal> principal, const fs::path& key_file = {}) {
     if (!principal) return report(options, principal.failure());
     try {
       if (!key_file.empty()) write_key(principal.value(), key_file);
@@ -155,8 +148,10 @@ struct Add : Target {
     const leases::Policy policy = flags.applied_to({.quota = leases::kUsualQuota});
     if (policy.permits.empty()) throw Error("give it a right, with --read, --hold or --admin");
     if (fs::exists(key_file)) throw Error("{} exists; name a new file for the key", key_file);
-    return Session(options, timeout)
-        .change({name, Administer::Add{policy, draw_serial()}}, key_file);
+    Session session(options, timeout);
+    seal::require_writable(key_file);
+    return session.conclude(
+        session.administrator.change({name, Administer::Add{policy, draw_serial()}}), key_file);
   }
 };
 
@@ -179,9 +174,13 @@ struct Set : Target {
     Session session(options, timeout);
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
-    const leases::Policy policy = flags.applied_to(without_dropped(found->policy));
-    if (!force && found->leases > 0) require_rights_to_hold_kept(found.value(), policy);
-    return session.change({name, Administer::Amend{policy, found->amendments}});
+    const auto amend = [&](const leases::Principal& seen) {
+      const leases::Policy policy = flags.applied_to(without_dropped(seen.policy));
+      const bool endangers_leases = !force && drops_right_to_hold(seen, policy);
+      return session.administrator.change(
+          {name, Administer::Amend{policy, endangers_leases}, version_of(seen)});
+    };
+    return session.conclude(update_principal(session.administrator, found.value(), amend));
   }
 
   [[nodiscard]] leases::Policy without_dropped(leases::Policy policy) const {
@@ -193,17 +192,18 @@ struct Set : Target {
     return policy;
   }
 
-  static void require_rights_to_hold_kept(const leases::Principal& old,
-                                          const leases::Policy& next) {
+  // Throws an Error if it does, and the principal has leases.
+  static bool drops_right_to_hold(const leases::Principal& old, const leases::Policy& next) {
     constexpr auto kHold = leases::Right::kHold;
     for (const auto& [right, prefix] : old.policy.permits) {
       if (right < kHold || next.allows(kHold, prefix)) continue;
+      if (old.leases == 0) return true;
       throw Error(
           "{} has {} leases, and would lose any that it may no longer hold under \"{}\"; nothing "
-          "was "
-          "changed. Add --force to go ahead",
+          "was changed. Add --force to go ahead",
           old.name, old.leases, prefix);
     }
+    return false;
   }
 };
 
@@ -231,9 +231,13 @@ struct Rotate : Target {
     // Only a grace needs the time, so the end of a leaked key waits for no survey.
     const ClusterTime time =
         grace > 0ms ? ClusterTime::ask(session.config, timeout / 5) : ClusterTime();
-    const leases::Serial serial = draw_serial(session.config, found.value());
-    return session.change({name, Administer::Rotate{grace, force, serial}}, key_file,
-                          &found.value(), time);
+    const auto rotate = [&](const leases::Principal& seen) {
+      const Administer::Rotate change{grace, force, draw_serial(session.config, seen)};
+      return end_keys(session.config, session.administrator, {name, change, version_of(seen)}, seen,
+                      time);
+    };
+    return session.conclude(update_principal(session.administrator, found.value(), rotate),
+                            key_file);
   }
 };
 
@@ -261,7 +265,11 @@ struct Revoke : Target {
     Session session(options, timeout);
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
-    return session.change({name, Administer::Remove{}}, {}, &found.value());
+    const auto remove = [&](const leases::Principal& seen) {
+      return end_keys(session.config, session.administrator,
+                      {name, Administer::Remove{}, version_of(seen)}, seen, {});
+    };
+    return session.conclude(update_principal(session.administrator, found.value(), remove));
   }
 };
 

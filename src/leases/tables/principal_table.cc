@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "leases/containers/snapshot_format.h"
 #include "leases/failures.h"
+#include "leases/principal_version.h"
 #include "leases/validation.h"
 #include "wire/codec.h"
 
@@ -55,6 +56,10 @@ Result PrincipalTable::apply(const Administer& request) {
                   fmt::format("there is {} principal named {}", exists ? "already a" : "no",
                               request.principal)};
   }
+  if (exists && request.based_on && request.based_on != version_of(describe(*found->second))) {
+    return Failed{Failed::Reason::kInvalid,
+                  fmt::format("someone else has just changed {}; try again", request.principal)};
+  }
   return std::visit(
       Overloaded{
           [&](const Administer::Add& add) { return enroll(request.principal, add); },
@@ -90,9 +95,9 @@ Result PrincipalTable::enroll(const Bytes& name, const Administer::Add& change) 
 }
 
 Result PrincipalTable::amend(const Account& account, const Administer::Amend& change) {
-  if (change.based_on.value_or(account.amendments) != account.amendments) {
+  if (change.only_without_leases && describe(account).leases > 0) {
     return Failed{Failed::Reason::kInvalid,
-                  fmt::format("someone else has just changed {}; try again", account.name)};
+                  fmt::format("{} has just got a lease; nothing was changed", account.name)};
   }
   Account& amended = rows_.edit(account);
   amended.policy = change.policy;

@@ -1,3 +1,4 @@
+#include "leases/principal_version.h"
 #include "support/known_issue.h"
 #include "unit/leases/harness.h"
 
@@ -171,10 +172,34 @@ TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
 
 TEST_F(Access, OfTwoChangesToWhatTwoOperatorsSawTheSecondFails) {
   const Principal seen = administer("runners", Add{});
-  administer("runners", Administer::Amend{holder(), seen.amendments});
-  const Administer second{"runners", Administer::Amend{{}, seen.amendments}};
+  EXPECT_TRUE(is<Principal>(
+      root.write(Administer{"runners", Administer::Amend{holder()}, version_of(seen)})));
+  const Administer second{"runners", Administer::Amend{}, version_of(seen)};
   EXPECT_THAT(as<Failed>(root.write(second)).message, HasSubstr("someone else has just changed"));
   EXPECT_TRUE(is<Granted>(User(service, seen.credential).try_acquire("jobs/1")));
+}
+
+TEST_F(Access, AChangeIsMadeOnlyToThePrincipalAndTheStateThatWereRead) {
+  const auto refuses_all = [&](const Principal& seen) {
+    const std::vector<decltype(Administer::change)> changes{
+        Administer::Amend{}, Administer::Rotate{}, Administer::Remove{},
+        Administer::ShortenGrace{seen.previous}};
+    return std::ranges::all_of(changes, [&](const auto& change) {
+      return is<Failed>(root.write(Administer{"runners", change, version_of(seen)}));
+    });
+  };
+  const Principal added = administer("runners", Add{holder()});
+  administer("runners", Administer::Remove{});
+  const Principal namesake = administer("runners", Add{holder()});
+  EXPECT_TRUE(refuses_all(added));
+  const Principal rotated = administer("runners", Administer::Rotate{1s});
+  EXPECT_TRUE(refuses_all(namesake));
+
+  EXPECT_TRUE(is<Granted>(User(service, rotated.credential).try_acquire("jobs/1")));
+  const Administer same{"runners", Administer::Amend{holder()}, version_of(rotated)};
+  Principal of_lost_writes = as<Principal>(root.write(same));
+  of_lost_writes.policy.permits.clear();
+  EXPECT_TRUE(refuses_all(of_lost_writes));
 }
 
 TEST_F(Access, BadChangesAreRefused) {

@@ -1,0 +1,33 @@
+#include "cli/principal_update.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "leases/principal_version.h"
+
+namespace tidelock::cli {
+
+Result<leases::Principal> update_principal(
+    api::Administrator& admin, const leases::Principal& read,
+    const std::function<Result<leases::Principal>(const leases::Principal&)>& swap) {
+  constexpr int kMaxTries = 100;  // Each one that fails has lost to another command.
+  leases::Principal seen = read;
+  for (int tries = 1;; ++tries) {
+    Result<leases::Principal> changed = swap(seen);
+    if (changed || changed.failure().code != Failure::Code::kInvalid) return changed;
+    auto all = admin.list();
+    if (!all || tries == kMaxTries) return changed;
+    const auto now = std::ranges::find(all.value(), seen.name, &leases::Principal::name);
+    if (now == all->end() || version_of(*now) == version_of(seen)) return changed;
+    if (now->first != seen.first) {
+      return Failure{Failure::Code::kInvalid,
+                     fmt::format("{} was revoked and added again while this command ran; nothing "
+                                 "was changed",
+                                 seen.name)};
+    }
+    seen = *now;
+  }
+}
+
+}  // namespace tidelock::cli

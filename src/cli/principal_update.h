@@ -1,0 +1,17 @@
+// A change of a principal is a compare-and-swap on what the command has read.
+#pragma once
+
+#include <functional>
+
+#include "api/administrator.h"
+#include "leases/operations.h"
+
+namespace tidelock::cli {
+
+// Calls `swap`, whose request must be based on the version that it is given. If another command
+// came first, it reads the principal again and repeats that, but never for a new one of that name.
+[[nodiscard]] Result<leases::Principal> update_principal(
+    api::Administrator& admin, const leases::Principal& read,
+    const std::function<Result<leases::Principal>(const leases::Principal&)>& swap);
+
+}  // namespace tidelock::cli

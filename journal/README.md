@@ -95,6 +95,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-grace-from-after-the-loss](a-grace-from-after-the-loss.md): `accept-loss` cut it back after a plain outage.
 - [a-line-of-another-shape](a-line-of-another-shape.md): a damaged line in the record of revocations was skipped in silence.
 - [a-rotation-that-was-overtaken](a-rotation-that-was-overtaken.md): a killed rotation's record missed a key that was issued meanwhile.
+- [a-grace-that-one-date-ended](a-grace-that-one-date-ended.md): `accept-loss` ended a day's grace for an error of ten minutes on one machine.
 - [a-change-to-a-namesake](a-change-to-a-namesake.md): a `set-principal` that was held up gave a revoked principal's rights to a new one.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [a-folder-that-cannot-be-read](a-folder-that-cannot-be-read.md): a rotation ended the old key, and could not write the new one.

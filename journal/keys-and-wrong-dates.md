@@ -19,12 +19,12 @@ Each further run rotated again, and ended the key that had been handed out (D39)
 
 **Cause.** Only dates are left to say how much of it has passed, and one machine gave both.
 
-**Fix.** `rotate-principal` and `accept-loss` take the replicas' date if a majority of the group is on one side of their own. A grace from another history whose recorded beginning is still over a minute away
-had a wrong date, and is ended: nothing shows that it had time left.
+**Fix.** `rotate-principal` and `accept-loss` take the replicas' date if a majority answers, and most of those are on one side of their own. A grace from another history whose recorded beginning is still over a minute away
+had a wrong date, and is [shortened by that distance](a-grace-that-one-date-ended.md).
 
 **Tests.** `LostKeys.AGraceIsRecordedByTheReplicasDate` and `LostKeys.AGraceThatEndedStaysEndedThoughItsRotationsDate…`.
 
 **Cost.** A rotation with a grace first surveys the servers: 200 ms more if one is silent, and a fifth of `--timeout` if it cannot reach them. `--grace 0s` does not wait for that.
 
-**Still open, and no fix exists,** if most of those dates were wrong too, or could not be had, by so little that the beginning is not in the future. The record and the disks are then those of a right date and a later rotation, whose grace must go on (D39).
+**Still open, and no fix exists,** if most of those dates were wrong too, or could not be had, by so little that the beginning is not a whole grace away. The record and the disks are then those of a right date and a later rotation, whose grace must go on (D39).
 The surviving disks saw none of the grace, and a monotonic clock does not outlast a power cut. Expected to fail: `LostKeys.AGraceThatEndedStaysEndedThoughMostDates…`.

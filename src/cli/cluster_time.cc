@@ -19,15 +19,16 @@ nopaxos::Date after(nopaxos::Date date, Duration passed) {
 
 ClusterTime::ClusterTime() : date_(server::date_now()), read_at_(net::now()) {}
 
-// This machine's date stands, unless a majority of the group is on one side of it.
+// This machine's date stands, unless a majority of the group answers, and most of those are on one
+// side of it. The operator may be on a replica's machine, so that one gets no second vote.
 ClusterTime::ClusterTime(const server::ClusterStatus& status, Instant asked_at) : ClusterTime() {
   history_ = status.history();
   std::vector<nopaxos::Date> dates;
   for (const auto& report : status.replicas) {
     if (report) dates.push_back(report->date);
   }
-  const std::size_t majority = status.replicas.size() / 2 + 1;
-  if (dates.size() < majority) return;
+  if (2 * dates.size() <= status.replicas.size()) return;
+  const std::size_t majority = dates.size() / 2 + 1;
   std::ranges::sort(dates);
   date_ = std::clamp(date_, dates[dates.size() - majority],
                      after(dates[majority - 1], read_at_ - asked_at));

@@ -43,8 +43,10 @@ bool ends(const EndedKeys& ended, nopaxos::Credential key, const ClusterTime& ti
 Millis grace_left(const EndedKeys& ended, const ClusterTime& time) {
   if (ended.history == time.history()) return ended.grace;
   const auto left = std::chrono::floor<Millis>(server::DateTick(lead(ended.until, time.now())));
-  // If the grace has yet to begin, its date was wrong, and it may have ended.
-  return left > ended.grace + kDatesDiffer ? 0ms : std::min(left, ended.grace);
+  // If the grace has yet to begin, a date was wrong by at least that much, and may hide as much of
+  // the grace. So whichever way this errs, it is by no more than the date did.
+  const Millis early = left - ended.grace;
+  return early > kDatesDiffer ? std::max(ended.grace - early, 0ms) : std::min(left, ended.grace);
 }
 
 // How much longer the record lets `key` work. Nothing if it has no end.

@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
-tidelock_test(processes CLUSTERS tidelock_monitor nlohmann_json::nlohmann_json)
+tidelock_test(processes CLUSTERS tidelock_cli tidelock_monitor nlohmann_json::nlohmann_json)
 target_compile_definitions(processes_test PRIVATE EVERY_FAULT="${CMAKE_CURRENT_SOURCE_DIR}/every-fault.toml")
 
 foreach(preload failing_reads fake_dns hanging_reads leaping_date slewed_clock stopped_writes)

@@ -2,6 +2,7 @@
 #include <atomic>
 
 #include "api/administrator.h"
+#include "cli/cluster_time.h"
 #include "processes/losing.h"
 #include "processes/wiretap.h"
 #include "seal/key_file.h"
@@ -225,6 +226,29 @@ TEST_F(LostKeys, AGraceThatEndedStaysEndedThoughItsRotationsDateWasAhead) {
   ASSERT_TRUE(eventually([&] { return read_with(path("ended.key")).exit == 2; }));
   ASSERT_THAT(lose_the_other_three(), Exits(0, ""));
   EXPECT_THAT(read_with(path("ended.key")), Exits(2, "this key was revoked"));
+}
+
+TEST_F(LostKeys, ADateThatWasAheadTakesNoMoreThanItsErrorOffAGrace) {
+  must("add-principal graced " + path("old.key") + " --read x");
+  leave_two_behind();
+  must("rotate-principal graced " + path("new.key") + " --grace 24h");
+  edit_record([](EndedKeys& ended) { ended.until.value += DateTick(1h).count(); });
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "graced was rotated again"));
+  EXPECT_THAT(read_with(path("old.key")), Exits(0, ""));
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  EXPECT_GT(admin.list()->back().grace, 22h);
+}
+
+TEST(ClusterTime, IsThatOfTwoReplicasThoughTheThirdAgreesWithTheOperator) {
+  for (const std::chrono::hours error : {-24h, 24h}) {
+    const nopaxos::Date own = date_now();
+    const nopaxos::Date right{own.value - DateTick(error).count()};
+    ClusterStatus status;
+    status.replicas = {std::nullopt, std::nullopt, ReplicaReport{.date = own},
+                       ReplicaReport{.date = right}, ReplicaReport{.date = right}};
+    const nopaxos::Date taken = cli::ClusterTime(status, net::now()).now();
+    EXPECT_LT(DateTick(lead(taken, right) + lead(right, taken)), 1h);
+  }
 }
 
 TEST_F(LostKeys, AGraceIsRecordedByTheReplicasDate) {

@@ -512,6 +512,26 @@ TEST_F(LostKeys, AreNotRevivedByALateDiskFromARestore) {
   EXPECT_FALSE(fs::exists(config.replicas[4].data));
 }
 
+TEST_F(LostKeys, ADamagedLineOfTheOldClusterStopsOnlyLateDisks) {
+  const std::string restore = "restore " + path("backup");
+  ASSERT_THAT(tidelock("backup " + path("backup")), Exits(0, ""));
+  client.reset();
+  cluster.reset();
+  for (const config::Path& old : {config.cluster_key, config.client_key}) fs::remove(old);
+  for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  std::ofstream(config.cluster_key.string() + ".revoked") << "damaged 1 2 3 4 5;";
+  EXPECT_THAT(tidelock(restore), Exits(0, "restored"));
+  fs::remove_all(config.replicas[4].data);
+  EXPECT_THAT(tidelock(restore + " --replica 4"), Exits(2, "line 1 of"));
+
+  for (const config::Path& old : {config.cluster_key, config.client_key}) fs::remove(old);
+  for (const config::Replica& replica : config.replicas) fs::remove_all(replica.data);
+  std::ofstream(file) << config::format(config, file);
+  EXPECT_THAT(tidelock("init"), Exits(0, "created"));
+  fs::remove_all(config.replicas[4].data);
+  EXPECT_THAT(tidelock("init"), Exits(2, "line 1 of"));
+}
+
 TEST_F(LostKeys, AKeyStaysRevokedThoughTheMachineThatRevokedItWasLostToo) {
   must("add-principal guest " + path("guest.key") + " --read x");
   leave_two_behind();

@@ -5,6 +5,7 @@
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"
+#include "server/admin/ended_keys.h"
 #include "server/admin/init.h"
 #include "server/admin/operator.h"
 #include "server/admin/restore.h"
@@ -100,6 +101,8 @@ struct Restore {
                                       ? found_successor(options.config_file, backup, tokens_above)
                                       : options.load_config();
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
+    // No line of the record can concern keys that have only just been made.
+    if (!replicas.empty()) server::require_whole_record(config);
     restore_disks(config, backup, made);
     return answer_succession(options, {{"replicas", made}},
                              fmt::format("restored replicas [{}]", fmt::join(made, ", ")),

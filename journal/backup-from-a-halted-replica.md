@@ -10,3 +10,8 @@ so the file lacked acknowledged writes that the other had. While the cluster ser
 **Fix.** The slot that a replica can give decides both its rank and what it is asked for. It costs nothing.
 
 **Tests.** `Restoring.AHaltedReplicaGivesNoBackup…` and `Diagnosing.AHaltedReplicaCountsForABackup…`.
+
+## The fix preferred a replica that had yet to halt
+
+With `halt_at_slot` on every replica, one that was still replaying outranked those that had halted, and `backup` waited five minutes for a slot beyond the halt. **Found by:** an independent tester of that fix.
+While the cluster does not serve, `backup` now surveys once a second until it has a snapshot, and chooses again if its donor has halted short of that slot. Test: `Restoring.ABackupChoosesAgain…`.

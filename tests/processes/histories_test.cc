@@ -4,6 +4,7 @@
 #include "net/clock.h"
 #include "processes/losing.h"
 #include "seal/key_file.h"
+#include "server/admin/backup.h"
 #include "server/date.h"
 #include "server/disk_options.h"
 #include "support/known_issue.h"
@@ -469,6 +470,26 @@ TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
     fs::remove(backup);
     return tidelock("backup " + backup).output.find(" 2 principals") != std::string::npos;
   }));
+}
+
+TEST_F(Restoring, ABackupChoosesAgainIfItsDonorHaltsAfterTheSurvey) {
+  start();
+  const auto saved_beyond = [](std::uint64_t slot) {
+    return [slot](const ClusterStatus& now) {
+      return now.replicas[0] && now.replicas[0]->status.standing.sync_point.value > slot;
+    };
+  };
+  const nopaxos::Slot halt = cluster->await(saved_beyond(20), 60s).replicas[0].value().status.end;
+  cluster->await(saved_beyond(halt.value + 60), 60s);
+  for (const std::uint8_t replica : {0, 1, 2, 3, 4}) cluster->kill(replica_member(replica));
+  config.protocol.halt_at_slot = halt.value;
+  std::ofstream(file) << config::format(config, file);
+  cluster->start(replica_member(0));
+  ClusterStatus replaying = cluster->await(
+      [](const ClusterStatus& now) { return now.replicas[0] && now.replicas[0]->status.halted; },
+      60s);
+  replaying.replicas[0].value().status.halted = false;
+  EXPECT_LE(take_backup(config, replaying, backup, 1 << 20, [](auto...) {}).label.slot, halt);
 }
 
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {

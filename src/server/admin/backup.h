@@ -45,9 +45,8 @@ struct Backup {
 [[nodiscard]] std::vector<Bytes> server_addresses(const config::Config& config);
 
 // These throw Error. `file` appears whole or not at all, and is never overwritten.
-Backup take_backup(const config::Config& config, const ClusterStatus& status,
-                   const config::Path& file, std::uint64_t bytes_per_second,
-                   const OnProgress& on_progress);
+Backup take_backup(const config::Config& config, ClusterStatus status, const config::Path& file,
+                   std::uint64_t bytes_per_second, const OnProgress& on_progress);
 Backup read_backup(const config::Path& file, const OnProgress& on_progress);
 
 }  // namespace tidelock::server

@@ -13,6 +13,7 @@ namespace {
 using nopaxos::kChunkBytes;
 
 constexpr Duration kAskEvery = 20ms;
+constexpr Duration kCheckEvery = 1s;
 constexpr Duration kLongestSilence = 10s;
 constexpr Duration kLongestSnapshot = 5min;
 constexpr std::size_t kChunksAtOnce = 128;
@@ -29,10 +30,15 @@ Download::Download(const config::Config& config, std::uint8_t donor, nopaxos::Sl
   poller_.watch(port_.socket().fd());
 }
 
-nopaxos::Slot Download::await_snapshot(const OnProgress& on_progress) {
+std::optional<nopaxos::Slot> Download::await_snapshot(const OnProgress& on_progress,
+                                                      absl::FunctionRef<bool()> is_hopeless) {
   const std::string work = fmt::format("replica {} is taking a snapshot", donor_.index);
   const Instant give_up_at = net::now() + kLongestSnapshot;
-  for (Instant ask_at = net::now(); !offer_;) {
+  for (Instant ask_at = net::now(), check_at = ask_at + kCheckEvery; !offer_;) {
+    if (net::now() >= check_at) {
+      if (is_hopeless()) return std::nullopt;
+      check_at = net::now() + kCheckEvery;
+    }
     if (ask_at > give_up_at) throw Error("replica {} has no snapshot to give", donor_.index);
     if (net::now() >= ask_at) {
       port_.send(donor_, {.body = BeginBackup{at_least_}});

@@ -11,8 +11,9 @@ class Download {
  public:
   Download(const config::Config& config, std::uint8_t donor, nopaxos::Slot at_least);
 
-  // Has the replica take one, and returns its slot.
-  nopaxos::Slot await_snapshot(const OnProgress& on_progress);
+  // Has the replica take one, and returns its slot. Now and then it asks whether to give up.
+  std::optional<nopaxos::Slot> await_snapshot(const OnProgress& on_progress,
+                                              absl::FunctionRef<bool()> is_hopeless);
   void append_to(Bytes& out, std::uint64_t bytes_per_second, const OnProgress& on_progress);
 
  private:

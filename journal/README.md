@@ -111,6 +111,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [overlapping-key-commands](overlapping-key-commands.md): commands that ran at once overwrote each other's key files.
 - [calls-under-a-retired-key](calls-under-a-retired-key.md): a proxy that had missed a retirement passed on the old key's calls.
 - [retired-calls-sank-renewals](retired-calls-sank-renewals.md): that fix dropped other holders' renewals with them.
+- [a-monitor-that-could-not-list](a-monitor-that-could-not-list.md): it served a revoked pass for as long as it reached no client port.
 - [old-passes-in-the-next-rotation](old-passes-in-the-next-rotation.md): a monitor on an old file forgot a retirement once the servers had a further key.
 
 ### Failure detection

@@ -32,6 +32,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - `run --no-namespace` [traces its command](run-without-a-namespace.md), which can no longer use `sudo`, a debugger or LeakSanitizer. Where `ptrace` is forbidden, it refuses to start.
 - A server that restarts, or is silent for 30 s, during a retirement of the cluster key can be cut off until all have the file. A monitor that the servers turn away takes no pass.
 - `rotate-principal` does not replace a key file from before a restore of a format 6 backup. Delete it first.
+- A monitor whose reads keep failing while the cluster serves [takes only the cluster key's passes](a-monitor-that-could-not-list.md).
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - That file has [a second version](a-line-of-another-shape.md) of its lines, which 9837135 can read too. A damaged line makes `accept-loss` exit 4. A rotation with a grace [first surveys the servers](keys-and-wrong-dates.md), for up to a fifth of its `--timeout`.

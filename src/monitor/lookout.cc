@@ -116,7 +116,19 @@ void Lookout::read_principals() {
   const Instant began = net::now();
   auto principals = line_->reader->list();
   draft_.probe = principals ? std::optional(net::now() - began) : std::nullopt;
-  if (principals) draft_.principals = std::move(principals).value();
+  const nopaxos::Slot saved_before = saved_;
+  if (principals) saved_ = {};  // The cluster may be a new one.
+  for (const auto& report : draft_.status.replicas) {
+    if (report) saved_ = std::max(saved_, report->status.standing.sync_point);
+  }
+  if (principals) {
+    draft_.principals = std::move(principals).value();
+    missed_lists_ = 0;
+  } else if (draft_.status.answers_requests() || saved_ > saved_before) {
+    // Only in an outage can nobody revoke a key.
+    missed_lists_ = std::min(missed_lists_ + 1, kMaxMissedLists);
+    if (missed_lists_ == kMaxMissedLists) draft_.principals.clear();
+  }
 }
 
 }  // namespace tidelock::monitor

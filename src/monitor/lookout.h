@@ -23,7 +23,7 @@ struct Sighting {
   bool key_refused = false;       // The servers do not take the keyring's current key.
   server::ClusterStatus status;
   std::optional<Duration> probe;  // How long a read through the log took, if it was answered.
-  std::vector<leases::Principal> principals;  // As of the last probe that was answered.
+  std::vector<leases::Principal> principals;  // As of the last answer, unless that is too old.
   History history;
 
   // The servers say that they are serving, and a client has just found it so.
@@ -44,6 +44,7 @@ class Lookout {
  private:
   static constexpr Duration kSurveyPatience = 300ms;
   static constexpr Millis kProbePatience = 600ms;
+  static constexpr int kMaxMissedLists = 4;
 
   // The means of reaching the cluster that one configuration describes.
   struct Line {
@@ -68,6 +69,8 @@ class Lookout {
   std::string config_problem_;
   std::unique_ptr<Line> line_;
   Sighting draft_;
+  nopaxos::Slot saved_;   // The highest that a replica has reported since the last list.
+  int missed_lists_ = 0;  // Since then, while the cluster may have changed it.
 
   mutable std::mutex latest_mutex_;
   std::shared_ptr<const Sighting> latest_;

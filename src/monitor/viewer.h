@@ -21,7 +21,8 @@ struct Viewer {
 };
 
 // Nothing unless `pass` is good, and the key that signed it was in force when the cluster last
-// answered. The cluster key's passes need no answer, so they work in any outage.
+// answered, and it has not served others for long since. The cluster key's passes need no answer,
+// so they work in any outage.
 [[nodiscard]] std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting,
                                              WallTime now);
 

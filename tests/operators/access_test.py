@@ -142,6 +142,28 @@ class Access(Running):
         self.assertNotEqual(get(self.url + "api/leases?prefix=lock/", runners)[0], 200)
         self.await_answer("metrics", 401, runners)
 
+    def pass_at_a_monitor_of_its_own(self):
+        shutil.copy(self.config, self.folder / "copy.toml")
+        self.spawn("monitor", "--listen", f"{self.host}:7480", "--config", "copy.toml")
+        self.url = f"http://{self.host}:7480/"
+        return self.principal("runners", "--read", "a")
+
+    def test_a_revoked_pass_ends_at_a_monitor_that_reaches_no_client_port(self):
+        runners, text = self.pass_at_a_monitor_of_its_own(), self.config.read_text()
+        (self.folder / "copy.toml").write_text(
+            text.replace(":7405", ":7425").replace(":7407", ":7427"))
+        eventually(lambda: "configuration changed" in (self.folder / "monitor.log").read_text())
+        self.must("revoke-principal", "runners", "--timeout", "60s")
+        self.await_answer("metrics", 401, runners)
+        self.await_answer("metrics", 200, self.operator)
+
+    def test_a_principals_pass_outlasts_an_outage(self):
+        runners = self.pass_at_a_monitor_of_its_own()
+        self.up.terminate()
+        self.up.wait()
+        time.sleep(10)
+        self.await_answer("metrics", 200, runners)
+
     def test_asking_for_a_range_past_the_end_gets_the_whole_and_no_more(self):
         request = urllib.request.Request(self.url + "healthz", headers={"Range": "bytes=1-99999"})
         with urllib.request.urlopen(request) as response:

@@ -91,6 +91,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [keys-and-wrong-dates](keys-and-wrong-dates.md): a wrong date revived a key that was rotated out, or wedged `accept-loss`.
 - [revocations-skipped-in-silence](revocations-skipped-in-silence.md): `accept-loss` on a second machine did nothing unless the cluster served.
 - [lost-revocations](lost-revocations.md): **partly open.** A key worked again if its revocation was lost.
+- [a-full-disk-under-the-cluster-key](a-full-disk-under-the-cluster-key.md): a rotation exited 2 after it had changed the file.
 - [a-key-from-after-the-loss](a-key-from-after-the-loss.md): **partly open.** `accept-loss` ended it, if a lost rotation's date was ahead.
 - [a-grace-from-after-the-loss](a-grace-from-after-the-loss.md): `accept-loss` cut it back after a plain outage.
 - [a-line-of-another-shape](a-line-of-another-shape.md): a damaged line in the record of revocations was skipped in silence.

@@ -2,7 +2,8 @@ find_package(nlohmann_json REQUIRED)
 tidelock_test(processes CLUSTERS tidelock_cli tidelock_monitor nlohmann_json::nlohmann_json)
 target_compile_definitions(processes_test PRIVATE EVERY_FAULT="${CMAKE_CURRENT_SOURCE_DIR}/every-fault.toml")
 
-foreach(preload failing_reads fake_dns hanging_reads leaping_date slewed_clock stopped_writes)
+foreach(preload failing_reads fake_dns full_disk hanging_reads leaping_date slewed_clock
+                stopped_writes)
   add_library(${preload} MODULE ${preload}.cc)
   target_compile_options(${preload} PRIVATE -fno-sanitize=all)
   target_link_options(${preload} PRIVATE -fno-sanitize=all)

@@ -2,6 +2,7 @@
 // servers follow; it is for the operator to copy it to other machines. No key crosses the network.
 #include <absl/strings/str_join.h>
 
+#include <functional>
 #include <set>
 
 #include "cli/flags.h"
@@ -34,13 +35,26 @@ class Rollout {
     app.add_flag("--force", force, "Change the file even if that cuts off some servers or clients");
   }
 
-  void load(const Options& options) {
+  // Loads the file and takes the steps. An error says that nothing changed only if that is so.
+  Exit guard(const Options& options, std::string_view then, const std::function<Exit()>& steps) {
     config_ = options.load_config();
     keyring = in_file_ = seal::read_keyring(config_.cluster_key);
+    try {
+      return steps();
+    } catch (const std::runtime_error& error) {
+      if (!may_have_saved_) throw;
+      return fail(
+          options, Exit::kUnknown,
+          fmt::format("the key file may have changed, but {}. Mend that. {}", error.what(), then));
+    }
   }
   // False if the file is no longer the one that this step began from.
   [[nodiscard]] bool save() {
-    const auto unchanged = [&] { return seal::read_keyring(config_.cluster_key) == in_file_; };
+    const auto unchanged = [&] {
+      if (seal::read_keyring(config_.cluster_key) != in_file_) return false;
+      may_have_saved_ = true;
+      return true;
+    };
     if (!seal::write_key_file(config_.cluster_key, to_text(keyring), unchanged)) return false;
     in_file_ = keyring;
     saved_ = true;
@@ -109,6 +123,7 @@ class Rollout {
   seal::Keyring in_file_;
   Millis timeout_ = 5s;
   bool saved_ = false;
+  bool may_have_saved_ = false;
 };
 
 struct Rotate : Rollout {
@@ -122,9 +137,13 @@ struct Rotate : Rollout {
     app.add_flag("--resume", resume, "Make no key, but go on with the rotation that has begun");
   }
 
+  static constexpr std::string_view kThenResume = "Then run `tidelock rotate-cluster-key --resume`";
+
   Exit run(const Options& options) {
-    constexpr std::string_view kThenResume = "Then run `tidelock rotate-cluster-key --resume`";
-    load(options);
+    return guard(options, kThenResume, [&] { return rotate(options); });
+  }
+
+  Exit rotate(const Options& options) {
     // The file's newest key may be the stolen one, and the later steps would keep it.
     if (const bool begun = keyring.keys.size() > 1; begun != resume) {
       return fail(options, Exit::kRefused,
@@ -160,10 +179,14 @@ struct Retire : Rollout {
                  "Refuse if a client used the old key this lately");
   }
 
+  static constexpr std::string_view kThenRepeat =
+      "Then run this command again: UNTIL IT SUCCEEDS, THE OLD KEY MAY STILL WORK";
+
   Exit run(const Options& options) {
-    constexpr std::string_view kThenRepeat =
-        "Then run this command again: UNTIL IT SUCCEEDS, THE OLD KEY MAY STILL WORK";
-    load(options);
+    return guard(options, kThenRepeat, [&] { return retire(options); });
+  }
+
+  Exit retire(const Options& options) {
     if (keyring.keys.back().epoch == 1) {
       return fail(options, Exit::kRefused,
                   "this file has never had another key; run `tidelock rotate-cluster-key`");

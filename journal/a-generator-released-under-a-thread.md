@@ -25,3 +25,6 @@ Tests: `test_a_generator_that_a_childs_doubt…`, `test_a_generator_that_was_han
 
 **Still open** (`…[boxed]`): a later reader that has the generator only inside another object.
 [3dd4e82](whose-block.md) covered that by keeping the name after any doubt in the process. But then an unrelated lease's doubt made a plain `break` keep a name for a TTL.
+
+**Still open,** found by an independent tester of those fixes: the reader meets a child's `InDoubtError` through `as_completed`, or awaits the child only after it has failed.
+The library knows only who waits as the child fails. Counting any doubt in the process was tried in [3dd4e82](whose-block.md), and kept unrelated names for a TTL. Test: `…collected_late`.

@@ -11,3 +11,9 @@
 **Test.** `test_a_consumers_child…` and `test_a_consumers_later_work_is_not_cancelled`, in `clients/python/tests/test_consumers.py`.
 
 **Cost.** As in any other block, a child's clean-up is cut short once the lease is no longer safe, after at least an eighth of the TTL. It cannot be told from a lost cancellation.
+
+## A `TaskGroup` around the loop
+
+**Found by:** an independent tester of that fix. The reader still waits for such children, so they were spared, and nobody cancelled them again.
+
+**Fix.** As a generator's cancelled block ends, any child of its reader that has been cancelled and still runs counts as left behind. The cost is the same. Test: `test_a_group_around_the_loop…`.

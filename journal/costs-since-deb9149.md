@@ -48,7 +48,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A Python block that is cancelled for doubt [keeps its name](released-under-a-thread.md) until its last `safe_until`, and so do the blocks around and inside it, and those of the generators that its task holds, or whose reader gets its error.
 - An eager Python task [pauses for one turn](later-pythons.md) of the loop if it enters a block before its first wait.
 - While a generator's block is in doubt and has no task, the library [looks for its loop](a-later-loop.md) in every task, ten times a second.
-- Python sets up [256 ordinary calls](a-burst-of-python-calls.md) in a turn of its event loop, so a call behind a burst is refused later, within its `retry_for`.
+- Python sets up [256 ordinary calls](a-burst-of-python-calls.md) in a turn of its event loop, so a call behind a burst is refused later, within its `retry_for`. Closing a client behind a burst of over 5,000 writes finishes fewer of them.
 - A cut between the sequencers causes no failover, unless the standby would serve more frontends. Calls [take a detour](stranded-clients.md) through one replica, and the standby's probes add 700 kB a second each way.
 - A client that stalls for 100 ms, and has no reply, [tries other frontends](a-long-search.md#the-search-still-counted-turns) beside its own.
 - A frontend whose link keeps losing renewals [probes](a-lossy-proxy.md#most-proxies-were-lossy) up to 800 times a second.

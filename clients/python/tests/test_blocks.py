@@ -562,3 +562,20 @@ def test_the_task_inside_a_stack_stops_though_it_awaited_no_helper(name: str) ->
                     pytest.fail("it worked on")
 
     asyncio.run(story())
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="it has no eager tasks")
+def test_work_stops_though_a_task_that_was_constructed_eager_entered_its_block(name: str) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG, auto_renew=False)
+            stack = contextlib.AsyncExitStack()
+            eager: dict[str, Any] = {"loop": asyncio.get_running_loop(), "eager_start": True}
+            await asyncio.Task(stack.enter_async_context(lease), **eager)
+            lease._until = now()
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(10)
+            with pytest.raises(errors.InDoubtError):
+                await stack.aclose()
+
+    asyncio.run(story())

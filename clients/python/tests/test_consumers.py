@@ -447,3 +447,29 @@ def test_a_dropped_generator_keeps_its_name_only_for_its_readers_doubt(name: str
             assert lease._disposed_of == (how in ("caught", "unrelated"))  # Released at once.
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(reason="a known issue: only who waits as the child fails is known to meet it")
+def test_a_generator_keeps_its_name_though_a_childs_doubt_is_collected_late(name: str) -> None:
+    async def child(other: AsyncLease) -> None:
+        async with other:
+            other._until = now()
+            await asyncio.sleep(30)  # As for a thread.
+
+    async def consume(lease: AsyncLease, other: AsyncLease) -> None:
+        async for _ in _rows(lease):
+            task = asyncio.create_task(child(other))
+            while not task.done():  # noqa: ASYNC110
+                await asyncio.sleep(0)
+            await task
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name, name + "/other"]
+            lease, other = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            with contextlib.suppress(errors.InDoubtError):
+                await consume(lease, other)
+            await _until_closed(lease)
+            assert not lease._disposed_of
+
+    asyncio.run(story())

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from typing import Any, Self
+from unittest import mock
 
 import pytest
 from support import patient
@@ -238,5 +240,79 @@ def test_the_search_for_a_loop_keeps_no_generator_from_being_dropped(name: str) 
         async with asyncio.timeout(30):
             while lease._in_block:  # noqa: ASYNC110
                 await asyncio.sleep(0.01)
+
+    _tell(name, story)
+
+
+@pytest.mark.parametrize("waits_in", ["the-loop", "the-generator"])
+def test_a_group_around_the_loop_stops_a_child_that_lost_a_cancellation(
+    name: str, waits_in: str
+) -> None:
+    async def slow_rows(lease: AsyncLease) -> Rows:
+        async with lease:
+            yield
+            await asyncio.sleep(60)
+
+    async def stubborn(lease: AsyncLease) -> None:
+        lease._ttl, lease._until = 0.8, now()
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(60)
+        await asyncio.sleep(10)
+
+    async def read(lease: AsyncLease) -> None:
+        async with asyncio.TaskGroup() as group:
+            async for _ in slow_rows(lease):
+                children.append(group.create_task(stubborn(lease)))
+                await asyncio.sleep(60 if waits_in == "the-loop" else 0)
+
+    async def story(lease: AsyncLease, _: Work) -> None:
+        await asyncio.gather(read(lease), return_exceptions=True)
+        assert children[0].cancelled()
+
+    children: list[asyncio.Task[None]] = []
+    _tell(name, story)
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 13), reason="`exec` makes no lasting variable there")
+def test_the_search_for_a_loop_spares_variables_from_exec(name: str) -> None:
+    async def story(lease: AsyncLease, _: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            await asyncio.create_task(_take(rows))
+            exec("made = 1")
+            lease._until = now()
+            await asyncio.sleep(0.3)
+            assert "made" in locals()
+
+    _tell(name, story)
+
+
+@pytest.mark.xfail(reason="a known issue: a pending argument looks like a loop's iterator")
+def test_a_task_that_only_passes_a_generator_on_is_not_cancelled(name: str) -> None:
+    async def pass_on(rows: Rows) -> object:
+        return rows, await asyncio.sleep(1, "headers")
+
+    async def story(lease: AsyncLease, _: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            await asyncio.create_task(_take(rows))
+            lease._until = now()
+            await asyncio.wait([task := asyncio.create_task(pass_on(rows))])
+            assert not task.cancelled()
+
+    _tell(name, story)
+
+
+@pytest.mark.xfail(reason="a known issue: each search holds up the loop, and so the renewals")
+def test_a_kept_generator_does_not_search_all_tasks_for_ever(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story(lease: AsyncLease, _: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            await asyncio.create_task(_take(rows))
+            lease._until = now()
+            await asyncio.sleep(1)
+            with monkeypatch.context() as patch:
+                patch.setattr(asyncio, "all_tasks", searches := mock.Mock(wraps=asyncio.all_tasks))
+                await asyncio.sleep(1)
+            searches.assert_not_called()
 
     _tell(name, story)

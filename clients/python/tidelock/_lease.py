@@ -25,6 +25,7 @@ from ._tasks import (
     note_errors,
     readers_of,
     running_generators,
+    slow_to_stop,
     tasks_inside,
     work_of,
 )
@@ -350,7 +351,11 @@ class AsyncLease:
     def _let_go_of_work(self) -> None:
         """What a cancelled task left running must stop, though the block or its task has ended."""
         work, self._work = self._work, None
-        if work and self._cancelled_at is not None and (tasks := left_behind(work, self._task())):
+        if work and self._cancelled_at is not None:
+            self._stop_later(left_behind(work, self._task()))
+
+    def _stop_later(self, tasks: list[Task]) -> None:
+        if tasks:
             grace = max(self.safe_until - now(), self._ttl / 8)
             self._loop.call_later(grace, self._stop, tasks, Work(), 1)
 
@@ -383,6 +388,7 @@ class AsyncLease:
         await self._leave_block(ending)
 
     async def _leave_block(self, ending: BaseException | None) -> None:
+        readers_work = self._work if self._generator and self._cancelled_at is not None else None
         self._let_go_of_work()
         standing, self._in_block, self._heirs = self.standing, False, []
         taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
@@ -404,6 +410,8 @@ class AsyncLease:
             dropped = any(each.is_set() for each in self._doubts)
         self._doubts = []
         await self._release_after_block(wait=not (own_or_inner or outer or dropped))
+        if readers_work:  # A TaskGroup around the loop cancels only once, by the end of this step.
+            self._loop.call_soon(lambda: self._stop_later(slow_to_stop(readers_work)))
         unsafe = taken_away or standing in (Standing.LAPSED, Standing.LOST)
         if interrupted or (ending is None and unsafe):
             raise self._in_doubt()

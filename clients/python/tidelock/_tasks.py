@@ -121,6 +121,11 @@ def left_behind(work: Work, task: Task | None) -> list[Task]:
     return list({*work.running()} - {*awaited.running()})
 
 
+def slow_to_stop(work: Work) -> list[Task]:
+    """The part of the work that has been cancelled, and still runs."""
+    return [task for task in work.running() if task.cancelling()]
+
+
 def next_doubt_of(task: Task) -> asyncio.Event:
     """Set when the task is next among a cancelled block's work, or a child's doubt fails it."""
     if task not in _next_doubt_of or _next_doubt_of[task].is_set():
@@ -228,9 +233,11 @@ def begins_eagerly(task: Task) -> bool:
     """Is the running task still inside its creator's `create_task`, so that nobody waits for it?"""
     if sys.version_info < (3, 12) or getattr(task, "_callbacks", True):
         return False
-    frame, kinds = inspect.currentframe(), []
+    frame, own, kinds = inspect.currentframe(), getattr(task.get_coro(), "cr_frame", None), []
     while frame := frame and frame.f_back:
         kinds.append(bool(frame.f_code.co_flags & _RESUMABLE))
+        if frame is own:  # `Task(eager_start=True)` leaves no frame between this and its creator's.
+            kinds.append(False)
     return sum(resumable for resumable, _ in itertools.groupby(kinds)) > 1
 
 
@@ -265,8 +272,9 @@ def _variables(frame: FrameType) -> dict[str, object]:
     """Before Python 3.13, `f_locals` leaves a copy in the frame, which would keep leases alive."""
     found = dict(copy := frame.f_locals)
     ours_alone = type(copy) is dict and sys.getrefcount(copy) <= 3
-    if ours_alone and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-        copy.clear()
+    if ours_alone and (code := frame.f_code).co_flags & inspect.CO_OPTIMIZED:
+        for name in code.co_varnames + code.co_cellvars + code.co_freevars:  # Others are `exec`'s.
+            copy.pop(name, None)
     return found
 
 

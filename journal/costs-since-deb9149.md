@@ -36,7 +36,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - When a NAT moves a proxy, its answers follow only after a frontend timeout; and up to 32 heartbeats later if copies are forged from its own address.
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - That file has [a second version](a-line-of-another-shape.md) of its lines, which 9837135 can read too. A damaged line makes `accept-loss` exit 4. A rotation with a grace [first surveys the servers](keys-and-wrong-dates.md), for up to a fifth of its `--timeout`.
-- Without `--force`, `retire-cluster-key` is [refused for a minute](a-retirement-that-forgot.md) after the rotation, a frontend's start or a proxy's removal.
+- Without `--force`, `retire-cluster-key` is [refused for a minute](a-retirement-that-forgot.md) after the rotation, or a frontend's start or removal.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - `run` [needs `--no-namespace`](what-run-changed.md) if it may override file permissions, but may neither make namespaces nor map ids.
 - `run` [waits for its release](run-and-its-lease.md), so in an outage it exits up to 10 s later.

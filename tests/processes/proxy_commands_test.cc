@@ -112,6 +112,22 @@ TEST_F(Retirement, WaitsForAUseThatARemovedProxySaw) {
   expect_no_early_retirement();
 }
 
+TEST_F(Retirement, WaitsForAUseThatARemovedSequencerSaw) {
+  begin(0);
+  no_failover.reset();
+  cluster->cut_off_clients(sequencer_member(0));
+  rotate();
+  unused_for = 35s;
+  idle();
+  use_old_key();
+  cluster->kill(controller_member(0));
+  cluster->kill(sequencer_member(1));
+  config.sequencers.pop_back();
+  config.controllers.clear();
+  std::ignore = save(config, "tidelock.toml");
+  expect_no_early_retirement();
+}
+
 TEST_F(Proxies, OneWithAnotherConfigurationIsNamedAndGetsNoClients) {
   configure(2);
   start_without_failovers();

@@ -36,7 +36,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-generator-released-under-a-thread](a-generator-released-under-a-thread.md): asyncio closed it after the cancelled block had ended.
 - [release-after-detach](release-after-detach.md): a deferred release freed a lease under the process that had its handle.
 - [kubernetes-leader-stopped-late](kubernetes-leader-stopped-late.md): with `ReleaseOnCancel`, client-go stopped a leader 5 s into the next term.
-- [a-candidate-that-rested-late](a-candidate-that-rested-late.md): a free name stayed without a leader for a `LeaseDuration`.
+- [a-candidate-that-rested-late](a-candidate-that-rested-late.md): a free name stays without a leader for a `LeaseDuration` (open), and a fix that failed.
 - [clock-below-zero](clock-below-zero.md): zero stood for "long ago", and a forked child was `safe()`.
 - [late-grant-spent-the-ticket](late-grant-spent-the-ticket.md): `redeem` gave back a lease that one renewal would have kept.
 - [key-file-names](key-file-names.md): a relative name was lost at `chdir`, and an empty one meant another key.

@@ -1,4 +1,4 @@
-# A Kubernetes candidate refused a free name
+# A Kubernetes candidate refuses a free name (open)
 
 **Found by:** an independent tester of the clients.
 
@@ -6,8 +6,10 @@
 
 **Cause.** After a term ends, the lock fails for a `LeaseDuration`, so that the elector cannot take a new lease for a renewal. That rest began at the next `Update`, however long ago the elector had stepped down.
 
-**Fix.** `Guard` is given the elector's context, which ends when it steps down. From then on there is no rest. Without `Guard` the lock cannot tell, and rests as before.
+**A fix that failed.** The lock skipped the rest once the context that `Guard` was given had ended, which it took for the elector's stepping down.
+An independent tester of that fix gave `Guard` a derived context with `defer cancel()`, which ends while the elector still renews. After a pause, that
+elector took a new lease for a renewal. It never led again, and kept the name from all others for good. That is worse than one wait, so the fix is undone.
 
-**Test.** `TestACandidateThatHasSteppedDownTakesAFreeNameAtOnce`.
+Nothing else tells the lock that the elector has stepped down. A call's deadline hints at a renewal, but that is a detail of client-go, and the caller's context can have one too.
 
-**Cost.** None.
+**Tests.** `TestACandidateThatHasSteppedDownTakesAFreeNameAtOnce` is expected to fail. `TestANewLeaseDoesNotPassForARenewalThoughGuardsContextHasEnded` fails with that fix.

@@ -40,7 +40,6 @@ type Lock struct {
 	mu        sync.Mutex
 	lease     *tidelock.Lease // Nil unless it leads.
 	term      context.Context // The lease's first context. A term never outlasts a doubt.
-	elected   context.Context // From Guard, if that is used. It ends when the elector steps down.
 	restUntil time.Time
 }
 
@@ -62,9 +61,6 @@ func (l *Lock) Guard(lead func(context.Context, tidelock.Token)) func(context.Co
 	return func(elected context.Context) {
 		l.mu.Lock()
 		lease, term := l.lease, l.term
-		if elected.Err() == nil {
-			l.elected = elected
-		}
 		l.mu.Unlock()
 		if lease == nil {
 			return
@@ -113,7 +109,6 @@ func (l *Lock) Update(ctx context.Context, wanted record) error {
 	if wanted.HolderIdentity == "" {
 		return l.resign(ctx)
 	}
-	l.forgetEndedTerm()
 	err := l.lead(ctx, time.Duration(wanted.LeaseDurationSeconds)*time.Second)
 	l.noteAttempt(ctx, err)
 	return err
@@ -123,18 +118,6 @@ func (l *Lock) Update(ctx context.Context, wanted record) error {
 func (l *Lock) noteAttempt(ctx context.Context, err error) {
 	if err == nil || !errors.Is(ctx.Err(), context.Canceled) {
 		l.failing.Store(err != nil)
-	}
-}
-
-// An elector that has stepped down knows that its term is over, so it needs no rest to notice.
-func (l *Lock) forgetEndedTerm() {
-	if l.elected == nil || l.elected.Err() == nil {
-		return
-	}
-	l.elected, l.restUntil = nil, time.Time{}
-	if l.lease != nil && l.term.Err() != nil {
-		l.lease.Detach()
-		l.lease = nil
 	}
 }
 

@@ -13,11 +13,12 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 - [the-parser-guessed](the-parser-guessed.md): changed arguments, swallowed flags and octal tokens, and the one rule that replaced them.
 - [run-with-a-stalled-log](run-with-a-stalled-log.md): the command outlived its lease while the reaper closed a file.
+- [run-and-the-last-unmount](run-and-the-last-unmount.md): the command outlived its lease while the dying reaper unmounted a stalled volume.
 - [run-without-a-namespace](run-without-a-namespace.md): the ways for work to outlive its lease, and why the reaper now traces the command.
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.
-- [what-run-changed](what-run-changed.md): the command missed late mounts and lost its access to files, and gets a group's signal twice (open).
+- [what-run-changed](what-run-changed.md): the command lost its access to files; it misses late mounts and gets a group's signal twice (both open).
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 
 ### Libraries

@@ -38,7 +38,8 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - That file has [a second version](a-line-of-another-shape.md) of its lines, which 9837135 can read too. A damaged line makes `accept-loss` exit 4. A rotation with a grace [first surveys the servers](keys-and-wrong-dates.md), for up to a fifth of its `--timeout`.
 - Without `--force`, `retire-cluster-key` is [refused for a minute](a-retirement-that-forgot.md) after the rotation, or a frontend's start or removal.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
-- `run` [needs `--no-namespace`](what-run-changed.md) if it may override file permissions, but may neither make namespaces nor map ids.
+- `run` [needs `--no-namespace`](what-run-changed.md) if it may override file permissions or ownership, but may neither make namespaces nor map ids.
+- In a namespace, `run` has [one more process](run-and-the-last-unmount.md), which is idle.
 - `run` [waits for its release](run-and-its-lease.md), so in an outage it exits up to 10 s later.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
 - With one sequencer, `wait-healthy` exits 1. An `init` or `restore` waits up to 30 s for another of the same configuration.

@@ -2,8 +2,11 @@
 
 usage: run_keeps.py CASE. The control runs it with --no-namespace, or signals only the wrapper.
   mounts     A volume is mounted while it waits for the lease.
+  root       Process 1 has the same mounts, or Debian's `ischroot` would say yes.
   files      It is root without CAP_SYS_ADMIN, and reads another user's file. It gains no capability.
   no-setuid  The same without CAP_SETUID. It may refuse to start.
+  no-dac     The same without CAP_DAC_OVERRIDE. It changes a file's owner.
+  other-proc As `files`, where /proc is that of another PID namespace.
   signals    Its process group gets one SIGTERM.
 """
 from lab import *
@@ -31,6 +34,11 @@ if case == "mounts":
     shell(f"umount {volume}")
     verdict(found == ["result"], f"the volume has {found}")
 
+if case == "root":
+    wrapper = run("cmp", "/proc/1/mountinfo", "/proc/self/mountinfo")
+    output = wrapper.communicate()
+    verdict(wrapper.returncode == 0, f"run exited {wrapper.returncode}: {output}")
+
 if case == "signals":
     # The wrapper is stopped until the first has arrived, since two that are pending count as one.
     counter = """if True:
@@ -55,11 +63,14 @@ secret = FOLDER / "secret"
 secret.write_text("secret\n")
 secret.chmod(0o600)
 os.chown(secret, 1234, 1234)
-prefix = ["setpriv", "--bounding-set", "-sys_admin,-chown" + ",-setuid" * (case == "no-setuid")]
-script = f"cat {secret}; grep CapEff /proc/self/status"
+dropped = {"no-setuid": "-chown,-setuid", "no-dac": "-dac_override,-dac_read_search"}.get(case, "-chown")
+prefix = ["setpriv", "--bounding-set", f"-sys_admin,{dropped}"]
+script = f"cat {secret}; chown 1234 {secret} && echo changed; grep CapEff /proc/self/status"
 expected = shell(f"{' '.join(prefix)} sh -c '{script}'")
 if subprocess.run([*prefix, "unshare", "-Urpf", "--mount-proc", "true"]).returncode:
     finish(77, "skipped: cannot make user namespaces")
+if case == "other-proc":
+    prefix = ["unshare", "--pid", "--fork", "sh", "-c", '"$@"; exit $?', "-", *prefix]
 wrapper = run("sh", "-c", script, prefix=prefix)
 output, complaint = wrapper.communicate()
 refused = case == "no-setuid" and wrapper.returncode == 2 and not output and "--no-namespace" in complaint

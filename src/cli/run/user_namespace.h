@@ -20,7 +20,7 @@ class UserNamespace {
 
  private:
   [[nodiscard]] bool has(int capability) const { return ((effective_ >> capability) & 1U) != 0; }
-  [[nodiscard]] bool overrides_permissions() const;
+  [[nodiscard]] bool needs_all_ids() const;
 
   uid_t user_ = ::geteuid();
   gid_t group_ = ::getegid();

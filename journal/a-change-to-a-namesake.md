@@ -7,7 +7,7 @@ In the same way `revoke-principal` removed the namesake, and `rotate-principal` 
 
 **Cause.** The command sends the whole policy, and only a count of amendments guarded it, which starts at zero for each principal. The other changes had no guard at all.
 
-**Fix.** Every change that follows a read is a compare-and-swap, also those that `accept-loss` repeats. It carries a digest of the principal's identity, key, count and policy, and fails if that is no longer the principal's.
+**Fix.** Every change that follows a read is a compare-and-swap, also those that `accept-loss` repeats. It carries a digest of the principal's identity, key, count and policy, [as far as it relies on them](a-starved-revocation.md), and fails if that is no longer the principal's.
 The command then reads again, unless it finds a namesake. So of two `set-principal`s at once, both take effect, where the second used to be refused.
 A change that drops a right to hold without `--force` also fails if the principal has got a lease since the read.
 

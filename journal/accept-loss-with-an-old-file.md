@@ -10,5 +10,5 @@
 
 **Test.** `AcceptLoss.IsRefusedWithAnOldFile…`.
 
-**Cost.** Up to 2 s, if the sequencer has not yet noticed the outage. If the real cluster is down too, or the file lists none of its sequencers, nothing shows that it exists: that is the
+**Cost.** Up to 2 s, if the sequencer has not yet noticed the outage. If the real cluster is down too, or the file does not list its stamping sequencer, nothing shows that it exists: that is the
 [known issue](../README.md#known-issues) of old servers that cannot hear of an `accept-loss`.

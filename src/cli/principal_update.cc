@@ -19,7 +19,8 @@ Result<leases::Principal> update_principal(
     auto all = admin.list();
     if (!all || tries == kMaxTries) return changed;
     const auto now = std::ranges::find(all.value(), seen.name, &leases::Principal::name);
-    if (now == all->end() || version_of(*now) == version_of(seen)) return changed;
+    const leases::Administer::Amend any;  // It relies on every part.
+    if (now == all->end() || version_of(*now, any) == version_of(seen, any)) return changed;
     if (now->first != seen.first) {
       return Failure{Failure::Code::kInvalid,
                      fmt::format("{} was revoked and added again while this command ran; nothing "

@@ -198,7 +198,7 @@ std::string repeat_lost_revocations(const config::Config& config, const ClusterT
       const auto repeat = [&](const leases::Principal& seen) -> Result<leases::Principal> {
         std::optional<Administer> change = lost_change(seen, all, time);
         if (!change) return seen;
-        change->based_on = version_of(seen);
+        change->based_on = version_of(seen, change->change);
         Result<leases::Principal> changed = admin.change(*change);
         if (changed) done += fmt::format("{} {}.\n", seen.name, what_was_done(*change));
         return changed;

@@ -140,7 +140,7 @@ class Callers : private nopaxos::OutputSink {
       case 0:
         return Administer::Add{policy};
       case 1:
-        return Administer::Amend{policy, policy.quota.leases == 1};
+        return Administer::Amend{policy, below(4) == 0};
       case 2:
         return Administer::Rotate{time(), time() > 1s};
       default:

@@ -87,6 +87,20 @@ TEST_F(Overtaken, ARevocationGoesOnAfterARotation) {
   EXPECT_THAT(tidelock("get secret/x --timeout 60s --key " + path("new.key")), Exits(2, "revoked"));
 }
 
+TEST_F(Overtaken, ARevocationGoesOnThoughAQuotaIsSetAfterEachRead) {
+  std::atomic<int> reads = 0;
+  const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+    if (kind_of(datagram) == seal::Kind::kToClient && datagram.size() > kLongPrefix) {
+      ++reads;
+      std::ignore = tidelock("set-principal p --max-leases 77 --timeout 60s");
+    }
+    return std::vector{datagram};
+  });
+  const Ran ran = tidelock("revoke-principal p --timeout 5m -c " + tap.file.string());
+  ASSERT_GT(reads, 0);
+  EXPECT_THAT(ran, Exits(0, ""));
+}
+
 TEST_F(Overtaken, ARightToHoldIsNotDroppedUnderALeaseThatHasJustBegun) {
   EXPECT_THAT(overtake("set-principal p --drop secret/ --read public/",
                        [&] { must("acquire secret/x --ttl 10m --key " + path("old.key")); }),

@@ -178,7 +178,7 @@ struct Set : Target {
       const leases::Policy policy = flags.applied_to(without_dropped(seen.policy));
       const bool endangers_leases = !force && drops_right_to_hold(seen, policy);
       return session.administrator.change(
-          {name, Administer::Amend{policy, endangers_leases}, version_of(seen)});
+          based_on(seen, Administer::Amend{policy, endangers_leases}));
     };
     return session.conclude(update_principal(session.administrator, found.value(), amend));
   }
@@ -233,8 +233,7 @@ struct Rotate : Target {
         grace > 0ms ? ClusterTime::ask(session.config, timeout / 5) : ClusterTime();
     const auto rotate = [&](const leases::Principal& seen) {
       const Administer::Rotate change{grace, force, draw_serial(session.config, seen)};
-      return end_keys(session.config, session.administrator, {name, change, version_of(seen)}, seen,
-                      time);
+      return end_keys(session.config, session.administrator, based_on(seen, change), seen, time);
     };
     return session.conclude(update_principal(session.administrator, found.value(), rotate),
                             key_file);
@@ -266,8 +265,8 @@ struct Revoke : Target {
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     const auto remove = [&](const leases::Principal& seen) {
-      return end_keys(session.config, session.administrator,
-                      {name, Administer::Remove{}, version_of(seen)}, seen, {});
+      return end_keys(session.config, session.administrator, based_on(seen, Administer::Remove{}),
+                      seen, {});
     };
     return session.conclude(update_principal(session.administrator, found.value(), remove));
   }

@@ -56,7 +56,8 @@ Result PrincipalTable::apply(const Administer& request) {
                   fmt::format("there is {} principal named {}", exists ? "already a" : "no",
                               request.principal)};
   }
-  if (exists && request.based_on && request.based_on != version_of(describe(*found->second))) {
+  if (exists && request.based_on &&
+      request.based_on != version_of(describe(*found->second), request.change)) {
     return Failed{Failed::Reason::kInvalid,
                   fmt::format("someone else has just changed {}; try again", request.principal)};
   }

@@ -172,34 +172,37 @@ TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
 
 TEST_F(Access, OfTwoChangesToWhatTwoOperatorsSawTheSecondFails) {
   const Principal seen = administer("runners", Add{});
-  EXPECT_TRUE(is<Principal>(
-      root.write(Administer{"runners", Administer::Amend{holder()}, version_of(seen)})));
-  const Administer second{"runners", Administer::Amend{}, version_of(seen)};
+  EXPECT_TRUE(is<Principal>(root.write(based_on(seen, Administer::Amend{holder()}))));
+  const Administer second = based_on(seen, Administer::Amend{});
   EXPECT_THAT(as<Failed>(root.write(second)).message, HasSubstr("someone else has just changed"));
   EXPECT_TRUE(is<Granted>(User(service, seen.credential).try_acquire("jobs/1")));
 }
 
 TEST_F(Access, AChangeIsMadeOnlyToThePrincipalAndTheStateThatWereRead) {
-  const auto refuses_all = [&](const Principal& seen) {
-    const std::vector<decltype(Administer::change)> changes{
-        Administer::Amend{}, Administer::Rotate{}, Administer::Remove{},
-        Administer::ShortenGrace{seen.previous}};
-    return std::ranges::all_of(changes, [&](const auto& change) {
-      return is<Failed>(root.write(Administer{"runners", change, version_of(seen)}));
-    });
+  const auto refuses = [&](const Principal& seen, const decltype(Administer::change)& change) {
+    return is<Failed>(root.write(based_on(seen, change)));
+  };
+  const auto refuses_all_but_removal = [&](const Principal& seen) {
+    return refuses(seen, Administer::Amend{}) && refuses(seen, Administer::Rotate{}) &&
+           refuses(seen, Administer::ShortenGrace{seen.previous});
   };
   const Principal added = administer("runners", Add{holder()});
   administer("runners", Administer::Remove{});
   const Principal namesake = administer("runners", Add{holder()});
-  EXPECT_TRUE(refuses_all(added));
+  EXPECT_TRUE(refuses_all_but_removal(added));
+  EXPECT_TRUE(refuses(added, Administer::Remove{}));
   const Principal rotated = administer("runners", Administer::Rotate{1s});
-  EXPECT_TRUE(refuses_all(namesake));
+  EXPECT_TRUE(refuses_all_but_removal(namesake));
 
   EXPECT_TRUE(is<Granted>(User(service, rotated.credential).try_acquire("jobs/1")));
-  const Administer same{"runners", Administer::Amend{holder()}, version_of(rotated)};
-  Principal of_lost_writes = as<Principal>(root.write(same));
+  Principal of_lost_writes =
+      as<Principal>(root.write(based_on(rotated, Administer::Amend{holder()})));
   of_lost_writes.policy.permits.clear();
-  EXPECT_TRUE(refuses_all(of_lost_writes));
+  EXPECT_TRUE(refuses(of_lost_writes, Administer::Amend{}));
+
+  // The end of a key does not wait for changes that have no bearing on it.
+  EXPECT_FALSE(refuses(rotated, Administer::Rotate{.grace = 0s, .force = true}));
+  EXPECT_FALSE(refuses(namesake, Administer::Remove{}));
 }
 
 TEST_F(Access, BadChangesAreRefused) {

@@ -17,3 +17,12 @@
 **Found by:** an independent tester of that fix. The reader still waits for such children, so they were spared, and nobody cancelled them again.
 
 **Fix.** As a generator's cancelled block ends, any child of its reader that has been cancelled and still runs counts as left behind. The cost is the same. Test: `test_a_group_around_the_loop…`.
+
+## A child's own lease was released under its thread
+
+**Found by:** an independent tester of those fixes. A child had a healthy lease of its own, and waited for its thread inside that block. The repeated cancellation ended the wait,
+the lease was released at once, and the thread took 100 steps in the next holder's lease (D15). The generator's block had ended, so nothing showed that doubt was the cause.
+
+**Fix.** Children that are being stopped count as a block that winds down. Test: `test_a_child_that_is_cut_short…`.
+
+**Cost.** As under any other block, such a name stays taken until its last `safe_until`.

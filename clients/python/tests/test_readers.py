@@ -316,3 +316,28 @@ def test_a_kept_generator_does_not_search_all_tasks_for_ever(
             searches.assert_not_called()
 
     _tell(name, story)
+
+
+def test_a_child_that_is_cut_short_keeps_the_name_of_its_own_lease(name: str) -> None:
+    async def job(own: AsyncLease, lease: AsyncLease) -> None:
+        async with own:
+            lease._ttl, lease._until = 0.8, now()
+            try:
+                await asyncio.sleep(60)
+            finally:
+                await asyncio.sleep(10)  # As for a thread.
+
+    async def read(own: AsyncLease, lease: AsyncLease) -> None:
+        async with asyncio.TaskGroup() as group:
+            async for _ in _rows(lease):
+                group.create_task(job(own, lease))
+                await asyncio.sleep(60)
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            names = [name + "/own", name]
+            own, lease = await client.acquire_all(names, ttl=LONG, auto_renew=False)
+            await asyncio.gather(read(own, lease), return_exceptions=True)
+            assert not own._disposed_of
+
+    asyncio.run(story())

@@ -34,8 +34,8 @@ _CANCELS_IN_A_ROW = 16  # In successive turns of the loop, so that one meets eac
 
 _ITS_GENERATOR = object()  # In place of a task: the generator that a block is in.
 
-# The leases whose `async with` blocks have been cancelled for doubt, and have yet to end.
-_winding_down: weakref.WeakSet["AsyncLease"] = weakref.WeakSet()
+# The blocks, and the work that they left behind, that doubt has cancelled and that have yet to end.
+_winding_down: weakref.WeakSet["AsyncLease | Work"] = weakref.WeakSet()
 
 
 class Standing(enum.Enum):
@@ -361,6 +361,7 @@ class AsyncLease:
 
     def _stop(self, tasks: list[Task], work: Work, count: int) -> None:
         if tasks := [each for each in {*tasks, *work.running()} if not each.done()]:
+            _winding_down.add(work)  # Their own blocks may be cut short under a thread.
             for task in tasks:
                 work.follow(task)
                 task.cancel()

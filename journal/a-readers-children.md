@@ -26,3 +26,12 @@ the lease was released at once, and the thread took 100 steps in the next holder
 **Fix.** Children that are being stopped count as a block that winds down. Test: `test_a_child_that_is_cut_short…`.
 
 **Cost.** As under any other block, such a name stays taken until its last `safe_until`.
+
+## Still open
+
+**Found by:** an independent tester of the fix for a `TaskGroup`. That fix looks once, as the block ends, for tasks that the reader awaits and whose `cancelling()` is not zero.
+
+- That finds too few if a clean-up, such as closing a connection, delays the group's end. The child then works on (D15), as it did before. `test_a_group_stops_its_child_though…`
+- It finds too many if the reader catches the `InDoubtError` and awaits another task that has been cancelled. That task is stopped, which is new, but less harmful than the old bug. `test_a_task_that_the_reader_stops…`
+
+Following only the groups that are open around the loop might mend both. It has not been tried.

@@ -341,3 +341,63 @@ def test_a_child_that_is_cut_short_keeps_the_name_of_its_own_lease(name: str) ->
             assert not own._disposed_of
 
     asyncio.run(story())
+
+
+async def _slow_rows(lease: AsyncLease) -> Rows:
+    async with lease:
+        yield
+        lease._ttl, lease._until = 0.8, now()
+        await asyncio.sleep(60)
+
+
+@pytest.mark.xfail(reason="a known issue: it looks like a child that lost a cancellation")
+def test_a_task_that_the_reader_stops_after_the_loop_may_clean_up(name: str) -> None:
+    async def write() -> None:
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(60)
+        await asyncio.sleep(1)
+
+    async def story(lease: AsyncLease, _: Work) -> None:
+        writer = asyncio.create_task(write())
+        with contextlib.suppress(errors.InDoubtError):
+            [row async for row in _slow_rows(lease)]
+        writer.cancel()
+        await asyncio.gather(writer, return_exceptions=True)
+        assert not writer.cancelled()
+
+    _tell(name, story)
+
+
+@pytest.mark.xfail(reason="a known issue: the children are looked for once, as the block ends")
+def test_a_group_stops_its_child_though_a_clean_up_comes_first(name: str) -> None:
+    async def stubborn() -> None:
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(60)
+        await asyncio.sleep(2)
+
+    async def read(lease: AsyncLease) -> None:
+        async with asyncio.TaskGroup() as group, contextlib.AsyncExitStack() as connection:
+            connection.push_async_callback(asyncio.sleep, 0.05)
+            async for _ in _slow_rows(lease):
+                children.append(group.create_task(stubborn()))
+
+    async def story(lease: AsyncLease, _: Work) -> None:
+        await asyncio.gather(read(lease), return_exceptions=True)
+        assert children[0].cancelled()
+
+    children: list[asyncio.Task[None]] = []
+    _tell(name, story)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="it has no eager tasks")
+@pytest.mark.xfail(reason="a known issue: an `anext` has no frame to tell it from its creator")
+def test_a_consumer_stops_though_its_first_step_was_constructed_eager(name: str) -> None:
+    async def story(lease: AsyncLease, _: Work) -> None:
+        async with contextlib.aclosing(_rows(lease)) as rows:
+            eager: dict[str, Any] = {"loop": asyncio.get_running_loop(), "eager_start": True}
+            await asyncio.Task(rows.asend(None), **eager)
+            lease._until = now()
+            with pytest.raises(asyncio.CancelledError):
+                await asyncio.sleep(2)
+
+    _tell(name, story)

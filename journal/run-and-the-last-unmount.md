@@ -12,3 +12,8 @@ with that fix if `run` had a mount namespace to itself, and without it if the co
 **Tests.** `faults/run_last_unmount.py wrappers`, which is a race and failed 4 times in 12 before, and `commands`.
 
 **Cost.** One more process for each `run` in a namespace. The command can see it.
+
+## Still open
+
+**Found by:** an independent tester of this fix. Once the idle child has been killed, as by a SIGKILL for each of `run`'s processes, the reaper is last again (`no-idle`).
+The fix that is undone did not have this case, since the reaper was not in the command's mounts. But its own case needed no kill, and no command that changes namespaces.

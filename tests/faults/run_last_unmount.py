@@ -3,6 +3,7 @@
 usage: run_last_unmount.py CASE. The wrapper is frozen until its timer kills it. In the control the volume answers.
   wrappers  The wrapper has a mount namespace to itself, with the volume. The command unmounts its copy.
   commands  The command mounts the volume, and goes on in a mount namespace without it.
+  no-idle   As `commands`, after somebody has killed the reaper's idle child.
 """
 from lab import *
 import share
@@ -33,14 +34,20 @@ work = f"umount -n {volume} && while :; do echo >> {beat}; sleep 0.02; done"
 prefix, job = {
     "wrappers": (["unshare", "--mount", "sh", "-c", f'{mount} && exec "$@"', "-"], work),
     "commands": ([], f"{mount} && exec unshare --mount sh -c '{work}'"),
-}[case]
+}["commands" if case == "no-idle" else case]
 wrapper = subprocess.Popen([*prefix, BINARY, "run", "job", "--ttl", "8s", "--timeout", "60s", "--", "sh", "-c", job],
                            env=cluster.env, pass_fds=[device])
 need(within(40, beat.exists), "the command did not start")
 if not CONTROL:
     os.kill(daemon, signal.SIGUSR1)
-# Or the reaper might see the hang-up, and kill the command before its own death.
-os.kill(int(shell(f"cat /proc/{wrapper.pid}/task/{wrapper.pid}/children")), signal.SIGSTOP)
+reaper = int(shell(f"cat /proc/{wrapper.pid}/task/{wrapper.pid}/children"))
+if case == "no-idle":
+    _, idle = shell(f"cat /proc/{reaper}/task/{reaper}/children").split()
+    os.kill(int(idle), signal.SIGKILL)
+os.kill(reaper, signal.SIGSTOP)  # Or it might see the hang-up, and kill the command before its own death.
+if case == "no-idle":
+    need(within(10, lambda: not Path(f"/proc/{idle}/ns/mnt").exists()), "the idle child did not end")
+    os.kill(reaper, signal.SIGKILL)
 wrapper.send_signal(signal.SIGSTOP)
 os.close(device)
 

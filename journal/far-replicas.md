@@ -10,13 +10,41 @@
 
 **Test.** `Distance.AFarReplicaFetchesASnapshot`. **Cost.** None.
 
+## Elections never ended, and no emptied replica was admitted
+
+**Found by:** the same tester.
+
+**How it showed.** With round trips of 60 ms an emptied replica stayed `lost` for good (D25, D45). From 70 to 150 ms on, a failover took many seconds or never ended (P5b).
+
+**Cause.** Every timeout assumed a short round trip. A leader renewed its view only on answers that were under a timeout old, and a candidate had two timeouts for two round trips.
+Alarms stretch the timeouts only if two come within a second, which the backoffs prevented.
+
+**Fix.** Links are treated as disks are: a replica waits for those that any other leader would need too. A candidate times each peer's first answer, even one that comes after it has given up,
+and a leader times its heartbeats. The round trip to the nearest majority is added to the timeouts, once for each trip that the step takes. Under half a timeout it counts as nothing.
+
+The usual rule, a timeout that grows after each failed round, was considered. It also grows for a candidate that is deaf, which slows those failovers, and it does nothing for the leader that never renews.
+With the measurement, a round that failed for distance makes the next one longer, and no other round does.
+
+The time until a call ends, in the simulator, with five replicas:
+
+| round trip | the leader dies, and one far replica is needed: before | after | all are far, and lose power: before | after |
+|---|---|---|---|---|
+| 30 ms | 0.2 s | 0.2 s | 0.2 s | 0.2 s |
+| 60 ms | 0.7 to 0.9 s | 0.4 s | over 10 s | 0.5 s |
+| 150 ms | over 10 s | 1.0 to 1.2 s | over 10 s | 1.7 s |
+| 250 ms | over 10 s | 2.7 s | over 10 s | 2.8 s |
+| 450 ms | over 10 s | 4.9 to over 10 s | over 10 s | 7.4 s |
+
+With the fix, none of the 2,000 seeds of random lasting faults from 62,000,000 fails. The same sweep without it was not run to its end.
+
+**Tests.** `Distance.AnEmptiedReplica…`, `Distance.AnElectionThatNeeds…`, `Distance.AGroup…`; and `Distance.AFarReplicaThatIsNotNeeded…` for the cost.
+
+**Cost.** A leader that alone is 25 to 100 ms away now replaces a dead sequencer itself, where it used to lose its office to a near replica: 0.54 s against 0.22 s at 60 ms.
+Once an outage has lasted a second, a stalled leader allows for its farthest peer, needed or not: up to 3 s more for each further failover.
+
 ## Still open
 
-The same tester found that nothing adapts `failure_timeout` to distance, and that no document asked the operator to.
+- A donor may be silent for four timeouts, and a follower measures no round trips. So a laggard that is further away than that fetches a snapshot only by luck. `Distance.AReplicaThatIsOverFour…` is expected to fail.
+- A round trip of over ten timeouts is ignored, since a failover takes over ten trips and could hardly end in 10 s. `Distance.AnElectionEndsThough…` is expected to fail.
 
-- A leader renews its view only if a majority has answered within a timeout. Beyond that round trip it admits no emptied replica. `Distance.AnEmptiedReplica…` is expected to fail.
-- A candidate has two timeouts for two round trips. Its alarms stretch them only if two come within a second, which its backoff prevents. `Distance.AnElection…` is expected to fail.
-- A donor may be silent for four timeouts, so a laggard that is further away than that still fetches nothing.
-
-No fix was tried. The leader's other timeouts, and the frontends', assume the same bound, so more patience in one rule would only move the failure. All of them would have to follow the measured round trip.
-A longer `failure_timeout` avoids it, as the tests' controls show, and [operate.md](../docs/operate.md) now says so.
+A longer `failure_timeout` avoids both, as the tests' controls show, and [operate.md](../docs/operate.md) says so.

@@ -16,40 +16,59 @@ bool a_call_ends_in_time(Cluster& cluster) {
   return call->ended();
 }
 
+Plan with_short_log(std::uint8_t replicas, Duration failure_timeout = 50ms) {
+  return {.settings = {.group = {replicas},
+                       .failure_timeout = failure_timeout,
+                       .repair_window_slots = 8,
+                       .snapshot_after_bytes = 64 << 10,
+                       .log_tail_bytes = 0},
+          .ballast = 200};
+}
+
+bool a_far_replica_catches_up(const Plan& plan, Duration round_trip) {
+  Cluster cluster(plan);
+  ReplicaHost& far = cluster.follower(1);
+  far.crash();
+  ClientHost& ada = cluster.add_client();
+  const nopaxos::Slot left_at = cluster.leader().status().end;
+  const auto has_the_log = [&](ReplicaHost& peer) {
+    return &peer != &far && peer.status().trimmed <= left_at;
+  };
+  for (int name = 0; std::ranges::any_of(cluster.replicas(), has_the_log); ++name) {
+    cluster.await(ada.acquire(std::to_string(name), {.value = Bytes(200, 'v')}));
+  }
+  cluster.world().network.delay(touching(far), round_trip / 2);
+  far.start();
+  cluster.run_for(5s);
+  return far.status().events[Event::kSnapshotFetched] > 0 &&
+         far.status().durable > cluster.leader().status().trimmed;
+}
+
 // Each donor's answer comes after the next has been asked.
 TEST(Distance, AFarReplicaFetchesASnapshot) {
   for (const std::uint8_t replicas : {3, 5}) {
     for (const Duration round_trip : {25ms, 35ms, 70ms, 150ms}) {
       SCOPED_TRACE(fmt::format("{} replicas, round trip {} ms", replicas, round_trip / 1ms));
-      Cluster cluster({.settings = {.group = {replicas},
-                                    .repair_window_slots = 8,
-                                    .snapshot_after_bytes = 64 << 10,
-                                    .log_tail_bytes = 0},
-                       .ballast = 200});
-      ReplicaHost& far = cluster.follower(1);
-      far.crash();
-      ClientHost& ada = cluster.add_client();
-      const nopaxos::Slot left_at = cluster.leader().status().end;
-      const auto has_the_log = [&](ReplicaHost& peer) {
-        return &peer != &far && peer.status().trimmed <= left_at;
-      };
-      for (int name = 0; std::ranges::any_of(cluster.replicas(), has_the_log); ++name) {
-        cluster.await(ada.acquire(std::to_string(name), {.value = Bytes(200, 'v')}));
-      }
-      cluster.world().network.delay(touching(far), round_trip / 2);
-      far.start();
-      cluster.run_for(5s);
-      EXPECT_GT(far.status().events[Event::kSnapshotFetched], 0U);
-      EXPECT_GT(far.status().durable, cluster.leader().status().trimmed);
+      EXPECT_TRUE(a_far_replica_catches_up(with_short_log(replicas), round_trip));
     }
   }
+}
+
+// A donor may be silent for four timeouts, and a follower measures no round trips.
+TEST(Distance, AReplicaThatIsOverFourTimeoutsAwayFetchesASnapshot) {
+  bool always = true;
+  for (const Duration round_trip : {210ms, 300ms, 400ms}) {
+    ASSERT_TRUE(a_far_replica_catches_up(with_short_log(5, 200ms), round_trip));
+    always = always && a_far_replica_catches_up(with_short_log(5), round_trip);
+  }
+  KNOWN_ISSUE(always);
 }
 
 Plan with_timeout(Duration failure_timeout) {
   return {.settings = {.failure_timeout = failure_timeout}};
 }
 
-// A leader renews its view only if a majority has answered within a timeout.
+// A leader renews its view only if a majority has answered just now.
 TEST(Distance, AnEmptiedReplicaIsAdmittedThoughAllAreFarApart) {
   const auto admitted = [](Duration failure_timeout) {
     Cluster cluster(with_timeout(failure_timeout));
@@ -63,21 +82,86 @@ TEST(Distance, AnEmptiedReplicaIsAdmittedThoughAllAreFarApart) {
     return emptied.status().voting;
   };
   ASSERT_TRUE(admitted(300ms));
-  KNOWN_ISSUE(admitted(50ms));
+  EXPECT_TRUE(admitted(50ms));
 }
 
-// A candidate has two timeouts for two round trips.
+bool elects_with_a_far_replica(Duration round_trip, Duration failure_timeout) {
+  Cluster cluster(with_timeout(failure_timeout));
+  cluster.world().network.delay(touching(cluster.follower(3)), round_trip / 2);
+  cluster.run_for(1s);
+  cluster.follower(0).crash();
+  cluster.leader().crash();
+  return a_call_ends_in_time(cluster);
+}
+
+// An election takes two round trips.
 TEST(Distance, AnElectionThatNeedsAFarReplicaEnds) {
-  const auto serves = [](Duration failure_timeout) {
-    Cluster cluster(with_timeout(failure_timeout));
-    cluster.world().network.delay(touching(cluster.follower(3)), 75ms);
-    cluster.run_for(1s);
-    cluster.follower(0).crash();
-    cluster.leader().crash();
-    return a_call_ends_in_time(cluster);
+  ASSERT_TRUE(elects_with_a_far_replica(150ms, 500ms));
+  EXPECT_TRUE(elects_with_a_far_replica(150ms, 50ms));
+}
+
+TEST(Distance, AnElectionEndsThoughANeededReplicaIsOverTenTimeoutsAway) {
+  ASSERT_TRUE(elects_with_a_far_replica(600ms, 500ms));
+  KNOWN_ISSUE(elects_with_a_far_replica(600ms, 50ms));
+}
+
+// The replicas are that far from each other, and from the sequencers.
+void spread_out(Cluster& cluster, Duration round_trip) {
+  Filter far = touching(cluster.leader());
+  for (ReplicaHost& replica : cluster.replicas()) far = far || touching(replica);
+  cluster.world().network.delay(far, round_trip / 2);
+  cluster.run_for(5s);
+}
+
+TEST(Distance, AGroupThatIsSpreadOutSurvivesOneFaultAtATime) {
+  for (const std::uint8_t replicas : {3, 5}) {
+    for (const Duration round_trip : {40ms, 70ms, 130ms, 300ms}) {
+      SCOPED_TRACE(fmt::format("{} replicas, round trip {} ms", replicas, round_trip / 1ms));
+      Cluster cluster({.settings = {.group = {replicas}}});
+      spread_out(cluster, round_trip);
+
+      SequencerHost& sequencer = cluster.sequencer();
+      sequencer.crash();
+      ASSERT_TRUE(a_call_ends_in_time(cluster));
+      sequencer.start();
+      cluster.run_for(5s);
+
+      ReplicaHost& leader = cluster.leader();
+      leader.crash();
+      ASSERT_TRUE(a_call_ends_in_time(cluster));
+
+      leader.wipe();
+      leader.start();
+      cluster.run_for(10s);
+      EXPECT_TRUE(leader.status().voting);
+      const NoFailover steady(cluster);
+      EXPECT_TRUE(a_call_ends_in_time(cluster));
+    }
+  }
+}
+
+// Its round trip is not added to any timeout.
+TEST(Distance, AFarReplicaThatIsNotNeededDelaysNoFailover) {
+  const auto outage = [](Duration round_trip) {
+    Cluster cluster;
+    cluster.world().network.delay(touching(cluster.follower(3)), round_trip / 2);
+    cluster.run_for(5s);
+    cluster.trap(from(cluster.sequencer()) && carrying<nopaxos::Stamp>());
+    const TrueTime began = cluster.world().now();
+    EXPECT_TRUE(a_call_ends_in_time(cluster));
+    return cluster.world().now() - began;
   };
-  ASSERT_TRUE(serves(500ms));
-  KNOWN_ISSUE(serves(50ms));
+  EXPECT_LT(outage(300ms), outage(2ms) + 100ms);
+}
+
+// After a power cut the view needs every replica.
+TEST(Distance, AGroupWithAFarReplicaResumesAfterAPowerCut) {
+  Cluster cluster;
+  cluster.world().network.delay(touching(cluster.follower(1)), 75ms);
+  cluster.run_for(1s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
+  for (ReplicaHost& replica : cluster.replicas()) replica.start();
+  EXPECT_TRUE(a_call_ends_in_time(cluster));
 }
 
 }  // namespace

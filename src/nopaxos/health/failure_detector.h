@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 
@@ -7,6 +8,7 @@
 #include "nopaxos/health/adaptive_timeout.h"
 #include "nopaxos/health/clock_check.h"
 #include "nopaxos/health/disk_timer.h"
+#include "nopaxos/health/round_trip.h"
 #include "nopaxos/health/rules.h"
 #include "nopaxos/health/starvation_meter.h"
 
@@ -26,7 +28,11 @@ class FailureDetector {
   void heard_leader();
   void leader_resigned(Reason reason) { seen_.leader.resigned = reason; }
   void heard_peer(ReplicaIndex peer, const std::optional<Health>& health);
+  void heard_pre_vote(ReplicaIndex peer) { seen_.pre_voted_at[peer] = now(); }
+  // Even a promise that comes after this replica has given up shows how far the peer is.
+  void heard_promise(ReplicaIndex peer, const View& view);
   // `real_time` differs from the agenda's time, which stands still while the process is paused.
+  void heard_echo(ReplicaIndex peer, Instant sent_at, Instant real_time);
   void heard_sequencer(std::uint8_t index, const Heartbeat& heartbeat, Instant real_time);
   // The sequencer repeats a stamp, or asks for results. That says only that it is not silent.
   void heard_repair(SessionNumber session);
@@ -76,6 +82,13 @@ class FailureDetector {
   DiskTimer disk_;
   ClockCheck clock_;
   StarvationMeter starvation_;
+  std::array<RoundTrip, kMaxReplicas> round_trips_;
+  // This replica's last candidacy, and the peers that have answered it.
+  struct {
+    View view;
+    Instant began_at;
+    ReplicaSet answered{};
+  } stood_;
   Instant decided_at_;
   std::optional<Instant> answered_at_;
   Instant avoided_write_ends_;

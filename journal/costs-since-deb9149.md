@@ -25,7 +25,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A restart into a release whose [marker has another layout](a-marker-of-another-layout.md) is like a reboot.
 - `accept-loss` waits out the TTL in `cluster.key.max-ttl-ms`, [if that is longer](new-keys-in-the-old-place.md#a-return-to-the-old-keys) than `max_ttl`.
 - A replica that is admitted after it has set files aside [waits for one sync of its directory](review-of-disks.md). Until then it [reuses no earlier segment](a-hidden-verdict.md), so it can need room for a second journal.
-- A write that reaches the end of its file [reads back one page](a-truncated-growing-file.md). A stall's first failover [waits up to 6.4 s](failovers-beside-a-slow-disk.md) for a slow laggard that every majority needs.
+- A write that reaches the end of its file [reads back one page](a-truncated-growing-file.md).
 - Timeouts [allow for round trips](far-replicas.md) of 25 to 500 ms, so a leader that alone is far keeps its office more often, and its failovers are slower.
 - The commands refuse what they used to guess at, with exit 2: `run` without `--`, an empty file name or `TIDELOCK_KEY`, and a value that begins with `-` unless it follows `=`.
 - A rotation of the cluster key goes on only with `--resume`, and does not exit 0 while a server is down, nor for 30 s after an unlisted one was heard. `shorten-wait` needs `--holders-are-gone` to go below a TTL that it knows of.

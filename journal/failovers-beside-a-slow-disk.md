@@ -36,16 +36,42 @@ The third story's snapshot was not out of date when the replica became needed: t
 
 **Cause.** The leader took the wait for a stall, and failed over. A new session empties that buffer, and the logs had been trimmed, so the replica needed a second snapshot.
 
-**Fix.** The wait of 6.4 s also comes before the first failover, if the replicas that the leader or any sequencer hears have no majority without that laggard. No failover could be answered sooner.
-The second failover does not wait, so a leader that is itself at fault still steps down.
+**A fix that was undone.** In a496368 the wait of 6.4 s also came before the first failover, if no majority could do without that laggard.
 
-**Test.** `NeededDisk.AReplicaThatIsNeeded…`. **Cost.** If such a laggard is stuck through the leader's fault, the first failover comes up to 6.4 s later.
+An independent tester of that fix found that the leader then also waited for a laggard that was stuck through the leader's own fault, on disks of only 15 ms. An outage of 0.7 s took 7.1 s, and one of 5 or 7 s took 11 or 13.5 s.
+One budget for the whole outage would still give 11 s, and the leader cannot see whether a laggard makes progress. The old bug needs a much slower disk, and is no worse, so the commit was undone.
+
+**Test.** `NeededDisk.ALaggardThatIsStuck…`.
 
 ## Still open
 
-Seed 9400154 still takes 14 s, and was not traced again. Its leader is faulty too, so its failover cannot wait. `Sweep.CallsEndInTimeThough…` is expected to fail. To abandon a useless snapshot was not tried.
+The third story, `NeededDisk.AReplicaThatIsNeeded…`, is expected to fail again. So is `Sweep.CallsEndInTimeThough…`, with the two seeds below, which were traced at ea058b7.
 
-Of the 2,500 fresh seeds from 61,000,000, only 61001196 fails, both at 9837135 and with these fixes. Its leader's writes take 9 s, a needed disk's take 147 ms, and a call takes over 30 s. It was not traced, and is in the same test.
+### Seed 9400154
+
+It is the third story. One replica gets no large datagrams, and the leader's writes take 8.6 s from 13.0 s on, so the replica with the disk of 258 ms is needed.
+
+| time | |
+|---|---|
+| 11.6 to 18.8 s | That replica fetches and writes a snapshot. |
+| 15.6 s | The leader takes the wait for a stall, and opens a new session. Two more views follow, 2.5 s apart. |
+| 18.8 to 26.3 s | The others have trimmed their logs, so the replica fetches and writes a second snapshot. |
+| 28.1 s | After one more change of sequencer, calls are answered. |
+
+So the two snapshots take 13 of the 15 s, and the elections cost nothing. To abandon a snapshot that has become useless would save about 3 s of that. It was not tried.
+
+### Seed 61001196
+
+Of the 2,500 fresh seeds from 61,000,000 only this one failed, both at 9837135 and with these fixes. The cause is not in the group. The slow leader is replaced within 0.1 s, no other failover follows,
+and one client is served throughout, by way of a needed disk of 147 ms.
+
+The other three use a proxy whose link to the sequencer is up for 102 ms and down for 310 ms, in turn. A save takes longer than the link stays up, so the votes on whatever the proxy forwards come while it is down.
+The proxy then forwards those calls again, as new slots, with the same end. It is cut off only after 300 ms without a heartbeat or an `Answers`, and empty ones come in each good period.
+So its detours are rare and end at once, it stays published, and its clients are told to wait.
+
+No fix was tried. The proxy would have to count a link as failed while its calls are lost again and again, and keep its detour for longer.
+
+### Long snapshots
 
 A needed replica whose snapshots take much longer than 6.4 s still loses its sequencer before it is done, and with it that snapshot. That is `NeededDisk.ALongSnapshot…`.
 No fix was tried. The leader cannot see whether a laggard makes progress, so a longer wait would also delay a failover that would work. Its reports would have to say so, or the leader would have to keep

@@ -137,7 +137,7 @@ TEST(NeededDisk, ALongSnapshotDoesNotCostTheSoundSequencerItsOffice) {
   KNOWN_ISSUE(call->ended());
 }
 
-// One snapshot would be written in time. But a failover meanwhile would make it useless.
+// One snapshot would be written in time. But the replica first finishes one that is out of date.
 TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   std::uint64_t late = 0;
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
@@ -155,7 +155,31 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
     ASSERT_TRUE(large_call_ends_in_time(cluster) || large_call_ends_in_time(cluster))
         << "it is a delay, and no standstill";
   }
-  EXPECT_EQ(late, 0);
+  KNOWN_ISSUE(late == 0);
+}
+
+// Only the leader can give the laggard its view's log, so to wait for the laggard is in vain.
+TEST(NeededDisk, ALaggardThatIsStuckThroughTheLeadersFaultDelaysNoFailover) {
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster cluster({.seed = seed, .settings = {.max_unanswered_slots = 128}});
+    ReplicaHost& laggard = cluster.follower(3);
+    SequencerHost& first = cluster.sequencer();
+    laggard.crash();
+    ClientHost& ada = cluster.add_client();
+    for (int name = 0; name < 200; ++name) {
+      if (name == 50) first.crash();
+      cluster.await(ada.acquire(std::to_string(name), {.value = Bytes(leases::kMaxValue, 'v')}));
+    }
+    first.start();
+    cluster.trap(from(cluster.leader()) && to(laggard) && larger_than(250));
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(200ms);
+    laggard.start();
+    cluster.run_for(3s);
+    ASSERT_LT(laggard.status().end.value + 128, cluster.leader().status().end.value);
+    cluster.follower(1).crash();
+    cluster.follower(2).crash();
+    EXPECT_TRUE(large_call_ends_in_time(cluster)) << seed;
+  }
 }
 
 // The replica that only the sequencers hear is of no use. The candidates that give way for it

@@ -182,6 +182,34 @@ TEST(NeededDisk, ALaggardThatIsStuckThroughTheLeadersFaultDelaysNoFailover) {
   }
 }
 
+// The first peer that it asks would take minutes to write a new snapshot.
+TEST(NeededDisk, ANeededLaggardDoesNotWaitForADonorWithAVerySlowDisk) {
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    Cluster cluster({.seed = seed,
+                     .settings = {.repair_window_slots = 8,
+                                  .fetch_window = 16,
+                                  .snapshot_after_bytes = 64 << 10,
+                                  .log_tail_bytes = 0}});
+    ReplicaHost& laggard = cluster.follower(3);
+    ReplicaHost& donor = cluster.follower(0);
+    laggard.crash();
+    ClientHost& ada = cluster.add_client();
+    int names = 0;
+    const auto call = [&] {
+      cluster.await(ada.acquire(std::to_string(++names), {.value = Bytes(200, 'v')}));
+    };
+    while (cluster.leader().status().trimmed == nopaxos::Slot{}) call();
+    for (int calls = 0; calls < 50; ++calls) call();
+    donor.slow_disk(15s);
+    call();
+    cluster.run_for(17s);
+    cluster.follower(1).crash();
+    laggard.start();
+    EXPECT_TRUE(large_call_ends_in_time(cluster)) << seed;
+    EXPECT_GT(laggard.status().events[Event::kSnapshotFetched], 0U);
+  }
+}
+
 // The replica that only the sequencers hear is of no use. The candidates that give way for it
 // must not each cost one more write on the slow disk, which every majority needs.
 TEST(NeededDisk, AReplicaThatOnlySequencersHearDelaysAnElectionNoMoreThanADeadOne) {

@@ -10,7 +10,9 @@ constexpr Duration kLoanLasts = 10s;
 }  // namespace
 
 void SnapshotDonor::answer(ReplicaIndex laggard, const SnapshotRequest& request, Slot executed) {
-  if (takes_new_one(request, executed)) return context_.send(laggard, SnapshotPending{});
+  // A laggard that is told to wait asks nobody else, so a very slow disk must not tell it to.
+  const bool prompt = context_.detector.seen().write_time <= context_.timing().outage;
+  if (takes_new_one(request, executed) && prompt) return context_.send(laggard, SnapshotPending{});
   if (const auto offer = lend(laggard, request.at_least)) context_.send(laggard, *offer);
 }
 

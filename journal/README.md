@@ -292,6 +292,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.
 - [result-reserve](result-reserve.md): a runner that never acknowledged its results slowed all the others.
+- [a-reserve-full-of-busy-answers](a-reserve-full-of-busy-answers.md): at `--max-results`, a holder's own "busy" answers left no room for its renewals.
 - [fuzzing](fuzzing.md): the fuzzers and their inputs.
 - [load-generator](load-generator.md): offering the load of 30,400 clients.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.

@@ -36,7 +36,7 @@ type identity struct {
 	registered
 	last, acknowledged uint64
 	done               map[uint64]bool          // The finished writes above acknowledged.
-	awaitingRoom       map[uint64]chan struct{} // For a write, a signal that it has become the oldest.
+	awaitingRoom       map[uint64]chan struct{} // For a write, a signal that it is among the oldest.
 	lastSeen           Instant                  // The service has heard from it at this time or later.
 	holdsUntil         Instant                  // The latest deadline of any lease that it was granted or renewed.
 }
@@ -232,33 +232,43 @@ func (s *session) send(ctx context.Context, w *numbered, op operation) result {
 			s.finish(w, r)
 			return r
 		}
-		if !s.becomeOldest(ctx, w) {
+		if !s.awaitRoom(ctx, w, request.Acknowledged) {
 			return nil
 		}
 	}
 }
 
-// A write that found no room is sure of room once it is the oldest. Sending it sooner would only add
-// to the load that filled the service's table.
-func (s *session) becomeOldest(ctx context.Context, w *numbered) bool {
-	oldest := make(chan struct{}, 1)
+// awaitRoom waits until a write may be sent again. Its refused copy acknowledged refusedAt.
+func (s *session) awaitRoom(ctx context.Context, w *numbered, refusedAt uint64) bool {
+	s.window.countRefused(1)
+	defer s.window.countRefused(-1)
+	advanced := make(chan struct{}, 1)
 	s.identityMu.Lock()
-	if w.awaitingRoom[w.number] = oldest; w.number == w.acknowledged+1 {
-		nudge(oldest)
-	}
+	w.awaitingRoom[w.number] = advanced
 	s.identityMu.Unlock()
-	for urgent := w.task.urgent; ; urgent = nil {
+	for urgent := w.task.urgent; !s.mayFit(w, refusedAt); {
 		select {
 		case <-urgent:
 			s.window.change(s.window.promoteBatch)
-		case <-oldest:
-			return true
+			urgent = nil
+		case <-advanced:
 		case <-ctx.Done():
 			return false
 		case <-s.closed:
 			return false
 		}
 	}
+	return true
+}
+
+// A write that found no room is sure of room once it is the oldest. Sending it sooner adds to the load
+// that filled the service's table. But urgent writes may be waiting for the numbers, so the oldest few
+// of those go as soon as they can acknowledge more, which is what makes room.
+func (s *session) mayFit(w *numbered, refusedAt uint64) bool {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	place := w.number - w.acknowledged
+	return place == 1 || (place <= maxResumed && w.acknowledged > refusedAt && isClosed(w.task.urgent))
 }
 
 func (s *session) finish(w *numbered, r result) {
@@ -270,7 +280,9 @@ func (s *session) finish(w *numbered, r result) {
 	}
 	s.window.hold(len(w.done) - held)
 	delete(w.awaitingRoom, w.number)
-	nudge(w.awaitingRoom[w.acknowledged+1])
+	for place := uint64(1); place <= maxResumed; place++ {
+		nudge(w.awaitingRoom[w.acknowledged+place])
+	}
 	w.lastSeen = most(w.lastSeen, w.firstSent)
 	w.holdsUntil = most(w.holdsUntil, Now().Add(ttlIn(r)))
 	if failedAs(r, failedUnknownClient) && s.identity == w.identity {

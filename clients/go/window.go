@@ -10,6 +10,7 @@ const (
 	maxInFlight = 256
 	maxBatch    = maxInFlight / 2 // The other write numbers are kept for urgent requests.
 	maxQueued   = 16_384          // Of each priority.
+	maxResumed  = 8               // About as many long results as fit a client's reserve at the service.
 )
 
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
@@ -19,6 +20,7 @@ type window struct {
 	urgent, ordinary linked.List    // The tasks that wait.
 	batch            linked.List    // The ordinary tasks that are out.
 	taken            int            // Places.
+	refused          int            // Writes that wait for room, which a later batch's results would take and keep.
 	renewals         map[*task]bool // The renewals that are out.
 }
 
@@ -85,6 +87,9 @@ func (w *window) leave(t *task) {
 // until it is acknowledged, which keeps every write's number within maxInFlight of the oldest.
 func (w *window) hold(places int) { w.change(func() { w.taken += places }) }
 
+// countRefused adds to the number of writes that wait for room at the service.
+func (w *window) countRefused(writes int) { w.change(func() { w.refused += writes }) }
+
 // promote makes a task urgent, wherever it is.
 func (w *window) promote(t *task) { w.change(func() { w.makeUrgent(t) }) }
 
@@ -130,7 +135,7 @@ func (w *window) change(apply func()) {
 	apply()
 	if w.letOut(&w.urgent, nil, maxInFlight); w.urgent.Len() > 0 {
 		w.promoteBatch()
-	} else if w.batch.Len() == 0 {
+	} else if w.batch.Len() == 0 && w.refused == 0 {
 		w.letOut(&w.ordinary, &w.batch, maxBatch)
 	}
 }

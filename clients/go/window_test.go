@@ -209,7 +209,7 @@ func TestTheBatchIsPromotedWhenAnUrgentWriteNeedsItsNumbers(t *testing.T) {
 	equal(t, c.next().Number, stuck.Number+maxInFlight)
 }
 
-func TestAnUrgentWriteThatFoundNoRoomPromotesTheBatchAndIsSentAgainOnlyAsTheOldest(t *testing.T) {
+func TestAnUrgentWriteThatFoundNoRoomPromotesTheBatchAndWaits(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()
 	older := c.next()
@@ -224,6 +224,29 @@ func TestAnUrgentWriteThatFoundNoRoomPromotesTheBatchAndIsSentAgainOnlyAsTheOlde
 	c.answer(again, Revocation{})
 	newer.Acknowledged = older.Number
 	equal(t, c.next().write, newer.write)
+}
+
+func TestTheOldestFewUrgentWritesThatFoundNoRoomGoTogetherAndAheadOfTheNextBatch(t *testing.T) {
+	c := answeringByHand(t)
+	var sent []sentWrite
+	for i := 0; i < maxResumed+2; i++ {
+		c.renewDetached(Token(1 + i))
+		sent = append(sent, c.next())
+	}
+	for _, later := range sent[1:] {
+		c.answer(later, failed{Reason: failedTooManyInFlight})
+	}
+	window := &c.session.window
+	eventually(t, func() bool { return locked(&window.mu, &window.refused) == maxResumed+1 })
+	c.revoke()
+	c.awaitQueues(0, 1)
+
+	c.answer(sent[0], failed{Reason: failedGone})
+	for i := 0; i < maxResumed; i++ {
+		again := c.next()
+		equal(t, []any{again.Number <= sent[maxResumed].Number, again.Acknowledged}, []any{true, sent[0].Number})
+	}
+	c.awaitQueues(0, 1)
 }
 
 func TestAKeepaliveIsUrgent(t *testing.T) {

@@ -56,7 +56,7 @@ struct Limits {
   std::uint32_t max_waiters = 200'000;
   std::uint32_t max_clients = 1'000'000;
   std::uint32_t max_results = 1'000'000;  // Beyond it, each client has only its own reserve.
-  // The size of that ResultReserve. The results of kMaxInFlight renewals fit, whatever their TTL.
+  // The size of that ResultReserve. Renewals and releases that succeed can add 2 KiB to it.
   std::uint32_t result_reserve_bytes = 2048;
   std::uint32_t max_changes = 250'000;  // Kept for watchers; older ones are forgotten.
 

@@ -16,7 +16,7 @@ from tidelock._clock import SECOND, believe_until, now
 from tidelock._codec import Opaque, decode
 from tidelock._dispatcher import Refusal
 from tidelock._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE
-from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, Job, Window
+from tidelock._window import MAX_IN_FLIGHT, MAX_QUEUED, MAX_RESUMED, Job, Window
 
 HOUR, REVOKED = 3600, m.Revocation(0, 0)
 
@@ -329,6 +329,26 @@ async def test_an_urgent_write_without_room_promotes_the_batch_and_waits(client:
     client.answer(again, REVOKED)
     as_oldest = dataclasses.replace(newer.write, acknowledged=older.write.number)
     assert (await client.next()).write == as_oldest
+
+
+@by_hand
+async def test_the_oldest_few_without_room_go_together_and_ahead_of_a_batch(client: ByHand) -> None:
+    sent = []
+    for token in range(1, MAX_RESUMED + 3):
+        client.start(client.renew(handle(token)))
+        sent.append(await client.next())
+    for later in sent[1:]:
+        client.answer(later, m.Failed(m.Reason.TOO_MANY_IN_FLIGHT, ""))
+    assert not await client.sent()
+    client.start(client.revoke("a"))
+    assert not await client.sent()
+
+    client.answer(sent[0], m.Renewed(1))
+    again = await client.sent()
+    assert {each.write.number for each in again} == {each.write.number for each in sent[1:-1]}
+    client.answer(min(again, key=lambda each: each.write.number), m.Renewed(1))
+    last, batch = await client.sent()
+    assert (last.write.number, batch.urgent) == (sent[-1].write.number, False)
 
 
 @by_hand

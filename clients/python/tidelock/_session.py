@@ -17,7 +17,7 @@ from ._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE, Lane
 from ._pace import Pace
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
-from ._window import MAX_IN_FLIGHT, Job, Window
+from ._window import MAX_IN_FLIGHT, MAX_RESUMED, Job, Window
 
 T = TypeVar("T")
 
@@ -117,6 +117,17 @@ class _Numbered:
     job: Job
     number: int
     first_sent: float  # No copy left before this.
+
+    def may_fit(self, refused_at: int) -> bool:
+        """A write that found no room is sure of room once it is the oldest.
+
+        Sending it sooner adds to the load that filled the service's table. But urgent writes may
+        be waiting for the numbers, so the oldest few of those go as soon as they can acknowledge
+        more, which is what makes room.
+        """
+        done = self.identity.acknowledged
+        places = MAX_RESUMED if self.job.urgent and done > refused_at else 1
+        return self.number <= done + places
 
 
 @dataclasses.dataclass
@@ -439,17 +450,18 @@ class Session:
         who.last, who.last_seen = who.last + 1, now()
         return True
 
-    async def _become_oldest(self, write: _Numbered) -> None:
-        """A write that found no room is sure of room once it is the oldest.
-
-        Sending it sooner would only add to the load that filled the service's table.
-        """
+    async def _await_room(self, write: _Numbered, refused_at: int) -> None:
+        """Waits until the write may be sent again. Its refused copy acknowledged `refused_at`."""
         write.job.on_promoted = self._finished.set
-        while write.number > write.identity.acknowledged + 1 and not self.connection.closed:
-            if write.job.urgent:
-                self._window.promote_batch()
-            self._finished.clear()
-            await self._finished.wait()
+        self._window.count_refused(1)
+        try:
+            while not write.may_fit(refused_at) and not self.connection.closed:
+                if write.job.urgent:
+                    self._window.promote_batch()
+                self._finished.clear()
+                await self._finished.wait()
+        finally:
+            self._window.count_refused(-1)
 
     async def _send(self, write: _Numbered, operation: m.Operation) -> m.Result | None:
         """Sends it under that number until it has a result, which finishes the write."""
@@ -460,7 +472,7 @@ class Session:
                 case None:
                     return None
                 case m.Failed(m.Reason.TOO_MANY_IN_FLIGHT):
-                    await self._become_oldest(write)
+                    await self._await_room(write, request.acknowledged)
                     continue
                 case m.Failed(m.Reason.UNKNOWN_CLIENT) if self._identity is who:
                     self._identity = None

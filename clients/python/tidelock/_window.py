@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 MAX_IN_FLIGHT = 256
 MAX_BATCH = MAX_IN_FLIGHT // 2  # The other write numbers are kept for urgent requests.
 MAX_QUEUED = 16_384  # Of each priority.
+MAX_RESUMED = 8  # About as many long results as fit a client's reserve at the service.
 
 
 @dataclass(eq=False)
@@ -29,6 +30,7 @@ class Window:
         self._batch: dict[Job, None] = {}  # The ordinary jobs that are out.
         self._renewals: dict[Hashable, set[Job]] = {}  # Of each lease, waiting or out.
         self._taken = 0  # Places.
+        self._refused = 0
         self._letting_out = False
 
     async def enter(self, job: Job) -> bool:
@@ -64,6 +66,11 @@ class Window:
         self._taken += places
         self._let_out_soon()
 
+    def count_refused(self, writes: int) -> None:
+        """Counts writes that wait for room, which a later batch's results would take and keep."""
+        self._refused += writes
+        self._let_out_soon()
+
     def has_urgent_twin(self, job: Job) -> bool:
         """Whether an urgent renewal of the same lease is out, or about to leave."""
         return any(twin.urgent for twin in self._renewals.get(job.renews, ()))
@@ -95,7 +102,7 @@ class Window:
             self._take_first(self._urgent)
         if self._urgent:
             self.promote_batch()
-        elif not self._batch:
+        elif not self._batch and not self._refused:
             while self._ordinary and self._taken < MAX_BATCH:
                 self._batch[self._take_first(self._ordinary)] = None
 

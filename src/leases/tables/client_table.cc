@@ -9,6 +9,13 @@
 #include "wire/codec.h"
 
 namespace tidelock::leases {
+namespace {
+
+bool renews_or_releases(const Operation& operation) {
+  return std::holds_alternative<Renew>(operation) || std::holds_alternative<Release>(operation);
+}
+
+}  // namespace
 
 void save(Bytes& out, Position position, const Client& client) {
   wire::put(out, client.guest ? RecordKind::kGuest : RecordKind::kClient);
@@ -62,10 +69,13 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
     return no_place ? Result(*no_place) : execute();
   };
   if (!has_room(client, quota, write.number)) {
-    if (client.reserve.packed.size() >= limits_.result_reserve_bytes) {
-      return refuse(too_many_in_flight());
-    }
-    encode_result(run(), scratch_);
+    // A renewal or a release that succeeds always has room, since a whole window of those results
+    // is small. One that fails has done nothing, so it can still be refused.
+    const bool is_full = client.reserve.packed.size() >= limits_.result_reserve_bytes;
+    if (is_full && !renews_or_releases(write.operation)) return refuse(too_many_in_flight());
+    const Result result = run();
+    if (is_full && std::holds_alternative<Failed>(result)) return refuse(too_many_in_flight());
+    encode_result(result, scratch_);
     return client.reserve.add(write.number, scratch_);
   }
   stored = stored == client.results.end() ? &client.results.emplace_back()

@@ -115,6 +115,50 @@ TEST(Window, ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor)
   EXPECT_TRUE(*renewal);
 }
 
+TEST(Window, AConfirmThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor) {
+  World world({.max_results = 1, .result_reserve_bytes = 0});
+  auto& ada = world.user();
+  world.user().hold("fills-the-table", 1min);
+  world.ordinary_calls_wait = 4s;
+  ada.write(take("scanner"));
+  world.run_for(10ms);
+  const auto confirm = ada.write(leases::Confirm{});
+  world.run_for(100ms);
+  EXPECT_TRUE(*confirm);
+}
+
+// The principal is at its quota of results. Ada has 1,000 leases of 3 s, and each of her callers
+// tries a taken name every 100 ms. Returns how often a lease of hers changed its standing.
+std::size_t doubts_beside_busy_answers(int callers, Duration round_trip) {
+  World world({.max_results = 1});
+  const leases::Acquire taken{"taken", {7}, {.ttl = 1h, .value = Bytes(200, 'v')}};
+  world.await(world.user().write(taken));
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  world.one_way = [] { return 10us; };
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 1000; ++i) held.push_back(ada.hold(std::to_string(i), 3s));
+  world.one_way = [round_trip] { return round_trip / 2; };
+  std::vector<Later<Reply>> tries(callers);
+  for (int round = 0; round < 100; ++round) {
+    for (Later<Reply>& last : tries) {
+      if (last && !*last) continue;
+      EXPECT_TRUE(!last || (*last)->as<leases::Busy>() != nullptr);
+      last = ada.write(taken);
+    }
+    world.run_for(100ms);
+  }
+  return ada.changes.size();
+}
+
+TEST(Window, BusyAnswersThatFillTheReserveCostNoLease) {
+  EXPECT_EQ(doubts_beside_busy_answers(30, 10ms), 0U);
+}
+
+TEST(Window, AWholeBatchThatFindsNoRoomCostsNoLease) {
+  EXPECT_EQ(doubts_beside_busy_answers(130, 30ms), 0U);
+}
+
 // Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.
 struct SlowService : ::testing::Test {
   SlowService() {

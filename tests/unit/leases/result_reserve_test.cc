@@ -72,5 +72,31 @@ TEST_F(FullResultTable, AClientKeepsNoMoreThanItsReserveAndItsOldestWrite) {
   EXPECT_TRUE(is<Busy>(send(ada, kMaxInFlight, busy, 3)));
 }
 
+TEST_F(FullResultTable, ARenewalOrAReleaseHasRoomThoughTheReserveIsFull) {
+  const Handle lease = hold();
+  const Acquire busy{"printer", {8}, {1h}};
+  std::uint64_t number = 3;
+  while (is<Busy>(send(ada, number, busy, 1))) ++number;
+  ASSERT_EQ(reason(send(ada, number, busy, 1)), Reason::kTooManyInFlight);
+
+  const std::uint64_t first = number + 1;
+  for (number = first; number < kMaxInFlight; ++number) {
+    ASSERT_TRUE(is<Renewed>(send(ada, number, Renew{lease}, 1))) << number;
+  }
+  EXPECT_TRUE(is<Released>(send(ada, number, Release{lease}, 1)));
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  EXPECT_TRUE(is<Renewed>(send(ada, first, Resolve{}, 1)));
+  EXPECT_TRUE(is<Released>(send(ada, number, Release{lease}, 1)));
+}
+
+TEST_F(FullResultTable, RenewalsThatFailKeepNoMoreThanTheReserve) {
+  const std::size_t before = snapshot_of(service.machine).size();
+  for (std::uint64_t number = 2; number < kMaxInFlight; ++number) send(ada, number, Renew{});
+
+  EXPECT_LT(snapshot_of(service.machine).size() - before, 2 * Limits{}.result_reserve_bytes);
+  EXPECT_EQ(reason(send(ada, kMaxInFlight, Renew{})), Reason::kTooManyInFlight);
+  EXPECT_EQ(reason(send(ada, kMaxInFlight, Renew{}, kMaxInFlight - 1)), Reason::kGone);
+}
+
 }  // namespace
 }  // namespace tidelock::leases

@@ -23,19 +23,26 @@ Now every run of the simulator fails if lease time gains over 100 ms between two
 
 **Found by:** an independent tester of that fix. Both bugs broke P5e.
 
-### One large call stopped lease time
+### One large call stops lease time
 
 **How it showed.** The links to the replicas dropped large datagrams, and one client kept sending a large acquire. Small calls were answered, but no handover happened until the fault was lifted.
 
-**Cause.** The clock followed the failure detector's signal, which stands still while any batch keeps being lost.
+**Cause.** The clock follows the failure detector's signal, which stands still while any batch keeps being lost.
 
-**Fix.** The clock has a signal of its own. It passes lost batches that had no urgent request, once a later call has been executed. While batches keep being lost, each has requests of one priority only,
-or the large call would take the same renewals with it every time.
+**A fix that was undone.** 7c3bc7f gave the clock a signal of its own, which passed lost batches that had no urgent request. An independent tester of that fix found two faults in it.
 
-**Tests.** `LeaseTime.RunsThoughOneLargeCall…`, `LeaseTime.ALargeCallThatKeepsBeingLost…`, and `OutageWithManySessions.AllStampsButTicks…` for the other side.
-The simulator's check of 100 ms now counts from the new signal.
+- A renewal is ordinary until a sixth of the TTL has passed. So while a running holder's early renewals kept being lost, 4 s took 3 s from its leases, against 0.02 s before (P5d).
+- It made the simulator's check of 100 ms count from the new signal, so the check passed that bug, and also a clock that ignored every lost batch.
 
-**Still open.** If the lost batches are one client's renewals, lease time stops for all: P5d and P7c need that for its leases, and there is one clock. `LeaseTime.RunsThoughOneClientsLargeRenewals…`.
+A lease that ends early is worse than a late handover. Nor had the fix kept one client from stopping lease time, since its lost urgent calls still did.
+Untried: make a renewal urgent once it has been unanswered for 100 ms. That would add urgent calls in every overload.
+
+**Tests.** `LeaseTime.StandsStillWhileEarlyRenewals…` fails with that fix. The check counts from answered slots again, and no longer takes the sequencer's word for them:
+the slot must be saved, and while the saved log shows a steady loss of batches, only the first counts (`tests/sim/steady_loss.h`).
+Counting none at all failed two seeds, at 100.4 and 112 ms: it charged a loss that had just become steady with the time before it.
+
+**Still open.** Lease time stops for all while any client's batches keep being lost. If they are renewals, P5d and P7c need that for its leases, and there is one clock.
+A lost call also takes the renewals in its batch with it, so other holders can be in doubt. `LeaseTime.RunsThoughOne…` and `LeaseTime.ALargeCallThatKeepsBeingLost…` are expected to fail.
 
 ### Failovers added up
 
@@ -58,4 +65,4 @@ Crediting the wait afterwards is not safe. Lease time would run faster than real
 ### A lead
 
 On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.
-With the fixes above, and at a lower load, one run of 20 s and 40 sessions took nothing. That does not find the cause.
+At 57d3980, and at a lower load, one run of 20 s and 40 sessions took nothing. That does not find the cause.

@@ -67,7 +67,7 @@ void SequencerHost::send(Node to, const Message& message) {
 
 void SequencerHost::on_sending(const Message& message) {
   if (const auto* stamp = std::get_if<Stamp>(&message)) {
-    world_.invariants.on_stamp(status().session.sequencer, *stamp, sequencer_->served());
+    world_.invariants.on_stamp(status().session.sequencer, *stamp);
   }
 }
 

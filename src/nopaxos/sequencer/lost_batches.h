@@ -50,7 +50,6 @@ class LostBatches {
 
   // Where the present run of losses began.
   [[nodiscard]] std::optional<Slot> first() const { return first_; }
-  [[nodiscard]] bool several() const { return first_ && last_ > *first_; }  // In that run.
 
  private:
   static constexpr Duration kLongestReturn = 2s;

@@ -22,7 +22,7 @@ bool RequestQueue::push(Priority priority, ByteView requests) {
   return true;
 }
 
-RequestCounts RequestQueue::pop(Bytes& batch, Packing packing) {
+RequestCounts RequestQueue::pop(Bytes& batch) {
   std::array order = kUrgentFirst;
   if (++batches_ % ordinary_first_every_ == 0) std::ranges::reverse(order);
 
@@ -41,7 +41,6 @@ RequestCounts RequestQueue::pop(Bytes& batch, Packing packing) {
     if (lane.popped_bytes > lane.requests.size() / 2) {
       lane.requests.erase(0, std::exchange(lane.popped_bytes, 0));
     }
-    if (bytes > 0 && packing == Packing::kOnePriority) break;
   }
   return popped;
 }

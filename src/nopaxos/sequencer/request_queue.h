@@ -15,8 +15,6 @@ using RequestCounts = ByPriority<std::uint64_t>;
 // first come, first served. The frontends' windows bound the queue's length.
 class RequestQueue {
  public:
-  enum class Packing : std::uint8_t { kMixed, kOnePriority };
-
   // Any client can mark its calls as urgent, so one batch in `ordinary_first_every` takes ordinary
   // requests first.
   explicit RequestQueue(std::uint32_t ordinary_first_every)
@@ -26,14 +24,13 @@ class RequestQueue {
   // any or all of them may have been dropped.
   [[nodiscard]] bool push(Priority priority, ByteView requests);
   // Appends to `batch` the next requests that fit one datagram, and counts them.
-  RequestCounts pop(Bytes& batch, Packing packing = Packing::kMixed);
+  RequestCounts pop(Bytes& batch);
 
   [[nodiscard]] const RequestCounts& pushed() const { return pushed_; }  // Since the start.
   [[nodiscard]] bool empty() const { return count() == 0; }
   [[nodiscard]] std::size_t bytes() const {
     return lanes_.urgent.waiting().size() + lanes_.ordinary.waiting().size();
   }
-  [[nodiscard]] std::size_t urgent_bytes() const { return lanes_.urgent.waiting().size(); }
   [[nodiscard]] std::size_t count() const {
     return lanes_.urgent.sizes.size() + lanes_.ordinary.sizes.size();
   }

@@ -95,6 +95,16 @@ TEST(SharedRateOfOneHolder, UrgentCallsFromTwoAddressesLeaveItSafeThoughItNeedsM
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }
 
+// The renewals use up the write numbers behind the revokes, which then become urgent too.
+TEST(RateOfOneHolder, ItsOwnCostlyWritesLeaveItSafe) {
+  Cluster cluster;
+  const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 400}));
+  ASSERT_EQ(keeper.worst_standing(), Standing::kHeld);
+  for (int i = 0; i < 256; ++i) keeper.host().write(leases::Revoke{fmt::format("free/{}", i), {}});
+  cluster.run_for(18s);
+  KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
+}
+
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
   std::deque<Flooder> flooders;
   for (const Address proxy : addresses_of_proxies(cluster)) {

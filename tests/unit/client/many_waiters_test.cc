@@ -53,6 +53,16 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyThirtyTwo) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
+// Up to 32 waits keep their polls urgent, and those take all of so small a rate.
+TEST_F(ManyWaits, LeaveAShareOfASmallRateThoughTheyAreOnlyThirtyTwo) {
+  for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
+  world.run_for(1s);
+  ASSERT_EQ(world.service.census().waiters, 32);
+  world.rate = 50;
+  world.run_for(10s);
+  KNOWN_ISSUE(world.await(bob.get("printer")).outcome == Outcome::kDone);
+}
+
 // Polls that starve a batch of writes use up the write numbers, and the batch then becomes urgent.
 TEST_F(ManyWaits, DoNotPutABatchOfWritesAheadOfADueRenewal) {
   for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
@@ -199,6 +209,21 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnThoughTheClientIsOverItsRate) {
   KNOWN_ISSUE(turns_lost_over_the_rate(200) == 0);
+}
+
+// Bob's renewals use up the write numbers behind his backlog, and then no poll leaves.
+TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFourAndABacklogOfWritesIsOverTheRate) {
+  for (; adas.size() > 4; adas.pop_back()) adas.back()->release(world.now, {});
+  for (const auto& held : adas) cyds.push_back(cyd.acquire(held->belief().name, 10min, 1min));
+  bob.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> held;
+  for (int i = 0; i < 20; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
+  world.run_for(1s);
+  ASSERT_EQ(world.service.census().waiters, 8);
+  world.rate = 50;
+  for (int i = 0; i < 1000; ++i) bob.write(take("more/" + std::to_string(i)));
+  world.run_for(4s);
+  KNOWN_ISSUE(release_all(2s) == 0);
 }
 
 TEST_F(ManyWaits, EndThoughTheirPollsHadNoRoom) {

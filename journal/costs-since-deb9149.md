@@ -90,3 +90,12 @@ A later series, in the same way, with the fixes that followed 0053776 (all but t
 
 Again every operation completed, with no violation, lost lease or view change. The median p99 of the last four is 4.1 ms against 3.4, which is within the spread, but it was higher in every pair.
 The run with 11.1 ms was not traced; its CPUs did not wait for their host.
+
+A third series, in the same way. The first pair was a warm-up.
+
+| code | p50 ms | p99 ms | p99.9 ms | servers' CPU for an operation, us |
+|---|---|---|---|---|
+| deb9149 | 1.20, 1.39, 1.19, 1.25, 1.22 | 3.3, 10.4, 3.5, 4.6, 19.1 | 9.4, 23.8, 9.4, 9.7, 56.6 | 43.3, 42.5, 42.7, 42.4, 42.6 |
+| dd1cd7a | 1.20, 1.25, 1.29, 1.24, 1.25 | 5.8, 3.8, 43.4, 3.7, 3.8 | 28.9, 11.3, 80.3, 10.1, 14.5 | 43.2, 43.1, 43.1, 43.2, 42.9 |
+
+No run had a violation, a lost lease or a view change. The CPU time is about 1% higher. The p99 is too noisy to compare: both had slow runs, the slowest was dd1cd7a's, and none was traced.

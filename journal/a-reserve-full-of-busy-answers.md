@@ -28,3 +28,11 @@ In the C++ client's simulated world, with 1,000 leases of 3 s, these loads put n
 
 **Cost.** The same log now gives other results, so this is part of disk format 11 and wire version 5. A reserve can be 2 KiB larger.
 An urgent write can be refused up to seven more times. A refused batch still holds its numbers for about a round trip for every reserve that it fills, so longer results or round trips leave renewals less margin.
+
+## Still open
+
+**Found by:** an independent tester of that fix. 9837135 has it too.
+
+With 130 callers, names of 248 bytes and values of 256, Go lost all 1,000 leases at 20 ms, and C++ over 900 at 30 ms. With short names, C++ lost 100 at 30 ms. At the default quota it lost none.
+Only a few such answers fit a reserve, so a refused batch holds the write numbers for dozens of round trips, and the renewals wait behind it.
+A batch would have to shrink after a refusal, in all three libraries. `Window.TheLongestBusyAnswers…` is expected to fail.

@@ -1,4 +1,5 @@
 // Which of an identity's requests are sent, and which wait.
+#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -129,9 +130,10 @@ TEST(Window, AConfirmThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor)
 
 // The principal is at its quota of results. Ada has 1,000 leases of 3 s, and each of her callers
 // tries a taken name every 100 ms. Returns how often a lease of hers changed its standing.
-std::size_t doubts_beside_busy_answers(int callers, Duration round_trip) {
+std::size_t doubts_beside_busy_answers(int callers, Duration round_trip,
+                                       const Bytes& name = "taken", std::size_t value = 200) {
   World world({.max_results = 1});
-  const leases::Acquire taken{"taken", {7}, {.ttl = 1h, .value = Bytes(200, 'v')}};
+  const leases::Acquire taken{name, {7}, {.ttl = 1h, .value = Bytes(value, 'v')}};
   world.await(world.user().write(taken));
   auto& ada = world.user();
   ada.auto_renew = true;
@@ -157,6 +159,11 @@ TEST(Window, BusyAnswersThatFillTheReserveCostNoLease) {
 
 TEST(Window, AWholeBatchThatFindsNoRoomCostsNoLease) {
   EXPECT_EQ(doubts_beside_busy_answers(130, 30ms), 0U);
+}
+
+TEST(Window, TheLongestBusyAnswersCostNoLeaseThoughTheServiceIsFar) {
+  const Bytes name(leases::kMaxName, 'n');
+  KNOWN_ISSUE(doubts_beside_busy_answers(130, 25ms, name, leases::kMaxValue) == 0);
 }
 
 // Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.

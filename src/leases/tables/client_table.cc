@@ -71,7 +71,7 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   if (!has_room(client, quota, write.number)) {
     // A renewal or a release that succeeds always has room, since a whole window of those results
     // is small. One that fails has done nothing, so it can still be refused.
-    const bool is_full = client.reserve.packed.size() >= limits_.result_reserve_bytes;
+    const bool is_full = client.reserve.is_full(limits_.result_reserve_bytes);
     if (is_full && !renews_or_releases(write.operation)) return refuse(too_many_in_flight());
     const Result result = run();
     if (is_full && std::holds_alternative<Failed>(result)) return refuse(too_many_in_flight());

@@ -40,6 +40,21 @@ ByteView ResultReserve::add(RequestNumber number, ByteView reply) {
   return ByteView(packed).substr(packed.size() - reply.size());
 }
 
+bool ResultReserve::is_full(std::size_t limit) const {
+  if (packed.size() < limit) return false;
+  const char renewed = wire::encode<Result>(Renewed{}).front();
+  const char released = wire::encode<Result>(Released{}).front();
+  std::size_t others = 0;
+  for (wire::Cursor in(packed); others < limit && !in.rest().empty();) {
+    const std::size_t before = in.rest().size();
+    const ByteView reply = read_entry(in).reply;
+    if (!reply.starts_with(renewed) && !reply.starts_with(released)) {
+      others += before - in.rest().size();
+    }
+  }
+  return others >= limit;
+}
+
 void ResultReserve::acknowledge(RequestNumber from, RequestNumber to) {
   if (packed.empty()) return;
   Bytes kept;

@@ -21,6 +21,9 @@ struct ResultReserve {
   [[nodiscard]] std::optional<ByteView> find(RequestNumber number) const;
   ByteView add(RequestNumber number, ByteView reply);  // For a number that find() does not know.
 
+  // Renewals and releases that succeeded do not count, or they would leave others no room.
+  [[nodiscard]] bool is_full(std::size_t limit) const;
+
   // The acknowledged number has moved on from `from` to `to`, which may be beyond the window.
   void acknowledge(RequestNumber from, RequestNumber to);
 

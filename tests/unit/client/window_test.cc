@@ -161,9 +161,15 @@ TEST(Window, AWholeBatchThatFindsNoRoomCostsNoLease) {
   EXPECT_EQ(doubts_beside_busy_answers(130, 30ms), 0U);
 }
 
+TEST(Window, RenewalsLeaveTheReserveToLongBusyAnswers) {
+  EXPECT_EQ(doubts_beside_busy_answers(130, 30ms, "taken", leases::kMaxValue), 0U);
+  const Bytes name(leases::kMaxName, 'n');
+  EXPECT_EQ(doubts_beside_busy_answers(130, 25ms, name, leases::kMaxValue), 0U);
+}
+
 TEST(Window, TheLongestBusyAnswersCostNoLeaseThoughTheServiceIsFar) {
   const Bytes name(leases::kMaxName, 'n');
-  KNOWN_ISSUE(doubts_beside_busy_answers(130, 25ms, name, leases::kMaxValue) == 0);
+  KNOWN_ISSUE(doubts_beside_busy_answers(130, 40ms, name, leases::kMaxValue) == 0);
 }
 
 // Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.

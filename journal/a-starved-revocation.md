@@ -11,3 +11,8 @@
 **Tests.** `Overtaken.ARevocationGoesOnThoughAQuota…`. `Access.AChangeIsMadeOnlyTo…` had required the needless refusals, and now requires their absence.
 
 **Cost.** None.
+
+## A refused rotation was repeated
+
+**Found by:** an independent tester of that fix. Beside the same script, a rotation that was refused for an earlier one's grace printed nothing for minutes.
+The command took any change of the principal for the cause of the refusal, and tried again up to 100 times. Now it looks only at what its change relies on. Test: `Overtaken.ARefusedRotation…`.

@@ -10,7 +10,8 @@ namespace tidelock::cli {
 
 Result<leases::Principal> update_principal(
     api::Administrator& admin, const leases::Principal& read,
-    const std::function<Result<leases::Principal>(const leases::Principal&)>& swap) {
+    const std::function<Result<leases::Principal>(const leases::Principal&)>& swap,
+    const decltype(leases::Administer::change)& kind) {
   constexpr int kMaxTries = 100;  // Each one that fails has lost to another command.
   leases::Principal seen = read;
   for (int tries = 1;; ++tries) {
@@ -19,8 +20,7 @@ Result<leases::Principal> update_principal(
     auto all = admin.list();
     if (!all || tries == kMaxTries) return changed;
     const auto now = std::ranges::find(all.value(), seen.name, &leases::Principal::name);
-    const leases::Administer::Amend any;  // It relies on every part.
-    if (now == all->end() || version_of(*now, any) == version_of(seen, any)) return changed;
+    if (now == all->end() || version_of(*now, kind) == version_of(seen, kind)) return changed;
     if (now->first != seen.first) {
       return Failure{Failure::Code::kInvalid,
                      fmt::format("{} was revoked and added again while this command ran; nothing "

@@ -101,6 +101,22 @@ TEST_F(Overtaken, ARevocationGoesOnThoughAQuotaIsSetAfterEachRead) {
   EXPECT_THAT(ran, Exits(0, ""));
 }
 
+TEST_F(Overtaken, ARefusedRotationIsNotRepeatedBecauseAQuotaWasSet) {
+  must("rotate-principal p " + path("new.key"));
+  std::atomic<int> reads = 0;
+  const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+    if (kind_of(datagram) == seal::Kind::kToClient && datagram.size() > kLongPrefix) {
+      ++reads;
+      std::ignore = tidelock("set-principal p --max-leases 77 --timeout 60s");
+    }
+    return std::vector{datagram};
+  });
+  EXPECT_THAT(
+      tidelock("rotate-principal p " + path("new.key") + " --timeout 5m -c " + tap.file.string()),
+      Exits(2, "rotated already"));
+  EXPECT_LT(reads, 100);  // It needs two, but each can be answered several times.
+}
+
 TEST_F(Overtaken, ARightToHoldIsNotDroppedUnderALeaseThatHasJustBegun) {
   EXPECT_THAT(overtake("set-principal p --drop secret/ --read public/",
                        [&] { must("acquire secret/x --ttl 10m --key " + path("old.key")); }),

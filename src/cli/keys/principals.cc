@@ -235,8 +235,9 @@ struct Rotate : Target {
       const Administer::Rotate change{grace, force, draw_serial(session.config, seen)};
       return end_keys(session.config, session.administrator, based_on(seen, change), seen, time);
     };
-    return session.conclude(update_principal(session.administrator, found.value(), rotate),
-                            key_file);
+    return session.conclude(
+        update_principal(session.administrator, found.value(), rotate, Administer::Rotate{}),
+        key_file);
   }
 };
 

@@ -140,6 +140,38 @@ TEST(Distance, AGroupThatIsSpreadOutSurvivesOneFaultAtATime) {
   }
 }
 
+bool failovers_end_with_far_sequencers(Duration round_trip, Duration failure_timeout) {
+  Cluster cluster({.settings = {.group = {3}, .failure_timeout = failure_timeout}});
+  cluster.world().network.delay(touching(cluster.sequencer()) || touching(cluster.standby()),
+                                round_trip / 2);
+  cluster.run_for(5s);
+  SequencerHost& first = cluster.sequencer();
+  first.crash();
+  cluster.run_for(1s);
+  first.start();
+  cluster.run_for(5s);
+  const std::uint64_t stalls = cluster.count(nopaxos::Reason::kNoAnswers);
+  cluster.run_for(5s);
+  return cluster.count(nopaxos::Reason::kNoAnswers) == stalls;
+}
+
+// A young session's short ticks must not be answered in bursts.
+TEST(Distance, FailoversEndThoughTheSequencersAreFar) {
+  for (const Duration round_trip : {200ms, 250ms, 350ms}) {
+    EXPECT_TRUE(failovers_end_with_far_sequencers(round_trip, 50ms)) << round_trip / 1ms;
+  }
+}
+
+// A session's first answer takes longer than a stall, and nobody times the sequencers' links.
+TEST(Distance, FailoversEndThoughTheSequencersAreVeryFar) {
+  bool always = true;
+  for (const Duration round_trip : {400ms, 500ms, 600ms, 700ms}) {
+    ASSERT_TRUE(failovers_end_with_far_sequencers(round_trip, 500ms));
+    always = always && failovers_end_with_far_sequencers(round_trip, 50ms);
+  }
+  KNOWN_ISSUE(always);
+}
+
 // Its round trip is not added to any timeout.
 TEST(Distance, AFarReplicaThatIsNotNeededDelaysNoFailover) {
   const auto outage = [](Duration round_trip) {

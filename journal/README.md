@@ -130,6 +130,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [far-replicas](far-replicas.md): **partly open.** A replica that was 25 ms away never fetched a snapshot, and longer round trips kept elections from ending.
 - [short-ticks-and-far-sequencers](short-ticks-and-far-sequencers.md): **partly open.** With sequencers 250 ms away, one failover set off others without end.
 - [a-slow-donor](a-slow-donor.md): a needed laggard waited 20 s for a snapshot from a very slow disk.
+- [a-leader-that-grew-far](a-leader-that-grew-far.md): **open.** A leader that alone is far makes its own failover slow.
 - [losses-behind-a-slow-disk](losses-behind-a-slow-disk.md): a leader that got no large datagrams stayed in office.
 - [failovers-beside-a-slow-disk](failovers-beside-a-slow-disk.md): three ways in which a slow disk made an outage last over 10 s.
 - [a-sequencer-that-missed-its-replacement](a-sequencer-that-missed-its-replacement.md): its frontend kept its clients, and answered none.

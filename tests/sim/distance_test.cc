@@ -186,6 +186,25 @@ TEST(Distance, AFarReplicaThatIsNotNeededDelaysNoFailover) {
   EXPECT_LT(outage(300ms), outage(2ms) + 100ms);
 }
 
+// The leader cannot tell that the others are near each other, so it allows for its own distance.
+TEST(Distance, ALeaderThatAloneHasGrownFarDelaysNoFailover) {
+  const auto back_in_two_seconds = [](Duration round_trip) {
+    Cluster cluster;
+    ReplicaHost& leader = cluster.leader();
+    for (Duration grown{}; grown < round_trip; grown += 25ms) {
+      cluster.world().network.delay(touching(leader), 12500us);
+      cluster.run_for(1s);
+    }
+    EXPECT_EQ(&cluster.leader(), &leader);
+    cluster.trap(to(leader) && carrying<nopaxos::Stamp>());
+    const TrueTime began = cluster.world().now();
+    EXPECT_TRUE(a_call_ends_in_time(cluster));
+    return cluster.world().now() - began < 2s;
+  };
+  ASSERT_TRUE(back_in_two_seconds(0ms));
+  KNOWN_ISSUE(back_in_two_seconds(200ms));
+}
+
 // After a power cut the view needs every replica.
 TEST(Distance, AGroupWithAFarReplicaResumesAfterAPowerCut) {
   Cluster cluster;

@@ -15,4 +15,5 @@ The leader took each gap of over 150 ms for a stall, and the next session began 
 
 A session's first answer takes a round trip to the sequencer, which no timeout allows for. So a leader may replace each session before it has answered.
 On real processes that happens in some runs from 180 ms on, and did before ac6116a too. In the simulator it takes about 450 ms. `Distance.FailoversEndThoughTheSequencersAreVeryFar` is expected to fail.
+On a busy machine, an independent tester saw it at 250 ms in 13 of 28 runs with this fix, 15 of 28 without, and 14 of 26 at 9837135. So there the fix made no difference that showed.
 A `failure_timeout` of three round trips avoids it, as [operate.md](../docs/operate.md) asks.

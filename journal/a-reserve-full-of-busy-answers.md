@@ -35,5 +35,6 @@ An urgent write can be refused up to seven more times. A refused batch still hol
 
 With 130 callers, names of 248 bytes and values of 256, Go lost all 1,000 leases at 20 ms, and C++ over 900 at 30 ms. With short names, C++ lost 100 at 30 ms. At the default quota it lost none.
 Only a few such answers fit a reserve, so a refused batch holds the write numbers for dozens of round trips, and the renewals wait behind it.
-The renewals' own results took over half of the reserve. They no longer count, which raises the safe round trip by about half, within the same 4 KiB (`Window.RenewalsLeaveTheReserve…`).
+The renewals' own results took over half of the reserve. They no longer count, within the same 4 KiB (`Window.RenewalsLeaveTheReserve…`).
+That helps, but in an independent tester's runs Go still lost leases in 1 of 7 at 25 ms and 2 of 7 at 30 ms, and had as little as 0.05 s to spare at 20 ms.
 Beyond that, a batch would have to shrink after a refusal, in all three libraries. `Window.TheLongestBusyAnswers…` is expected to fail.

@@ -99,3 +99,16 @@ A third series, in the same way. The first pair was a warm-up.
 | dd1cd7a | 1.20, 1.25, 1.29, 1.24, 1.25 | 5.8, 3.8, 43.4, 3.7, 3.8 | 28.9, 11.3, 80.3, 10.1, 14.5 | 43.2, 43.1, 43.1, 43.2, 42.9 |
 
 No run had a violation, a lost lease or a view change. The CPU time is about 1% higher. The p99 is too noisy to compare: both had slow runs, the slowest was dd1cd7a's, and none was traced.
+
+The three hard cases at the peak, alternately in the same way, three runs of each. Every operation completed, with no violation, lost lease or lapsed belief.
+
+| workload | code | p99 ms | longest stall, ms | recovery, s | view changes |
+|---|---|---|---|---|---|
+| `crashes-in-flight` | deb9149 | 179, 132, 167 | 5, 5, 5 | 5.4, 5.3, 5.4 | 2, 2, 2 |
+| | c2c4611 | 181, 161, 122 | 6, 8, 5 | 6.3, 6.2, 5.3 | 2, 2, 2 |
+| `server-gaps` | deb9149 | 4.8, 8.0, 8.8 | 8, 20, 21 | 0, 0, 0 | 0, 2, 2 |
+| | c2c4611 | 5.8, 10.6, 5.2 | 15, 20, 8 | 0, 0, 0 | 1, 3, 0 |
+| `catch-up` | deb9149 | 2.7, 4.0, 4.8 | 5, 13, 11 | 0, 68, 83 | 0, 0, 0 |
+| | c2c4611 | 2.7, 11.6, 2.7 | 41, 22, 38 | 63, 77, 14 | 0, 0, 0 |
+
+The longest stall in `catch-up` is longer in every pair, and that was not traced. In c2c4611's second runs the CPUs waited 54 s for their host, and in the others 15 s at most.

@@ -149,3 +149,30 @@ Waiters in each library kept their places when cut off for 29.7 s, 36 handovers 
 
 **The first reproductions' controls** ran in full: 111 of 113 held. The keyless flood has no control. `python_hangs.py` ran out of its 25 s on crowded cores; timed there, its calls went on steadily for about 25 s, and by itself it held.
 Six cases got new set-ups. Each still fails at deb9149, and now holds, as does its control. But two wrong clocks lower the tokens if the machines also reboot, which is a known issue.
+
+## At c2c4611
+
+After the last fixes, by a reader who wrote none of the code. All 93 lines of the first list still have their words, and neither the list nor the guarantees have changed since 9837135.
+Nor has any trial or check, but the recorder now reads `safe_until()` before it notes a grant's end. `make promises` ran once, with seed 17723, in 8 minutes on 32 cores.
+The load was 4 at its start, and at most 37. The broken run ended the command before `busy_python.py`, which was run afterwards, and held.
+
+**74 runs and 5.7 million calls: 67 kept, 6 known, 1 broken, and all judged. Of the promises, 40 were kept, 6 broken, 29 broken by known issues, and 36 left to other tests.** The broken run was not repeated.
+
+**Broken: in `steady` with proxies, seed 17724, a handover was 111 ms over its bound** (P8a; P7b, P8b, D44, D55 and D56 share the check or the run). All proxies were drained for 10 s, with no way round them.
+A dead holder's lease passed on 10,215 ms after its deadline, where 10,104 ms were allowed. No answer was wrong, and no lease was lost.
+
+- The restarted proxies first answered the probe 128 ms after the fault's recorded end. From the fault's start to that answer is 10,132 ms, which leaves 83 ms.
+  The check excuses the longer of the fault and the probe's silence, and not their union. Draining proxies answered for the first 2 s, so the fault was the longer, and those 128 ms were not excused.
+- In the 1.2 s from that answer to the handover, the probe had 12 more gaps of 31 to 68 ms. The disk spent 106 ms in slow syncs during this fault, and no process was seen to starve.
+
+So the proxies' return probably explains the miss, but **that is not proved, and the miss stands**. The check was left as it is. The same fault was 0.3 ms over its bound in an earlier run.
+The nearest known issue is that lease time is slow after most proxies have been stopped (`DeadProxies.DelayNoHandover`).
+After the pause of all sequencers, which missed the bound at b8c2170 and 9837135, the lease passed on in time: after 5,067 ms, with outages of 5,090 ms.
+
+| known | what broke |
+|---|---|
+| `clients_cut_off`, `one_visitor` | Running holders' leases expired (P7c). |
+| `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
+| `slow_disks` | One had not passed on after 40 s (P8a, P5e). |
+| `three_disks_forget` | Saved writes were lost, and with them the one order, and two clients believed that they held one name (B1). No other run had two believers, and none had a lower token. |
+| `old_cluster_key` | Calls with a valid key were refused (B9, B13). |

@@ -200,6 +200,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-commands-and-libraries](review-of-commands-and-libraries.md): a fourth reading, mostly of signals and cancellations.
 - [review-of-the-core](review-of-the-core.md): the fixes to the lapse, far newcomers and cold starts had brought three bugs.
 - [review-of-later-fixes](review-of-later-fixes.md): a reading of the fixes that these reviews made, and of the tests that they changed.
+- [review-of-changed-tests](review-of-changed-tests.md): a last reading of every test of deb9149 that has changed since.
 - [review-of-histories](review-of-histories.md): an independent attack on the fixes to disks and histories, and on the arguments that no fix can exist.
 
 ## Replication

@@ -10,6 +10,6 @@ dropped only the envelopes, `Upstream` and `Downstream`.
 **Fix.** Once calls have waited for a timeout with no `Answers`, the frontend's `Forward`s ask for one at once, however slow the group is. If none comes for 300 ms, the frontend is cut off,
 and the usual rules apply.
 
-**Test.** `Stranded.ASequencerThatLosesOneKindOfItsFrontendsMessagesIsReplaced`.
+**Test.** `Stranded.ASequencerThatLosesOneKindOfItsFrontendsMessagesCostsNoLease`.
 
 **Cost.** `Forward` has a new field. While the group stalls, each frontend gets about 20 more small datagrams a second.

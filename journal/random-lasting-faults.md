@@ -39,6 +39,9 @@ The seeds from 8,000,000 were fresh. For deb9149, this trial and the stricter `l
 Seed 8003558 was of clients that reach only the standby, and the table of fixes has the other three of 0053776. The last run was made before the fix for lossy proxies, whose seed is its one failure,
 and before two small corrections. A new kind of message also changes which kind some seeds lose, so its faults are not quite the same.
 
+The review of deb9149 left seeds 20103, 50257, 90505, 300395, 310059, 310167, 310481 and 340248 failing in its draft of this trial. All pass at 7e52f1d.
+The draft also took a mode, so the same seeds need not draw the same faults, and that does not show that each of those cases is mended.
+
 ## After the detours
 
 The detours, as they first stood, failed none of 3,800 seeds from 9,100,000. [Their review](review-of-detector.md#a-reading-of-the-detours) then made four fixes. Of the 5,000 seeds from 9,200,000,

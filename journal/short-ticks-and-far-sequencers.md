@@ -1,6 +1,6 @@
 # With far sequencers, one failover set off others without end
 
-**Found by:** the disks' developer in the simulator. An independent tester traced it, and showed it on real processes.
+**Found by:** the simulator, during work on the disks. An independent tester traced it, and showed it on real processes.
 
 **How it showed.** Three replicas, and both sequencers 250 ms away. After one sequencer's crash an idle cluster started three views a second, for good. In the simulator that took 450 ms before ac6116a.
 

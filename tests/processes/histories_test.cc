@@ -492,6 +492,25 @@ TEST_F(Restoring, ABackupChoosesAgainIfItsDonorHaltsAfterTheSurvey) {
   EXPECT_LE(take_backup(config, replaying, backup, 1 << 20, [](auto...) {}).label.slot, halt);
 }
 
+TEST_F(Restoring, IsRefusedWithALeftoverHaltAndSoIsInit) {
+  start();
+  back_up();
+  power_off();
+  successor.protocol.halt_at_slot = 81;
+  EXPECT_THAT(restore(), Exits(2, "halt_at_slot is set"));
+  EXPECT_THAT(tidelock("init --config " + new_file.string()), Exits(2, "halt_at_slot is set"));
+  ASSERT_FALSE(fs::exists(successor.cluster_key));
+
+  successor.protocol.halt_at_slot = 0;
+  fs::remove(new_file);
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  successor = config::load(new_file);
+  successor.protocol.halt_at_slot = 81;
+  fs::remove(new_file);
+  fs::remove_all(successor.replicas[0].data);
+  EXPECT_THAT(restore("--replica 0"), Exits(2, "halt_at_slot is set"));
+}
+
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {
   start();
   back_up();

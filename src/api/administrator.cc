@@ -26,6 +26,20 @@ Result<std::vector<leases::Principal>> Administrator::list() {
   return all;
 }
 
+Result<std::optional<leases::Principal>> Administrator::find(const std::string& name) {
+  // No valid name sorts between this and `name`, so the page begins with the principal.
+  std::string before = name.substr(0, leases::kMaxPrincipalName);
+  if (!before.empty()) {
+    --before.back();
+    before += '\x7f';
+  }
+  const leases::Request request = leases::ListPrincipals{before};
+  Result<leases::Principals> page = plain_call<leases::Principals>(*engine_, request).wait();
+  if (!page) return page.failure();
+  const bool exists = !page->principals.empty() && page->principals.front().name == name;
+  return exists ? std::optional(page->principals.front()) : std::nullopt;
+}
+
 Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone) {
   const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl, holders_are_gone};
   return plain_call<leases::WaitLeft>(*engine_, shorten).wait();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "api/engine.h"
@@ -23,6 +24,7 @@ class Administrator {
 
   Result<leases::Principal> change(const leases::Administer& request);
   Result<std::vector<leases::Principal>> list();
+  Result<std::optional<leases::Principal>> find(const std::string& name);  // In one read.
   // Returns what is left of the wait. `loss` is the token above which the accepted loss went on.
   Result<Millis> shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone);
 

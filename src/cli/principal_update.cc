@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include <optional>
 
 #include "leases/principal_version.h"
 
@@ -17,10 +17,10 @@ Result<leases::Principal> update_principal(
   for (int tries = 1;; ++tries) {
     Result<leases::Principal> changed = swap(seen);
     if (changed || changed.failure().code != Failure::Code::kInvalid) return changed;
-    auto all = admin.list();
-    if (!all || tries == kMaxTries) return changed;
-    const auto now = std::ranges::find(all.value(), seen.name, &leases::Principal::name);
-    if (now == all->end() || version_of(*now, kind) == version_of(seen, kind)) return changed;
+    auto found = admin.find(seen.name);
+    if (!found || tries == kMaxTries) return changed;
+    const std::optional<leases::Principal>& now = found.value();
+    if (!now || version_of(*now, kind) == version_of(seen, kind)) return changed;
     if (now->first != seen.first) {
       return Failure{Failure::Code::kInvalid,
                      fmt::format("{} was revoked and added again while this command ran; nothing "

@@ -1,8 +1,11 @@
 // Commands that are held up between their read of a principal and their write.
 #include <atomic>
 
+#include "api/administrator.h"
 #include "processes/running.h"
 #include "processes/wiretap.h"
+#include "seal/key_file.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -99,6 +102,49 @@ TEST_F(Overtaken, ARevocationGoesOnThoughAQuotaIsSetAfterEachRead) {
   const Ran ran = tidelock("revoke-principal p --timeout 5m -c " + tap.file.string());
   ASSERT_GT(reads, 0);
   EXPECT_THAT(ran, Exits(0, ""));
+}
+
+// A list of all would take a round trip for each page, and give another change that long to come.
+TEST_F(Overtaken, ARightIsDroppedWithoutReadingThePagesOfOtherPrincipals) {
+  for (const std::string name : {"q", "r", "s", "t", "u", "v"}) {
+    must(fmt::format("add-principal {} {} --read {}", name, path(name.c_str()),
+                     std::string(kLongPrefix, 'x')));
+  }
+  must("add-principal z " + path("z.key") + " --admin secret/ --read public/");
+  const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+    const bool is_page =
+        kind_of(datagram) == seal::Kind::kToClient && datagram.size() > 3 * kLongPrefix;
+    return is_page ? std::vector<Bytes>{} : std::vector{datagram};
+  });
+  EXPECT_THAT(tidelock("set-principal z --drop secret/ --timeout 60s -c " + tap.file.string()),
+              Exits(0, ""));
+}
+
+TEST_F(Overtaken, APrincipalIsFoundAmongThoseThatSortNextToIt) {
+  const std::vector<std::string> names{
+      "!", "!!", "a", "a!", "a~", "a" + std::string(leases::kMaxPrincipalName - 1, '~'), "b", "~"};
+  api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);
+  for (const std::string& name : names) {
+    ASSERT_TRUE(admin.change({name, leases::Administer::Add{{.quota = leases::kUsualQuota}}}));
+  }
+  for (const std::string& name : names) EXPECT_EQ(admin.find(name).value().value().name, name);
+  for (const std::string& name : {std::string(), {"a "}, {"c"}, {"\xff"}, std::string(2000, 'a')}) {
+    EXPECT_FALSE(admin.find(name).value()) << name;
+  }
+}
+
+TEST_F(Overtaken, ARightIsDroppedThoughAQuotaIsSetAfterEachRead) {
+  api::Administrator script(config, seal::read_keyring(config.cluster_key), 60s);
+  const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
+    if (kind_of(datagram) == seal::Kind::kToClient && datagram.size() > kLongPrefix) {
+      const leases::Policy same = script.find("p").value().value().policy;
+      EXPECT_TRUE(script.change({"p", leases::Administer::Amend{same}}));
+    }
+    return std::vector{datagram};
+  });
+  const Ran ran = tidelock("set-principal p --drop secret/ --timeout 5m -c " + tap.file.string());
+  ASSERT_THAT(ran, testing::AnyOf(Exits(0, ""), Exits(2, "someone else has just changed")));
+  KNOWN_ISSUE(ran.exit == 0);
 }
 
 TEST_F(Overtaken, ARefusedRotationIsNotRepeatedBecauseAQuotaWasSet) {

@@ -50,11 +50,11 @@ struct Session {
         administrator(config, keyring, timeout) {}
 
   Result<leases::Principal> find(const std::string& name) {
-    auto all = administrator.list();
-    if (!all) return all.failure();
-    const auto found = std::ranges::find(all.value(), name, &leases::Principal::name);
-    if (found == all->end()) throw Error("there is no principal named {}", name);
-    return *found;
+    auto found = administrator.find(name);
+    if (!found) return found.failure();
+    const std::optional<leases::Principal>& principal = found.value();
+    if (!principal) throw Error("there is no principal named {}", name);
+    return *principal;
   }
 
   // Call this before asking the cluster, so that its answer is no older than that key.

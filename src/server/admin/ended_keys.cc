@@ -51,11 +51,11 @@ void append(const config::Config& config, const EndedKeys& ended, char end) {
   storage::sync_directory(absolute(file).parent_path());
 }
 
-// Whether `line` begins as append() writes it. After a power cut, zeros may stand for the rest.
+// Whether `line` begins as append() writes it.
 bool has_known_shape(std::string line) {
   constexpr std::size_t kLongest = 200;
   static const std::regex shape(R"(\d*( \d+){0,4} ?|\d+( \d+){5}([;!](v|v2|v2 \d*|v2 \d+;)?)?)");
-  line.erase(line.find_last_not_of(std::string_view("\0\r", 2)) + 1);
+  line.erase(line.find_last_not_of('\r') + 1);
   return line.size() < kLongest && std::regex_match(line, shape);
 }
 
@@ -73,6 +73,10 @@ Record read_record(const config::Config& config) {
   std::size_t number = 0;
   for (std::string line; std::getline(in, line);) {
     ++number;
+    // Zeros may be a write that a power cut tore, but just as well whole lines, of any cluster.
+    if (record.strange_line == 0 && line.find('\0') != std::string::npos) {
+      record.strange_line = number;
+    }
     std::istringstream words(line);
     std::uint64_t cluster = 0;
     if (words >> cluster && cluster != ours && words.peek() == ' ') continue;
@@ -118,7 +122,8 @@ void require_whole_record(const config::Config& config) {
   if (line == 0) return;
   throw Error(
       "line {} of {} is damaged, or from a later release, and may stand for a revoked key. Use "
-      "that release; or repeat this machine's revocations by hand, and delete the line",
+      "that release; or repeat this machine's revocations by hand, and delete the line, or only "
+      "its zero bytes if it ends with those",
       line, file_of(config).string());
 }
 

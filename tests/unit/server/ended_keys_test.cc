@@ -50,11 +50,22 @@ TEST_F(RecordOfEndedKeys, MayHaveALineThatIsCutShortAnywhere) {
   for (std::size_t size = 0; size < line.size(); ++size) {
     for (const std::size_t zeros : {0, 4096}) {
       write(line.substr(0, size) + std::string(zeros, '\0') + line);
-      EXPECT_NO_THROW(require_whole_record(config)) << size;
+      if (zeros == 0) {
+        EXPECT_NO_THROW(require_whole_record(config)) << size;
+      }
       std::vector expected{second_version};
       if (size > line.find(';')) expected.insert(expected.begin(), first_version);
       EXPECT_EQ(read_ended_keys(config), expected) << size;
     }
+  }
+}
+
+TEST_F(RecordOfEndedKeys, IsNotWholeIfAnyTailHasBecomeZeros) {
+  const std::string text = fmt::format("\n{} 1 2 3 4 5;", keyring.cluster().value ^ 1) +
+                           ours("1 2 3 4 5;") + ours("1 2 3 4 5;v2 67;");
+  for (std::size_t size = 0; size < text.size(); ++size) {
+    write(text.substr(0, size) + std::string(text.size() - size, '\0'));
+    EXPECT_THROW(require_whole_record(config), Error) << size;
   }
 }
 

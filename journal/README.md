@@ -71,7 +71,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-copy-from-before-a-rebuild](a-copy-from-before-a-rebuild.md): one old copy stopped the group after a power cut.
 - [mistakes-around-a-restore](mistakes-around-a-restore.md): the old key, a cluster that had moved, a foreign donor, and a wrong clock.
 - [a-code-that-kept-changing](a-code-that-kept-changing.md): views that failed kept `accept-loss` from being confirmed.
-- [accept-loss-with-an-old-file](accept-loss-with-an-old-file.md): it went ahead on replaced machines beside a cluster that served.
+- [accept-loss-with-an-old-file](accept-loss-with-an-old-file.md): **partly open.** It went ahead on replaced machines beside a cluster that served.
 - [an-old-machine-hid-its-successor](an-old-machine-hid-its-successor.md): `status` blamed the network while a replaced machine still ran.
 - [backup-from-a-lone-leader](backup-from-a-lone-leader.md): without a majority, the last leader gave no backup.
 - [what-a-marker-still-knows](what-a-marker-still-knows.md): a machine that had not rebooted knew of lost writes and higher tokens, and nobody asked it.

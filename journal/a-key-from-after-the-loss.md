@@ -15,3 +15,6 @@
 **Still open** if the new key is from another machine, and the key that the lost rotation replaced was ahead too, or there was a second loss since. Its serial number may just as well be from before the rotation, so the key is ended, and `accept-loss` names it.
 To tell them apart, the replicated state would have to keep each key's history, in a new format.
 Expected to fail: `LostKeys.ARotationOnAnotherMachine…`.
+
+So it is if the other machine's date was behind that of the lost rotation. **Found by:** an independent tester of that fix. `ends()` allows a minute for a date that is ahead, but none for one before the loss.
+That stays so: a key from the last minute of an abandoned history would be spared too, and may have leaked (D50). Expected to fail: `LostKeys.ARotationOnAnotherMachineWhoseDateIsBehind…`.

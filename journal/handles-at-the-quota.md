@@ -27,3 +27,9 @@ With no bound, one key could fill the table for all the others.
 - C++ showed only its newest handle, and was refused if that had ended (D19). It now shows each of the newest 256 in turn. `Client.WithoutRoomForANewcomerItRenewsAHandleBetween…`.
 
 The operators' reserve is again exactly 1,000 beyond the limit, as at deb9149, so `FullTables.HaveABoundedReserve…` expects one more of them.
+
+## All the guests' room can be taken
+
+**Found by:** an independent tester of the second fix. **Still open.** Sixteen principals with 1,000 guests each fill the 16,000, and a script of any other that is at its quota cannot renew (D19, D52).
+Each needs its own key and a live lease. Room for every principal would change the replicated state machine and the bound in its snapshots, and so a released format. It was not tried.
+Expected to fail: `Access.AHandleIsRenewedThoughOtherPrincipals…`.

@@ -28,3 +28,8 @@ had a wrong date, and is [shortened by that distance](a-grace-that-one-date-ende
 
 **Still open, and no fix exists,** if most of those dates were wrong too, or could not be had, by so little that the beginning is not a whole grace away. The record and the disks are then those of a right date and a later rotation, whose grace must go on (D39).
 The surviving disks saw none of the grace, and a monotonic clock does not outlast a power cut. Expected to fail: `LostKeys.AGraceThatEndedStaysEndedThoughMostDates…`.
+
+## The survey waits for DNS
+
+**Found by:** an independent tester of that fix. **Still open.** If a server's name gets no answer from DNS, the survey takes 2 s beyond its fifth of `--timeout`, as every operator's command waits that long for names (D13).
+With a shorter wait, a slow name server would cost the rotation the replicas' date, which is worse. Expected to fail: `tests/faults/rotation_without_dns.py`.

@@ -292,6 +292,23 @@ TEST_F(LostKeys, ARotationOnAnotherMachineOutlastsTwoLostOnesWhoseDatesWereAhead
   KNOWN_ISSUE(read_with(path("new.key")).exit == 0);
 }
 
+TEST_F(LostKeys, ARotationOnAnotherMachineWhoseDateIsBehindOutlastsALostOne) {
+  must("add-principal leaked " + path("old.key") + " --read x");
+  leave_two_behind();
+  must("rotate-principal leaked " + path("lost.key") + " --grace 0s");
+  const EndedKeys lost = read_ended_keys(config).at(0);
+  fs::remove(config.cluster_key.string() + ".revoked");
+  ASSERT_THAT(lose_the_other_three(), Exits(0, "or repeat the change"));
+  api::Administrator other(config, seal::read_keyring(config.cluster_key), 60s);
+  const leases::Serial earlier = leases::serial_of(lost.below) - 1;
+  ASSERT_TRUE(other.change({"leaked", leases::Administer::Rotate{0ms, false, earlier}}));
+  must("write-principal-key leaked " + path("new.key"));
+  ASSERT_THAT(read_with(path("new.key")), Exits(0, ""));
+  record_ended_keys(config, lost);
+  repeat_what_was_lost();
+  KNOWN_ISSUE(read_with(path("new.key")).exit == 0);
+}
+
 TEST_F(LostKeys, AKeyThatWasIssuedDuringAKilledRotationStaysEnded) {
   must("add-principal leaked " + path("old.key") + " --read x");
   api::Administrator admin(config, seal::read_keyring(config.cluster_key), 60s);

@@ -149,6 +149,26 @@ TEST_F(Access, AHandleIsRenewedThoughItsPrincipalIsFarBeyondItsQuotaOfClients) {
   KNOWN_ISSUE(enroll());
 }
 
+TEST_F(Access, AHandleIsRenewedThoughOtherPrincipalsHaveAllTheGuests) {
+  const auto add_holder = [&](const std::string& name) {
+    const auto key = add(name, holder({.clients = 1}));
+    const Handle lease = User(service, key).hold("jobs/" + name);
+    return [this, key, lease] {
+      const nopaxos::Caller script{{++service.last_unique}, key};
+      return is<Registered>(service.send(RegisterHolder{{}, lease}, script));
+    };
+  };
+  const auto enroll = add_holder("runners");
+  ASSERT_TRUE(enroll());
+  for (std::size_t guests = 1, others = 0; guests < kMaxGuests; ++others) {
+    const auto enroll_other = add_holder(std::to_string(others));
+    for (std::size_t i = 0; i < kHoldersReserve && guests < kMaxGuests; ++i, ++guests) {
+      ASSERT_TRUE(enroll_other());
+    }
+  }
+  KNOWN_ISSUE(enroll());
+}
+
 TEST_F(Access, QuotasStopOnePrincipalAndNoOther) {
   const auto key = add("runners", holder({.clients = 1, .leases = 3, .waiters = 1}));
   User ada(service, key);

@@ -19,7 +19,12 @@ before its identity's first write, so a registration after an eviction has a new
 ## Still open
 
 Each run of a command is a new client. One that gives up in an outage leaves a `Register` that is executed later, and nobody to say `Goodbye`. So a script that retries
-leaves one identity for each try, for 5 minutes. `tests/faults/retried_commands.py` shows it. These were only reasoned about:
+leaves one identity for each try, for 5 minutes. `tests/faults/retried_commands.py` shows it.
 
-- Evict an identity that has never written after a few seconds. That is the better cure, but it changes the replicated state machine, and the `idle_limit` that released clients rely on.
-- Have a command read before it registers. That costs every command a round trip through the log, even a `renew` that is about to be late.
+A fix in the commands was built: an `acquire` that does not wait made a read first, and gave up if that had no answer. The test passed, but the fix was not kept:
+
+- With `release` in the loop, the quota filled as before. A command that has a handle cannot spare a round trip through the log, since its lease is running out.
+- The read has a `--timeout` of its own, so a command could outlast its timeouts (D13). If it shared the registration's, a slow cluster would fail commands that it now serves.
+- Every such command would pay for the read, in an overload too, though the usual quota is 100,000 clients.
+
+The better cure is to evict an identity that has never written after a few seconds. It was not tried: it changes the replicated state machine, and the `idle_limit` that released clients rely on.

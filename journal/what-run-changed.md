@@ -22,8 +22,14 @@ A fix made the copy in the command's process, as it started. It is undone, since
 - The reaper was left in the wrapper's mounts, where it could be the last process, and the command [worked on in the next holder's lease](run-and-the-last-unmount.md).
 - Process 1 had other mounts than the command, so Debian's `ischroot` said yes to every command, and package scripts act on that (`root`).
 
-A signal that is sent to the whole process group, or to a whole systemd unit, reaches the command twice: directly, and through the wrapper (`signals`). These were only reasoned about:
+A signal that is sent to the whole process group, or to a whole systemd unit, reaches the command twice: directly, and through the wrapper (`signals`). A signal does not say whether it went to a group, unless it came from the keyboard.
+Two fixes were built, and each lost a signal, which is worse. The table has how many SIGTERMs the command got, and how many its child.
 
-- A signal does not say whether it went to a group, unless it came from the keyboard.
-- The reaper is in the group, so its own copy could tell. But `pkill tidelock` reaches both too, and then the command would get no signal at all, which is worse.
-- In a group of its own, the command would lose the terminal, and systemd would still signal both.
+| sent to | as it is | the command has a group of its own | the reaper passes on no signal that it got too |
+|---|---|---|---|
+| the wrapper | 1, 0 | 1, 0 | 1, 0 |
+| the group | **2**, 1 | 1, **0** | 1, 1 |
+| the wrapper and the reaper, as by `pkill tidelock` | 1, 0 | 1, 0 | **0**, 0 |
+| each process, as by systemd | **2**, 1 | **2**, 1 | 1, 1 |
+
+The wrapper could leave the group instead, but not if it leads a session, as under systemd. That was not built.

@@ -383,6 +383,27 @@ TEST(Standstill, ALeaderThatHearsOnlyASequencerThatKeepsCrashingStepsDown) {
   expect_service(cluster, 3s, kProgressBound);
 }
 
+// Each session answers its ticks, but ends before the standby's frontend has had a reply from it.
+TEST(Standstill, ALeaderStepsDownThoughTheSequencerThatKeepsCrashingAnswersTicks) {
+  for (const Duration down : {31ms, 70ms}) {
+    Cluster cluster({.settings = {.sequencer_hosts = 2}});
+    SequencerHost& crashing = cluster.sequencer();
+    cluster.world().network.delay(touching(crashing) && touching(cluster.standby()), 20ms);
+    cluster.trap(from(cluster.standby()) && to(cluster.leader()));
+    cluster.trap(touching(crashing) && with_clients());
+    keep_restarting(cluster, crashing, 30ms, down);
+    expect_service(cluster, 3s, kProgressBound);
+  }
+}
+
+TEST(Standstill, EachLeaderStepsDownOnlyOnceForASoleSequencerThatKeepsCrashing) {
+  Cluster cluster;
+  cluster.standby().crash();
+  keep_restarting(cluster, cluster.sequencer(), 100ms, 20ms);
+  expect_service(cluster, 8s, 1s);
+  EXPECT_LE(cluster.count(Event::kSteppedDown), cluster.replicas().size());
+}
+
 TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
   for (std::size_t place = 0; place < 3; ++place) {
     Cluster cluster({.icmp = 1});

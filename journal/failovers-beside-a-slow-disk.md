@@ -28,6 +28,8 @@ Neither rule affects safety. Both stories failed before. Seed 9400336 now passes
 | The same outage a second time lasted over 45 s. | A candidate gave way only once in 64 s, even if that had helped. | The guess does not count if a call is answered before the slow write could have ended. | `NeededDisk.TheSameCandidate…` |
 | Where the unheard replica was of no use, a failover beside a disk of 1.4 s took 12.6 s, and not 8.4 s. | Candidates gave way 1 s apart, so each one's promise took the slow disk another write. | If one write takes over 1 s, they give way after two timeouts. | `NeededDisk.AReplicaThatOnlySequencersHear…` |
 
+Such a replica can still cost one write more than a dead one: 8.7 s against 7.0 s, with writes of 1.7 s. The test asserts that, as well as P5b's 10 s for both.
+
 To give way that early for any slow disk was tried first. In seed 61002176 candidates then spent their one guess on short writes, and a call took 20 s.
 
 ## A failover made the needed snapshot useless

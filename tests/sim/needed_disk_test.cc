@@ -212,22 +212,23 @@ TEST(NeededDisk, ANeededLaggardDoesNotWaitForADonorWithAVerySlowDisk) {
 
 // The replica that only the sequencers hear is of no use. The candidates that give way for it
 // must not each cost one more write on the slow disk, which every majority needs.
-TEST(NeededDisk, AReplicaThatOnlySequencersHearDelaysAnElectionNoMoreThanADeadOne) {
-  const auto call_ends_in_time = [](bool dead) {
+TEST(NeededDisk, AReplicaThatOnlySequencersHearCostsAtMostOneWriteMoreThanADeadOne) {
+  static constexpr Duration kWrite = 1700ms;
+  const auto outage = [](bool dead) {
     Cluster cluster({.seed = 1});
-    cluster.follower(2).slow_disk(1700ms);
+    cluster.follower(2).slow_disk(kWrite);
     cluster.await(cluster.add_client().acquire("printer"));
     cluster.run_for(10s);
     cluster.trap(touching(cluster.follower(3)) &&
                  touching(cluster.follower(0), cluster.follower(1), cluster.follower(2)));
     if (dead) cluster.follower(3).crash();
     cluster.leader().crash();
-    const bool in_time = large_call_ends_in_time(cluster);
-    EXPECT_TRUE(in_time || large_call_ends_in_time(cluster));
-    return in_time;
+    const TrueTime began = cluster.world().now();
+    EXPECT_TRUE(large_call_ends_in_time(cluster)) << "dead: " << dead;
+    return cluster.world().now() - began;
   };
-  ASSERT_TRUE(call_ends_in_time(/*dead=*/true));
-  EXPECT_TRUE(call_ends_in_time(/*dead=*/false));
+  // The call is looked at every 10 ms.
+  EXPECT_LE(outage(/*dead=*/false) / 1ms, (outage(/*dead=*/true) + kWrite + 10ms) / 1ms);
 }
 
 }  // namespace

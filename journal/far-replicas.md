@@ -48,3 +48,16 @@ Once an outage has lasted a second, a stalled leader allows for its farthest pee
 - A round trip of over ten timeouts is ignored, since a failover takes over ten trips and could hardly end in 10 s. `Distance.AnElectionEndsThough…` is expected to fail.
 
 A longer `failure_timeout` avoids both, as the tests' controls show, and [operate.md](../docs/operate.md) says so.
+
+### A far replica that becomes needed
+
+**Found by:** an earlier test of far replicas, as a lead; traced in the simulator.
+
+In a group of three, one follower is far and the leader stops getting large datagrams. Service is back after 2.1 s at a round trip of 100 ms, and 9.1 s at 150 ms (P5c). Up to 400 ms it never took 10 s.
+It mostly takes under 2 s if the far replica is the last in turn to lead, and it always did in a group of five.
+
+**Cause.** The faulty replica still answers promptly, so the nearest majority seems near. The sound near replica wins, but gives up after 150 ms, before the far one's votes come.
+The far one stands on old news and overrides it, and the faulty one spends up to 0.8 s on each election that it cannot finish. That goes round until one of the sound two is left alone for long enough.
+
+**No fix was tried.** To allow for the farthest replica at once would delay every failover beside one that is not needed, which `Distance.AFarReplicaThatIsNotNeeded…` forbids.
+`Distance.AGroupOfThree…` is expected to fail.

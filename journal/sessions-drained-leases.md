@@ -62,7 +62,34 @@ Crediting the wait afterwards is not safe. Lease time would run faster than real
 **Still open.** An old session of an idle cluster still loses the time since its last tick, and one that follows a stall still waits 20 to 40 ms. To count the first, two sequencers' clocks would have to be compared.
 `LeaseTime.ManyFailoversOfAnIdle…`.
 
-### A lead
+## Still open: a second fault lets the clock run
 
-On real processes, on a machine with a load of over 90, lost large stamps took 0.16 s in 240 s and 0.29 s in 35 s, where P5d allows 0.1 s. No lease expired, and the simulator's stories keep the bound.
-At 57d3980, and at a lower load, one run of 20 s and 40 sessions took nothing. That does not find the cause.
+Lost large stamps alone keep P5d. With either of these beside them, lease time runs now and then, and that adds up for as long as the fault lasts.
+No lease expired in these runs, but a running holder whose renewals are among the lost stamps would lose its leases in the end (P7c). Its `safe()` is false long before, so there is no second believer.
+
+### A frontend that is late
+
+**Found by:** a rerun of the tester's script at a load of over 90, in which 35 s took 0.29 s; then the simulator.
+
+**Cause.** A frontend that gets no CPU for 20 ms as a session begins forwards its calls behind the tick that starts the clock. That session then takes up to 95 ms, and there are two a second.
+
+| what 35 s took from a lease, beside a holder of 500 | no pauses | pauses of about 30 ms, for a quarter of the time |
+|---|---|---|
+| the simulator; three proxies pause | 0.07 to 0.08 s | 1.3 to 1.8 s |
+| the simulator; no proxies, and the sequencers pause | up to 0.08 s | 0.06 to 0.16 s |
+| real processes at 7e52f1d, on a loaded machine; three proxies pause | 0.05 and 0.19 s | 0.6 and 1.1 s |
+
+**No fix was tried.** A longer wait only moves the limit, and makes every handover after an outage as much later (P8). To wait until each frontend has spoken would do that whenever one is dead.
+
+**Test.** `LeaseTime.StandsStillWhileLargeStampsAreLostThoughTheProxiesPause` is expected to fail.
+
+### A small batch is lost too
+
+**Found by:** the simulator, in seed 910107144 of 7e52f1d, at 106 ms.
+
+**Cause.** A run of losses ends when a batch gets through that is as large as the smallest lost one. So once a small batch is lost too, the next small one ends the run, and the clock gets another 95 ms.
+The simulator's check has the same rule, and saw it in that seed only because two results came out of order. If one stamp in 20 is lost as well, 10 s take 0.3 to 0.7 s.
+
+**Tried.** Ignoring the small losses within a run kept the bound in three stories of four. But the failure detector reads the same signal, so runs that are harder to end risk needless failovers under random loss. It was not kept.
+
+**Test.** `LeaseTime.StandsStillWhileLargeStampsAreLostThoughASmallOne…` is expected to fail.

@@ -205,6 +205,25 @@ TEST(Distance, ALeaderThatAloneHasGrownFarDelaysNoFailover) {
   KNOWN_ISSUE(back_in_two_seconds(200ms));
 }
 
+// The far replica's votes become needed, but no near leader waits for them until the outage is
+// long.
+TEST(Distance, AGroupOfThreeWithAFarReplicaSoonReplacesALeaderThatGetsNoLargeDatagrams) {
+  const auto outage = [](Duration round_trip) {
+    Cluster cluster({.seed = 1, .settings = {.group = {3}}});
+    cluster.world().network.delay(touching(cluster.follower(0)), round_trip / 2);
+    cluster.run_for(5s);
+    cluster.trap(to(cluster.leader()) && larger_than(400));
+    const TrueTime began = cluster.world().now();
+    const CallPtr call = cluster.add_client({.retry_for = 1h})
+                             .acquire(Bytes(250, 'n'), {.value = Bytes(leases::kMaxValue, 'v')});
+    cluster.eventually(
+        "the call ends", [&] { return call->ended(); }, 30s);
+    return cluster.world().now() - began;
+  };
+  ASSERT_LT(outage(30ms), 2s);
+  KNOWN_ISSUE(std::max({outage(120ms), outage(150ms), outage(200ms)}) < 2s);
+}
+
 // After a power cut the view needs every replica.
 TEST(Distance, AGroupWithAFarReplicaResumesAfterAPowerCut) {
   Cluster cluster;

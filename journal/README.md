@@ -159,6 +159,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [dead-keys-filled-the-backlog](dead-keys-filled-the-backlog.md): a revoked or rate-limited key expired the leases of other principals.
 - [junk-used-up-the-rejections](junk-used-up-the-rejections.md): a host with no key expired the leases behind a NAT.
 - [a-flapping-link](a-flapping-link.md): many short outages expired leases that one long outage did not.
+- [a-restart-with-fewer-threads](a-restart-with-fewer-threads.md): **open.** Threads that no longer exist slow lease time for 30 s.
 - [sessions-drained-leases](sessions-drained-leases.md): **partly open.** Each new session of an outage took 95 ms from every lease.
 - [a-pause-looked-like-distance](a-pause-looked-like-distance.md): after a pause of the sequencers, lease time started 160 ms late.
 - [a-short-turn](a-short-turn.md): with a small `confirm_within`, a waiter lost its place within 30 s.

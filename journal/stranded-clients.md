@@ -29,3 +29,11 @@ The stories that allowed a runner two failovers now allow none.
 **Cost.** A detoured call makes two more hops each way, or four from a proxy, and one replica carries them all. A sequencer that only the replicas can reach now stays in office, until an operator runs `failover`.
 While a frontend is cut off, a standby sends 700 kB a second of probes, and gets as much back. A link that passes heartbeats but no calls is tried again every 3.2 s, which stalls its clients for 350 ms.
 `Detoured` is a new message, and `HeartbeatReply` and `Health` have a new field each.
+
+## A second fault within 3.2 s
+
+**Found by:** the simulator, in seed 911141119. **Still open.**
+
+The storm's last failover was for `sequencer_unreachable`. Half a second later the trial cut the new sequencer off from large datagrams, and the leader ignored the standby's complaint, as it must for 3.2 s.
+That pause keeps two sequencers from taking turns, so it stays. P5c assumes a cluster that has been healthy for some seconds, but the trial does not wait for that, and was left as strict as it is.
+`Standstill.ASecondSequencer…` is expected to fail: its second outage lasts 2.7 s, against 0.4 s after a rest of 4 s.

@@ -404,6 +404,28 @@ TEST(Standstill, EachLeaderStepsDownOnlyOnceForASoleSequencerThatKeepsCrashing) 
   EXPECT_LE(cluster.count(Event::kSteppedDown), cluster.replicas().size());
 }
 
+// After a failover for the frontends' sake, their next complaint waits for the `probation`.
+TEST(Standstill, ASecondSequencerThatGetsNoLargeDatagramsIsSoonReplacedToo) {
+  const auto second_outage = [](Duration healthy_for) {
+    Cluster cluster({.proxies = 3});
+    ClientHost& client = cluster.add_client({.retry_for = 1h});
+    const auto outage = [&](char name) {
+      Trap& fault = cluster.trap(to(cluster.sequencer()) && larger_than(400));
+      const TrueTime began = cluster.world().now();
+      cluster.await(client.acquire(Bytes(250, name), {.value = Bytes(leases::kMaxValue, 'v')}));
+      fault.lift();
+      return cluster.world().now() - began;
+    };
+    outage('a');
+    cluster.run_for(healthy_for);
+    const Duration second = outage('b');
+    EXPECT_EQ(cluster.count(Reason::kSequencerUnreachable), 2);
+    return second;
+  };
+  ASSERT_LT(second_outage(4s), 2s);
+  KNOWN_ISSUE(second_outage(500ms) < 2s);
+}
+
 TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
   for (std::size_t place = 0; place < 3; ++place) {
     Cluster cluster({.icmp = 1});

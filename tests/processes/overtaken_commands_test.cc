@@ -135,8 +135,11 @@ TEST_F(Overtaken, APrincipalIsFoundAmongThoseThatSortNextToIt) {
 
 TEST_F(Overtaken, ARightIsDroppedThoughAQuotaIsSetAfterEachRead) {
   api::Administrator script(config, seal::read_keyring(config.cluster_key), 60s);
+  bool has_read = false;  // One change for each try, however many copies a slow machine sends.
   const Wiretap tap(config, path("tapped.toml"), [&](const Bytes& datagram) {
-    if (kind_of(datagram) == seal::Kind::kToClient && datagram.size() > kLongPrefix) {
+    if (datagram.size() <= kLongPrefix) return std::vector{datagram};
+    has_read |= kind_of(datagram) == seal::Kind::kToClient;
+    if (kind_of(datagram) == seal::Kind::kFromClient && std::exchange(has_read, false)) {
       const leases::Policy same = script.find("p").value().value().policy;
       EXPECT_TRUE(script.change({"p", leases::Administer::Amend{same}}));
     }

@@ -77,6 +77,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [what-a-marker-still-knows](what-a-marker-still-knows.md): a machine that had not rebooted knew of lost writes and higher tokens, and nobody asked it.
 - [one-wrong-date-of-three](one-wrong-date-of-three.md): **partly open.** With three replicas, one clock moved the tokens ahead, and a restore lowered them.
 - [backup-from-a-halted-replica](backup-from-a-halted-replica.md): in an outage, it lacked writes that another replica had.
+- [a-backup-from-the-future](a-backup-from-the-future.md): one whose date was ahead could not be restored.
 - [a-leftover-halt](a-leftover-halt.md): `halt_at_slot` from an old incident stopped a restored cluster.
 - [a-backup-during-a-view-change](a-backup-during-a-view-change.md): it could lack an acknowledged write.
 - [logged-but-not-executed](logged-but-not-executed.md): `shorten-wait` overlooked a lease that every log held, and `backup` hung at `halt_at_slot`.

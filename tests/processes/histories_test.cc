@@ -1,10 +1,12 @@
 // Clusters that are made again, by `init` or `restore`, while someone believes in an old lease.
 #include <fstream>
 
+#include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
 #include "seal/key_file.h"
 #include "server/admin/backup.h"
+#include "server/admin/restore.h"
 #include "server/date.h"
 #include "server/disk_options.h"
 #include "support/known_issue.h"
@@ -509,6 +511,19 @@ TEST_F(Restoring, IsRefusedWithALeftoverHaltAndSoIsInit) {
   fs::remove(new_file);
   fs::remove_all(successor.replicas[0].data);
   EXPECT_THAT(restore("--replica 0"), Exits(2, "halt_at_slot is set"));
+}
+
+TEST_F(Restoring, ABackupWhoseDateWasAheadNeedsTheOperatorsWordForItsTokens) {
+  start();
+  back_up();
+  power_off();
+  std::ofstream(new_file) << format(successor, new_file);
+  Backup ahead = read_backup(backup, [](auto...) {});
+  ahead.label.taken_at += 24h;
+  const std::uint64_t known = ahead.state->census().revision;
+  EXPECT_THROW(found_successor(new_file, ahead, 0), Error);
+  EXPECT_THROW(found_successor(new_file, ahead, known), Error);
+  EXPECT_GT(found_successor(new_file, ahead, known + 1).limits.counts_from, known);
 }
 
 TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {

@@ -103,6 +103,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-grace-that-one-date-ended](a-grace-that-one-date-ended.md): `accept-loss` ended a day's grace for an error of ten minutes on one machine.
 - [a-change-to-a-namesake](a-change-to-a-namesake.md): a `set-principal` that was held up gave a revoked principal's rights to a new one.
 - [a-starved-revocation](a-starved-revocation.md): changes of a quota kept a revocation from being made.
+- [the-last-principal](the-last-principal.md): **open.** The 65,535th passes for a key that is not in force.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
 - [a-folder-that-cannot-be-read](a-folder-that-cannot-be-read.md): a rotation ended the old key, and could not write the new one.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.

@@ -46,6 +46,19 @@ TEST_F(Access, AFullTableOfPrincipalsRefusesClearly) {
   EXPECT_THAT(refusal.message, HasSubstr("limit of 1000 principals"));
 }
 
+TEST_F(Access, NoPrincipalGetsTheIdThatFrontendsKeepForKeysNotInForce) {
+  constexpr PrincipalId kStrangers = kGeneration - 1;  // As in frontend/stats.h.
+  PrincipalId last = 0;
+  for (std::size_t added = 0; added < kGeneration; ++added) {
+    const Result result = root.write(Administer{"job", Add{holder()}});
+    if (is<Failed>(result)) break;
+    last = principal_of(std::get<Principal>(result).credential);
+    administer("job", Administer::Remove{});
+  }
+  ASSERT_GE(last, kStrangers - 1);
+  KNOWN_ISSUE(last != kStrangers);
+}
+
 TEST_F(Access, ADenialSaysWhoLacksWhatAndChangesNothing) {
   User ada(service, add("runners", holder()));
   const auto denial = as<Failed>(ada.write(AcquireAll{{{"jobs/1"}, {"billing"}}, {1s}}));

@@ -23,3 +23,6 @@ The other `review-of-*` files judge most of the changes, and their verdicts stan
 - The model `loss.pml` excuses a dropped write once a sleeping sequencer has stamped. At deb9149 it [assumed that away](review-of-histories.md#the-changed-tests).
 - `Commands.UpStops…` takes any token, and no longer checks that the one after the restart is the same.
 - `Job.KeepsItsFuse…` had a TTL of 2 s, and its successor has 4 s (1dee206). No reason for that is on record. The successor demands more: the command is dead before the lease passes on.
+
+**Two newer tests** changed between 7e52f1d and 389f8e3. `NeededDisk.AReplicaThatOnlySequencersHear…` keeps its 10 s for both cases and adds a bound, so it is stricter; its old name claimed more than it checked.
+`RecordOfEndedKeys.MayHaveALineThatIsCutShort…` no longer wants silence about zeros, [which was the bug](a-line-of-another-shape.md#zeros-hid-whole-lines), and a new test wants the error.

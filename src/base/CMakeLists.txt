@@ -1,1 +1,1 @@
-tidelock_library(base absl::cleanup fmt::fmt Boost::headers)
+tidelock_library(base absl::cleanup fmt::fmt Boost::headers Threads::Threads)

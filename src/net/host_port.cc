@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "base/fork_guard.h"
 #include "net/udp_socket.h"
 
 namespace tidelock::net {
@@ -15,6 +16,7 @@ namespace {
 
 // Returns getaddrinfo's code.
 int look_up(const std::string& host, std::uint16_t port, int flags, std::vector<Address>& found) {
+  const LookupGuard guard;
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
   addrinfo* list = nullptr;
   if (const int failure = ::getaddrinfo(host.c_str(), nullptr, &hints, &list)) return failure;

@@ -1,6 +1,7 @@
 """Keeps the addresses of some names up to date, so that no call waits for a name server."""
 
 import asyncio
+import codecs
 import contextlib
 import ipaddress
 import secrets
@@ -8,12 +9,16 @@ import socket
 import threading
 from collections.abc import Callable
 
+from ._fork import looking_up
 from ._frontend_list import Address, KnownFrontends
 from ._stop import Stop
 from .errors import ConfigError
 
 LOOKUP_INTERVAL = 10.0
 _FIRST_RETRIES_PER_INTERVAL = 16
+
+# The first lookup would import this, on our thread. A child forked then would inherit the lock.
+codecs.lookup("idna")
 
 
 def parse_address(text: str) -> Address:
@@ -101,6 +106,7 @@ def _is_ip(host: str) -> bool:
 
 def _look_up(name: Address) -> list[Address]:
     """All the IPv4 addresses or, if there are none, all the IPv6 addresses, in order."""
-    entries = socket.getaddrinfo(*name, type=socket.SOCK_DGRAM)
+    with looking_up():
+        entries = socket.getaddrinfo(*name, type=socket.SOCK_DGRAM)
     found = sorted({(str(entry[4][0]), name[1]) for entry in entries})
     return [each for each in found if family_of(each) == socket.AF_INET] or found

@@ -65,6 +65,26 @@ tighter than before. **Seventeen failed.** None broke a safety rule, expired a l
 | A fleet relapses under a flood | 81300011488, 81400150176 | In the first, p99 is 90 ms for 0.3 s, 2 s into the flood. **Not traced.** |
 | A needless failover, for `sequencer_unreachable` | 81300160128, 81300148224 | In the first, proxies woke and read the standby's old replies first; fixed in 0f299b1. In the second, two proxies had just been given the clients of eight. |
 
+## After the fixes since deb9149
+
+| commit | seeds | failed |
+|---|---|---|
+| 7e52f1d | 85,000: 910,000,001 to 910,040,000, and 910,100,001 to 910,145,000 | 1 |
+| 7e52f1d | 5,000 of random lasting faults, from 920,000,001 | 1 |
+| 0be603c, which mends that one | **200,000,** from 911,000,001 | 3 |
+| 0be603c | 5,000 of random lasting faults, from 921,000,001 | none |
+
+None gave two holders, a lost write, a lower token, a wrong answer or a crash, and no running holder's lease expired. On a busy machine a core ran 9 seeds a second, or 2 of lasting faults.
+The three seeds of 0be603c fail at 7e52f1d too.
+
+| seed | failure | cause |
+|---|---|---|
+| 920000947 | **A standstill** | A sequencer that kept crashing kept its office. [Fixed](a-crash-loop-that-answers-ticks.md) in 0be603c. |
+| 910107144 | An outage took 106 ms from a lease | A small batch was lost amid a steady loss of large ones. [New, and open](sessions-drained-leases.md#a-small-batch-is-lost-too). |
+| 911141119 | No large call in 2.5 s, while the sequencer got no large datagrams | The last failover for that reason was 0.5 s old. [New, and open](stranded-clients.md#a-second-fault-within-32-s). |
+| 911146624 | A fleet sent 2.2 datagrams for each call in `outage-5s` | Its frontends were 80% busy. The scenario, bound and load are those of the [known](failovers-in-overload.md#the-failing-seeds) `Overload.AFleetSends…`. |
+| 911039712 | A fleet relapsed in `flood-of-calls`: up to 1.35 datagrams a call, for 0.4 s | Likewise, those of `Overload.AFleetStays…`, which is not traced. |
+
 ## Deliberate bugs
 
 At ae5e9a1, `make mutants` caught all 21. Stories caught 19, and seeds 1 to 2,000 caught 18. The

@@ -43,6 +43,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [key-file-names](key-file-names.md): a relative name was lost at `chdir`, and an empty one meant another key.
 - [python-hangs](python-hangs.md): in a signal handler, a finalizer, at exit and in `close()`.
 - [a-child-inherited-a-lock](a-child-inherited-a-lock.md): a forked worker hung in its own new client.
+- [openssl-at-exit](openssl-at-exit.md): a global client crashed at exit, and released nothing.
 - [destructor-spun](destructor-spun.md): `~Client()` and a callback that called again.
 - [releases-were-dropped](releases-were-dropped.md): beyond the queue's limit, names stayed taken for their whole TTL.
 - [failed-transfers-kept-the-name](failed-transfers-kept-the-name.md): the end of a block, or of a `Lease`, released nothing.

@@ -50,12 +50,14 @@ type numbered struct {
 }
 
 func newSession(c *connection) *session {
-	return &session{connection: c, window: window{renewals: map[*task]bool{}}, numbering: make(chan struct{}, 1)}
+	return &session{connection: c, numbering: make(chan struct{}, 1),
+		window: window{renewals: map[*task]bool{}, isOverRate: c.isOverRate}}
 }
 
 // takeTurn waits for a place in the window. Then the request is to be retried until the deadline: for
 // the rest of RetryFor, but at least half of it.
-func (s *session) takeTurn(ctx context.Context, t *task) (deadline time.Time, out bool) {
+func (s *session) takeTurn(ctx context.Context, t *task, message any) (deadline time.Time, out bool) {
+	t.work = workOf(message)
 	began := time.Now()
 	waiting, cancel := context.WithTimeout(ctx, s.config.RetryFor)
 	defer cancel()
@@ -65,7 +67,7 @@ func (s *session) takeTurn(ctx context.Context, t *task) (deadline time.Time, ou
 
 func (s *session) read(ctx context.Context, r request) (result, error) {
 	t := newTask(false)
-	if deadline, out := s.takeTurn(ctx, t); out {
+	if deadline, out := s.takeTurn(ctx, t, r); out {
 		defer s.window.leave(t)
 		retrying, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
@@ -90,7 +92,7 @@ func (s *session) timedWrite(ctx context.Context, op operation, t *task) (result
 		resolved = s.givingUp.add(op.Lease.Token)
 	}
 	defer func() { resolved() }()
-	deadline, out := s.takeTurn(ctx, t)
+	deadline, out := s.takeTurn(ctx, t, op)
 	if op, ok := op.(renew); ok {
 		s.renewals.Delete(op) // One that is asked for from now on needs a request of its own.
 	}

@@ -11,6 +11,10 @@ const (
 	maxBatch    = maxInFlight / 2 // The other write numbers are kept for urgent requests.
 	maxQueued   = 16_384          // Of each priority.
 	maxResumed  = 8               // About as many long results as fit a client's reserve at the service.
+	// A due renewal may have to wait until a rate has paid for the whole batch. So a batch has the work
+	// of 128 acquires, and more only while the rate keeps up. A rate can drop at any time, though.
+	leastBudget = 2 * maxBatch
+	mostBudget  = 4 * leastBudget
 )
 
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
@@ -22,6 +26,8 @@ type window struct {
 	taken            int            // Places.
 	refused          int            // Writes that wait for room, which a later batch's results would take and keep.
 	renewals         map[*task]bool // The renewals that are out.
+	work             int64          // Of the latest batch, unless that has ended with none waiting.
+	isOverRate       func() bool
 }
 
 // A task is one request on its way through a window.
@@ -29,17 +35,35 @@ type task struct {
 	out, urgent chan struct{} // Each is closed when the task becomes so.
 	list        *linked.List  // The one that it is in, if any.
 	element     *linked.Element
+	work        int64
 	renews      *Handle // Nil unless it is a renewal.
 	releases    bool    // Then it is never refused, or its name would stay taken.
 	waits       bool    // It is a waiter's, and is resolved for as long as its context lasts.
 }
 
 func newTask(urgent bool) *task {
-	t := &task{out: make(chan struct{}), urgent: make(chan struct{})}
+	t := &task{out: make(chan struct{}), urgent: make(chan struct{}), work: 1}
 	if urgent {
 		close(t.urgent)
 	}
 	return t
+}
+
+// workOf is what a rate charges for an operation or a read, apart from its length.
+func workOf(message any) int64 {
+	switch message := message.(type) {
+	case acquire, get:
+		return 2
+	case acquireAll:
+		return 2 * int64(len(message.Members))
+	case watch:
+		return 10
+	case list:
+		return 16
+	case revoke:
+		return 48
+	}
+	return 1
 }
 
 func (t *task) moveTo(list *linked.List) {
@@ -133,20 +157,33 @@ func (w *window) change(apply func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	apply()
-	if w.letOut(&w.urgent, nil, maxInFlight); w.urgent.Len() > 0 {
+	for w.urgent.Len() > 0 && w.taken < maxInFlight {
+		w.letOutFirst(&w.urgent, nil)
+	}
+	if w.urgent.Len() > 0 {
 		w.promoteBatch()
 	} else if w.batch.Len() == 0 && w.refused == 0 {
-		w.letOut(&w.ordinary, &w.batch, maxBatch)
+		w.letOutBatch()
 	}
 }
 
-func (w *window) letOut(from, to *linked.List, limit int) {
-	for ; from.Len() > 0 && w.taken < limit; w.taken++ {
-		t := from.Front().Value.(*task)
-		t.moveTo(to)
-		if t.renews != nil {
-			w.renewals[t] = true
-		}
-		close(t.out)
+func (w *window) letOutBatch() {
+	budget := int64(leastBudget)
+	if 2*w.work > budget && !w.isOverRate() {
+		budget = least(2*w.work, mostBudget)
 	}
+	for w.work = 0; w.ordinary.Len() > 0 && w.taken < maxBatch && w.work < budget; {
+		w.work += w.letOutFirst(&w.ordinary, &w.batch).work
+	}
+}
+
+func (w *window) letOutFirst(from, to *linked.List) *task {
+	t := from.Front().Value.(*task)
+	t.moveTo(to)
+	if t.renews != nil {
+		w.renewals[t] = true
+	}
+	w.taken++
+	close(t.out)
+	return t
 }

@@ -97,6 +97,33 @@ func TestOrdinaryRequestsWaitForTheBatchThatIsOutAndThenLeaveTogether(t *testing
 	c.awaitQueues(0, 1)
 }
 
+func TestBatchesOfCostlyWritesGrowOnlyWhileTheRateKeepsUp(t *testing.T) {
+	c := answeringByHand(t)
+	answerBatches := func(waiting int, sizes ...int) {
+		c.revoke()
+		batch := []sentWrite{c.next()}
+		for i := 0; i < waiting; i++ {
+			c.revoke()
+		}
+		for _, size := range append(sizes, 0) {
+			c.awaitQueues(0, waiting)
+			for _, sent := range batch {
+				c.answer(sent, Revocation{})
+			}
+			for batch = nil; len(batch) < size; waiting-- {
+				batch = append(batch, c.next())
+			}
+		}
+		w := &c.session.window
+		eventually(t, func() bool { return locked(&w.mu, &w.taken) == 0 })
+	}
+	answerBatches(62, 6, 12, 22, 22)
+	c.session.mu.Lock()
+	c.session.dispatcher.lastRefusal = &refusal{deferredOverRate, Now().Add(time.Hour)}
+	c.session.mu.Unlock()
+	answerBatches(18, 6, 6, 6)
+}
+
 func TestAConfirmAndADueRenewalOvertakeTheBatch(t *testing.T) {
 	c := answeringByHand(t)
 	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })

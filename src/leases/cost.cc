@@ -15,7 +15,7 @@ constexpr std::size_t kBytesPerUnit = 128;
 
 // What a request can cost again and again (tests/micro/worst_cases.cc), in units of a renewal's
 // whole path through a replica, which is about 1.5 us.
-std::size_t work_of(const Operation& operation) {
+std::size_t work_of_write(const Operation& operation) {
   return std::visit(Overloaded{
                         [](const Acquire&) -> std::size_t { return 2; },
                         [](const AcquireAll& all) {
@@ -29,9 +29,11 @@ std::size_t work_of(const Operation& operation) {
                     operation);
 }
 
+}  // namespace
+
 std::size_t work_of(const Request& request) {
   return std::visit(Overloaded{
-                        [](const Write& write) { return work_of(write.operation); },
+                        [](const Write& write) { return work_of_write(write.operation); },
                         [](const Register&) -> std::size_t { return 2; },
                         [](const RegisterHolder&) -> std::size_t { return 2; },
                         [](const Get&) -> std::size_t { return 2; },
@@ -42,8 +44,6 @@ std::size_t work_of(const Request& request) {
                     },
                     request);
 }
-
-}  // namespace
 
 std::uint32_t cost_of(ByteView request) {
   Request decoded;

@@ -1,9 +1,11 @@
 // What a queue in front of the lease machine needs to know about a request, without any state.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "leases/operations.h"
 
 namespace tidelock::leases {
 
@@ -14,5 +16,8 @@ inline constexpr std::uint32_t kMaxRequestCost = 64;
 // 1, and a malformed request the maximum. Rates and queues charge this, so that a costly request
 // buys its sender no advantage.
 [[nodiscard]] std::uint32_t cost_of(ByteView request);
+
+// The part of that cost which does not depend on the request's length.
+[[nodiscard]] std::size_t work_of(const Request& request);
 
 }  // namespace tidelock::leases

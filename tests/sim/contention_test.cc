@@ -95,12 +95,21 @@ TEST(SharedRateOfOneHolder, UrgentCallsFromTwoAddressesLeaveItSafeThoughItNeedsM
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }
 
-// The renewals use up the write numbers behind the revokes, which then become urgent too.
+// The renewals use up the write numbers behind a batch of revokes, and must then wait for it.
 TEST(RateOfOneHolder, ItsOwnCostlyWritesLeaveItSafe) {
   Cluster cluster;
   const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 400}));
   ASSERT_EQ(keeper.worst_standing(), Standing::kHeld);
   for (int i = 0; i < 256; ++i) keeper.host().write(leases::Revoke{fmt::format("free/{}", i), {}});
+  cluster.run_for(18s);
+  EXPECT_LT(keeper.worst_standing(), Standing::kLapsed);
+}
+
+TEST(RateOfOneHolder, ItsOwnPlainWritesLeaveItSafeThoughTheRateIsTiny) {
+  Cluster cluster;
+  const Keeper keeper(cluster, 20, add_principal(cluster, {.connection_rate = 30}));
+  ASSERT_EQ(keeper.worst_standing(), Standing::kHeld);
+  for (int i = 0; i < 256; ++i) keeper.host().acquire(fmt::format("free/{}", i), {.ttl = 1min});
   cluster.run_for(18s);
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }

@@ -95,6 +95,24 @@ async def test_requests_made_together_share_a_batch_and_later_ones_wait(client: 
 
 
 @by_hand
+async def test_batches_of_costly_writes_grow_only_while_the_rate_keeps_up(client: ByHand) -> None:
+    async def answer_batch(size: int) -> None:
+        batch = await client.sent()
+        assert len(batch) == size
+        for sent in batch:
+            client.answer(sent, REVOKED)
+
+    client.start(*(client.revoke("a") for _ in range(62)))
+    for size in 6, 12, 22, 22:
+        await answer_batch(size)
+    await settle()  # With none waiting, it starts again.
+    client.start(*(client.revoke("a") for _ in range(18)))
+    await answer_batch(6)
+    client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, round((now() + HOUR) * SECOND))
+    await answer_batch(6)
+
+
+@by_hand
 async def test_a_confirm_and_a_due_renewal_overtake_the_batch(client: ByHand) -> None:
     client.start(client.acquire("a", wait=HOUR))
     client.answer(await client.next(), m.Queued(5, 0))

@@ -17,7 +17,7 @@ from ._lanes import MAX_CONFIRMS, MAX_URGENT_POLLS_OVER_RATE, Lane
 from ._pace import Pace
 from ._renewal_grid import RenewalGrids
 from ._renewer import Renewer
-from ._window import MAX_IN_FLIGHT, MAX_RESUMED, Job, Window
+from ._window import MAX_IN_FLIGHT, MAX_RESUMED, Job, Window, work_of
 
 T = TypeVar("T")
 
@@ -152,7 +152,7 @@ class Session:
         self._identity: _Identity | None = None
         # The nonce of a registration that has given no identity yet, and when it was first sent.
         self._registration: tuple[Opaque, float] | None = None
-        self._window, self._pace = Window(), Pace()
+        self._window, self._pace = Window(lambda: self.connection.over_rate), Pace()
         self._renewals: dict[m.Renew, _Renewal] = {}  # Those that wait in the window.
         self._numbering = asyncio.Lock()
         self._finished = asyncio.Event()  # Set when a write finishes.
@@ -177,7 +177,7 @@ class Session:
         return who is not None and who.last - who.acknowledged >= MAX_IN_FLIGHT * 5 // 8
 
     async def read(self, kind: type[T], request: m.Request) -> T:
-        time_left = await self._take_turn(job := Job())
+        time_left = await self._take_turn(job := Job(), request)
         try:
             async with at_most(time_left):
                 if (result := await self.connection.call(request, job)) is not None:
@@ -329,9 +329,10 @@ class Session:
         finally:
             timer.cancel()
 
-    async def _take_turn(self, job: Job, operation: m.Operation | None = None) -> float:
+    async def _take_turn(self, job: Job, message: m.Operation | m.Request) -> float:
         """Waits for a place in the window, and gives the time that is left for retries."""
         self.connection.require_same_process()
+        job.work = work_of(message)
         deadline = now() + (retry_for := self.config.retry_for)
         paced = not job.urgent and job.renews is None
         if paced and (turn := self._pace.admit(deadline)) and not await turn:
@@ -341,8 +342,8 @@ class Session:
                 if await self._window.enter(job):
                     return max(deadline - now(), retry_for / 2)
         finally:
-            if isinstance(operation, m.Renew):  # From now on, another needs a request of its own.
-                self._renewals.pop(operation, None)
+            if isinstance(message, m.Renew):  # From now on, another needs a request of its own.
+                self._renewals.pop(message, None)
         raise self.connection.silence(may_have_effect=False)
 
     def _begin_giving_up(self, handle: m.Handle) -> Callable[[], None]:

@@ -5,10 +5,25 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
+from . import _messages as m
+
 MAX_IN_FLIGHT = 256
 MAX_BATCH = MAX_IN_FLIGHT // 2  # The other write numbers are kept for urgent requests.
 MAX_QUEUED = 16_384  # Of each priority.
 MAX_RESUMED = 8  # About as many long results as fit a client's reserve at the service.
+# A due renewal may have to wait until a rate has paid for the whole batch. So a batch has the work
+# of 128 acquires, and more only while the rate keeps up. A rate can drop at any time, though.
+LEAST_BUDGET = 2 * MAX_BATCH
+MOST_BUDGET = 4 * LEAST_BUDGET
+
+_WORK: dict[type, int] = {m.Acquire: 2, m.Get: 2, m.Watch: 10, m.List: 16, m.Revoke: 48}
+
+
+def work_of(message: m.Operation | m.Request) -> int:
+    """What a rate charges for an operation or a read, apart from its length."""
+    if isinstance(message, m.AcquireAll):
+        return 2 * len(message.members)
+    return _WORK.get(type(message), 1)
 
 
 @dataclass(eq=False)
@@ -20,17 +35,20 @@ class Job:
     out: asyncio.Event = field(default_factory=asyncio.Event)
     renews: Hashable = None  # The lease, if it is a renewal.
     releases: bool = False  # Then it is never refused, or its name would stay taken.
+    work: int = 1
 
 
 class Window:
     """Lets out one batch of ordinary requests at a time, and urgent requests at once."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_over_rate: Callable[[], bool] = lambda: False) -> None:
+        self._is_over_rate = is_over_rate
         self._urgent, self._ordinary = OrderedDict[Job, None](), OrderedDict[Job, None]()
         self._batch: dict[Job, None] = {}  # The ordinary jobs that are out.
         self._renewals: dict[Hashable, set[Job]] = {}  # Of each lease, waiting or out.
         self._taken = 0  # Places.
         self._refused = 0
+        self._work = 0  # Of the latest batch, unless that has ended with none waiting.
         self._letting_out = False
 
     async def enter(self, job: Job) -> bool:
@@ -92,6 +110,8 @@ class Window:
 
     def _let_out_soon(self) -> None:
         """The requests that are made in one turn of the loop share a batch."""
+        if not self._batch and not self._ordinary:
+            self._work = 0
         if not self._letting_out and (self._urgent or self._ordinary):
             self._letting_out = True
             asyncio.get_running_loop().call_soon(self._let_out)
@@ -103,8 +123,11 @@ class Window:
         if self._urgent:
             self.promote_batch()
         elif not self._batch and not self._refused:
-            while self._ordinary and self._taken < MAX_BATCH:
-                self._batch[self._take_first(self._ordinary)] = None
+            last, self._work = self._work, 0
+            budget = min(max(LEAST_BUDGET, 0 if self._is_over_rate() else 2 * last), MOST_BUDGET)
+            while self._ordinary and self._taken < MAX_BATCH and self._work < budget:
+                self._batch[job := self._take_first(self._ordinary)] = None
+                self._work += job.work
 
     def _take_first(self, queue: OrderedDict[Job, None]) -> Job:
         job, _ = queue.popitem(last=False)

@@ -61,6 +61,27 @@ TEST(Window, LaterCallsWaitUntilTheWholeBatchIsAnsweredAndThenLeaveTogether) {
   EXPECT_EQ(ada.calls.ordinary.size(), 52);
 }
 
+TEST(Window, BatchesOfCostlyWritesGrowOnlyWhileTheRateKeepsUp) {
+  World world;
+  auto& ada = world.user();
+  // A batch's writes have the same time of leaving.
+  const auto batches_of = [&](std::size_t count) {
+    std::vector<Later<Reply>> writes;
+    while (writes.size() < count) writes.push_back(ada.write(leases::Revoke{"printer", {}}));
+    std::vector<int> sizes;
+    Instant last = kNever;
+    for (const auto& write : writes) {
+      const Instant sent = world.await(write).first_sent;
+      if (std::exchange(last, sent) != sent) sizes.push_back(0);
+      ++sizes.back();
+    }
+    return sizes;
+  };
+  EXPECT_EQ(batches_of(62), (std::vector{6, 12, 22, 22}));
+  world.rate = 4;
+  EXPECT_EQ(batches_of(18), (std::vector{6, 6, 6}));
+}
+
 TEST(Window, ABatchThatIsBeingResolvedIsStillOut) {
   World world;
   auto& ada = world.user();

@@ -180,7 +180,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [slow-but-served](slow-but-served.md): slow disks and a flooded socket delayed handovers, though no holder was at risk.
 - [polls-starved-their-client](polls-starved-their-client.md): a client with many waits lost its leases, and could make no other call.
 - [bounded-polls-lost-turns](bounded-polls-lost-turns.md): that fix let later waiters pass a client with many waits.
-- [polls-ahead-of-renewals](polls-ahead-of-renewals.md): over a low rate, a client's polls still cost it its leases.
+- [polls-ahead-of-renewals](polls-ahead-of-renewals.md): over a low rate, a client's polls still cost it its leases, and starved its reads.
 - [a-backlog-of-writes-over-a-rate](a-backlog-of-writes-over-a-rate.md): a client's own costly writes expired its leases, so a batch is bounded in cost.
 - [deaf-waiter-loses-its-place](deaf-waiter-loses-its-place.md): open; a waiter that only resolves is taken for dead.
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.

@@ -13,6 +13,8 @@ const (
 	// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
 	// connection that it has not heard from.
 	pollInterval = 200 * time.Millisecond
+	// While the polls leave none of a rate to the client's reads.
+	slowPollInterval = time.Second
 	// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
 	timePerWaiter = 2 * time.Millisecond
 	// So many polls may be out, and as many confirms that a notice prompted. So however many waiters
@@ -154,13 +156,14 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 	defer session.unfinished.Add(-1)
 	turn, forget := session.awaitTurn(place.Token)
 	defer forget()
-	for {
-		lane := w.client.enterLane(ctx, most(pollInterval, time.Duration(place.ahead)*timePerWaiter), turn)
+	for slowPollAt := longAgo; ; {
+		lane := w.client.enterLane(ctx, most(pollInterval, time.Duration(place.ahead)*timePerWaiter), slowPollAt, turn)
 		if lane == nil {
 			break
 		}
 		// Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
 		yields := lane == w.client.polls && session.isOverRate() && session.hasManyPlaces()
+		slowPollAt = Now().Add(slowPollInterval)
 		leases, stillQueued, err := w.ask(ctx, confirm{place.Handle}, newTask(!yields))
 		<-lane
 		if stillQueued != nil {
@@ -175,7 +178,7 @@ func (w *waiter) standInLine(ctx context.Context, place placeInLine) ([]*Lease, 
 
 // enterLane waits until a waiter may confirm: after the pause or at its turn, and when there is room.
 // It gives the semaphore that it has entered, or nil if the wait is over.
-func (c *Client) enterLane(ctx context.Context, pause time.Duration, turn <-chan struct{}) (lane chan struct{}) {
+func (c *Client) enterLane(ctx context.Context, pause time.Duration, slowPollAt Instant, turn <-chan struct{}) (lane chan struct{}) {
 	timer := time.NewTimer(pause)
 	defer timer.Stop()
 	for due := timer.C; ctx.Err() == nil && c.open.Err() == nil; {
@@ -186,6 +189,8 @@ func (c *Client) enterLane(ctx context.Context, pause time.Duration, turn <-chan
 				lane = c.polls
 			case c.session.isShortOfNumbers():
 				timer.Reset(pause)
+			case Now() < slowPollAt && c.session.window.hasStarvedReads():
+				timer.Reset(slowPollAt.Sub(Now()))
 			default:
 				lane = c.pollsOverRate
 			}

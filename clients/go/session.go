@@ -67,6 +67,7 @@ func (s *session) takeTurn(ctx context.Context, t *task, message any) (deadline 
 
 func (s *session) read(ctx context.Context, r request) (result, error) {
 	t := newTask(false)
+	t.reads = true
 	if deadline, out := s.takeTurn(ctx, t, r); out {
 		defer s.window.leave(t)
 		retrying, cancel := context.WithDeadline(ctx, deadline)

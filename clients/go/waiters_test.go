@@ -96,6 +96,27 @@ func TestOverTheRatePollsLeaveTheLastWriteNumbersToRenewals(t *testing.T) {
 	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
 }
 
+func TestOverTheRatePollsSlowDownForAStarvedRead(t *testing.T) {
+	c := answeringByHand(t)
+	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
+	joining := c.next()
+	c.session.mu.Lock()
+	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
+	c.session.mu.Unlock()
+	later(func() (NameInfo, error) { return c.Get(ctx, "b") })
+	c.awaitQueues(0, 1)
+	began := Now()
+	c.answer(joining, queued{Place: 5})
+	poll, other := c.next(), c.next()
+	if other.urgent {
+		poll = other
+	}
+	time.Sleep(starvedAfter)
+	c.answer(poll, queued{Place: 5})
+	equal(t, c.next().urgent, true)
+	equal(t, Now().Sub(began) > slowPollInterval, true)
+}
+
 // The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.
 func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	c := answeringByHand(t)

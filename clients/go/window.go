@@ -4,6 +4,7 @@ import (
 	linked "container/list"
 	"context"
 	"sync"
+	"time"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// of 128 acquires, and more only while the rate keeps up. A rate can drop at any time, though.
 	leastBudget = 2 * maxBatch
 	mostBudget  = 4 * leastBudget
+
+	starvedAfter = 500 * time.Millisecond
 )
 
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
@@ -27,6 +30,7 @@ type window struct {
 	refused          int            // Writes that wait for room, which a later batch's results would take and keep.
 	renewals         map[*task]bool // The renewals that are out.
 	work             int64          // Of the latest batch, unless that has ended with none waiting.
+	batchLeftAt      Instant
 	isOverRate       func() bool
 }
 
@@ -37,8 +41,9 @@ type task struct {
 	element     *linked.Element
 	work        int64
 	renews      *Handle // Nil unless it is a renewal.
-	releases    bool    // Then it is never refused, or its name would stay taken.
-	waits       bool    // It is a waiter's, and is resolved for as long as its context lasts.
+	reads       bool
+	releases    bool // Then it is never refused, or its name would stay taken.
+	waits       bool // It is a waiter's, and is resolved for as long as its context lasts.
 }
 
 func newTask(urgent bool) *task {
@@ -114,6 +119,19 @@ func (w *window) hold(places int) { w.change(func() { w.taken += places }) }
 // countRefused adds to the number of writes that wait for room at the service.
 func (w *window) countRefused(writes int) { w.change(func() { w.refused += writes }) }
 
+// hasStarvedReads says whether the batch has been out for long, and has no write that would make the
+// session short of numbers.
+func (w *window) hasStarvedReads() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for e := w.batch.Front(); e != nil; e = e.Next() {
+		if !e.Value.(*task).reads {
+			return false
+		}
+	}
+	return w.batch.Len() > 0 && Now().Sub(w.batchLeftAt) > starvedAfter
+}
+
 // promote makes a task urgent, wherever it is.
 func (w *window) promote(t *task) { w.change(func() { w.makeUrgent(t) }) }
 
@@ -174,6 +192,9 @@ func (w *window) letOutBatch() {
 	}
 	for w.work = 0; w.ordinary.Len() > 0 && w.taken < maxBatch && w.work < budget; {
 		w.work += w.letOutFirst(&w.ordinary, &w.batch).work
+	}
+	if w.batch.Len() > 0 {
+		w.batchLeftAt = Now()
 	}
 }
 

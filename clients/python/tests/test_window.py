@@ -246,6 +246,21 @@ async def test_over_the_rate_polls_leave_the_last_write_numbers_to_renewals(clie
 
 
 @by_hand
+async def test_over_the_rate_polls_slow_down_for_a_starved_read(client: ByHand) -> None:
+    client.dispatcher.last_refusal = Refusal(c.Deferred.OVER_RATE, int((now() + HOUR) * SECOND))
+    client.start(client.acquire("a", wait=HOUR))
+    joining, began = await client.next(), now()
+    client.answer(joining, m.Queued(5, 0))
+    poll = await client.next()
+    client.start(client.get("b"))
+    await client.next()
+    await asyncio.sleep(0.5)
+    client.answer(poll, m.Queued(5, 0))
+    assert (await client.next()).urgent
+    assert now() - began > 1
+
+
+@by_hand
 async def test_waiting_renewals_share_a_request_sent_after_all_were_asked(client: ByHand) -> None:
     client.start(client.revoke("a"))
     batch, lease = await client.next(), client.lease_due_in(60)

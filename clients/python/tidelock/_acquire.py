@@ -16,6 +16,7 @@ from ._window import Job
 # A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a connection
 # that it has not heard from.
 _POLL_INTERVAL = 0.2
+_SLOW_POLL_INTERVAL = 1  # While the polls leave none of a rate to the client's reads.
 _TIME_PER_WAITER = 0.002  # Those far back poll less, or a long line would be a flood.
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.002, 0.1  # Before asking again.
 _LONGEST_TTL = 365 * 24 * 3600
@@ -87,6 +88,7 @@ class Waiter:
         # ends, since any other failure would say that it had never held the name.
         self._lost_turn: errors.Error | None = None
         self._failure: errors.Error | None = None  # Of the last attempt.
+        self._slow_poll_at = -math.inf
 
     async def acquire(self, name: str, terms: m.Terms) -> AsyncLease:
         """A client's waits for one name ask one at a time, in the order that they began.
@@ -170,6 +172,9 @@ class Waiter:
             with session.delaying_close():
                 while not isinstance(won, AsyncLease):
                     await self._nap(turn, max(_POLL_INTERVAL, won.ahead * _TIME_PER_WAITER))
+                    early = self._slow_poll_at - now()
+                    if early > 0 and self._polls_are_scarce and session.has_starved_reads:
+                        await self._nap(turn, early)
                     if not turn.is_set() and self._polls_are_scarce and session.is_short_of_numbers:
                         continue
                     with contextlib.suppress(*_SILENCE):
@@ -198,6 +203,7 @@ class Waiter:
             # Urgent calls have the first claim on a rate, so many waiters would use all of it.
             many = self._has_many_places
             yields = lane is session.polls and many and session.connection.over_rate
+            self._slow_poll_at = now() + _SLOW_POLL_INTERVAL
             return await self._ask(m.Confirm(place), Job(urgent=not yields))
         finally:
             lane.leave(turn)

@@ -176,8 +176,12 @@ class Session:
         who = self._identity
         return who is not None and who.last - who.acknowledged >= MAX_IN_FLIGHT * 5 // 8
 
+    @property
+    def has_starved_reads(self) -> bool:
+        return self._window.has_starved_reads
+
     async def read(self, kind: type[T], request: m.Request) -> T:
-        time_left = await self._take_turn(job := Job(), request)
+        time_left = await self._take_turn(job := Job(reads=True), request)
         try:
             async with at_most(time_left):
                 if (result := await self.connection.call(request, job)) is not None:

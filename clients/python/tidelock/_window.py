@@ -6,6 +6,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 from . import _messages as m
+from ._clock import now
 
 MAX_IN_FLIGHT = 256
 MAX_BATCH = MAX_IN_FLIGHT // 2  # The other write numbers are kept for urgent requests.
@@ -15,6 +16,7 @@ MAX_RESUMED = 8  # About as many long results as fit a client's reserve at the s
 # of 128 acquires, and more only while the rate keeps up. A rate can drop at any time, though.
 LEAST_BUDGET = 2 * MAX_BATCH
 MOST_BUDGET = 4 * LEAST_BUDGET
+_STARVED_AFTER = 0.5
 
 _WORK: dict[type, int] = {m.Acquire: 2, m.Get: 2, m.Watch: 10, m.List: 16, m.Revoke: 48}
 
@@ -35,6 +37,7 @@ class Job:
     out: asyncio.Event = field(default_factory=asyncio.Event)
     renews: Hashable = None  # The lease, if it is a renewal.
     releases: bool = False  # Then it is never refused, or its name would stay taken.
+    reads: bool = False
     work: int = 1
 
 
@@ -49,6 +52,7 @@ class Window:
         self._taken = 0  # Places.
         self._refused = 0
         self._work = 0  # Of the latest batch, unless that has ended with none waiting.
+        self._batch_left_at = 0.0
         self._letting_out = False
 
     async def enter(self, job: Job) -> bool:
@@ -93,6 +97,12 @@ class Window:
         """Whether an urgent renewal of the same lease is out, or about to leave."""
         return any(twin.urgent for twin in self._renewals.get(job.renews, ()))
 
+    @property
+    def has_starved_reads(self) -> bool:
+        """Whether the batch has been out for long, and has no write to hold up the numbers."""
+        is_late = bool(self._batch) and now() - self._batch_left_at > _STARVED_AFTER
+        return is_late and all(job.reads for job in self._batch)
+
     def promote(self, job: Job) -> None:
         """Makes a job urgent, wherever it is."""
         if job in self._ordinary:
@@ -123,7 +133,7 @@ class Window:
         if self._urgent:
             self.promote_batch()
         elif not self._batch and not self._refused:
-            last, self._work = self._work, 0
+            last, self._work, self._batch_left_at = self._work, 0, now()
             budget = min(max(LEAST_BUDGET, 0 if self._is_over_rate() else 2 * last), MOST_BUDGET)
             while self._ordinary and self._taken < MAX_BATCH and self._work < budget:
                 self._batch[job := self._take_first(self._ordinary)] = None

@@ -53,12 +53,22 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyThirtyTwo) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
-// Up to 32 waits keep their polls urgent, and those take all of so small a rate.
+// Up to 32 waits keep their polls urgent, and at the usual pace those take all of so small a rate.
 TEST_F(ManyWaits, LeaveAShareOfASmallRateThoughTheyAreOnlyThirtyTwo) {
   for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
   world.run_for(1s);
   ASSERT_EQ(world.service.census().waiters, 32);
   world.rate = 50;
+  world.run_for(10s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+// Even one poll a second for each wait is all of this rate.
+TEST_F(ManyWaits, LeaveAShareOfATinyRateThoughTheyAreOnlyThirtyTwo) {
+  for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
+  world.run_for(1s);
+  ASSERT_EQ(world.service.census().waiters, 32);
+  world.rate = 30;
   world.run_for(10s);
   KNOWN_ISSUE(world.await(bob.get("printer")).outcome == Outcome::kDone);
 }
@@ -164,11 +174,11 @@ struct ManyWaitsAndARival : ManyWaits {
     return std::ranges::count_if(cyds, [](const auto& each) { return each->has_value(); });
   }
   // Bob is left with so many waits, and has a backlog of reads.
-  std::ptrdiff_t turns_lost_over_the_rate(std::size_t waits) {
+  std::ptrdiff_t turns_lost_over_the_rate(std::size_t waits, int rate = 1000) {
     for (; adas.size() > waits; adas.pop_back()) adas.back()->release(world.now, {});
     world.run_for(1s);
     queue_rivals();
-    world.rate = 1000;
+    world.rate = rate;
     for (int i = 0; i < 10'000; ++i) bob.get("printer");
     world.run_for(3500ms);
     return release_all(0s);
@@ -201,6 +211,10 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnOnAVerySlowPath) {
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreThirtyTwoAndTheClientIsOverItsRate) {
   EXPECT_EQ(turns_lost_over_the_rate(32), 0);
+}
+
+TEST_F(ManyWaitsAndARival, LoseNoTurnWhileTheirPollsAreSlowForTheSakeOfReads) {
+  EXPECT_EQ(turns_lost_over_the_rate(32, 100), 0);
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {

@@ -19,4 +19,15 @@ One unbroken outage cost none.
 **Found by:** an independent tester of the core.
 
 P8a adds an outage's length once, and this rule adds it twice. With a link that is down for 400 ms of each second, a lease of 3 s passed on 11 s late, where P8a allows about 2.5 s.
-It is a known issue: `BlinkingLink.DelaysAHandoverOnlyByItsOutages` is expected to fail. No fix was tried. A sequencer cannot tell a dead holder from one that is still searching, so a shorter wait trades P8a for P7c.
+It is a known issue: `BlinkingLink.DelaysAHandoverOnlyByItsOutages` is expected to fail. A sequencer cannot tell a dead holder from one that is still searching, so a shorter wait trades P8a for P7c.
+
+**Two fixes were tried, and failed.** Each passed that test and `FlappingLink.*`. Then 40 holders of 1 s that lose a fifth of their datagrams met 15 outages of 400 or 900 ms, which were 300 or 600 ms apart.
+
+| rule | leases that expired, in the four runs |
+|---|---|
+| as it is | 0, 0, 0, 0 |
+| two outages count only if they are under 250 ms apart | 2, 6, 6, 8 |
+| lease time is slow for at most 100 ms after an outage | 0, 1, 0, 1 |
+
+Leases of 3 s survived all three. We keep the rule, since a late handover is better than an expired lease.
+Making up the slow time afterwards is not safe: a lease that was granted meanwhile would end while its holder believed in it.

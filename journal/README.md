@@ -19,6 +19,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.
 - [what-run-changed](what-run-changed.md): the command lost its access to files; it misses late mounts and gets a group's signal twice (both open).
+- [run-without-threads](run-without-threads.md): at a limit on processes, a warning killed the command, and `run` exited 2.
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 
 ### Libraries

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
 #include <thread>
 
 #include "base/error.h"
@@ -22,13 +23,15 @@ constexpr Millis kMinTtl = 1s;  // A sixteenth of it is the time that processes 
 // release. Its destructor waits for them.
 class Stderr {
  public:
-  void say(const char* line) {
+  void say(const char* line) try {
     writers_.emplace_back([line = std::string_view(line)] {
       sigset_t all;  // Or SIGPIPE would kill the wrapper, and the command with it.
       ::sigfillset(&all);
       ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
       std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
     });
+  } catch (const std::system_error&) {
+    // The command may have used up the limit on processes. Only the line is lost.
   }
 
  private:

@@ -32,6 +32,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [who-reads-a-generator](who-reads-a-generator.md): seven more ways in which a Python block had the wrong task.
 - [whose-block](whose-block.md): reading bytecode to find that task refused correct programs, and was undone.
 - [a-readers-children](a-readers-children.md): a child that lost one cancellation outlived a generator's block.
+- [tasks-behind-wait](tasks-behind-wait.md): a Python block did not stop the tasks behind `asyncio.wait` or `as_completed`.
 - [later-pythons](later-pythons.md): a block had no task on Python 3.12 and later.
 - [a-later-loop](a-later-loop.md): a helper took the first row, and the loop over the rest was not cancelled.
 - [a-generator-kept-for-ever](a-generator-kept-for-ever.md): the library's own references kept a dropped generator's lease renewed.

@@ -13,6 +13,7 @@ from ._clock import believe_until, now
 from ._renewer import LONGEST_NAP
 from ._session import Session, at_most, expect
 from ._tasks import (
+    Mark,
     Task,
     Work,
     begins_eagerly,
@@ -92,6 +93,7 @@ class AsyncLease:
         self._doomed = asyncio.Event()  # Set once it can never be HELD again.
         self._guard: asyncio.Handle | None = None  # The next check, while a block is running.
         self._work: Work | None = None  # The block's other tasks, once it has been cancelled.
+        self._mark: Mark | None = None  # On the tasks that were started inside the block.
         # The innermost that the block is in. An outer one's frame would keep it from being dropped.
         self._generator: FrameType | None = None
         self._entry = session.renewer.add(self) if auto_renew else None
@@ -285,6 +287,8 @@ class AsyncLease:
         self._doubts = [next_doubt_of(each) for each in self._heirs if self._generator]
         if self._generator:
             self._doubts.append(next_doubt_around(self._generator))
+        else:  # In a generator, it would mark the reader's own tasks too.
+            self._mark = Mark(task)
         self._guard_task(task, task.cancelling())
         self._guard = self._loop.call_soon(self._check_block)
         return self
@@ -315,6 +319,21 @@ class AsyncLease:
     def _children(self) -> list[Task]:
         return self._work.running() if self._work else []
 
+    def _adopt_children(self) -> list[Task]:
+        """A task that gives the lease up is spared, since it may be waiting for a ticket."""
+        if not (self._work and self._mark):
+            return []
+        return self._work.adopt(self._mark, but=self._handed_over_by)
+
+    def _stop_watched(self) -> list[Task]:
+        """What `wait` or `as_completed` left running. Until now the block could stop it itself."""
+        for child in (children := self._adopt_children()):
+            if not child.cancelling():
+                child.cancel()
+        if children and not self._guard:
+            self._guard = self._loop.call_soon(self._check_block)
+        return children
+
     def _check_block(self) -> None:
         """A callback, since a task would need more turns of the loop, and the block gets each."""
         self._guard = None
@@ -335,6 +354,7 @@ class AsyncLease:
         # A cancellation can be lost, as in Python 3.11's `wait_for`, and we cannot tell that from
         # a block that is winding down. So that has a limit.
         elif (nap := max(self.safe_until, self._cancelled_at + self._ttl / 8) - now()) <= 0:
+            self._adopt_children()
             for child in self._children():  # A TaskGroup passes on only the first.
                 child.cancel()
             nap = self._cancel_block(task)
@@ -374,7 +394,7 @@ class AsyncLease:
     async def __aexit__(self, _: object, ending: BaseException | None, __: object) -> None:
         """`gather` ends with its first cancelled child. The others still need the lease."""
         cancelled = None
-        while (children := self._children()) and _caller() is self._task():
+        while _caller() is self._task() and (children := self._children() or self._stop_watched()):
             if self._entry:  # So that the wait has a limit even if the doubt passes.
                 self._session.renewer.remove(self._entry)
             try:
@@ -391,6 +411,9 @@ class AsyncLease:
     async def _leave_block(self, ending: BaseException | None) -> None:
         readers_work = self._work if self._generator and self._cancelled_at is not None else None
         self._let_go_of_work()
+        if self._mark:
+            self._mark.remove()
+            self._mark = None
         standing, self._in_block, self._heirs = self.standing, False, []
         taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
         _winding_down.discard(self)

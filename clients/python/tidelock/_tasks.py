@@ -12,13 +12,16 @@ import itertools
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from types import AsyncGeneratorType, FrameType, FunctionType, MethodType
+from contextvars import Context, ContextVar
+from types import AsyncGeneratorType, FrameType, FunctionType, GeneratorType, MethodType
 from typing import Any
 
 from . import errors
 
 Task = asyncio.Task[Any]
 _WAIT_FOR = getattr(asyncio.wait_for, "__code__", None)
+_WAIT = getattr(getattr(asyncio.tasks, "_wait", None), "__code__", None)
+_AS_COMPLETED = getattr(asyncio.as_completed, "__code__", None)
 _END_OF_GROUP = getattr(asyncio.TaskGroup.__aexit__, "__code__", None)
 _RESUMABLE = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR | inspect.CO_GENERATOR
 # What `anext`, `athrow` and `aclose` give. Each refers first to what it runs.
@@ -69,6 +72,53 @@ def _awaited_by(task: Task) -> Iterator[Task]:
             todo += getattr(future, "_children", ())
 
 
+def _watched_in(step: object, frame: FrameType) -> Iterator[object]:
+    """What a coroutine waits for with `wait` or `as_completed`, which pass no cancellation on."""
+    if frame.f_code is _WAIT:
+        yield from frame.f_locals.get("fs", ())
+    todo, seen = gc.get_referents(step), set()
+    while todo:
+        kind = type(each := todo.pop())
+        if kind is GeneratorType and each.gi_code is _AS_COMPLETED:
+            yield from each.gi_frame.f_locals.get("todo", ()) if each.gi_frame else ()
+        elif kind is getattr(asyncio.tasks, "_AsCompletedIterator", None):  # From Python 3.13 on.
+            yield from getattr(each, "_todo", ())
+        elif (kind is GeneratorType or kind is enumerate) and each not in seen:
+            seen.add(each)
+            todo += gc.get_referents(each)
+
+
+def _context_of(task: Task) -> Context | None:
+    if sys.version_info >= (3, 12):
+        return task.get_context()
+    return next((each for each in gc.get_referents(task) if type(each) is Context), None)
+
+
+class Mark:
+    """Tells the tasks that are started from now on, by this task or by those, from all others."""
+
+    def __init__(self, task: Task) -> None:
+        self._variable = ContextVar[bool]("tidelock_block")
+        self._token, self._own = self._variable.set(True), _context_of(task)
+
+    def remove(self) -> None:
+        with contextlib.suppress(ValueError):  # Another task ends the block.
+            self._variable.reset(self._token)
+
+    def is_in(self, context: Context | None) -> bool:
+        return context is not None and context is not self._own and self._variable in context
+
+    def covers(self, task: Task) -> bool:
+        """Has the task the mark, and so has each that its cancellation would reach?"""
+        todo, seen = [task], {task}
+        while todo:
+            if not self.is_in(_context_of(each := todo.pop())):
+                return False
+            todo += (found := {*_awaited_by(each)} - seen)
+            seen |= found
+        return True
+
+
 class Work:
     """Each task that a cancelled task waits for, directly or not, now or later, until it ends.
 
@@ -79,6 +129,8 @@ class Work:
     def __init__(self) -> None:
         self._roots: weakref.WeakSet[Task] = weakref.WeakSet()
         self._tasks: set[Task] = set()
+        self._watched = weakref.WeakKeyDictionary[Task, Context | None]()  # They may be anybody's.
+        self._adopted_for: set[Mark] = set()  # Since the last addition to those.
 
     def running(self) -> list[Task]:
         return [task for task in self._tasks if not task.done()]
@@ -89,6 +141,25 @@ class Work:
             self._tasks.discard(root)
             self._look(root)
 
+    def adopt(self, mark: Mark, but: object) -> list[Task]:
+        """Adds the marked tasks that it has waited for with `wait` or `as_completed`."""
+        if mark in self._adopted_for:
+            return []
+        self._adopted_for.add(mark)
+        marked = {task for task, context in self._watched.items() if mark.is_in(context)}
+        others = marked.difference(self._tasks, self._roots, [but])
+        found = [task for task in others if not task.done() and mark.covers(task)]
+        self._tasks.update(found)
+        self._look(*found)
+        return found
+
+    def _note_watched(self, task: Task) -> None:
+        for step, frame in _coroutines(task):
+            for each in _watched_in(step, frame):
+                if isinstance(each, asyncio.Task) and each not in self._watched:
+                    self._watched[each] = _context_of(each)
+                    self._adopted_for.clear()
+
     def _look(self, *todo: Task) -> None:
         while todo:
             found: set[Task] = set()
@@ -98,6 +169,7 @@ class Work:
                     self._tasks.discard(task)
                     continue
                 found.update(_awaited_by(task))
+                self._note_watched(task)
                 _after_next_step(task, weakref.WeakMethod(self._look))
             todo = tuple(task for task in found - self._tasks if task not in self._roots)
             self._tasks.update(todo)

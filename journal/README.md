@@ -55,6 +55,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [held-after-close](held-after-close.md): Go and Python called a lease held that nothing renewed.
 - [errors-kept-dropped-leases](errors-kept-dropped-leases.md): cycles in the tracebacks of Python kept them renewed.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
+- [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
 

@@ -51,6 +51,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
   The [children of a generator's reader](a-readers-children.md) are cancelled again in the same way, so a long clean-up there needs a shield too.
 - A Python block that is cancelled for doubt [keeps its name](released-under-a-thread.md) until its last `safe_until`, and so do the blocks around and inside it, and those of the generators that its task holds, or whose reader gets its error.
 - A Python block in doubt also stops [its own tasks behind `asyncio.wait`](tasks-behind-wait.md) or `as_completed`, even one that was meant to stay.
+- A Go lease has [eight more timers](busy-go.md), which each renewal sets again.
 - An eager Python task [pauses for one turn](later-pythons.md) of the loop if it enters a block before its first wait.
 - While a generator's block is in doubt and has no task, the library [looks for its loop](a-later-loop.md) in every task, ten times a second.
 - Python sets up [256 ordinary calls](a-burst-of-python-calls.md) in a turn of its event loop, so a call behind a burst is refused later, within its `retry_for`. Closing a client behind a burst of over 5,000 writes finishes fewer of them.

@@ -49,6 +49,7 @@ type Lease struct {
 	ending   Standing        // Empty until it is Lost or GivenUp.
 	spell    context.Context // For the present spell of being Held, or the last.
 	doubt    func(cause error)
+	alarms   *alarms // Those of the spell.
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
@@ -133,10 +134,20 @@ func (l *Lease) renew(ctx context.Context, ttl time.Duration, dueAt Instant) err
 	case errors.Is(err, ErrGone):
 		l.end(Lost)
 	}
-	if l.review() == Held && l.spell.Err() != nil {
-		l.beginSpell()
-	}
+	l.keepSpell()
 	return err
+}
+
+// keepSpell gives a lease that is Held a spell that lasts until its next doubt.
+func (l *Lease) keepSpell() {
+	if l.review() != Held {
+		return
+	}
+	if l.spell.Err() != nil {
+		l.beginSpell()
+	} else {
+		l.alarms.set(l.until.Add(-l.ttl / 4))
+	}
 }
 
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
@@ -233,10 +244,15 @@ func (l *Lease) review() Standing {
 func (l *Lease) beginSpell() {
 	l.spell, l.doubt = withCancelCause(l.client.open)
 	doubtAt := func() Instant { return l.SafeUntil().Add(-l.ttl / 4) }
-	go func(spell context.Context) {
+	l.alarms = &alarms{lease: l, doubt: l.doubt}
+	l.alarms.set(l.until.Add(-l.ttl / 4))
+	go func(spell context.Context, alarms *alarms) {
 		for sleepUntil(spell, doubtAt) && l.Standing() == Held {
 		}
-	}(l.spell)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		alarms.stop()
+	}(l.spell, l.alarms)
 }
 
 func (l *Lease) keepRenewing(ctx context.Context) {

@@ -1,0 +1,37 @@
+# Hundreds of goroutines that compute starve a Go holder
+
+**Found by:** an independent tester of the clients.
+
+Go has no priorities. A goroutine that lands in a run queue waits 10 to 20 ms for each one ahead of it that computes.
+
+## A derived context outlived `SafeUntil`
+
+**How it showed.** With 300 to 1,000 goroutines on two cores, a context from `context.WithTimeout(lease.Context(), …)` stayed alive for up to 15 s in the next holder's lease (D15).
+
+**Cause.** The lease's own context reads the clock when it is asked, but a derived one never asks its parent. So it depended on one goroutine, which woke every 100 ms, and had only to be queued once.
+
+**Fix, in part.** Go runs a timer's goroutine next, unless a later timer displaces it. So each lease has eight independent timers between its doubt and its `SafeUntil`, and any of them cancels the context.
+They do so before they take the lease's mutex: a first version waited for it, and in each of its late rounds somebody in the run queue held it.
+
+| late rounds, with 1,000 goroutines on two cores | before | after |
+|---|---|---|
+| one lease that is never renewed | 8 of 25 | 3 of 50 |
+| the tester's program, with a rival (after: cut off as well) | 1 of 8 | 0 of 20 |
+
+**Test.** `TestADerivedContextEndsThough…` and `TestAnAlarmEndsNeither…`, in `clients/go/busy_test.go`.
+
+**Cost.** Eight timers for each lease, which each renewal sets again.
+
+**Still open.** Of the timers that fall due together only the last runs at once, so with many leases most are still late. And any goroutine can be preempted. `TestManyDerivedContextsEndInTime…`
+Only the goroutines that compute are sure to run, so they must ask the lease's own context, or `Safe`.
+
+## Renewals starve: still open
+
+**How it showed.** Beside 200 such goroutines on two cores, a lease of 3 s lapsed on a healthy cluster (P7a), in 3 runs of 3. No belief was wrong.
+
+**Cause.** A renewal passes through the goroutines that renew, send and receive, and can wait for the whole queue at each.
+
+**What was tried.** A read deadline of 5 ms, so that a timer wakes the receiver, and timers that did the sender's work every 25 ms. The lease still expired in 3 runs of 3.
+Presumably the network poller puts the receiver in the global queue as soon as an answer comes, and no timer takes it out. A process of its own for renewals, as [in Python](busy-python.md), was not tried.
+
+**Test.** `TestALeaseStaysSafeBesideACrowd`, which is expected to fail.

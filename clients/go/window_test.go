@@ -227,6 +227,13 @@ func TestTheBatchIsPromotedWhenAnUrgentWriteNeedsItsNumbers(t *testing.T) {
 	for token := Token(1); token < maxInFlight; token++ {
 		c.renewDetached(token)
 		c.answer(c.next(), renewed{})
+		// Until a finished write has left the window it has two places, and the next could find none.
+		w := &c.session.window
+		eventually(t, func() bool {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			return len(w.renewals) == 0
+		})
 	}
 	c.renewDetached(maxInFlight)
 	again := c.next()

@@ -21,8 +21,13 @@ The other `review-of-*` files judge most of the changes, and their verdicts stan
 
 - The frontend fuzzer allows twice the backlog (fd671e3). That is a [cost of the fix](review-of-flow.md).
 - The model `loss.pml` excuses a dropped write once a sleeping sequencer has stamped. At deb9149 it [assumed that away](review-of-histories.md#the-changed-tests).
-- `Commands.UpStops…` takes any token, and no longer checks that the one after the restart is the same.
-- `Job.KeepsItsFuse…` had a TTL of 2 s, and its successor has 4 s (1dee206). No reason for that is on record. The successor demands more: the command is dead before the lease passes on.
+
+**Two more were looser,** and their owner has since mended them:
+
+- `Commands.UpStops…` took any token. It checks again that the one after the restart is the same. The first token is no longer 1, since it follows the date.
+- `Job.KeepsItsFuse…` had a TTL of 2 s, and its successor has 4 s (1dee206), with no reason on record. The successor demands more: the command is dead before the lease passes on.
+  That leaves about an eighth of the TTL to kill in, and the tests with that demand had 4 s at deb9149 too. With 2 s it passed 22 of 22 runs on a loaded machine, but 250 ms is too little to count on under a sanitizer.
+  So it keeps 4 s, and `Job.DiesWhenAShortLeaseIsRevoked…` has the old 2 s and, like the old test, no deadline.
 
 **Two newer tests** changed between 7e52f1d and 389f8e3. `NeededDisk.AReplicaThatOnlySequencersHear…` keeps its 10 s for both cases and adds a bound, so it is stricter; its old name claimed more than it checked.
 `RecordOfEndedKeys.MayHaveALineThatIsCutShort…` no longer wants silence about zeros, [which was the bug](a-line-of-another-shape.md#zeros-hid-whole-lines), and a new test wants the error.

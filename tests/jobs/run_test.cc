@@ -317,6 +317,22 @@ TEST_P(Job, DiesWhenItsLeaseIsRevokedThoughTheReaperCannotRun) {
   ::waitpid(reaper, nullptr, 0);
 }
 
+// An eighth of this TTL is little time on a loaded machine, so this test sets no deadline.
+TEST_P(Job, DiesWhenAShortLeaseIsRevokedThoughTheReaperCannotRun) {
+  if (GetParam().in_namespace) GTEST_SKIP() << "there the reaper's death is what kills them";
+  Shell wrapper = run("--ttl 2s", kStubborn);
+  wrapper.line();
+  const pid_t reaper = reaper_of(wrapper);
+  if (::ptrace(PTRACE_ATTACH, reaper, nullptr, nullptr) != 0) GTEST_SKIP() << "this needs ptrace";
+  ::waitpid(reaper, nullptr, 0);
+
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
+  const Lease next = client->acquire("job", {.wait = 1min}).wait().value();
+  EXPECT_TRUE(eventually([&] { return tree_is_dead(); }));
+  ::kill(reaper, SIGKILL);
+  ::waitpid(reaper, nullptr, 0);
+}
+
 TEST_P(Job, DiesWhenTheWrapperIsFrozenAndTheReaperIsKilled) {
   expect_dead_before_the_lease_passes([](Shell& wrapper) {
     const pid_t reaper = reaper_of(wrapper);  // This is slow, and the fuse must not blow first.

@@ -138,6 +138,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-crash-loop-that-answers-ticks](a-crash-loop-that-answers-ticks.md): a leader that heard no other sequencer never made way.
 - [far-replicas](far-replicas.md): **partly open.** A replica that was 25 ms away never fetched a snapshot, and longer round trips kept elections from ending.
 - [short-ticks-and-far-sequencers](short-ticks-and-far-sequencers.md): **partly open.** With sequencers 250 ms away, one failover set off others without end.
+- [far-from-the-operator](far-from-the-operator.md): **partly open.** The commands never heard a replica that was over 200 ms away.
 - [a-slow-donor](a-slow-donor.md): a needed laggard waited 20 s for a snapshot from a very slow disk.
 - [a-leader-that-grew-far](a-leader-that-grew-far.md): **open.** A leader that alone is far makes its own failover slow.
 - [losses-behind-a-slow-disk](losses-behind-a-slow-disk.md): a leader that got no large datagrams stayed in office.

@@ -45,6 +45,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - In a namespace, `run` has [one more process](run-and-the-last-unmount.md), which is idle.
 - `run` [waits for its release](run-and-its-lease.md), so in an outage it exits up to 10 s later.
 - A command whose pipe has no reader exits 4. A `--hold` that a script started with `&` outlives Ctrl-C.
+- With a `failure_timeout` over 200 ms, a command that waits [takes up to 300 ms longer](far-from-the-operator.md) for each survey while a machine is silent.
 - With one sequencer, `wait-healthy` exits 1. An `init` or `restore` waits up to 30 s for another of the same configuration.
 - In C++, `key_file` is optional, and a call on a closed client fails as `kInvalid`. In all three libraries, a detached lease answers only to its handle. A Python block raises if another task or thread gives its lease up.
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL. A cancelled block ends only when all the children of its `gather` have.

@@ -81,7 +81,8 @@ void Lookout::look() {
   follow_key_file();
   draft_.config = line_->config;
   draft_.keyring = line_->keys.key();
-  draft_.status = line_->prober->probe(line_->surveyor.survey(kSurveyPatience));
+  const Duration patience = std::max(kSurveyPatience, line_->surveyor.survey_patience());
+  draft_.status = line_->prober->probe(line_->surveyor.survey(patience));
   draft_.history.add(draft_.status, draft_.at, wall_time());
   note_retirement();
   read_principals();

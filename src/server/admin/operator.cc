@@ -1,5 +1,6 @@
 #include "server/admin/operator.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "net/clock.h"
@@ -71,10 +72,16 @@ ClusterStatus Operator::survey(Duration patience) {
   return status;
 }
 
+// A cluster with far servers has a longer failure_timeout.
+Duration Operator::survey_patience() const {
+  return std::clamp<Duration>(config_.protocol.failure_timeout, kMinSurveyPatience,
+                              kMaxSurveyPatience);
+}
+
 ClusterStatus Operator::await(const Wanted& wanted, Duration patience) {
   const Instant give_up_at = net::now() + patience;
   while (true) {
-    ClusterStatus status = survey(kSurveyPatience);
+    ClusterStatus status = survey(survey_patience());
     if (wanted(status) || net::now() >= give_up_at) return status;
     std::this_thread::sleep_for(kAskAgainAfter / 4);
   }

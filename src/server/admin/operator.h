@@ -17,6 +17,8 @@ class Operator {
 
   // Returns when every server has answered or proved to be down, or after `patience`.
   ClusterStatus survey(Duration patience);
+  // For one of a series of surveys. A server whose round trip is longer counts as silent.
+  [[nodiscard]] Duration survey_patience() const;
   // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
   ClusterStatus await(const Wanted& wanted, Duration patience);
   // Sends it once. It takes effect only if that server has just answered a survey.
@@ -29,7 +31,8 @@ class Operator {
 
  private:
   static constexpr Duration kAskAgainAfter = 20ms;
-  static constexpr Duration kSurveyPatience = 200ms;
+  static constexpr Duration kMinSurveyPatience = 200ms;
+  static constexpr Duration kMaxSurveyPatience = 500ms;  // As long as `status` waits.
 
   void watch_socket();
 

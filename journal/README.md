@@ -87,6 +87,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-backup-during-a-view-change](a-backup-during-a-view-change.md): it could lack an acknowledged write.
 - [logged-but-not-executed](logged-but-not-executed.md): `shorten-wait` overlooked a lease that every log held, and `backup` hung at `halt_at_slot`.
 - [a-heartbeat-of-another-set](a-heartbeat-of-another-set.md): after one, a replica never logged a stamp again.
+- [a-replaced-machine-that-leads](a-replaced-machine-that-leads.md): **partly open.** `status` blamed an election, and still exits 3, though the cluster serves.
 - [a-marker-of-a-later-history](a-marker-of-a-later-history.md): elections ignored it, and `status` judged markers by another rule.
 - [a-marker-of-a-set-that-never-granted](a-marker-of-a-set-that-never-granted.md): it stops intact disks. Still open.
 - [a-marker-of-another-layout](a-marker-of-another-layout.md): an upgrade misread it, and condemned intact disks.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "server/admin/backup.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -69,6 +70,22 @@ TEST_F(Diagnosing, AClusterThatAnswersNothingIsNotServing) {
   status.sequencers[0]->status.stalled = true;
   EXPECT_FALSE(status.serving());
   EXPECT_THAT(first().problem, HasSubstr("none is answered"));
+}
+
+TEST_F(Diagnosing, AReplacedMachineThatStillLeadsIsNamed) {
+  status.replicas[0]->status = {};
+  status.replicas[0]->status.incarnation = {7};
+  EXPECT_THAT(first().problem, HasSubstr("than the one that answers as replica 0"));
+  EXPECT_THAT(first().advice, HasSubstr("the old machine leads"));
+
+  for (const int index : {1, 2}) status.replicas[index]->status.phase = Phase::kChangingView;
+  EXPECT_THAT(first().problem, HasSubstr("changing view"));
+}
+
+TEST_F(Diagnosing, AClusterServesThoughAReplacedMachineLeads) {
+  status.replicas[0]->status = {};
+  status.replicas[0]->status.incarnation = {7};
+  KNOWN_ISSUE(status.serving());
 }
 
 TEST_F(Diagnosing, AClusterThatHasJustStalledIsNotHealthy) {

@@ -159,6 +159,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [false-health](false-health.md): `wait-healthy` approved stops that took the service down.
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.
 - [monitors-socket](monitors-socket.md): the monitor reported an outage that was not there, or never found its cluster.
+- [a-long-list-of-principals](a-long-list-of-principals.md): **open.** With many principals and slow disks, the monitor says that it has stopped looking.
 - [rejections-ended-passes](rejections-ended-passes.md): a server with an old key file locked everybody out of the monitor.
 - [controllers-and-replaced-replicas](controllers-and-replaced-replicas.md): after `replace` of every replica, a controller killed no frozen sequencer.
 - [controller-that-cannot-adopt](controller-that-cannot-adopt.md): it forced several failovers a second.

@@ -1,9 +1,4 @@
-import contextlib
 import mmap
-import os
-import threading
-import time
-from collections.abc import Iterator
 
 from .errors import ConfigError
 
@@ -29,49 +24,3 @@ class ForkDetector:
     @property
     def in_child(self) -> bool:
         return not self._page[0]
-
-
-# A child would inherit the C library's locks from a lookup, so forks and lookups take turns. One
-# that takes longer than this is waiting for a name server, and holds no lock.
-_PATIENCE = 0.25
-# When each began, by thread. A lock of our own would be lost if a signal handler raised.
-_forks: dict[int, float] = {}
-_lookups: dict[int, float] = {}
-
-
-def _any_recent(begun: dict[int, float]) -> bool:
-    return any(time.monotonic() < each + _PATIENCE for each in begun.copy().values())
-
-
-def _before_fork() -> None:
-    while True:
-        _forks[threading.get_ident()] = time.monotonic()
-        if not _any_recent(_lookups):
-            return
-        time.sleep(0.001)
-
-
-def _in_child() -> None:
-    _forks.clear()
-    _lookups.clear()
-
-
-os.register_at_fork(
-    before=_before_fork,
-    after_in_parent=lambda: _forks.pop(threading.get_ident(), None),
-    after_in_child=_in_child,
-)
-
-
-@contextlib.contextmanager
-def looking_up() -> Iterator[None]:
-    thread, limit = threading.get_ident(), time.monotonic() + 2 * _PATIENCE
-    try:
-        _lookups[thread] = time.monotonic()
-        while _any_recent(_forks) and time.monotonic() < limit:
-            del _lookups[thread]
-            time.sleep(0.001)
-            _lookups[thread] = time.monotonic()
-        yield
-    finally:
-        _lookups.pop(thread, None)

@@ -52,6 +52,8 @@ TEST_F(RecordOfEndedKeys, MayHaveALineThatIsCutShortAnywhere) {
       write(line.substr(0, size) + std::string(zeros, '\0') + line);
       if (zeros == 0) {
         EXPECT_NO_THROW(require_whole_record(config)) << size;
+      } else {
+        EXPECT_THROW(require_whole_record(config), Error) << size;
       }
       std::vector expected{second_version};
       if (size > line.find(';')) expected.insert(expected.begin(), first_version);

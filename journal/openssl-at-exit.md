@@ -6,7 +6,7 @@
 
 **Cause.** OpenSSL frees itself in an `atexit` handler, while the client's thread still needs it.
 
-**Fix.** The library turns that handler off, as it is loaded. None of 630 such programs then crashed.
+**Fix.** The library turns that handler off, as it is loaded, and before the program's own globals are made (a second tester found that gap). None of 630 such programs then crashed.
 
 **Test.** `Crypto.WorksWhileTheProgramExits`.
 

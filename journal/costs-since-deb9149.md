@@ -38,7 +38,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - `revoke-principal` and `rotate-principal` keep a file beside the cluster key. If one exits 4 or is killed, a later `accept-loss` makes its change, even if the cluster never had. Across an accepted loss, a grace ends by the date. `init` makes no more disks once the first `client.key` has been rotated out, nor `restore --replica` once any key has.
 - That file has [a second version](a-line-of-another-shape.md) of its lines, which 9837135 can read too. A damaged line makes `accept-loss` exit 4. A rotation with a grace [first surveys the servers](keys-and-wrong-dates.md), for up to a fifth of its `--timeout`.
 - Without `--force`, `retire-cluster-key` is [refused for a minute](a-retirement-that-forgot.md) after the rotation, or a frontend's start or removal.
-- In a C++ or Python program, `fork` [waits for the library's lookups](a-child-inherited-a-lock.md) of host names: for up to 250 ms if a name server is slow.
+- In a C++ program, `fork` [waits for the library's lookups](a-child-inherited-a-lock.md) of host names: for up to 250 ms if a name server is slow.
 - The C++ library [initializes OpenSSL](openssl-at-exit.md) before `main`, and turns off its clean-up at exit.
 - A Python client with over 100 renewals a second starts a [child process](busy-python.md), which counts as one more client. One that hangs delays a round of renewals by up to 0.75 s.
 - `run` [needs `--no-namespace`](what-run-changed.md) if it may override file permissions or ownership, but may neither make namespaces nor map ids.

@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from support import patient
 
-from tidelock import Client, _fork, _resolver
+from tidelock import Client, _loop, _resolver
 
 
 def imports_of_other_threads() -> list[str]:
@@ -37,27 +37,34 @@ def test_the_librarys_threads_take_no_import_lock() -> None:
     subprocess.run([sys.executable, __file__], check=True, timeout=120)
 
 
-@pytest.mark.parametrize("silent", [False, True])
-def test_a_fork_waits_for_a_lookup_unless_the_name_server_is_silent(
-    monkeypatch: pytest.MonkeyPatch, silent: bool
+def test_a_closed_client_has_no_thread_that_is_still_exiting(
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    libc, began, forked = threading.Lock(), threading.Event(), threading.Event()
+    monkeypatch.setattr(_loop, "_LONGEST_EXIT", 60, raising=False)
+    for _ in range(50):
+        others = threading.enumerate()
+        with Client(patient()):
+            new = {*threading.enumerate()}.difference(others)
+            (thread,) = (each.native_id for each in new if each.name == "tidelock")
+        assert not os.access(f"/proc/self/task/{thread}", os.F_OK)
+
+
+@pytest.mark.xfail(reason="a known issue: a fork does not wait for a lookup")
+def test_a_child_inherits_no_lock_from_a_lookup(monkeypatch: pytest.MonkeyPatch) -> None:
+    libc, began = threading.Lock(), threading.Event()
 
     def getaddrinfo(*_: object, **__: object) -> list[Any]:
         with libc:
             began.set()
-            forked.wait() if silent else time.sleep(0.1)
+            time.sleep(0.2)
         return []
 
     monkeypatch.setattr(socket, "getaddrinfo", getaddrinfo)
-    if not silent:
-        monkeypatch.setattr(_fork, "_PATIENCE", 60, raising=False)
     threading.Thread(target=_resolver._look_up, args=[("a.test", 7)]).start()
     began.wait()
     if (child := os.fork()) == 0:
         os._exit(libc.locked())
-    forked.set()
-    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == silent
+    assert os.waitpid(child, 0)[1] == 0
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 import asyncio
+import os
 import sys
 import threading
+import time
 from collections.abc import Awaitable, Callable, Coroutine
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -10,6 +12,7 @@ from ._fork import ForkDetector
 
 T = TypeVar("T")
 _Wake = Callable[[object], None]
+_LONGEST_EXIT = 1
 
 
 class Loop:
@@ -86,8 +89,15 @@ class Loop:
         def start(_: _Wake) -> None:
             self._stopper = self._stopper or self._loop.create_task(drain())
 
-        if not (self.inherited or sys.is_finalizing()):
-            self._call(start)
+        if not (self.inherited or sys.is_finalizing()) and self._call(start):
+            self._await_exit()
+
+    def _await_exit(self) -> None:
+        """OpenSSL takes a lock as a thread exits, after `join`. A child must not inherit that."""
+        thread, limit = self._thread.native_id, time.monotonic() + _LONGEST_EXIT
+        if thread != threading.get_native_id():
+            while os.access(f"/proc/self/task/{thread}", os.F_OK) and time.monotonic() < limit:
+                time.sleep(0.0002)
 
     def _serve(self) -> None:
         self._loop.run_forever()

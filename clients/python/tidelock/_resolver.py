@@ -9,7 +9,6 @@ import socket
 import threading
 from collections.abc import Callable
 
-from ._fork import looking_up
 from ._frontend_list import Address, KnownFrontends
 from ._stop import Stop
 from .errors import ConfigError
@@ -106,7 +105,6 @@ def _is_ip(host: str) -> bool:
 
 def _look_up(name: Address) -> list[Address]:
     """All the IPv4 addresses or, if there are none, all the IPv6 addresses, in order."""
-    with looking_up():
-        entries = socket.getaddrinfo(*name, type=socket.SOCK_DGRAM)
+    entries = socket.getaddrinfo(*name, type=socket.SOCK_DGRAM)
     found = sorted({(str(entry[4][0]), name[1]) for entry in entries})
     return [each for each in found if family_of(each) == socket.AF_INET] or found

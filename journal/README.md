@@ -176,6 +176,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-short-turn](a-short-turn.md): with a small `confirm_within`, a waiter lost its place within 30 s.
 - [a-truncated-growing-file](a-truncated-growing-file.md): a replica did not notice the truncation of a file that was still growing.
 - [the-wait-for-proxies](the-wait-for-proxies.md): the 30 s ran when they should not, and began again.
+- [a-pause-used-up-the-wait-for-proxies](a-pause-used-up-the-wait-for-proxies.md): leases expired if the proxies woke last from a long pause of all servers.
 - [a-lossy-proxy](a-lossy-proxy.md): a proxy that lost most of its datagrams stayed in service.
 - [a-long-search](a-long-search.md): clients tried many dead proxies too slowly, above all when they were short of CPU.
 - [rationed-hellos](rationed-hellos.md): a key's rotation expired leases during its grace.

@@ -92,6 +92,24 @@ TEST(ProxyOutage, NoLeaseExpiresIfOneProxyReturnsFromAPowerCutLongBeforeTheOther
   EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
 }
 
+// The sequencers stop before they have missed a heartbeat.
+TEST(ProxyOutage, NoLeaseExpiresIfTheProxiesWakeLastFromALongPauseOfAllServers) {
+  Cluster cluster({.proxies = 3});
+  firewall_the_sequencers(cluster);
+  const Holders holders(cluster, 20);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+  cluster.run_for(20ms);
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.pause();
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(35s);
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.resume();
+  for (ReplicaHost& replica : cluster.replicas()) replica.resume();
+  cluster.run_for(5s);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
+}
+
 TEST(ProxyOutage, NoLeaseExpiresWhenNearlyHalfOfManyProxiesDieSideBySide) {
   Cluster cluster({.proxies = 32});
   firewall_the_sequencers(cluster);

@@ -177,6 +177,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-truncated-growing-file](a-truncated-growing-file.md): a replica did not notice the truncation of a file that was still growing.
 - [the-wait-for-proxies](the-wait-for-proxies.md): the 30 s ran when they should not, and began again.
 - [a-pause-used-up-the-wait-for-proxies](a-pause-used-up-the-wait-for-proxies.md): leases expired if the proxies woke last from a long pause of all servers.
+- [proxies-that-the-sequencers-file-lacks](proxies-that-the-sequencers-file-lacks.md): **partly open.** They are not awaited after a power cut, and the runbook left them out.
+- [stopped-lease-time-stretches-a-grace](stopped-lease-time-stretches-a-grace.md): **open.** Slow disks or lost large datagrams keep a rotated key alive.
+- [a-turn-during-a-search](a-turn-during-a-search.md): **open.** A waiter that is looking for a frontend holds late, or loses its turn.
 - [a-lossy-proxy](a-lossy-proxy.md): a proxy that lost most of its datagrams stayed in service.
 - [a-long-search](a-long-search.md): clients tried many dead proxies too slowly, above all when they were short of CPU.
 - [rationed-hellos](rationed-hellos.md): a key's rotation expired leases during its grace.

@@ -8,5 +8,7 @@
 
 **Why it is not fixed.** A heartbeat names neither its process's incarnation nor the number of its threads, so a thread that is gone looks like one that hangs.
 To add either changes the wire format. To guess could expire the leases of a hung thread's clients, which is worse than a late handover that ends by itself.
+No rule in the directory alone tells them apart: a quick restart leaves no silence, and a long silence may be a pause after which one thread hangs.
+A `Forward` does name its thread's incarnation. But it reaches only the sequencer that stamps, and only once that thread has a call, by when another thread of the new process may hang.
 
 **Test.** `WithoutProxies.AStandbyThatRestarts…` is expected to fail. Its controls show the two ways round it: remove fewer than half of the threads, or leave the process stopped for over 30 s.

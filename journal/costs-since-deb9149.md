@@ -19,6 +19,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - Tokens and revisions have 15 digits from the start. A new cluster grants nothing for `max_ttl`, unless `init` made its configuration too or was given `--first`, and its first view comes before a reboot and within a day.
   New keys [in the old ones' folder](new-keys-in-the-old-place.md) always wait, and so do disks that were copied or `chown`ed after `init`.
 - A session lapses after 10 s in which nothing is saved. So a long outage costs one more view, `accept-loss` and `restore` wait for at least 10 s, and **nothing is answered while most disks take 10 s or more for a write**. Slow disks whose replicas also pause may need one more session.
+- A sequencer that was paused [keeps what was left of its wait for dead proxies](a-pause-used-up-the-wait-for-proxies.md), so lease time can be slow once more if it soon stamps again.
 - After a cold start, the election waits until one replica has replayed its log.
 - A rebooted replica votes one round trip and one sync later. If the group needs it, the group also [waits for a verified replica that is behind](review-of-copies.md).
 - Promises and replicas' reports carry [what the marker knows](what-a-marker-still-knows.md), in up to 35 bytes, and reports their last no-op. A group that it shows to have lost saved writes, or a later history, waits for an operator.

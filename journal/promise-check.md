@@ -161,12 +161,14 @@ The load was 4 at its start, and at most 37. The broken run ended the command be
 **Broken: in `steady` with proxies, seed 17724, a handover was 111 ms over its bound** (P8a; P7b, P8b, D44, D55 and D56 share the check or the run). All proxies were drained for 10 s, with no way round them.
 A dead holder's lease passed on 10,215 ms after its deadline, where 10,104 ms were allowed. No answer was wrong, and no lease was lost.
 
-- The restarted proxies first answered the probe 128 ms after the fault's recorded end. From the fault's start to that answer is 10,132 ms, which leaves 83 ms.
-  The check excuses the longer of the fault and the probe's silence, and not their union. Draining proxies answered for the first 2 s, so the fault was the longer, and those 128 ms were not excused.
-- In the 1.2 s from that answer to the handover, the probe had 12 more gaps of 31 to 68 ms. The disk spent 106 ms in slow syncs during this fault, and no process was seen to starve.
+- The draining proxies answered the probe for the first 2 s, and the lease's deadline passed meanwhile. The probe's silence was 8,328 ms in all.
+- A sequencer first answered the probe again, 128 ms after the fault's recorded end. Most proxies were in service 234 ms after that end, and the record shows waits for a CPU of 20 to 80 ms around then.
+- The handover was late by 23 ms less than the time for which most proxies were away.
 
-So the proxies' return probably explains the miss, but **that is not proved, and the miss stands**. The check was left as it is. The same fault was 0.3 ms over its bound in an earlier run.
-The nearest known issue is that lease time is slow after most proxies have been stopped (`DeadProxies.DelayNoHandover`).
+An independent tester of the promises traced it: **the miss is the system's, and is the known issue that lease time is slow while most proxies fail**, draining included (`DeadProxies.DelayNoHandover`).
+P8a adds only the outage, so it allowed 8,428 ms, and the handover was 1.9 s later than its outage. The check excuses the longer of the fault and the probe's silence, so it is more lenient than the promise, and hid all but 211 ms of that.
+Repeated 8 times, the same fault made a handover 1,260 to 1,953 ms later than the probe's silence. With the proxies killed, or only one drained, it was at most 44 ms.
+The check was left as it is: to excuse the proxies' start as well would only hide more of this bug. The same fault was 0.3 ms over its bound in an earlier run.
 After the pause of all sequencers, which missed the bound at b8c2170 and 9837135, the lease passed on in time: after 5,067 ms, with outages of 5,090 ms.
 
 | known | what broke |

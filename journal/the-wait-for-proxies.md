@@ -24,3 +24,4 @@ The servers see the same in both cases up to the first call, so no rule can answ
 A grace is kept in lease time, so a rotated key worked for as long as that was slow or stopped (D50). Each batch now says how much time the slowdown has withheld since the last one, and that
 comes off every grace. An outage still does not count: the operator may not even have the new key yet. A second clock was not built, since it would change the snapshots, and so the backups.
 A batch is one byte longer, and a batch that is lost for good makes a grace late by its part. `DeadProxiesAndFewClients.AKeysGraceEndsOnTime`, `LeaseTime.Withholds…`.
+Lease time that stops while calls are answered [still stretches a grace](stopped-lease-time-stretches-a-grace.md).

@@ -92,6 +92,27 @@ TEST(ProxyOutage, NoLeaseExpiresIfOneProxyReturnsFromAPowerCutLongBeforeTheOther
   EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
 }
 
+TEST(ProxyOutage, NoLeaseExpiresAfterAPowerCutThoughTheSequencersFilesLackTheProxies) {
+  const auto worst_standing_if_listed = [](std::uint8_t listed) {
+    Cluster cluster({.proxies = 3});
+    firewall_the_sequencers(cluster);
+    const Holders holders(cluster, 20);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+    cluster.run_for(1s);
+    for (SequencerHost& sequencer : cluster.sequencers()) {
+      sequencer.list_proxies(listed);
+      sequencer.start();
+    }
+    cluster.run_for(5s);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(3s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing_if_listed(3), Standing::kLapsed);
+  KNOWN_ISSUE(worst_standing_if_listed(0) == Standing::kLapsed);
+}
+
 // The sequencers stop before they have missed a heartbeat.
 TEST(ProxyOutage, NoLeaseExpiresIfTheProxiesWakeLastFromALongPauseOfAllServers) {
   Cluster cluster({.proxies = 3});
@@ -155,6 +176,65 @@ TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderHasOnlyThreeTurnsForTheLongestSea
     keep_stalling(cluster, stall);
     EXPECT_LT(holders.worst_standing(), Standing::kLost);
   }
+}
+
+// Bob is first in line and Cat second. The holder is dead, and its lease ends just after an outage.
+TEST(ProxyOutage, AFirstWaiterThatStillSearchesAfterAnOutageKeepsItsTurn) {
+  const auto turns_lost = [](std::uint64_t seed, Duration left_of_the_lease) {
+    Cluster cluster({.seed = seed, .proxies = 3});
+    firewall_the_sequencers(cluster);
+    std::vector<std::pair<CallPtr, CallPtr>> lines;
+    ClientHost& dead = cluster.add_client();
+    for (int i = 0; i < 24; ++i) {
+      EXPECT_TRUE(cluster.await(dead.acquire(fmt::format("job/{}", i), {.ttl = 3s}))->granted());
+    }
+    const TrueTime outage_at = cluster.world().now() + 3s - left_of_the_lease;
+    for (int i = 0; i < 24; ++i) {
+      const auto wait = [&] {
+        CallPtr call = cluster.add_client({.retry_for = 1h})
+                           .acquire(fmt::format("job/{}", i), {.ttl = 1h, .wait = 1h});
+        cluster.run_for(20ms);
+        return call;
+      };
+      const CallPtr bobs = wait();
+      lines.emplace_back(bobs, wait());
+    }
+    cluster.run_for(outage_at - cluster.world().now());
+    Trap& outage = cluster.trap({[](const Packet&) { return true; }});
+    cluster.proxies()[0].crash();
+    cluster.run_for(3s + seed * 170ms);
+    outage.lift();
+    cluster.run_for(5s);
+    int lost = 0;
+    for (const auto& [bobs, cats] : lines) {
+      EXPECT_NE(bobs->granted(), cats->granted());
+      lost += cats->granted() ? 1 : 0;
+    }
+    return lost;
+  };
+  int lost = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) lost += turns_lost(seed, 120ms);
+  ASSERT_EQ(turns_lost(5, 1500ms), 0);
+  KNOWN_ISSUE(lost == 0);
+}
+
+TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsTurnHoldsInTime) {
+  bool in_time = true;
+  for (Duration offset{}; offset < 200ms; offset += 25ms) {
+    Cluster cluster({.proxies = 3});
+    ASSERT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
+    cluster.run_for(offset);
+    ClientHost& bob = cluster.add_client();
+    const CallPtr bobs = bob.acquire("orphan", {.wait = 1h});
+    cluster.run_for(3s - offset - 20ms);
+    for (ProxyHost& proxy : cluster.proxies()) {
+      if (proxy.address() == bob.frontend()) proxy.crash();
+    }
+    cluster.run_for(120ms);
+    in_time &= bobs->granted();
+    ASSERT_TRUE(cluster.await(bobs)->granted());
+  }
+  KNOWN_ISSUE(in_time);
 }
 
 TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {

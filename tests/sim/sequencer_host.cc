@@ -15,6 +15,7 @@ void SequencerHost::start() {
   nopaxos::Network& network = *this;
   Settings settings = world_.plan.settings;
   settings.sequencers = listed_.value_or(settings.sequencers);
+  settings.proxies = listed_proxies_.value_or(settings.proxies);
   sequencer_ = std::make_unique<Sequencer>(
       settings, index(), network, world_.random.entropy(), [this] { return now(); },
       [this] { return now_counting_suspend(); });

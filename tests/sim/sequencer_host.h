@@ -19,8 +19,9 @@ class SequencerHost final : public FrontendHost {
                  nopaxos::Reason reason = nopaxos::Reason::kFailover);
   void retire();
   void drain() override { retire(); }
-  // From its next start, its configuration has only so many sequencers.
+  // From its next start, its configuration has only so many sequencers, or proxies.
   void list_sequencers(std::uint8_t count) { listed_ = count; }
+  void list_proxies(std::uint8_t count) { listed_proxies_ = count; }
 
   [[nodiscard]] bool up() const override { return sequencer_ != nullptr; }
   [[nodiscard]] bool active() const { return up() && status().active; }
@@ -33,6 +34,7 @@ class SequencerHost final : public FrontendHost {
   void send(nopaxos::Node to, const nopaxos::Message& message) override;
 
   std::optional<std::uint8_t> listed_;
+  std::optional<std::uint8_t> listed_proxies_;
   std::unique_ptr<nopaxos::Sequencer> sequencer_;
   std::vector<Packet> mailbox_;  // Messages between the sequencer and its own frontend.
 };

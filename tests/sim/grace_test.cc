@@ -1,0 +1,64 @@
+// D50: a key's grace ends on time while the cluster serves, and stands still while it is down.
+#include "sim/holders.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+struct Grace : testing::Test {
+  Grace() {
+    runner.use_key(add_principal(cluster, {}));
+    admin.use_key(leases::kOperator);
+  }
+
+  void rotate() {
+    const leases::Administer rotation{"runners", leases::Administer::Rotate{.grace = 5s}};
+    EXPECT_TRUE(cluster.await(admin.write(rotation))->as<leases::Principal>());
+  }
+  bool old_key_works() {
+    return cluster.await(runner.read(leases::Get{"printer"}))->as<leases::Lease>() != nullptr;
+  }
+  // The cluster answers calls throughout.
+  void serve_for(Duration duration) {
+    const TrueTime end = cluster.world().now() + duration;
+    for (; cluster.world().now() < end; cluster.run_for(100ms)) old_key_works();
+  }
+
+  Cluster cluster;
+  ClientHost& runner = cluster.add_client({.retry_for = 1h});
+  ClientHost& admin = cluster.add_client({.retry_for = 1h});
+};
+
+TEST_F(Grace, StandsStillInAnOutageAndThenEnds) {
+  rotate();
+  for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+  cluster.run_for(20s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.resume();
+  serve_for(3s);
+  EXPECT_TRUE(old_key_works());
+  serve_for(4s);
+  EXPECT_FALSE(old_key_works());
+}
+
+TEST_F(Grace, EndsOnTimeThoughEverySyncIsSlow) {
+  rotate();
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(600ms);
+  ASSERT_TRUE(old_key_works());
+  serve_for(10s);
+  KNOWN_ISSUE(!old_key_works());
+}
+
+TEST_F(Grace, EndsOnTimeThoughOneLargeCallKeepsBeingLost) {
+  ClientHost& stubborn = cluster.add_client({.retry_for = 1h});
+  ASSERT_TRUE(cluster.await(stubborn.acquire("first"))->granted());
+  rotate();
+  Trap& fault = cluster.trap(carrying<nopaxos::Stamp>() && larger_than(450));
+  stubborn.write(leases::Acquire{Bytes(255, 'n'), {7}, {.ttl = 1s, .value = Bytes(256, 'v')}});
+  run_until_sprung(cluster, fault);
+  ASSERT_TRUE(old_key_works());
+  serve_for(10s);
+  KNOWN_ISSUE(!old_key_works());
+}
+
+}  // namespace
+}  // namespace tidelock::sim

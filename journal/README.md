@@ -175,7 +175,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-pause-looked-like-distance](a-pause-looked-like-distance.md): after a pause of the sequencers, lease time started 160 ms late.
 - [a-short-turn](a-short-turn.md): with a small `confirm_within`, a waiter lost its place within 30 s.
 - [a-truncated-growing-file](a-truncated-growing-file.md): a replica did not notice the truncation of a file that was still growing.
-- [the-wait-for-proxies](the-wait-for-proxies.md): the 30 s ran when they should not, and began again.
+- [the-wait-for-proxies](the-wait-for-proxies.md): **partly open.** The 30 s ran when they should not, and began again.
 - [a-pause-used-up-the-wait-for-proxies](a-pause-used-up-the-wait-for-proxies.md): leases expired if the proxies woke last from a long pause of all servers.
 - [proxies-that-the-sequencers-file-lacks](proxies-that-the-sequencers-file-lacks.md): **partly open.** They are not awaited after a power cut, and the runbook left them out.
 - [stopped-lease-time-stretches-a-grace](stopped-lease-time-stretches-a-grace.md): **open.** Slow disks or lost large datagrams keep a rotated key alive.

@@ -25,3 +25,14 @@ A grace is kept in lease time, so a rotated key worked for as long as that was s
 comes off every grace. An outage still does not count: the operator may not even have the new key yet. A second clock was not built, since it would change the snapshots, and so the backups.
 A batch is one byte longer, and a batch that is lost for good makes a grace late by its part. `DeadProxiesAndFewClients.AKeysGraceEndsOnTime`, `LeaseTime.Withholds…`.
 Lease time that stops while calls are answered [still stretches a grace](stopped-lease-time-stretches-a-grace.md).
+
+## Still open: the wait can end too soon
+
+**Found by:** an independent tester of the core, at 7e52f1d. In both cases a running holder that could reach only the proxies lost all 20 of its leases (P7c, P5d).
+
+- **A client calls in vain.** Replicas and proxies were down for 38 s, and the proxies returned 5 s after the replicas. A call at a sequencer's frontend keeps the 30 s running even if nothing is answered.
+  The missing rule is that the 30 s stop whenever lease time does. But a standby has no lease time, and to go by whether it hears a majority would miss replicas that are up and do not serve.
+  No fix was tried. `ProxyOutage.NoLeaseExpiresThoughAClientCallsInVain…` is expected to fail.
+- **The proxies had been silent before.** Their links were cut for 0.5 s, and 14 s later they were down for 23 s while another client was served. A proxy counts for no longer than it has run without a break,
+  and its heartbeats name no incarnation, so a silence of 300 ms looks like a crash. To drop that rule would let one proxy that keeps crashing slow all handovers, and to name the incarnation changes the wire format.
+  `ProxyOutage.OfUnderHalfAMinute…` is expected to fail.

@@ -76,6 +76,49 @@ TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughAnotherClientIsServedThroughout) {
   KNOWN_ISSUE(worst == Standing::kLapsed);
 }
 
+TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasAreDownToo) {
+  const auto worst_standing = [](bool calls) {
+    Cluster cluster({.proxies = 3});
+    ClientHost& visitor = cluster.add_client({.retry_for = 1s});
+    firewall_the_sequencers(cluster);
+    const Holders holders(cluster, 20);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+    for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+    for (int i = 0; i < 35; ++i, cluster.run_for(1s)) {
+      if (calls) visitor.read(leases::Get{"printer"});
+    }
+    cluster.run_for(3s);
+    for (ReplicaHost& replica : cluster.replicas()) replica.start();
+    cluster.run_for(6s);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(3s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing(false), Standing::kLapsed);
+  KNOWN_ISSUE(worst_standing(true) == Standing::kLapsed);
+}
+
+TEST(ProxyOutage, OfUnderHalfAMinuteExpiresNoLeaseThoughTheProxiesFellSilentOnceBefore) {
+  const auto worst_standing = [](Duration silence) {
+    Cluster cluster({.proxies = 3});
+    ClientHost& visitor = cluster.add_client();
+    firewall_the_sequencers(cluster);
+    const Holders holders(cluster, 20);
+    cluster.run_for(30s);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
+    cluster.run_for(silence);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
+    cluster.run_for(14s);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+    for (int i = 0; i < 23; ++i, cluster.run_for(1s)) visitor.read(leases::Get{"printer"});
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(3s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing(10ms), Standing::kLapsed);
+  KNOWN_ISSUE(worst_standing(500ms) == Standing::kLapsed);
+}
+
 TEST(ProxyOutage, NoLeaseExpiresIfOneProxyReturnsFromAPowerCutLongBeforeTheOthers) {
   Cluster cluster({.proxies = 16});
   firewall_the_sequencers(cluster);

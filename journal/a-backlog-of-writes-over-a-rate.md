@@ -14,11 +14,13 @@ Without that last bound, the Python case still lost 68 to 92 leases, since its b
 **Tests.** `RateOfOneHolder.ItsOwnCostlyWrites…`, `Window.BatchesOfCostlyWrites…` and the twins in Go and Python. On real processes, none of the cases above loses a lease now.
 
 **Cost.** A round trip carries at most 22 revokes, 32 `acquire_all` of 16 names, 64 lists or 103 watches, where it carried 128, and a burst takes two round trips to get there.
-That is less than the default rate allows once a round trip takes 50 ms, so more of a long backlog of them then ends as not executed. Other requests are batched as before.
+That is less than the default rate allows once a round trip takes 50 ms, so more of a long backlog of them then ends as not executed. Other requests are batched as before, but wait behind that backlog.
+With syncs of 250 ms and 256 revokes under way, an independent tester saw 76 to 98 of them fail, and some reads behind them, where none had. With 64 under way none failed.
 
 ## Still open
 
 At a very low rate even 256 units are too many. At a rate of 30, a client with 20 leases, a few waits and 128 acquires under way lost most of its leases. `RateOfOneHolder.ItsOwnPlainWrites…` is expected to fail.
+The bound also leaves out a request's length, which the rate charges for. An independent tester lost 3 to 56 of 100 leases to 128 acquires with long names and values, at a rate of 150 (`…ItsOwnLongWrites…`). Counting the length was not tried.
 By arithmetic, a batch that has grown to 1,024 units does the same if the rate then drops below some 200.
 Two smaller bounds were tried in the simulator, on 216 mixes of leases, waits and backlogs at rates from 30 to 100.
 

@@ -62,7 +62,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A frontend whose link keeps losing renewals [probes](a-lossy-proxy.md#most-proxies-were-lossy) up to 800 times a second.
 - Lease time [starts later](sessions-drained-leases.md) in a session that follows a stall, by 20 to 40 ms and one save; by more if frontends are far away. Any other session stamps about 70 more ticks.
   It stands still for as long as any client's batches [keep being lost](sessions-drained-leases.md#one-large-call-stops-lease-time).
-- A batch is [bounded in cost](a-backlog-of-writes-over-a-rate.md), so a round trip carries at most 22 revokes, 32 `acquire_all` of 16 names, 64 lists or 103 watches.
+- A batch is [bounded in cost](a-backlog-of-writes-over-a-rate.md), so a round trip carries at most 22 revokes, 32 `acquire_all` of 16 names, 64 lists or 103 watches. With slow disks, hundreds of them at once can time out, and so can the calls behind them.
 - Over a rate, a client with up to 32 waits has [only four polls out](polls-ahead-of-renewals.md), and none behind a long backlog of writes, which can cost it turns. While its reads starve, it polls once a second. A waiter that never hears in time [keeps the name](turn-given-back-after-an-outage.md) for eight round trips.
 - At `--max-results`, a client can keep [2 KiB more](a-reserve-full-of-busy-answers.md) of results, and its ordinary calls wait while one of its writes waits for room.
 - A dead waiter's place takes up room for [a second longer](a-short-turn.md).

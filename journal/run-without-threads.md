@@ -9,4 +9,6 @@ and exited 2, which says that the command never started (D20).
 
 **Fix.** Such a warning is dropped. The command is stopped as usual, and the exit code is true.
 
+A tester of that fix found its sibling: an interrupted `--hold` or `campaign` exited 2, for want of the thread that limits its wait for the release. It now releases as it closes, and exits 4, since that is not confirmed.
+
 **Test.** `tests/faults/run_without_threads.py`.

@@ -114,6 +114,18 @@ TEST(RateOfOneHolder, ItsOwnPlainWritesLeaveItSafeThoughTheRateIsTiny) {
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }
 
+TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafe) {
+  Cluster cluster;
+  const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 150}));
+  ASSERT_EQ(keeper.worst_standing(), Standing::kHeld);
+  for (int i = 0; i < 256; ++i) {
+    keeper.host().acquire(fmt::format("free/{:0200}", i),
+                          {.ttl = 1min, .value = std::string(256, 'v')});
+  }
+  cluster.run_for(18s);
+  KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
+}
+
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {
   std::deque<Flooder> flooders;
   for (const Address proxy : addresses_of_proxies(cluster)) {

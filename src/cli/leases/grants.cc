@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <cstdlib>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -74,14 +75,19 @@ class Keeper {
   }
 
   // Once the client has closed.
-  void finish() const { scribes_.finish(deadline_.joinable() ? net::now() + kLastLines : kNever); }
+  void finish() const { scribes_.finish(interrupted_ ? net::now() + kLastLines : kNever); }
 
  private:
   static constexpr Duration kLastLines = 100ms;
 
   Exit release(std::vector<Lease>& leases) {
     const Lease& first_to_end = *std::ranges::min_element(leases, {}, &Lease::safe_until);
-    deadline_ = exit_at(first_to_end.safe_until(), Exit::kUnknown);
+    interrupted_ = true;
+    try {
+      deadline_ = exit_at(first_to_end.safe_until(), Exit::kUnknown);
+    } catch (const std::system_error&) {  // The client still releases them as it closes.
+      return fail(options_, Exit::kUnknown, "no thread could be started to await the release");
+    }
     Exit exit = Exit::kDone;
     for (Lease& lease : leases) {
       exit = std::max(exit, conclude(options_, lease.release(), [&](Released) {
@@ -95,6 +101,7 @@ class Keeper {
   Doorbell& doorbell_;
   Scribes scribes_;
   std::mutex exiting_;
+  bool interrupted_ = false;
   std::jthread deadline_;  // For a release that gets no answer.
 };
 

@@ -30,9 +30,9 @@ Lease time that stops while calls are answered [still stretches a grace](stopped
 
 **Found by:** an independent tester of the core, at 7e52f1d. In both cases a running holder that could reach only the proxies lost all 20 of its leases (P7c, P5d).
 
-- **A client calls in vain.** Replicas and proxies were down for 38 s, and the proxies returned 5 s after the replicas. A call at a sequencer's frontend keeps the 30 s running even if nothing is answered.
-  The missing rule is that the 30 s stop whenever lease time does. But a standby has no lease time, and to go by whether it hears a majority would miss replicas that are up and do not serve.
-  No fix was tried. `ProxyOutage.NoLeaseExpiresThoughAClientCallsInVain…` is expected to fail.
+- **A client calls in vain.** Replicas and proxies were down for 38 s, and the proxies returned 5 s after the replicas. A call at a sequencer's frontend kept the 30 s running even if nothing was answered.
+  The missing rule is that the 30 s stop whenever lease time does, but a standby has no lease time. **That case is fixed:** a call now counts only while the sequencer hears a majority (`ProxyOutage.…InVainWhileTheReplicasAreDownToo`).
+  It costs a standby that was cut off from the replicas the rest of its wait, if it then takes over. Replicas that are up and do not serve are still missed, and `…InVainWhileTheReplicasSaveNothing` is expected to fail.
 - **The proxies had been silent before.** Their links were cut for 0.5 s, and 14 s later they were down for 23 s while another client was served. A proxy counts for no longer than it has run without a break,
   and its heartbeats name no incarnation, so a silence of 300 ms looks like a crash. To drop that rule would let one proxy that keeps crashing slow all handovers, and to name the incarnation changes the wire format.
   `ProxyOutage.OfUnderHalfAMinute…` is expected to fail.

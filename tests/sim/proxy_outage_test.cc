@@ -95,6 +95,28 @@ TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasAreDownT
     return holders.worst_standing();
   };
   ASSERT_EQ(worst_standing(false), Standing::kLapsed);
+  EXPECT_EQ(worst_standing(true), Standing::kLapsed);
+}
+
+TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasSaveNothing) {
+  const auto worst_standing = [](bool calls) {
+    Cluster cluster({.proxies = 3});
+    ClientHost& visitor = cluster.add_client({.retry_for = 1s});
+    firewall_the_sequencers(cluster);
+    const Holders holders(cluster, 20);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(1h);
+    for (int i = 0; i < 35; ++i, cluster.run_for(1s)) {
+      if (calls) visitor.read(leases::Get{"printer"});
+    }
+    cluster.run_for(3s);
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(0s);
+    cluster.run_for(15s);
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(3s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing(false), Standing::kLapsed);
   KNOWN_ISSUE(worst_standing(true) == Standing::kLapsed);
 }
 

@@ -14,3 +14,8 @@ It does not affect safety. The story's longest call takes 1.3 s, and the seed pa
 
 **Cost.** If the only sequencer keeps crashing, at least once a second, the leader changes up to five times in 64 s, in vain. With lives of 100 to 400 ms, the longest call then took 0.23 s and not 0.08 s, or 0.9 s if one follower was faulty too.
 With lives of 30 ms and no proxy, a client's retries can keep missing them. That happened before too, and the elections change in which runs it does.
+
+## Still open
+
+**Found by:** an independent tester of the fix. If the sound standby is down when the crashes begin, every replica spends its one step-down in vain. If it then returns unheard by the leader, the old standstill lasts for up to 64 s.
+On real processes, 2 of 8 runs went over 10 s without a grant. No fix was tried. `Standstill.ALeaderThatHasSteppedDownInVain…` is expected to fail.

@@ -396,6 +396,25 @@ TEST(Standstill, ALeaderStepsDownThoughTheSequencerThatKeepsCrashingAnswersTicks
   }
 }
 
+// If the standby comes late, every replica has stepped down once in vain.
+TEST(Standstill, ALeaderThatHasSteppedDownInVainDoesSoAgainForAStandbyThatReturns) {
+  const auto longest = [](bool leader_is_deaf) {
+    Cluster cluster({.settings = {.sequencer_hosts = 2}});
+    SequencerHost& crashing = cluster.sequencer();
+    SequencerHost& standby = cluster.standby();
+    cluster.world().network.delay(touching(crashing) && touching(standby), 20ms);
+    cluster.trap(touching(crashing) && with_clients());
+    standby.crash();
+    keep_restarting(cluster, crashing, 30ms, 31ms);
+    cluster.run_for(10s);
+    if (leader_is_deaf) cluster.trap(from(standby) && to(cluster.leader()));
+    standby.start();
+    return longest_call(cluster, 3s);
+  };
+  ASSERT_LT(longest(false), kProgressBound);
+  KNOWN_ISSUE(longest(true) < kProgressBound);
+}
+
 TEST(Standstill, EachLeaderStepsDownOnlyOnceForASoleSequencerThatKeepsCrashing) {
   Cluster cluster;
   cluster.standby().crash();

@@ -133,6 +133,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [adding-a-sequencer](adding-a-sequencer.md): the session flapped between the old sequencer and the new, and leases expired.
 - [disk-that-cannot-vote](disk-that-cannot-vote.md): a new disk beside a slow one made the group fail over for ever.
 - [hung-leader](hung-leader.md): a leader whose disk hung never stepped down.
+- [a-leader-that-succeeded-itself](a-leader-that-succeeded-itself.md): after SIGTERM it won every election for 2 s, while the others backed off.
 - [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.
 - [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.

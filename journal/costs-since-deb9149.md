@@ -76,6 +76,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - With one of three replicas down and the other two dates apart, a view change takes one more timeout, and takes [the lower date](one-wrong-date-of-three.md). `accept-loss` refuses if they are 10 s apart.
 - A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
 - If the only sequencer keeps crashing, [the leader changes](a-crash-loop-that-answers-ticks.md) up to five times in 64 s, in vain.
+- If all the other replicas have failed lately, or none can stand, [a handover pauses service](a-leader-that-succeeded-itself.md) for up to nine timeouts.
 - `restore` and `init` refuse while [`halt_at_slot` is set](a-leftover-halt.md). Zeros in the record of revocations [count as damage](a-line-of-another-shape.md#zeros-hid-whole-lines), even after a torn write.
 
 ## Speed

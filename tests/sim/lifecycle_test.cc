@@ -24,6 +24,33 @@ TEST(Handover, ALeaderIsSucceededWithoutAnyTimeout) {
   EXPECT_NE(&cluster.leader(), &leader);
 }
 
+TEST(Handover, ALeaderIsSucceededThoughAllTheOthersBackOff) {
+  for (const std::uint8_t replicas : {3, 5}) {
+    Cluster cluster({.settings = {.group = {replicas}}});
+    for (int i = 1; i < replicas; ++i) {
+      ReplicaHost& former = cluster.leader();
+      former.crash();
+      cluster.run_for(10ms);
+      former.start();
+      cluster.run_for(300ms);
+    }
+    ReplicaHost& leader = cluster.leader();
+    const Timing timing = Settings().timing();
+    EXPECT_LT(stall_after(cluster, [&] { leader.hand_over(); }), timing.max_backoff);
+    EXPECT_NE(&cluster.leader(), &leader);
+  }
+}
+
+TEST(Handover, ALeaderReturnsIfNoOtherCanWin) {
+  Cluster cluster;
+  ReplicaHost& leader = cluster.leader();
+  for (const ReplicaHost& other : cluster.replicas()) {
+    if (&other != &leader) cluster.trap(to(other) && carrying<Suspicion>());
+  }
+  EXPECT_LT(stall_after(cluster, [&] { leader.hand_over(); }), 1s);
+  EXPECT_EQ(&cluster.leader(), &leader);
+}
+
 TEST(Handover, ASequencerIsSucceededWithoutAnyTimeout) {
   Cluster cluster;
   const NoFailover no_failover(cluster, {Reason::kSequencerStopping});

@@ -111,6 +111,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-starved-revocation](a-starved-revocation.md): changes of a quota kept a revocation from being made.
 - [the-last-principal](the-last-principal.md): **open.** The 65,535th passes for a key that is not in force.
 - [replaced-key-files](replaced-key-files.md): a rotation took a key file from its owner, or replaced another principal's.
+- [a-linked-key-file](a-linked-key-file.md): a rotation replaced a symbolic link, and left the old key in its target.
 - [a-folder-that-cannot-be-read](a-folder-that-cannot-be-read.md): a rotation ended the old key, and could not write the new one.
 - [monitor-visitors](monitor-visitors.md): visitors with no pass crashed the monitor, or shut out its health checks.
 - [shared-handshakes](shared-handshakes.md): one principal could take all of a frontend's handshakes.

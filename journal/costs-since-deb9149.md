@@ -77,6 +77,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A client's datagram is 4 bytes longer. Each replica and sequencer sends 60 to 70 kB a second more, to try its links.
 - If the only sequencer keeps crashing, [the leader changes](a-crash-loop-that-answers-ticks.md) up to five times in 64 s, in vain.
 - If all the other replicas have failed lately, or none can stand, [a handover pauses service](a-leader-that-succeeded-itself.md) for up to nine timeouts.
+- `rotate-principal` and `write-principal-key` refuse [a symbolic link](a-linked-key-file.md).
 - `restore` and `init` refuse while [`halt_at_slot` is set](a-leftover-halt.md). Zeros in the record of revocations [count as damage](a-line-of-another-shape.md#zeros-hid-whole-lines), even after a torn write.
 
 ## Speed

@@ -37,6 +37,16 @@ class KeyFiles : public Running {
 
 TEST_F(KeyFiles, AnotherPrincipalsIsNotReplaced) { expect_refused(config.client_key); }
 
+TEST_F(KeyFiles, ASymbolicLinkIsNotReplaced) {
+  const fs::path link = folder.path() / "link.key";
+  fs::create_symlink(key, link);
+  expect_refused(link);
+  EXPECT_TRUE(fs::is_symlink(link));
+
+  ASSERT_THAT(patiently("rotate-principal ops " + key + " --grace 0s"), Exits(0, ""));
+  EXPECT_THAT(patiently("get x --key " + link.string()), Exits(0, "holder_count=0"));
+}
+
 TEST_F(KeyFiles, AnotherClustersIsNotReplaced) {
   const nopaxos::Credential same = seal::read_principal_key(key).credential;
   seal::write_key_file(key, to_text(seal::Keyring::generate().issue(same)));

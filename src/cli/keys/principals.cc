@@ -59,6 +59,12 @@ struct Session {
 
   // Call this before asking the cluster, so that its answer is no older than that key.
   void note_key_in(const fs::path& key_file) {
+    // The link would be replaced, and its target's readers left with the old key. To follow it
+    // would let whoever made the link choose where the new key goes.
+    if (std::error_code unknown; fs::is_symlink(key_file, unknown)) {
+      throw Error("{} is a symbolic link; nothing was changed. Name the key file itself",
+                  key_file.string());
+    }
     seal::require_writable(key_file);
     earlier_key = key_in(key_file);
   }

@@ -66,6 +66,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [restore-forgot-a-longer-ttl](restore-forgot-a-longer-ttl.md): going back to an earlier backup gave a lease two holders.
 - [a-key-without-its-record](a-key-without-its-record.md): an `init` that was killed left no word of its `max_ttl`.
 - [restore-and-ipv6](restore-and-ipv6.md): `restore` did not see an old cluster of the other address family.
+- [a-live-cluster-far-away](a-live-cluster-far-away.md): `init` and `restore` did not wait for its answer.
 - [an-unsynced-predecessor](an-unsynced-predecessor.md): a power cut soon after `restore` left a configuration that no server could read.
 - [new-keys-in-the-old-place](new-keys-in-the-old-place.md): a cluster that was made again waited for less than its predecessor had granted.
 - [a-sequencer-that-slept](a-sequencer-that-slept.md): why a session lapses, and counts suspension.

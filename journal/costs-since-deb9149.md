@@ -78,6 +78,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - If the only sequencer keeps crashing, [the leader changes](a-crash-loop-that-answers-ticks.md) up to five times in 64 s, in vain.
 - If all the other replicas have failed lately, or none can stand, [a handover pauses service](a-leader-that-succeeded-itself.md) for up to nine timeouts.
 - `rotate-principal` and `write-principal-key` refuse [a symbolic link](a-linked-key-file.md).
+- `restore` and `init` [wait 1 s](a-live-cluster-far-away.md) for a silent server.
 - `restore` and `init` refuse while [`halt_at_slot` is set](a-leftover-halt.md). Zeros in the record of revocations [count as damage](a-line-of-another-shape.md#zeros-hid-whole-lines), even after a torn write.
 
 ## Speed

@@ -4,6 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "net/clock.h"
+#include "net/udp_socket.h"
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
@@ -169,6 +171,15 @@ TEST_F(Disks, InitRefusesBesideAGroupThatHasBegun) {
   EXPECT_THAT(tidelock("init"), Exits(2, "this cluster has begun"));
   EXPECT_THAT(tidelock("init --replica 4"), Exits(2, "with an empty directory"));
   EXPECT_TRUE(fs::is_empty(config.replicas[4].data));
+}
+
+// A silent replica may only be far away.
+TEST_F(Disks, InitWaitsASecondForASilentReplica) {
+  write_config();
+  const net::UdpSocket silent(config.replicas[0].address.literal().value());
+  const Instant began = net::now();
+  EXPECT_THAT(tidelock("init"), Exits(0, "created"));
+  EXPECT_GE(net::now() - began, 1s);
 }
 
 TEST_F(Disks, InitDoesNotBeginAnOldClusterAgain) {

@@ -352,6 +352,16 @@ TEST_F(Restoring, IsRefusedBesideAClusterOfTheOtherAddressFamily) {
   EXPECT_THAT(restore(), Exits(2, "still runs"));
 }
 
+// A silent server may only be far away.
+TEST_F(Restoring, WaitsASecondForTheOldClusterToAnswer) {
+  start();
+  back_up();
+  power_off();
+  const Instant began = net::now();
+  EXPECT_THAT(restore(), Exits(0, "restored"));
+  EXPECT_GE(net::now() - began, 1s);
+}
+
 TEST_F(Restoring, NeedsNoConfigurationThoughTheOldClusterFollowedAnother) {
   write_config();
   ASSERT_THAT(tidelock("init --first --tokens-above 1000"), Exits(0, "created"));

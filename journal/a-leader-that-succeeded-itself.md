@@ -15,3 +15,6 @@ So it still returns if no other can stand, and later elections do not hold the h
 
 **Cost.** In that state a handover pauses service for the shortest of the others' backoffs, as a crash would: three to nine times `failure_timeout`.
 If no other replica can stand, the pause is nine times `failure_timeout`. Before, `tidelock handover` failed with hardly any pause in both cases.
+
+**Measured.** The tester's rolling restarts had 2 outages in 14 SIGTERMs before the fix, and none in 28 after it, with one view for each handover.
+Seeds 1 to 10,000, and 1 to 2,000 of random lasting faults, all pass before and after.

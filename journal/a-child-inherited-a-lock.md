@@ -7,10 +7,10 @@ In Python with host names, 14 of 70 had one in which no name ever resolved (P5b)
 
 **Cause.** The child inherited a lock that one of the library's threads held: OpenSSL's, while a thread made its contexts; Python's import lock, for the codec of host names or a part of `cryptography`; or one of glibc's in `getaddrinfo`.
 
-A tester of the fix found one more: a Python client's thread takes OpenSSL's lock as it exits, just after `close()`. That hung 1 child in 120.
+A tester of the fix found one more: a Python client's thread takes OpenSSL's lock as it exits, just after `close()`. That hung 1 child in 120. The next tester found the same of the key file's thread, in 4 of 23,600 forks.
 
 **Fix.** In C++, a fork waits until no thread of ours is in such a call (`base/fork_guard.h`). Afterwards none of 1,600 programs had a stuck worker.
-Python imports all that it needs with the library, and `close()` waits until its thread has exited, for up to a second. Go cannot fork without `exec`.
+Python imports all that it needs with the library, and `close()` waits until its thread has exited, for up to a second. The key file's thread no longer uses OpenSSL. Go cannot fork without `exec`.
 
 **Tests.** `ForkGuard.*` and `test_forks.py`.
 

@@ -11,9 +11,10 @@ import time
 from typing import Any
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from support import patient
 
-from tidelock import Client, _loop, _resolver
+from tidelock import Client, _loop, _resolver, _seal
 
 
 def imports_of_other_threads() -> list[str]:
@@ -47,6 +48,30 @@ def test_a_closed_client_has_no_thread_that_is_still_exiting(
             new = {*threading.enumerate()}.difference(others)
             (thread,) = (each.native_id for each in new if each.name == "tidelock")
         assert not os.access(f"/proc/self/task/{thread}", os.F_OK)
+
+
+def test_a_key_is_read_without_openssl(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_seal, "X25519PrivateKey", None)
+    _seal.Key.read(patient().key_file)
+
+
+@pytest.mark.parametrize("top_bit", [0, 2**255])
+def test_the_same_public_keys_are_refused_as_by_openssl(top_bit: int) -> None:
+    of_order_8 = (
+        325606250916557431795983626356110631294008115727848805560023387167927233504,
+        39382357235489614581723060781553021112529911719440698176882885853963445705823,
+    )
+    refused = 0
+    for number in (*range(20), *range(2**255 - 25, 2**255), *of_order_8):
+        point = (number + top_bit).to_bytes(32, "little")
+        try:
+            X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(point))
+        except ValueError:
+            refused += 1
+            assert _seal._has_small_order(point)
+        else:
+            assert not _seal._has_small_order(point)
+    assert refused == 7
 
 
 @pytest.mark.xfail(reason="a known issue: a fork does not wait for a lookup")

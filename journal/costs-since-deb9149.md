@@ -66,6 +66,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - Over a rate, a client with up to 32 waits has [only four polls out](polls-ahead-of-renewals.md), and none behind a long backlog of writes, which can cost it turns. While its reads starve, it polls once a second. A waiter that never hears in time [keeps the name](turn-given-back-after-an-outage.md) for eight round trips.
 - At `--max-results`, a client can keep [2 KiB more](a-reserve-full-of-busy-answers.md) of results, and its ordinary calls wait while one of its writes waits for room.
 - A dead waiter's place takes up room for [a second longer](a-short-turn.md).
+- A standby that was paused, or cut off from the replicas, can [wait for dead proxies again](the-wait-for-proxies.md#still-open-a-standby-can-wait-again) when it takes over.
 - A flapping link can double a handover's delay. While most proxies are dead and hardly anyone calls, lease time stops for longer than 30 s.
 - A frontend's backlog can be twice as large. While a principal's urgent calls use all of its rate, its ordinary calls get a sixteenth of it. A host that needs most of a rate gets only an equal share beside urgent floods.
 - A batch in the log is one byte longer, and a `Forward` one to five. Calls of different cluster keys take separate `Forward`s, and a `HeartbeatReply` names the oldest key in force. The cluster key's file grows by 16 bytes more with each retirement.

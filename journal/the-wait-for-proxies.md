@@ -32,7 +32,17 @@ Lease time that stops while calls are answered [still stretches a grace](stopped
 
 - **A client calls in vain.** Replicas and proxies were down for 38 s, and the proxies returned 5 s after the replicas. A call at a sequencer's frontend kept the 30 s running even if nothing was answered.
   The missing rule is that the 30 s stop whenever lease time does, but a standby has no lease time. **That case is fixed:** a call now counts only while the sequencer hears a majority (`ProxyOutage.…InVainWhileTheReplicasAreDownToo`).
-  It costs a standby that was cut off from the replicas the rest of its wait, if it then takes over. Replicas that are up and do not serve are still missed, and `…InVainWhileTheReplicasSaveNothing` is expected to fail.
+  It costs a standby that was cut off from the replicas the rest of its wait, if it then takes over. Replicas that are up and do not serve are still missed, as when three wait for the rest after a power cut, and `…InVainWhileTheReplicasSaveNothing` is expected to fail.
 - **The proxies had been silent before.** Their links were cut for 0.5 s, and 14 s later they were down for 23 s while another client was served. A proxy counts for no longer than it has run without a break,
   and its heartbeats name no incarnation, so a silence of 300 ms looks like a crash. To drop that rule would let one proxy that keeps crashing slow all handovers, and to name the incarnation changes the wire format.
   `ProxyOutage.OfUnderHalfAMinute…` is expected to fail.
+
+## Still open: a standby can wait again
+
+**Found by:** an independent tester of ec0d20d. The proxies had been dead for 42 s, and handovers were on time again. After a failover, a dead holder's lease of 3 s lasted 29 s (P8a, D44).
+
+- The standby had been paused, or cut off from the replicas, so its own 30 s had stood still. The cut is a regression of ec0d20d. It stays, since the old bug expired running holders' leases.
+- The standby had restarted with a file that lists the proxies, while the stamping sequencer still ran on one that lacks them, and so did not pass on that the wait was over.
+  The runbook's [new procedure](proxies-that-the-sequencers-file-lacks.md) makes that mix usual until both have restarted.
+
+No fix was tried. `DeadProxies.AreNotAwaitedAgainByAStandby…` are expected to fail.

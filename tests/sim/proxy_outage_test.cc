@@ -336,6 +336,38 @@ TEST_F(DeadProxies, AreNotAwaitedAgainAfterASequencerRestarts) {
   EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
+TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyThatWasCutOffFromTheReplicas) {
+  Trap& cut = cluster.trap(to(cluster.standby()) && Filter{[](const Packet& packet) {
+                             return packet.from.kind == Address::Kind::kReplica;
+                           }});
+  cluster.run_for(32s);
+  cut.lift();
+  cluster.run_for(2s);
+  ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
+  cluster.run_for(15s);  // The heir does not renew, so the name is free again.
+  cluster.sequencer().crash();
+  cluster.run_for(2s);
+  KNOWN_ISSUE(Handover(cluster).is_done_within(100ms));
+}
+
+TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyWhoseFileAloneListsThem) {
+  const auto restart = [&](SequencerHost& sequencer, std::uint8_t listed) {
+    sequencer.crash();
+    cluster.run_for(1s);
+    sequencer.list_proxies(listed);
+    sequencer.start();
+    cluster.run_for(2s);
+  };
+  for (SequencerHost& sequencer : cluster.sequencers()) restart(sequencer, 0);
+  cluster.run_for(32s);
+  restart(cluster.standby(), 2);
+  ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
+  cluster.run_for(15s);  // The heir does not renew, so the name is free again.
+  cluster.sequencer().crash();
+  cluster.run_for(2s);
+  KNOWN_ISSUE(Handover(cluster).is_done_within(100ms));
+}
+
 TEST_F(DeadProxies, OneThatRunsForAMomentIsAwaitedForAMoment) {
   cluster.run_for(32s);
   cluster.proxies()[0].start();

@@ -52,7 +52,7 @@ Every lease ends, every principal needs a new key, and every client needs the ne
 - A Python block that outlasts its lease is cancelled again, in its `finally` too, after at least an eighth of the TTL. A cancelled block ends only when all the children of its `gather` have.
   The [children of a generator's reader](a-readers-children.md) are cancelled again in the same way, so a long clean-up there needs a shield too.
 - A Python block that is cancelled for doubt [keeps its name](released-under-a-thread.md) until its last `safe_until`, and so do the blocks around and inside it, and those of the generators that its task holds, or whose reader gets its error.
-- A Python block in doubt also stops [its own tasks behind `asyncio.wait`](tasks-behind-wait.md) or `as_completed`, even one that was meant to stay.
+- A Python block in doubt also stops [its own tasks behind `asyncio.wait`](tasks-behind-wait.md) or `as_completed`, even one that was meant to stay. The tasks of an inner block that it cancels have only the inner lease's time to clean up.
 - A Go lease has [eight more timers](busy-go.md), which each renewal sets again.
 - An eager Python task [pauses for one turn](later-pythons.md) of the loop if it enters a block before its first wait.
 - While a generator's block is in doubt and has no task, the library [looks for its loop](a-later-loop.md) in every task, ten times a second.

@@ -14,9 +14,27 @@ Until then the block can stop the task in its own way. A task is spared if it is
 **Cost.** `asyncio.wait` no longer shields a task that was started inside the block, even one that was meant to stay, such as the reader of a connection that the block opened. Start that before the block, or wait for `shield(task)`.
 The end of 1,000 nested blocks around a wait for 2,000 tasks took 1.2 s.
 
+## What 07e0148 got wrong
+
+**Found by:** an independent tester of the clients.
+
+- **An inner block's tasks worked 3 s into its next holder's lease.** An outer block's doubt now cancelled a child that had a healthy, shorter lease of its own. That block had no work of its own to stop, and the outer one turned to those tasks only after a slow clean-up.
+  Now a block that is cancelled as part of another's work stops its own part of that work: as it ends, it cancels its marked tasks behind `wait`, at any depth, and from its own `safe_until` it cancels them, and the children of its `gather`, until they end.
+  It does not wait for them; the outer block does. So their clean-up has the inner lease's time, and no longer the outer's. `test_an_inner_block_stops_its_tasks_in_its_own_time`
+- **A `gather` behind `wait` or `as_completed` was not opened**, so its tasks worked on. Now it is. `test_a_watched_task_is_stopped`
+- **A job that started its successor inside its block passed on one more context variable in each generation.** Now the variables are used again, and the mark is the value. `test_a_line_of_successors…`
+
+Cost: with 1,000 inner blocks and 2,000 tasks, the end of the outer block takes about 1 s of processor time, where it took 0.4 to 0.5 s.
+These tests, and those named below but for the first, are in `clients/python/tests/test_fan_out_edges.py`.
+
 ## Still open
 
 - A task that the block has started, and is not waiting for when doubt comes, works on: the second in `for task in tasks: await task`, or the pending ones between two calls of `wait`. `test_a_task_stops_though_the_block_has_yet…`
   Stopping every task with the mark was tried. It also stops a shielded task, which the documents promise to spare, and would stop every background task that a library happens to start inside the block.
-- A block in an async generator sets no mark, since a generator runs in its reader's context, and the reader's own tasks would inherit it. Nor does a mark reach the tasks of a block that a helper task entered.
-- A task that awaits an older one is spared, since its cancellation would pass on.
+- A block in an async generator sets no mark, since a generator runs in its reader's context, and the reader's own tasks would inherit it. Nor does a mark reach the tasks of a block that a helper task entered. `test_a_watched_task_is_stopped[in_a_generator]`, `[entered_by_a_helper]`
+  So such a block cannot stop its part of an outer block's work either. That is worse than before 07e0148 if its task is behind the outer block's `wait`, since it was then never cancelled. `test_an_inner_block_without_a_mark…`
+- A task that awaits an older one is spared, since its cancellation would pass on. `[awaits_an_older_task]`
+- Before Python 3.13, `as_completed` is found only in a variable or a loop, or behind `enumerate` or a generator. To find it behind `zip`, `islice` or `list` would take a search of the program's containers after every step, which was not tried. `[completed_in_zip]`
+- Since 07e0148, a task behind `wait` loses its ticket unless it is the very task that gave up the lease of each block around it. To spare every task that waits for a ticket would let it work on afterwards, under a lease in doubt, so that was not done. `test_every_task_that_transfers…`
+- Since 07e0148, the tasks are examined and cancelled in one turn of the loop, which took 2.4 to 6 s for 30,000 and cost another lease of 3 s. Cancelling the oldest first cut 5.8 s to 2.3 s behind a semaphore, but asyncio does not tell a task's age.
+  Spreading them over many turns would let the rest work meanwhile, and was not tried. `test_the_loop_turns_while_a_block_stops…`

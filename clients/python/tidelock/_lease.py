@@ -334,6 +334,19 @@ class AsyncLease:
             self._guard = self._loop.call_soon(self._check_block)
         return children
 
+    def _stop_own_part(self, mark: Mark) -> None:
+        """If another block's doubt has cancelled this one, our name may be free before theirs."""
+        if not (task := self._task()) or task.cancelling() <= self._cancels_before:
+            return
+        for work in list(mark.met_by):
+            if work is not self._work and work.includes(task):
+                while children := work.adopt(mark, but=self._handed_over_by):
+                    for child in children:
+                        if not child.cancelling():
+                            child.cancel()
+                limit = max(self.safe_until, now() + self._ttl / 8)
+                self._stop_later(work.set_limit(mark, limit, slack=self._ttl / 200))
+
     def _check_block(self) -> None:
         """A callback, since a task would need more turns of the loop, and the block gets each."""
         self._guard = None
@@ -410,10 +423,11 @@ class AsyncLease:
 
     async def _leave_block(self, ending: BaseException | None) -> None:
         readers_work = self._work if self._generator and self._cancelled_at is not None else None
-        self._let_go_of_work()
         if self._mark:
+            self._stop_own_part(self._mark)
             self._mark.remove()
             self._mark = None
+        self._let_go_of_work()
         standing, self._in_block, self._heirs = self.standing, False, []
         taken_away, self._generator = self._handed_over and not self._gave_itself_up(), None
         _winding_down.discard(self)

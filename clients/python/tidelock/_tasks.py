@@ -9,10 +9,11 @@ import functools
 import gc
 import inspect
 import itertools
+import math
 import sys
 import weakref
-from collections.abc import Callable, Iterator
-from contextvars import Context, ContextVar
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import Context, ContextVar, Token
 from types import AsyncGeneratorType, FrameType, FunctionType, GeneratorType, MethodType
 from typing import Any
 
@@ -60,16 +61,22 @@ def _awaited_in(frame: FrameType) -> list[object]:
     return []
 
 
-def _awaited_by(task: Task) -> Iterator[Task]:
-    """The tasks that it would cancel in turn: by `await`, `gather`, `wait_for` or a TaskGroup."""
-    todo: list[object] = [getattr(task, "_fut_waiter", None)]
-    for _, frame in _coroutines(task):
-        todo += _awaited_in(frame)
+def _tasks_in(futures: Iterable[object]) -> Iterator[Task]:
+    """The tasks among them, and in each `gather` among them."""
+    todo = list(futures)
     while todo:
         if isinstance(future := todo.pop(), asyncio.Task):
             yield future
         else:
             todo += getattr(future, "_children", ())
+
+
+def _awaited_by(task: Task) -> Iterator[Task]:
+    """The tasks that it would cancel in turn: by `await`, `gather`, `wait_for` or a TaskGroup."""
+    todo: list[object] = [getattr(task, "_fut_waiter", None)]
+    for _, frame in _coroutines(task):
+        todo += _awaited_in(frame)
+    return _tasks_in(todo)
 
 
 def _watched_in(step: object, frame: FrameType) -> Iterator[object]:
@@ -94,19 +101,33 @@ def _context_of(task: Task) -> Context | None:
     return next((each for each in gc.get_referents(task) if type(each) is Context), None)
 
 
+# Used again, or a job that starts its successor inside its block would pass on ever more of them.
+_spare_variables: list[ContextVar["Mark"]] = []
+
+
 class Mark:
     """Tells the tasks that are started from now on, by this task or by those, from all others."""
 
     def __init__(self, task: Task) -> None:
-        self._variable = ContextVar[bool]("tidelock_block")
-        self._token, self._own = self._variable.set(True), _context_of(task)
+        try:
+            self._variable = _spare_variables.pop()
+        except IndexError:
+            self._variable = ContextVar("tidelock_block")
+        self._token: Token[Mark] | None = self._variable.set(self)
+        self._own = _context_of(task)
+        self.met_by: weakref.WeakSet[Work] = weakref.WeakSet()  # They met a task with this mark.
 
     def remove(self) -> None:
-        with contextlib.suppress(ValueError):  # Another task ends the block.
-            self._variable.reset(self._token)
+        token, self._token, self._own = self._token, None, None  # Both lead to older marks.
+        if token:
+            with contextlib.suppress(ValueError):  # Another task ends the block.
+                self._variable.reset(token)
+            _spare_variables.append(self._variable)
 
     def is_in(self, context: Context | None) -> bool:
-        return context is not None and context is not self._own and self._variable in context
+        return (
+            context is not None and context is not self._own and context.get(self._variable) is self
+        )
 
     def covers(self, task: Task) -> bool:
         """Has the task the mark, and so has each that its cancellation would reach?"""
@@ -129,11 +150,28 @@ class Work:
     def __init__(self) -> None:
         self._roots: weakref.WeakSet[Task] = weakref.WeakSet()
         self._tasks: set[Task] = set()
-        self._watched = weakref.WeakKeyDictionary[Task, Context | None]()  # They may be anybody's.
+        self._met: weakref.WeakSet[Task] = weakref.WeakSet()  # Also behind `wait`, so anybody's.
+        self._met_with: dict[Mark, list[weakref.ref[Task]]] = {}
         self._adopted_for: set[Mark] = set()  # Since the last addition to those.
+        self._limits: dict[weakref.ref[Task], float] = {}
 
     def running(self) -> list[Task]:
         return [task for task in self._tasks if not task.done()]
+
+    def includes(self, task: Task) -> bool:
+        return task in self._tasks or task in self._roots
+
+    def set_limit(self, mark: Mark, limit: float, slack: float) -> list[Task]:
+        """Gives the marked part of the work, but for the tasks that have about that limit already.
+
+        A thousand nested blocks would otherwise each go on cancelling every task.
+        """
+        limits, late = self._limits, limit + slack
+        refs = [ref for ref in self._met_with.get(mark, ()) if limits.get(ref, math.inf) > late]
+        tasks = [task for ref in refs if (task := ref()) and task in self._tasks]
+        found = [task for task in tasks if mark.covers(task)]
+        limits.update((weakref.ref(task), limit) for task in found)
+        return found
 
     def follow(self, root: Task) -> None:
         if root not in self._roots:
@@ -146,19 +184,32 @@ class Work:
         if mark in self._adopted_for:
             return []
         self._adopted_for.add(mark)
-        marked = {task for task, context in self._watched.items() if mark.is_in(context)}
-        others = marked.difference(self._tasks, self._roots, [but])
-        found = [task for task in others if not task.done() and mark.covers(task)]
+        marked = (task for ref in self._met_with.get(mark, ()) if (task := ref()))
+        others = [task for task in marked if task not in self._tasks and not task.done()]
+        others = [task for task in others if task not in self._roots and task is not but]
+        found = [task for task in others if mark.covers(task)]
         self._tasks.update(found)
         self._look(*found)
         return found
 
+    def _meet(self, task: Task) -> None:
+        """Files it by its marks, since a thousand blocks may each ask for their own tasks."""
+        if task in self._met:
+            return
+        self._met.add(task)
+        self._adopted_for.clear()
+        ref = weakref.ref(task)
+        for mark in (_context_of(task) or Context()).values():
+            if type(mark) is Mark:
+                if mark not in self._met_with:
+                    self._met_with[mark] = []
+                    mark.met_by.add(self)
+                self._met_with[mark].append(ref)
+
     def _note_watched(self, task: Task) -> None:
         for step, frame in _coroutines(task):
-            for each in _watched_in(step, frame):
-                if isinstance(each, asyncio.Task) and each not in self._watched:
-                    self._watched[each] = _context_of(each)
-                    self._adopted_for.clear()
+            for each in _tasks_in(_watched_in(step, frame)):
+                self._meet(each)
 
     def _look(self, *todo: Task) -> None:
         while todo:
@@ -173,6 +224,8 @@ class Work:
                 _after_next_step(task, weakref.WeakMethod(self._look))
             todo = tuple(task for task in found - self._tasks if task not in self._roots)
             self._tasks.update(todo)
+            for task in todo:
+                self._meet(task)
 
 
 _work_of: weakref.WeakValueDictionary[weakref.ref[Task], Work] = weakref.WeakValueDictionary()

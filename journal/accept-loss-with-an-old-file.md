@@ -19,10 +19,22 @@ It still went ahead, since a standby has no stamps. **Found by:** an independent
 Now it also refuses if any sequencer has two-way links with a majority of replicas that did not answer the command, or whose namesakes that did answer do not hear that sequencer.
 Any two majorities overlap, so this cannot last in a cluster that has only one. Test: `AcceptLossWithAnOldFile.IsRefusedIfThatListsOnlyTheStandby`. No cost.
 
+## The file listed two of the real replicas
+
+Three replicas had been replaced, and one successor was down. The standby then had only two unlisted replicas, so the command gave its order.
+A replica with a working leader ignores that, but it is repeated for 10 s, and one moment of suspicion was enough: a pause, a handover, or the old machine in the leader's place leaving its view.
+Both real replicas entered the new history, and the cluster stopped until the missing successor was back. **Found by:** an independent tester of the second fix.
+
+Now it refuses if a replica votes in a view that has no majority among those that answered, and one still does 2 s later. A view without a majority does not last, and such a replica would ignore the order anyway.
+This needs no sequencer. To refuse for any leader at all might block a true loss, in which a quorum of old disks elects one leader after another.
+
+Test: `AcceptLossWithAnOldFile.IsRefusedIfThatListsTwoReplicasOfAWorkingView`. Cost: about 3 s, if the command runs before the survivors have noticed the loss.
+
 ## Still open
 
-- The file lists no sequencer that runs. Then nothing shows that the real cluster exists. `AcceptLossWithAnOldFile.IsRefusedThoughThatListsNoSequencer`.
+- No real replica that the file lists is voting when the command looks, as during an election, and the sequencers show nothing either. That counts as the real replicas being down.
+- The file lists no sequencer that runs, and no real replica. Then nothing shows that the real cluster exists. `AcceptLossWithAnOldFile.IsRefusedThoughThatListsNoSequencer`.
 - The real replicas are down too; or the file lists only the standby, and the old disks hear that by multicast. `AcceptLossWithAnOldFile.IsRefusedThoughTheRealReplicasAreDown`.
 
-In the second case a sequencer has other addresses for the replicas, and the command says so before it asks for confirmation. It does not refuse: the same is seen when a stand-in has a new address that the sequencers have not read yet.
+In the last case a sequencer has other addresses for the replicas, and the command says so before it asks for confirmation. It does not refuse: the same is seen when a stand-in has a new address that the sequencers have not read yet.
 An operator would then restart them, and so erase what they remember of the lost writes.

@@ -18,3 +18,8 @@ If no other replica can stand, the pause is nine times `failure_timeout`. Before
 
 **Measured.** The tester's rolling restarts had 2 outages in 14 SIGTERMs before the fix, and none in 28 after it, with one view for each handover.
 Seeds 1 to 10,000, and 1 to 2,000 of random lasting faults, all pass before and after.
+
+## Still open
+
+**Found by:** an independent tester of this fix. With a `failure_timeout` of 300 ms to 1 s, that pause lasted up to 3 s, and `run` killed its jobs of `--ttl 3s` (P7a). At the default it lasted 0.5 s at most, and killed none.
+That is a regression for `tidelock handover`. It stays, since the old bug killed jobs at the default too. No fix was tried. `Handover.ThatNoOtherCanWinLeavesHoldersSafe…` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `KeyFiles.ASymbolicLinkIsNotReplaced`.
 
 **Cost.** A script that names a link must name its target. A second hard link to a key file still keeps the old key, as a copy does.
+
+A tester of the fix saw two other commands replace a link. `add-principal` does so with one that points nowhere. `rotate-cluster-key` does with a linked `cluster.key`, and then exits 4, since the servers that read the target lack the new key.

@@ -1,5 +1,7 @@
 // Servers that leave in good order.
+#include "sim/holders.h"
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -39,6 +41,23 @@ TEST(Handover, ALeaderIsSucceededThoughAllTheOthersBackOff) {
     EXPECT_LT(stall_after(cluster, [&] { leader.hand_over(); }), timing.max_backoff);
     EXPECT_NE(&cluster.leader(), &leader);
   }
+}
+
+TEST(Handover, ThatNoOtherCanWinLeavesHoldersSafeThoughTheTimeoutIsLong) {
+  const auto worst_standing = [](bool others_can_win) {
+    Cluster cluster({.settings = {.failure_timeout = 400ms}});
+    cluster.run_for(5s);
+    const Holders holders(cluster, 10);
+    ReplicaHost& leader = cluster.leader();
+    for (const ReplicaHost& other : cluster.replicas()) {
+      if (&other != &leader && !others_can_win) cluster.trap(to(other) && carrying<Suspicion>());
+    }
+    leader.hand_over();
+    cluster.run_for(10s);
+    return holders.worst_standing();
+  };
+  ASSERT_EQ(worst_standing(true), client::Standing::kHeld);
+  KNOWN_ISSUE(worst_standing(false) == client::Standing::kHeld);
 }
 
 TEST(Handover, ALeaderReturnsIfNoOtherCanWin) {

@@ -313,6 +313,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [simulated-fleet](simulated-fleet.md): the whole fleet in the simulator, with the old flow control against the new.
 - [flow-control-tests](flow-control-tests.md): the test that fails without each mechanism of flow control, and what became of the old tests.
 - [changed-tests](changed-tests.md): which changed tests are weaker, and what they could hide, by a reviewer who wrote none.
+- [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls are lost with it. Open.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.

@@ -85,7 +85,7 @@ No lease expired in these runs, but a running holder whose renewals are among th
 
 ### A small batch is lost too
 
-**Found by:** the simulator, in seed 910107144 of 7e52f1d, at 106 ms.
+**Found by:** the simulator, in seed 910107144 of 7e52f1d, at 106 ms, and again in 930004522 of 6e4b9bf, at 123 ms.
 
 **Cause.** A run of losses ends when a batch gets through that is as large as the smallest lost one. So once a small batch is lost too, the next small one ends the run, and the clock gets another 95 ms.
 The simulator's check has the same rule, and saw it in that seed only because two results came out of order. If one stamp in 20 is lost as well, 10 s take 0.3 to 0.7 s.

@@ -38,3 +38,5 @@ These tests, and those named below but for the first, are in `clients/python/tes
 - Since 07e0148, a task behind `wait` loses its ticket unless it is the very task that gave up the lease of each block around it. To spare every task that waits for a ticket would let it work on afterwards, under a lease in doubt, so that was not done. `test_every_task_that_transfers…`
 - Since 07e0148, the tasks are examined and cancelled in one turn of the loop, which took 2.4 to 6 s for 30,000 and cost another lease of 3 s. Cancelling the oldest first cut 5.8 s to 2.3 s behind a semaphore, but asyncio does not tell a task's age.
   Spreading them over many turns would let the rest work meanwhile, and was not tried. `test_the_loop_turns_while_a_block_stops…`
+- Since 13d3a13, each task of the work is filed under each of its marks in one turn of the loop, even behind a plain `gather`. With 2,000 blocks in one task and 10,000 children that took 3 to 4 s, not 0.7 s, and cost another lease of 3 s. `test_the_cost_of_doubt_is_not…`, in `test_many_blocks.py`.
+  Found by: an independent tester of that fix.

@@ -40,3 +40,5 @@ These tests, and those named below but for the first, are in `clients/python/tes
   Spreading them over many turns would let the rest work meanwhile, and was not tried. `test_the_loop_turns_while_a_block_stops…`
 - Since 13d3a13, each task of the work is filed under each of its marks in one turn of the loop, even behind a plain `gather`. With 2,000 blocks in one task and 10,000 children that took 3 to 4 s, not 0.7 s, and cost another lease of 3 s. `test_the_cost_of_doubt_is_not…`, in `test_many_blocks.py`.
   Found by: an independent tester of that fix.
+- A generator's block does not wait for its reader's tasks, so a job whose clean-up outlasts it sees no doubt, and releases its own lease at once. That was always so behind `gather`. Since 13d3a13 it is so behind `wait` in a block of the reader's, where the job used to be left alone. `test_a_job_keeps_its_name_though…`, in `test_names_under_a_generator.py`.
+  Found by: an independent tester of that fix.

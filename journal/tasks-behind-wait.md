@@ -42,3 +42,5 @@ These tests, and those named below but for the first, are in `clients/python/tes
   Found by: an independent tester of that fix.
 - A generator's block does not wait for its reader's tasks, so a job whose clean-up outlasts it sees no doubt, and releases its own lease at once. That was always so behind `gather`. Since 13d3a13 it is so behind `wait` in a block of the reader's, where the job used to be left alone. `test_a_job_keeps_its_name_though…`, in `test_names_under_a_generator.py`.
   Found by: an independent tester of that fix.
+- A task behind `wait` is looked into only when it is adopted. If the block cancels it, and it ends before the block does, the tasks behind its own `wait` are never found. That was so before 07e0148 too. `test_a_task_that_the_block_cancels…`, in `test_own_cancellations.py`.
+  Found by: an independent tester of that fix.

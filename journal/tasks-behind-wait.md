@@ -44,3 +44,5 @@ These tests, and those named below but for the first, are in `clients/python/tes
   Found by: an independent tester of that fix.
 - A task behind `wait` is looked into only when it is adopted. If the block cancels it, and it ends before the block does, the tasks behind its own `wait` are never found. That was so before 07e0148 too. `test_a_task_that_the_block_cancels…`, in `test_own_cancellations.py`.
   Found by: an independent tester of that fix.
+- Since 07e0148, a child with a healthy lease of its own is cancelled behind an outer block's `wait`, so each task that its block misses works on in that lease's next holder's; the child used to be left alone. And an inner block adopts only once, as it ends, so it misses what its tasks start behind `wait` later. `test_an_inner_block_stops_a_task_that_was_started_late`, in `test_late_fan_out.py`.
+  Found by: an independent tester of that fix.

@@ -46,3 +46,5 @@ These tests, and those named below but for the first, are in `clients/python/tes
   Found by: an independent tester of that fix.
 - Since 07e0148, a child with a healthy lease of its own is cancelled behind an outer block's `wait`, so each task that its block misses works on in that lease's next holder's; the child used to be left alone. And an inner block adopts only once, as it ends, so it misses what its tasks start behind `wait` later. `test_an_inner_block_stops_a_task_that_was_started_late`, in `test_late_fan_out.py`.
   Found by: an independent tester of that fix.
+- Since 13d3a13, an inner block cancels at every depth in one turn. A task that then cancels its own tasks gives them a second cancellation, in their clean-up. `test_a_task_of_an_inner_block_may_stop…`, in `test_deep_clean_ups.py`.
+  Found by: an independent tester of that fix.

@@ -125,3 +125,46 @@ The three hard cases at the peak, alternately in the same way, three runs of eac
 | | c2c4611 | 2.7, 11.6, 2.7 | 41, 22, 38 | 63, 77, 14 | 0, 0, 0 |
 
 The longest stall in `catch-up` is longer in every pair, and that was not traced. In c2c4611's second runs the CPUs waited 54 s for their host, and in the others 15 s at most.
+
+### At 6e4b9bf
+
+`peak-loss` once more, alternately, with no warm-up pair. Each run of 6e4b9bf was followed by a third of the other workloads below. A star marks a run in which the host took over 1% of the CPU.
+**No run in this section had a violation or lost a lease.** Beliefs lapsed only in `narrow-outage`, 3,010 times.
+
+| code | p50 ms | p99 ms | p99.9 ms | servers' CPU for an operation, us |
+|---|---|---|---|---|
+| deb9149 | 1.28, 1.32, 1.20 | 9.4, 13.3, 8.5 | 27.0, 42.6, 21.8 | 44.2, 43.8, 43.5 |
+| 6e4b9bf | 1.47, 1.33, 2.25\* | 11.6, 3.7, 55.0\* | 22.3, 10.0, 95.5\* | 44.5, 44.3, 44.4\* |
+
+Every operation completed, with no view change. The p50 and the CPU time are higher in every pair, the latter by 1 to 2%. The p99 is too noisy to compare: 6e4b9bf had the best run and the worst,
+and deb9149's median is over twice that of any earlier series.
+
+The hard cases, in which every operation completed. deb9149 did not run again, so its figures are those above, from a quieter series.
+
+| workload | p99 ms | longest stall, ms | recovery, s | view changes | worse than every run of deb9149 |
+|---|---|---|---|---|---|
+| `crashes-in-flight` | 225 | 8 | 6.9 | 2 | p99, stall and recovery |
+| `server-gaps` | 9.6 | 7 | 0 | 0 | p99 |
+| `catch-up` | 5.5, 10.3 | 32, 36 | 25, 76 | 0, 0 | p99 and stall, in both runs |
+
+`catch-up` missed its target, a p99 of 5 ms, both times. Its stall has now been longer than deb9149's in all five runs since.
+
+The other faults and the bursts, once each. Times are in ms. We have no runs of these at deb9149, so the last column has [those of a1eaea2 and 7317ba1](targets.md), which came before it.
+
+| workload | p50 | p99 | target | at 6e4b9bf | before deb9149 |
+|---|---|---|---|---|---|
+| `crashes`\* | 1.7 | 22 | stall 50; recovery 250 | 20; **6,800: missed** | 12 to 15; 100 to 200, once 3,000\* |
+| `freezes` | 1.3 | 49 | stall 70; recovery 500 | 57; **4,700: missed** | 55 to 60; 500 to 5,200 |
+| `narrow-faults` | 5.1 | 42 | recovery 500; 1.5 datagrams at worst | **10,200: missed**; 1.46 | 400 to 12,300; 1.25 to 1.53 |
+| `bare-majority` | 1.3 | 18 | p99 20 | met | 5.6 to 107 |
+| `outage` | 1.4 | 3,459 | recovery 5,000; all completed | **16,800; 22 not completed: both missed** | 5,000 to 6,000; no such calls on record |
+| `narrow-outage` | 6.1 | 25,246 | recovery 10,000 | **24,300: missed** | 12,600 to 23,100 |
+| `narrow-burst`\* | 26 | 1,094 | 1.5 datagrams at worst | 1.33 | 1.32 to 1.55 |
+| `overload` | 185 | 3,718 | the same, and all completed | **1.65; 792 not completed: both missed** | 1.52 to 1.90; 0 to 2,219 |
+| `flood`\* | 2.5 | 20 | p99 within 3 times the floor's | **11.1 times: missed** | 3.1 to 32 times |
+
+Worse than every one of those runs are the stall and the recovery of `crashes`, the recoveries of `outage` and `narrow-outage`, and the calls that `outage` did not complete. None was traced.
+Recovery runs to the last slow 100 ms, so one late hiccup sets it: those three were slow for 1.0, 6.3 and 13.6 s in all.
+In `narrow-outage`, where calls may time out, 124,296 of 7.5 million did not complete. In the workloads that show no such count, all did.
+
+Earlier runs, at dc81040, were worse in two of the same figures: `crashes` recovered in 400 ms, against 100 to 200, and `narrow-outage` in 26.9 s, against 13 to 23.

@@ -33,6 +33,8 @@ Test: `AcceptLossWithAnOldFile.IsRefusedIfThatListsTwoReplicasOfAWorkingView`. C
 ## Still open
 
 - No real replica that the file lists is voting when the command looks, as during an election, and the sequencers show nothing either. That counts as the real replicas being down.
+- It lists the standby and three real replicas, and one of those is catching up on a new disk. That one counts as a member of the view, though it cannot vote. An independent tester of 19a0dba stopped a serving cluster so, as at 7e52f1d.
+  To count only voters was not tried: it needs a check that no true loss is then refused for good. `tests/faults/accept_loss_beside_a_newcomer.py`.
 - The file lists no sequencer that runs, and no real replica. Then nothing shows that the real cluster exists. `AcceptLossWithAnOldFile.IsRefusedThoughThatListsNoSequencer`.
 - The real replicas are down too; or the file lists only the standby, and the old disks hear that by multicast. `AcceptLossWithAnOldFile.IsRefusedThoughTheRealReplicasAreDown`.
 

@@ -73,9 +73,11 @@ tighter than before. **Seventeen failed.** None broke a safety rule, expired a l
 | 7e52f1d | 5,000 of random lasting faults, from 920,000,001 | 1 |
 | 0be603c, which mends that one | **200,000,** from 911,000,001 | 3 |
 | 0be603c | 5,000 of random lasting faults, from 921,000,001 | none |
+| 6e4b9bf | **180,000,** from 930,000,001 | 3 |
 
 None gave two holders, a lost write, a lower token, a wrong answer or a crash, and no running holder's lease expired. On a busy machine a core ran 9 seeds a second, or 2 of lasting faults.
-The three seeds of 0be603c fail at 7e52f1d too.
+The three seeds of 0be603c fail at 7e52f1d too, and so do 930099552 and 930156832 of 6e4b9bf. 930004522 passes there, but is of a kind that 7e52f1d has.
+At 6e4b9bf, 20,000 more seeds and 5,000 of random lasting faults were planned, but had not finished when this was written.
 
 | seed | failure | cause |
 |---|---|---|
@@ -84,6 +86,9 @@ The three seeds of 0be603c fail at 7e52f1d too.
 | 911141119 | No large call in 2.5 s, while the sequencer got no large datagrams | The last failover for that reason was 0.5 s old. [New, and open](stranded-clients.md#a-second-fault-within-32-s). |
 | 911146624 | A fleet sent 2.2 datagrams for each call in `outage-5s` | Its frontends were 80% busy. The scenario, bound and load are those of the [known](failovers-in-overload.md#the-failing-seeds) `Overload.AFleetSends…`. |
 | 911039712 | A fleet relapsed in `flood-of-calls`: up to 1.35 datagrams a call, for 0.4 s | Likewise, those of `Overload.AFleetStays…`, which is not traced. |
+| 930004522 | An outage took 123 ms from a lease | [As in 910107144](sessions-drained-leases.md#a-small-batch-is-lost-too). Batches of 387 bytes kept being lost, and so had one of 29. The result of one of 52 came late, and ended the sequencer's run of losses. |
+| 930099552 | A fleet was normal 100 ms too late in `large-datagrams-lost` | A proxy kept losing a burst of renewals, and other calls with it. [New, and open](a-burst-that-kept-being-lost.md). |
+| 930156832 | A fleet relapsed in `flood-of-copies`: a p99 of up to 210 ms, for 0.4 s | All 104 slow calls were at one proxy, which was at about 90% of its datagram budget; the frontends were sized for 80%. That is the bound and load of `Overload.AFleetStays…`, in another flood. What set it off is not traced. |
 
 ## Deliberate bugs
 

@@ -16,3 +16,11 @@ Four had grown in that way. Each was run again with only its own rule removed, a
 | the 18 new ones | | Stricter. |
 
 `tests/planted` only follows the interfaces: it runs under `run_daemon`, passes its arguments as strings, and forwards `wait_out_predecessor`. No planted bug and no expectation changed, so it is as strict.
+
+## At 13d3a13
+
+`make mutants` caught 160 of 162. The other two were mended, and each was then run alone, and caught.
+
+- `snapshots-without-results` no longer compiled: its context had changed, and `patch` put its one line in another function. `--check` does not see that. The bug and its test are the same.
+- `time-through-outages` passed `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost`, which is unchanged. Why a pause of all replicas no longer shows it was not traced.
+  It fails eleven cases of `OutageWithManySessions`, for taking over 100 ms from a lease, and it now names `LeaseTime.StandsStillWhileEarlyRenewalsKeepBeingLost`, which it fails in the same way. Its change to the code is the same.

@@ -139,6 +139,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.
 - [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
+- [three-slow-seeds](three-slow-seeds.md): **open.** Three mixes of lasting faults in which a call takes over 10 s.
 - [a-crash-loop-that-answers-ticks](a-crash-loop-that-answers-ticks.md): a leader that heard no other sequencer never made way.
 - [far-replicas](far-replicas.md): **partly open.** A replica that was 25 ms away never fetched a snapshot, and longer round trips kept elections from ending.
 - [short-ticks-and-far-sequencers](short-ticks-and-far-sequencers.md): **partly open.** With sequencers 250 ms away, one failover set off others without end.

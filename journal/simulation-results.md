@@ -73,11 +73,11 @@ tighter than before. **Seventeen failed.** None broke a safety rule, expired a l
 | 7e52f1d | 5,000 of random lasting faults, from 920,000,001 | 1 |
 | 0be603c, which mends that one | **200,000,** from 911,000,001 | 3 |
 | 0be603c | 5,000 of random lasting faults, from 921,000,001 | none |
-| 6e4b9bf | **180,000,** from 930,000,001 | 3 |
+| 6e4b9bf, the last change to the simulated code | **200,000,** from 930,000,001 | 3 |
+| 6e4b9bf | 5,000 of random lasting faults, from 940,000,001 | [3](three-slow-seeds.md) |
 
 None gave two holders, a lost write, a lower token, a wrong answer or a crash, and no running holder's lease expired. On a busy machine a core ran 9 seeds a second, or 2 of lasting faults.
 The three seeds of 0be603c fail at 7e52f1d too, and so do 930099552 and 930156832 of 6e4b9bf. 930004522 passes there, but is of a kind that 7e52f1d has.
-At 6e4b9bf, 20,000 more seeds and 5,000 of random lasting faults were planned, but had not finished when this was written.
 
 | seed | failure | cause |
 |---|---|---|

@@ -178,3 +178,35 @@ After the pause of all sequencers, which missed the bound at b8c2170 and 9837135
 | `slow_disks` | One had not passed on after 40 s (P8a, P5e). |
 | `three_disks_forget` | Saved writes were lost, and with them the one order, and two clients believed that they held one name (B1). No other run had two believers, and none had a lower token. |
 | `old_cluster_key` | Calls with a valid key were refused (B9, B13). |
+
+## At f649694
+
+After the last fixes, by a reader who wrote none of the code. All 93 lines of the first list still have their words and their assumptions.
+Since 7e52f1d the guarantees, the trials and the checks have not changed, and the list has only gained a table of the lines that open bugs break.
+`make promises` ran once, with seed 861987, in 8 minutes on 32 cores. The load was 5 at its start, and at most 44. `busy_python.py` held.
+
+**74 runs and 5.6 million calls: 68 kept, 6 known, 0 broken, and all judged. Of the promises, 46 were kept, 0 broken, 29 broken by known issues, and 36 left to other tests.**
+`steady` with proxies, which broke at c2c4611, was kept with seed 861988. That shows no fix: its known issue is still open, and its check is still more lenient than P8a.
+A promise that was kept here may still be one that [an open bug breaks](../docs/promises.md#lines-that-open-bugs-break).
+
+| known | what broke |
+|---|---|
+| `clients_cut_off`, `one_visitor` | A running holder's lease expired, or was not safe again at the end (P7c). |
+| `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
+| `slow_disks` | One had not passed on after 40 s (P8a, P5e). |
+| `three_disks_forget` | Saved writes were lost, and with them the one order, for watchers and observers too. Two clients believed that they held one name (B1). No other run had two believers, and none had a lower token. |
+| `old_cluster_key` | Calls were refused without cause (B9, B13). |
+
+Another independent reader ran the check at 7e52f1d, with seed 695497 on a loaded machine: of 74 runs, 68 were kept, 6 known and 0 broken, 11 more runs under that reader's own checker held, and apart from those runs that reader found [a turn that passes during a search](a-turn-during-a-search.md).
+
+**The two mutants that f649694 mends are as strict as before.** No test changed, and each makes the same change to the code. Run again, each test passed without its mutant and failed with it.
+
+- `snapshots-without-results` has new context only, and names the same test.
+- `time-through-outages` names another test, which holds lease time to the same 100 ms, but for lost stamps and not for paused replicas.
+  **One gap remains:** `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` passes with both guards removed, and nobody has traced why. So it no longer shows either of them, though [flow-control-tests](flow-control-tests.md) still cites it for one.
+  Each guard has a unit test that does fail with the mutant: `Time.AnOutageIsOneCappedStep…` and `LeaseTime.StandsStillWhileNothingIsSaved…`.
+
+The reproductions of the review of deb9149 ran on the same code, with the set-ups mended that no longer fitted the commands. Of 113, 108 held. The other five are known issues:
+holders that are cut off from all frontends, or flooded from their own address; and handovers behind drained proxies, a flood with no key, or slow disks.
+Of the controls, 111 held. The flood with no key went on in its control, and the case of Python's collector [overran its 25 s](python-hangs.md), as it has before.
+That case had also overrun in an earlier run at 6e4b9bf, on a loaded machine, while its other lease was still being renewed.

@@ -31,3 +31,15 @@ The other `review-of-*` files judge most of the changes, and their verdicts stan
 
 **Two newer tests** changed between 7e52f1d and 389f8e3. `NeededDisk.AReplicaThatOnlySequencersHear…` keeps its 10 s for both cases and adds a bound, so it is stricter; its old name claimed more than it checked.
 `RecordOfEndedKeys.MayHaveALineThatIsCutShort…` no longer wants silence about zeros, [which was the bug](a-line-of-another-shape.md#zeros-hid-whole-lines), and a new test wants the error.
+
+**The changes after that** were each judged by an independent tester of the fix.
+
+| commit | test | verdict |
+|---|---|---|
+| b073b15 | `RecordOfEndedKeys.MayHaveALineThatIsCutShort…` | Looser: it dropped the assertion about zeros, and did not invert it. 06b2c0a does, and is stricter. |
+| e0272ee | Go's `TestTheBatchIsPromoted…` | As strict. It had a race, and four mutants fail both versions. |
+| 646de76, e877173 | two known issues became plain tests | As strict. |
+| d37a497 | `Directory.ASequencerThatStartsBeforeAllProxies…` | As strict, or stricter. |
+| 44f0a89 | the two tests above | As strict. |
+| f8cfdd9 | Python's test of a fork during a lookup | It is expected to fail, since [its fix was undone](a-child-inherited-a-lock.md#still-open). |
+| 022c7a2 | `…IsRefusedIfThatListsTwoReplicasOfAWorkingView` | As strict on the new refusal, but narrower: it no longer runs a quorum of old disks. |

@@ -147,6 +147,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [flaky-tests](flaky-tests.md): how stalls and stray datagrams exposed the tests that failed by chance, and the bugs behind them.
+- [length-of-ci](length-of-ci.md): one queue for the tests of real servers, and a cache for lint.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): the first fleet in the simulator, and what it found in the first frontend.
 - [simulated-fleet](simulated-fleet.md): the whole fleet in the simulator, with the old flow control against the new.

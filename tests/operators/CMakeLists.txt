@@ -7,8 +7,6 @@ foreach(subject access audit exit_codes files hardening holders mistakes mounts 
                        PROCESSORS ${cores_for_a_cluster}
                        ENVIRONMENT TIDELOCK_PROGRAM=$<TARGET_FILE:tidelock>)
 endforeach()
-# The longest tests start first.
-set_tests_properties(operators.access operators.exit_codes operators.mounts PROPERTIES COST 70)
 # These need Chromium and Prometheus, which `make test` does not install.
 set_tests_properties(operators.page operators.prometheus PROPERTIES LABELS "operators;dashboards")
 if(TARGET tidelock_python)

@@ -1,7 +1,4 @@
-# Read by ctest. Each of these waits for over a minute, so they start first.
-set_tests_properties(Retirement.WaitsForAUseThatARemovedProxySaw
-                     Retirement.WaitsForAUseThatARemovedSequencerSaw
-                     Rotation.AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief PROPERTIES COST 70)
+# Read by ctest.
 # Its 40 servers need the machine to themselves, above all under a sanitizer.
 set_tests_properties(Proxies.ThirtyTwoServeAtOnce PROPERTIES RUN_SERIAL TRUE)
 # It writes 8 GB, for which the other tests' servers would wait.

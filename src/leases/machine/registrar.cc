@@ -24,7 +24,7 @@ Result Registrar::apply(const Applicant& who, const Operation& operation,
                         [&](const Confirm& request) { return confirm(who, request); },
                         [&](const Renew& request) { return renew(who, request); },
                         [&](const Release& request) { return release(request); },
-                        [&](const Transfer& request) { return transfer(request); },
+                        [&](const Transfer& request) { return transfer(who, request); },
                         [&](const Redeem& request) { return redeem(who, request); },
                         [&](const Revoke& request) { return revoke(request); },
                         [&](const ClearLine& request) { return clear_line(request); },
@@ -110,6 +110,10 @@ Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   ClaimState lease = *place;
   lease.client = who.client;
   lease.revoked = false;  // In the place, that marked a reservation.
+  if (witness_.names_actors()) {
+    if (auto failure = refuse_new_owner(who, *place, ttl)) return *failure;
+    lease.owner = who.principal();
+  }
   return Granted{reissue(*place, std::move(lease), Stage::kHeld), ttl};
 }
 
@@ -139,13 +143,17 @@ Result Registrar::release(const Release& request) {
   return Released{};
 }
 
-Result Registrar::transfer(const Transfer& request) {
+Result Registrar::transfer(const Applicant& who, const Transfer& request) {
   const Claim* lease = find_live(request.lease);
   if (lease == nullptr || !lease->held()) return gone();
   if (lease->revoked) return revoked();
   ClaimState ticket = *lease;
   ticket.secret = request.ticket_secret;
   ticket.client = {};
+  if (witness_.names_actors()) {
+    if (auto failure = refuse_new_owner(who, *lease, /*ttl=*/{})) return *failure;
+    ticket.owner = who.principal();
+  }
   return Transferred{reissue(*lease, std::move(ticket), Stage::kInTransfer)};
 }
 
@@ -154,10 +162,7 @@ Result Registrar::redeem(const Applicant& who, const Redeem& request) {
   if (ticket == nullptr || ticket->stage != Stage::kInTransfer) return gone();
   if (ticket->revoked) return revoked();
   if (request.ttl > who.quota.ttl) return ttl_too_long(request.ttl, who.quota.ttl);
-  const bool changes_owner = ticket->owner != who.principal();
-  if (changes_owner && leases_of(who) + claims_with(*ticket) > who.quota.leases) {
-    return over_quota("leases", who.quota.leases);
-  }
+  if (auto failure = refuse_new_owner(who, *ticket, request.ttl)) return *failure;
   ClaimState lease = draft(who, request.secret, {request.ttl, ticket->limit, request.value});
   return Granted{reissue(*ticket, std::move(lease), Stage::kHeld), request.ttl};
 }
@@ -232,6 +237,15 @@ std::optional<Failed> Registrar::lack_of_rows(const Applicant& who, std::size_t 
   if (claims_.size() + gangs_.promised().total() + claims > limits_.max_leases)
     return full("leases", limits_.max_leases);
   if (leases_of(who) + claims <= who.quota.leases) return std::nullopt;
+  return over_quota("leases", who.quota.leases);
+}
+
+// A claim belongs to the principal that its change names: the one whose request made it.
+std::optional<Failed> Registrar::refuse_new_owner(const Applicant& who, const Claim& old,
+                                                  Millis ttl) const {
+  if (old.owner == who.principal()) return std::nullopt;
+  if (ttl > who.quota.ttl) return ttl_too_long(ttl, who.quota.ttl);
+  if (leases_of(who) + claims_with(old) <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);
 }
 

@@ -57,7 +57,7 @@ class Registrar {
   Result confirm(const Applicant& who, const Confirm& request);
   Result renew(const Applicant& who, const Renew& request);
   Result release(const Release& request);
-  Result transfer(const Transfer& request);
+  Result transfer(const Applicant& who, const Transfer& request);
   Result redeem(const Applicant& who, const Redeem& request);
   Result revoke(const Revoke& request);
   Result clear_line(const ClearLine& request);
@@ -108,6 +108,8 @@ class Registrar {
   [[nodiscard]] const Claim* find_live(Handle handle);
   [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;
   [[nodiscard]] std::optional<Failed> lack_of_rows(const Applicant& who, std::size_t claims) const;
+  [[nodiscard]] std::optional<Failed> refuse_new_owner(const Applicant& who, const Claim& old,
+                                                       Millis ttl) const;
   Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime, Token replaces = {});
   Token reissue(const Claim& old, ClaimState state, Stage stage);
 

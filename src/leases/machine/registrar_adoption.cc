@@ -27,12 +27,7 @@ Result Registrar::adopt(const Applicant& who, const Adopt& request) {
   if (old->stage != Stage::kAdopting && request.secret == old->secret) {
     return Failed{Failed::Reason::kInvalid, "an adoption needs a new secret"};
   }
-  if (old->owner != who.principal()) {
-    if (old->ttl > who.quota.ttl) return ttl_too_long(old->ttl, who.quota.ttl);
-    if (leases_of(who) + claims_with(*old) > who.quota.leases) {
-      return over_quota("leases", who.quota.leases);
-    }
-  }
+  if (auto failure = refuse_new_owner(who, *old, old->ttl)) return *failure;
 
   ClaimState next = *old;
   next.secret = request.secret;
@@ -64,6 +59,8 @@ Result Registrar::await_deadline(const Claim& old, ClaimState ticket) {
   if (old.held()) {
     lines_.prompt(old);
     ticket.token = reissue(old, ticket, Stage::kAdopting);
+  } else {
+    ticket.owner = old.owner;  // This makes no change, and moves no gang.
   }
   claims_.rewrite(*claims_.find(ticket.token), [&](ClaimState& state) { state = ticket; });
   return AdoptionPending{ticket.token, ticket.ttl,

@@ -48,6 +48,7 @@ class Witness {
     PackedHost host_;
   };
 
+  [[nodiscard]] bool names_actors() const { return version_ >= nopaxos::kVersion2; }
   [[nodiscard]] WallTime date() const { return state_.date; }
   [[nodiscard]] Provenance provenance() const;  // Of a claim that is made now.
   [[nodiscard]] Actor actor() const;            // Of the present write, or else the operator.

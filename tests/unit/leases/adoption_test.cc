@@ -148,6 +148,16 @@ TEST_F(Adoption, ItDoesNotEscapeARevocation) {
   EXPECT_EQ(reason(bob.write(Release{ticket})), Reason::kDenied);
 }
 
+TEST_F(Adoption, WhoeverUsesAnothersHandleForANewTokenNeedsRoomInItsOwnQuota) {
+  const Handle lease = ada.hold("a");
+  const Handle place = cat.queue("a");
+  User full = user_with({{{Right::kHold, "a"}}, {.leases = 0}});
+  EXPECT_EQ(reason(full.write(Transfer{lease, kNew})), Reason::kFull);
+  as<Released>(full.write(Release{lease}));
+  EXPECT_EQ(reason(full.write(Confirm{place})), Reason::kFull);
+  as<Granted>(cat.write(Confirm{place}));
+}
+
 TEST_F(Adoption, ARefusalLeavesTheLeaseWithItsHolder) {
   const Handle lease = ada.hold("a");
   const auto refusal = [&](const Policy& policy) {

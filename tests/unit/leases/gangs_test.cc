@@ -297,6 +297,24 @@ TEST_F(Gangs, CountAgainstTheirNewPrincipalsQuotaFromTheMomentThatTheyChangeHand
   EXPECT_EQ(reason(heir.try_acquire("beyond")), Reason::kFull);
 }
 
+TEST_F(Gangs, CannotExceedAQuotaByWayOfAnotherPrincipalsTickets) {
+  User heir = user_with({{{Right::kHold, ""}}, {.leases = 150}});
+  std::vector<Handle> tickets;
+  for (const std::size_t first : {0, 100}) {
+    const Bytes name = "job/" + std::to_string(first);
+    Job job(ada, name, machines(100, first), 10s);
+    win(job, name);
+    const Secret secret = bob.new_secret();
+    tickets.push_back({as<AdoptionPending>(bob.write(Adopt{job.lease, secret})).ticket, secret});
+  }
+  const auto adopt = [&](Handle ticket) { return heir.write(Adopt{ticket, ticket.secret}); };
+  service.pass(5s);
+  for (const Handle ticket : tickets) as<AdoptionPending>(adopt(ticket));
+  service.pass(5s);
+  as<Adopted>(adopt(tickets[0]));
+  EXPECT_EQ(reason(adopt(tickets[1])), Reason::kFull);
+}
+
 TEST_F(Gangs, EveryMemberNeedsItsRightToBeAskedForRenewedRedeemedOrRead) {
   User narrow = user_with({{{Right::kHold, "job"}, {Right::kHold, "a"}, {Right::kHold, "c"}}});
   Job denied(narrow, "job/1", {"a", "b", "c"});

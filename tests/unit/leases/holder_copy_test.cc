@@ -72,15 +72,15 @@ class MirroredService {
   std::deque<User> users_;
 };
 
-// Without the principal: a change names whoever used the handle, who need not own the lease.
 std::string describe_holders(ByteView records) {
   std::string text;
   for_each_record(records, [&](ByteView record) {
     const HolderRecord holder = decode_holder(record).value();
     const Actor by = decode_actor(holder.who);
-    text += fmt::format("{} {} limit={} ticket={} revoked={} value={} at={} gang={}\n", holder.name,
-                        holder.token.value, holder.limit, holder.in_transfer, holder.revoked,
-                        holder.value.size(), by.time.time_since_epoch() / 1s, by.in_gang);
+    text += fmt::format("{} {} limit={} ticket={} revoked={} value={} by={} at={} gang={}\n",
+                        holder.name, holder.token.value, holder.limit, holder.in_transfer,
+                        holder.revoked, holder.value.size(), by.principal,
+                        by.time.time_since_epoch() / 1s, by.in_gang);
   });
   return text;
 }

@@ -173,7 +173,7 @@ func (g *gangCall) giveUp(ctx context.Context, failure *Error) error {
 	}
 	isSilence := failure.Code == ErrUnknown || failure.Code == ErrNotExecuted
 	switch {
-	case g.mayBeGranted && failure.Code != ErrGone:
+	case g.mayBeGranted: // A lease that is gone may have passed on, with its gang.
 		return &Error{Code: ErrUnknown, cause: failure.cause, Message: "the lease may have its gang: " + failure.Message}
 	case isSilence && g.hasBegun && g.wait > 0 && ctx.Err() != nil:
 		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "the gang was not granted before the wait was over"}

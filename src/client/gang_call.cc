@@ -103,8 +103,8 @@ void GangCall::fail(Reply reply) {
     port_.write(GangStep{request_.lease, request_.plan.digest, GangStep::Cancel{}}, reply.ended,
                 [](const Reply&) {});
   }
-  const bool has_ended = reply.failed_as(leases::Failed::Reason::kGone);
-  if ((is_granted_ || may_be_granted_) && !has_ended) {
+  // A lease that is gone may have passed on, with its gang.
+  if (is_granted_ || may_be_granted_) {
     reply.outcome = Outcome::kUnknown;
     reply.still_trying = true;
     if (reply.result && !std::holds_alternative<leases::Failed>(*reply.result))

@@ -40,6 +40,22 @@ TEST(GangsInFaults, OverlappingOnesAreAllGrantedInTurnThoughServersAndAHolderDie
   }
 }
 
+TEST(GangsInFaults, OneThatPassesOnBeforeItsCallHasEndedIsNotReportedAsNeverGranted) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
+  const CallPtr lease = cluster.await(ada.acquire("job", {.ttl = 1h}));
+  const CallPtr gang = ada.acquire_gang(lease->holding(), every_member(1), {});
+  const auto stage = [&] {
+    return cluster.await(bob.read(leases::ReadGang{"job"}))->as<leases::GangPage>()->stage;
+  };
+  while (stage() != leases::GangStage::kGranting) ASSERT_FALSE(gang->ended());
+  ada.transfer(lease->holding(), {7});
+  EXPECT_EQ(cluster.await(gang)->reply->outcome, client::Outcome::kUnknown);
+  cluster.run_for(100ms);
+  EXPECT_EQ(stage(), leases::GangStage::kHeld);
+}
+
 TEST(GangsInFaults, AWaitThatEndsLeavesEveryLine) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();

@@ -105,3 +105,18 @@ func TestRandomBytesCannotBreakTheDecodersOfPieces(t *testing.T) {
 		equal(t, len(namesIn(pieces)) <= len(bytes), true)
 	}
 }
+
+func TestAPageEndsAtAPieceOfAnotherState(t *testing.T) {
+	c, ignored := connect(t, patient(t)), readRange{Subject: 99} // No frontend answers a malformed pull.
+	page := later(func() ([]piece, error) { return c.pullPage(ctx, ignored, piece{}, time.Hour), nil })
+	eventually(t, func() bool { return inLoop(c, func() bool { return len(c.session.mailboxes) == 1 }) })
+	inLoop(c, func() bool {
+		bounds := []string{"", "a", "b", "c"}
+		for i, slot := range []Revision{7, 7, 8} {
+			text := string(encode(piece{After: bounds[i], Through: bounds[i+1]})) + positionOf(slot)
+			c.session.onPulled(pulled{Stream: 1, Number: 1, Last: i == 2, Piece: text})
+		}
+		return true
+	})
+	equal(t, len(must(page())), 2)
+}

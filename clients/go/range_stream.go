@@ -204,6 +204,7 @@ func (c *Client) pullPage(ctx context.Context, r readRange, first piece, patienc
 		wanted = firstPagePieces
 	}
 	m.pull(number, wanted, floor, r, false)
+	var slot string // Of the state that the page shows.
 	for until, position := Now().Add(patience), r.After; Now() < until && m.await(until, ctx.Done(), c.open.Done()); {
 		for _, message := range m.take() {
 			if message.Wait > 0 && number == 1 { // This connection is over its rate.
@@ -217,9 +218,9 @@ func (c *Client) pullPage(ctx context.Context, r readRange, first piece, patienc
 			}
 			// A pull that the network repeats is answered twice.
 			follows := ok && got.After == position && got.Newest >= first.Newest &&
-				(len(page) == 0 || got.Newest == page[0].Newest)
+				(len(page) == 0 || message.slot() == slot)
 			if follows {
-				page, position = append(page, got), got.Through
+				page, position, slot = append(page, got), got.Through, message.slot()
 			}
 			if !follows || message.Last {
 				if got.More {

@@ -51,6 +51,9 @@ func (in *reader) pulled() pulled {
 		string(in.take(in.varint(uint64(len(in.rest))))), in.varint(1) == 1}
 }
 
+// A follower ends each piece with the slot of the state that it has read.
+func (p pulled) slot() string { return p.Piece[most(len(p.Piece)-8, 0):] }
+
 func positionOf(r Revision) string { return string(binary.BigEndian.AppendUint64(nil, uint64(r))) }
 
 func revisionAt(position string) Revision {

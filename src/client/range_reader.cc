@@ -26,6 +26,12 @@ void append(Piece& to, const Piece& piece) {
   to.more = piece.more;
 }
 
+// A follower ends each piece with the slot of the state that it has read.
+nopaxos::Slot slot_of(const nopaxos::Pulled& pulled) {
+  const std::size_t size = pulled.piece.size();
+  return {wire::Cursor(pulled.piece.substr(size - std::min(size, sizeof(nopaxos::Slot)))).fixed()};
+}
+
 }  // namespace
 
 RangeReader::RangeReader(Client& client) : client_(client) {
@@ -77,16 +83,39 @@ RangeReader::Stream* RangeReader::find(StreamId id) {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
+bool RangeReader::may_go_on(StreamId id, const Patience& patience) const {
+  const Stream& stream = streams_.at(id);
+  return stream.floor_revision >= patience.not_before &&
+         (stream.range.subject != leases::Subject::kNames ||
+          fresh_scans_.contains({stream.range.prefix, id}));
+}
+
+// Two scans at one position cannot be told apart. So once a scan begins, no call gets the names
+// that an older stream has read ahead.
+void RangeReader::add_scan(StreamId id, const Bytes& prefix, bool may_be_new) {
+  if (may_be_new) {
+    fresh_scans_.erase(fresh_scans_.lower_bound({prefix, {}}),
+                       fresh_scans_.lower_bound({prefix, id}));
+  }
+  fresh_scans_.emplace(prefix, id);
+}
+
+void RangeReader::forget(StreamId id) {
+  if (!fresh_scans_.empty()) fresh_scans_.erase({streams_.at(id).range.prefix, id});
+  streams_.erase(id);
+}
+
 StreamId RangeReader::next(ReadRange range, const Patience& patience, Instant now,
                            ReplyHandler on_reply) {
   StreamId id;
   // The latest, so a caller that goes on from within its handler gets its own stream.
-  if (auto [first, end] = idle_.equal_range(wire::encode(range));
-      first != end && streams_.at(std::prev(end)->second).floor_revision >= patience.not_before) {
+  auto [first, end] = idle_.equal_range(wire::encode(range));
+  if (first != end && may_go_on(std::prev(end)->second, patience)) {
     id = (--end)->second;
     idle_.erase(end);
   } else {
     Stream& stream = streams_[id = ++last_stream_];
+    if (range.subject == leases::Subject::kNames) add_scan(id, range.prefix, first == end);
     stream.ready.through = range.after;
     stream.range = std::move(range);
     stream.timer.emplace(client_.connection().schedule(), [this, id](Instant at) { step(id, at); });
@@ -121,8 +150,7 @@ void RangeReader::step(StreamId id, Instant now) {
   if (!stream.on_reply) {
     const auto [first, end] = idle_.equal_range(wire::encode(stream.range));
     idle_.erase(std::find_if(first, end, [&](const auto& each) { return each.second == id; }));
-    streams_.erase(id);
-    return;
+    return forget(id);
   }
   std::optional<nopaxos::PullNumber> sent;
   const auto send = [&](const leases::Puller::Wanted& wanted) {
@@ -180,7 +208,7 @@ void RangeReader::read(StreamId id, Stream& stream, Instant now) {
     } else if (reply.abandoned ||
                (still->ready.through == range.after && still->ready.records.empty())) {
       const ReplyHandler tell = std::move(still->on_reply);
-      streams_.erase(id);
+      forget(id);
       tell(reply);
     }
   };
@@ -285,9 +313,10 @@ void RangeReader::on_page(StreamId id, Listing& listing, const nopaxos::Pulled& 
   // A pull that the network repeats is answered twice.
   const bool follows = piece && piece->after == listing.page.through &&
                        (listing.pieces == 0 ? piece->newest >= listing.first.as<Piece>()->newest
-                                            : piece->newest == listing.page.newest);
+                                            : slot_of(pulled) == listing.slot);
   if (follows) {
     append(listing.page, *piece);
+    listing.slot = slot_of(pulled);
     ++listing.pieces;
     if (!pulled.last) return;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <optional>
@@ -71,6 +72,7 @@ class RangeReader {
     nopaxos::PullNumber pull;
     Reply first;  // Of the ordinary read. It serves if the pull fails.
     leases::Piece page;
+    nopaxos::Slot slot;  // Of the state that the page shows.
     std::uint32_t pieces = 0;
     bool pulls_again = true;
     ReplyHandler on_reply;
@@ -82,6 +84,9 @@ class RangeReader {
   void read_once(const leases::ReadRange& range, Instant now, ReplyHandler on_reply);
 
   [[nodiscard]] Stream* find(nopaxos::StreamId id);
+  [[nodiscard]] bool may_go_on(nopaxos::StreamId id, const Patience& patience) const;
+  void add_scan(nopaxos::StreamId id, const Bytes& prefix, bool may_be_new);
+  void forget(nopaxos::StreamId id);
   void step(nopaxos::StreamId id, Instant now);
   void read(nopaxos::StreamId id, Stream& stream, Instant now);
   void take_in(Stream& stream, const leases::Piece& piece, const Reply& reply);
@@ -94,6 +99,8 @@ class RangeReader {
   nopaxos::StreamId last_stream_;
   std::map<nopaxos::StreamId, Stream> streams_;
   absl::btree_multimap<Bytes, nopaxos::StreamId> idle_;  // By their encoded ranges.
+  // The streams of names that are no older than any scan of their prefix.
+  absl::btree_set<std::pair<Bytes, nopaxos::StreamId>> fresh_scans_;
   std::map<nopaxos::StreamId, Listing> listings_;
   std::uint32_t page_pieces_ = 64;         // For the pages of a list after its first.
   Instant is_old_until_ = Instant::min();  // The cluster has no ReadRange.

@@ -196,7 +196,7 @@ Millis Streams::pause() const {
 
 void Streams::on_fetched(const nopaxos::Fetched& fetched, Instant now) {
   const nopaxos::Pulled& pulled = fetched.pulled;
-  if (pulled.piece.size() > nopaxos::kPieceSize) return;
+  if (pulled.piece.size() > nopaxos::kPieceSize + sizeof(nopaxos::Slot)) return;
   if (fetched.connection != nopaxos::kFrontendsConnection) {
     if (Watcher* watcher = find({fetched.connection, pulled.id.stream})) ++watcher->unpaid;
     return send(fetched.connection, pulled);

@@ -98,7 +98,7 @@ void PieceWriter::finish(ByteView through, bool more) {
 
 void PieceWriter::close(ByteView through, bool more) {
   Bytes& piece = out_.emplace_back();
-  piece.reserve(shape_.size);
+  piece.reserve(shape_.size + sizeof(nopaxos::Slot));  // The follower adds that.
   piece = shape_.head;
   wire::put(piece, PieceView{after_, through, newest_, more, records_});
 }

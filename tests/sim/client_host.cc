@@ -193,6 +193,13 @@ CallPtr ClientHost::list(const leases::List& list) {
   return call;
 }
 
+CallPtr ClientHost::scan(Bytes prefix, Bytes after) {
+  const auto call = open_call();
+  running_->ranges.next({leases::Subject::kNames, std::move(prefix), std::move(after)}, {}, now(),
+                        ends(call));
+  return call;
+}
+
 CallPtr ClientHost::next_holders(Bytes prefix, Bytes after, leases::Revision not_before) {
   const auto call = open_call();
   running_->ranges.next({leases::Subject::kHolders, std::move(prefix), std::move(after)},

@@ -84,6 +84,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   // The next changes of a stream. It moves `range` on, which must outlive the call.
   CallPtr next(leases::ReadRange& range, Duration wait = 1h);
   CallPtr list(const leases::List& list);
+  CallPtr scan(Bytes prefix, Bytes after);
   CallPtr next_holders(Bytes prefix, Bytes after, leases::Revision not_before);
   // One at a time. It is judged whenever its revision has moved. The call ends when it is loaded.
   CallPtr start_mirror(Bytes prefix);

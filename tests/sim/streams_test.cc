@@ -252,11 +252,12 @@ std::set<Bytes> revoked_in(const CallPtr& call) {
   return names;
 }
 
-TEST(Streams, APageIsOfOneMomentThoughItsPullIsAnsweredTwice) {
-  Cluster cluster;
+// The first answer to its pull loses its end, and two writes come before the second answer.
+CallPtr page_answered_twice(Cluster& cluster, leases::Operation first, leases::Operation last) {
   ClientHost& admin = cluster.add_client();
   admin.use_key(leases::kOperator);
-  hold_many(cluster, admin, "machine/", 30);
+  cluster.await(admin.acquire("other"));
+  hold_many(cluster, cluster.add_client(), "machine/", 30);
   cluster.run_for(2s);
   Trap& pull = cluster.trap(carrying<nopaxos::FetchRequest>());
   Trap& tail = cluster.trap(carrying<nopaxos::FetchResult>([](const auto& result) {
@@ -266,14 +267,111 @@ TEST(Streams, APageIsOfOneMomentThoughItsPullIsAnsweredTwice) {
   run_until_sprung(cluster, pull);
   pull.release();
   run_until_sprung(cluster, tail);
-  admin.write(leases::Revoke{"machine/0"});
-  cluster.await(admin.write(leases::Revoke{"machine/9"}));
+  admin.write(std::move(first));
+  cluster.await(admin.write(std::move(last)));
   admin.list({"machine/"});  // Its pull tells the follower that both are saved.
   cluster.run_for(5ms);
-  ASSERT_FALSE(page->ended());
+  EXPECT_FALSE(page->ended());
   tail.lift();
   pull.replay();
-  EXPECT_EQ(revoked_in(cluster.await(page)), std::set<Bytes>{});
+  return cluster.await(page);
+}
+
+TEST(Streams, APageIsOfOneMomentThoughItsPullIsAnsweredTwice) {
+  Cluster cluster;
+  const CallPtr page =
+      page_answered_twice(cluster, leases::Revoke{"machine/0"}, leases::Revoke{"machine/9"});
+  EXPECT_EQ(revoked_in(page), std::set<Bytes>{});
+}
+
+TEST(Streams, APageIsOfOneMomentThoughBothAnswersHaveOneRevision) {
+  Cluster cluster;
+  const auto await = [](Bytes name) { return leases::Acquire{std::move(name), {}, {1s}, 1s}; };
+  const CallPtr page = page_answered_twice(cluster, await("machine/0"), await("machine/9"));
+  leases::for_each_record(page->as<Piece>()->records, [&](ByteView record) {
+    EXPECT_EQ(leases::decode_holder(record).value().waiter_count, 0);
+  });
+}
+
+// As on two threads of one client.
+TEST(Streams, AScanSkipsNoNameThoughAnEarlierScanHasReadAhead) {
+  Cluster cluster;
+  ClientHost& host = cluster.add_client();
+  hold_many(cluster, host, "machine/", 10);
+  const auto page_after = [&](const Piece& last) {
+    const CallPtr page = cluster.await(host.scan("machine/", last.through));
+    cluster.run_for(20ms);
+    return *page->as<Piece>();
+  };
+  const auto count_from = [&](Piece page) {
+    std::size_t count = count_records(page.records);
+    while (page.through != leases::kAfterAllNames) {
+      page = page_after(page);
+      count += count_records(page.records);
+    }
+    return count;
+  };
+  cluster.run_for(2s);
+  const Piece earlier = page_after({});
+  cluster.await(host.acquire("machine/new", {.ttl = 9min}));
+  const Piece later = page_after({});
+  EXPECT_GE(count_from(earlier), 10);
+  EXPECT_EQ(count_from(later), 11);
+}
+
+// It goes on from the newest change whenever it is told that its history is gone.
+struct Straggler {
+  void tend(ClientHost& host) {
+    if (call && !call->ended()) return;
+    if (call && call->as<leases::HistoryGone>() != nullptr) {
+      ++losses;
+      range.after.clear();
+    } else if (call && call->as<Piece>() != nullptr) {
+      changes += count_records(call->as<Piece>()->records);
+    }
+    call = host.next(range, range.after.empty() ? 0s : 1s);
+  }
+
+  ReadRange range;
+  CallPtr call{};
+  std::size_t changes = 0;
+  std::size_t losses = 0;
+};
+
+TEST(Streams, AWatcherThatFallsBehindIsGivenEveryChangeOrToldThatItsHistoryIsGone) {
+  Cluster cluster({.limits = {.max_changes = 300}});
+  ClientHost& ada = cluster.add_client();
+  ClientHost& host = cluster.add_client();
+  std::deque<Straggler> watchers(1);  // The first watches every name.
+  for (int i = 0; i < 30; ++i) watchers.push_back({{.prefix = fmt::format("rack/{}/", i % 10)}});
+  std::size_t names = 0;
+  const auto run = [&](Duration time, int writes_in_each_step) {
+    for (; time > 0s; time -= 5ms, cluster.run_for(5ms)) {
+      for (int i = 0; i < writes_in_each_step; ++i, ++names) {
+        ada.write(leases::Acquire{
+            fmt::format("rack/{}/{}", names % 10, names), {}, {100ms, 1, Bytes(200, 'v')}});
+      }
+      for (Straggler& watcher : watchers) watcher.tend(host);
+    }
+  };
+  cluster.world().network.set_weather({.loss = 0.03, .duplication = 0.03, .reordering = 0.03});
+  // The history lasts 250 ms. A feed gives way to reads, and forgets after 3 s.
+  for (const Duration spell : {100ms, 230ms, 270ms, 600ms, 3200ms}) {
+    for (const Filter& stalled : {carrying<nopaxos::FetchResult>(), to(host)}) {
+      Trap& trap = cluster.trap(stalled);
+      run(spell, 3);
+      trap.release();
+      run(400ms, 3);
+    }
+  }
+  cluster.calm();
+  run(3s, 0);
+  const Bytes newest = cluster.await(ada.read(ReadRange{}))->as<Piece>()->through;
+  for (const Straggler& watcher : watchers) {
+    EXPECT_EQ(watcher.range.after, newest);
+    EXPECT_GT(watcher.changes, 100);
+    EXPECT_GT(watcher.losses, 0);
+  }
 }
 
 // As for two watches with `initial` at one gateway.

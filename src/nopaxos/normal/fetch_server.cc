@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/pen.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
@@ -90,6 +92,10 @@ void FetchServer::collect(Job& job) {
   if (pieces.empty()) pieces.emplace_back();  // A refusal.
   const FetchRequest& request = job.fetch;
   if (!is_frontends(request)) {
+    // So a client can tell two answers to one pull apart.
+    for (Bytes& piece : pieces) {
+      if (!piece.empty()) wire::put_fixed(piece, job.read.slot.value);
+    }
     callers_pieces_ -= weight_of(request);
     pace_.charge(kCallersPiecesPerSecond, context_.now(), pieces.size());
   }

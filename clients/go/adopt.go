@@ -1,10 +1,32 @@
 package tidelock
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
-// Handle is for Client.Adopt. Save its Text where only this program's successor can read it. While
-// this lease is safe, nobody may release, transfer or hand off that handle.
-func (l *Lease) Handle() Handle { return l.handle }
+const savedMark = "-saved"
+
+// A SavedHandle is only for Client.Adopt, since the lease's holder may still believe in it. Keep it secret.
+type SavedHandle struct{ handle Handle }
+
+// Saved lets a detached lease be adopted.
+func (h Handle) Saved() SavedHandle { return SavedHandle{h} }
+
+// Text is the form that ParseSavedHandle, the command line and the other clients read.
+func (s SavedHandle) Text() string { return s.handle.Text() + savedMark }
+
+// String leaves out the secret, so that it cannot slip into a log.
+func (s SavedHandle) String() string { return s.handle.String() }
+
+// ParseSavedHandle reads the Text of a SavedHandle or of a Handle.
+func ParseSavedHandle(text string) (SavedHandle, error) {
+	h, err := ParseHandle(strings.TrimSuffix(text, savedMark))
+	return h.Saved(), err
+}
+
+// Handle is for Client.Adopt. Save its Text where only this program's successor can read it.
+func (l *Lease) Handle() SavedHandle { return l.handle.Saved() }
 
 // HandOff gives the lease up, as Release does. For one TTL it is kept for whoever adopts its Handle,
 // at once and with this token. ctx may come from the lease's own Context.
@@ -28,13 +50,13 @@ func (c *Client) HandOff(ctx context.Context, lease Handle) error {
 // stops working, so save the new one. After a HandOff this is quick, and keeps the token. Otherwise that
 // process may still believe, so Adopt waits for its deadline, through outages too, and gives a new token.
 // The lease keeps its TTL, limit and value, so only ManualRenewal and IfHeld count among the options.
-func (c *Client) Adopt(ctx context.Context, saved Handle, options Options) (*Lease, error) {
+func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) (*Lease, error) {
 	if !hasSafeClock {
 		return nil, errNoSafeClock()
 	}
-	for op := (adopt{saved, randomOpaque()}); ; {
+	for op := (adopt{saved.handle, randomOpaque()}); ; {
 		t, pause := newWrite(op).on(options.IfHeld), pollInterval
-		t.waits = op.Handle != saved // It has a ticket.
+		t.waits = op.Handle != saved.handle // It has a ticket.
 		r, firstSent, err := c.session.run(ctx, t)
 		pending, isPending := r.(adoptionPending)
 		switch {

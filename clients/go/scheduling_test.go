@@ -16,7 +16,9 @@ func TestASuccessorAdoptsALease(t *testing.T) {
 	failsAs(t, errOf(old.Adopt(ctx, first.Handle(), Options{})), ErrGone)
 
 	promised := second.SafeUntil()
-	third := must(old.Adopt(ctx, second.Handle(), Options{}))
+	text := second.Handle().Text()
+	equal(t, errOf(ParseHandle(text)) != nil, true)
+	third := must(old.Adopt(ctx, must(ParseSavedHandle(text)), Options{}))
 	equal(t, []bool{Now() > promised, second.Safe(), third.Token() > second.Token()}, []bool{true, false, true})
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -25,6 +26,9 @@ func (h Handle) String() string { return fmt.Sprintf("%d-…", h.Token) }
 
 // ParseHandle is the reverse of Handle.Text.
 func ParseHandle(text string) (h Handle, err error) {
+	if strings.HasSuffix(text, savedMark) {
+		return Handle{}, errors.New("this is a saved handle, which can only be adopted; use ParseSavedHandle")
+	}
 	if _, err := fmt.Sscanf(text, "%d-%x", &h.Token, &h.Secret); err != nil || h.Text() != text {
 		return Handle{}, errors.New("this is not a handle; one looks like 7-60c70f508a4ffb11")
 	}

@@ -87,10 +87,12 @@ typedef enum tidelock_status {
 } tidelock_status;
 
 /* Whoever has this controls a lease or a transfer ticket, from any client. Keep it secret. As text,
- * for the command line and the other libraries, it is "%" PRIu64 "-%016" PRIx64. */
+ * for the command line and the other libraries, it is "%" PRIu64 "-%016" PRIx64, and then
+ * "-saved" if it is `saved`. */
 typedef struct tidelock_handle {
   uint64_t token;
   uint64_t secret;
+  bool saved; /* See tidelock_lease_handle(). */
 } tidelock_handle;
 
 /* Makes a write end as TIDELOCK_CONDITION_FAILED unless `token` holds `name` when the write takes
@@ -344,8 +346,8 @@ typedef enum tidelock_standing {
  * than one it has seen. Nothing else can stop a holder that is paused just after a check. */
 uint64_t tidelock_lease_token(const tidelock_lease* lease);
 int64_t tidelock_lease_ttl_ms(const tidelock_lease* lease);
-/* Save it for this program's successor, to adopt. While the lease is safe, nobody may release,
- * transfer or hand off that handle. A forked child gets a handle of zeros. */
+/* Save it for this program's successor, to adopt. The handle is `saved`, so it cannot
+ * renew, release, transfer or hand off the lease. A forked child gets a handle of zeros. */
 tidelock_handle tidelock_lease_handle(const tidelock_lease* lease);
 
 /* Until this reading of tidelock_now(), nobody else believes that they hold a conflicting lease, as

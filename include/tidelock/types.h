@@ -31,6 +31,9 @@ using Token = std::uint64_t;
 struct Handle {
   Token token = 0;
   std::uint64_t secret = 0;
+  // It is from Lease::handle(), so its holder may still believe in the lease. Renewing, releasing,
+  // transferring or handing off such a handle fails as kInvalid.
+  bool saved = false;
 
   [[nodiscard]] std::string text() const;
   [[nodiscard]] static std::optional<Handle> parse(std::string_view text);

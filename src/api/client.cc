@@ -213,6 +213,7 @@ Pending<CordonState> Client::uncordon(std::string name, const std::optional<Cond
 }
 
 Pending<Clock::time_point> Client::renew(Handle lease, Millis ttl) {
+  if (lease.saved) return api::invalid<Clock::time_point>(*engine_, api::kHandleIsSaved);
   Engine& engine = *engine_;
   const Operation renew = leases::Renew{api::to_wire(lease), ttl};
   const auto safe_until = [](const leases::Renewed& renewed, const client::Reply& reply) {
@@ -231,14 +232,17 @@ Pending<Clock::time_point> Client::renew(Handle lease, Millis ttl) {
 }
 
 Pending<Released> Client::release(Handle handle) {
+  if (handle.saved) return api::invalid<Released>(*engine_, api::kHandleIsSaved);
   return api::release(*engine_, api::to_wire(handle));
 }
 
 Pending<Handle> Client::transfer(Handle lease) {
+  if (lease.saved) return api::invalid<Handle>(*engine_, api::kHandleIsSaved);
   return api::transfer(*engine_, api::to_wire(lease));
 }
 
 Pending<HandedOff> Client::hand_off(Handle lease) {
+  if (lease.saved) return api::invalid<HandedOff>(*engine_, api::kHandleIsSaved);
   return api::plain_write<leases::HandedOff>(*engine_, leases::HandOff{api::to_wire(lease)});
 }
 

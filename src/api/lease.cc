@@ -62,7 +62,7 @@ Lease::~Lease() = default;
 Token Lease::token() const { return state_->handle.token.value; }
 
 Handle Lease::handle() const {
-  return state_->engine->inherited() ? Handle{} : api::to_public(state_->handle);
+  return state_->engine->inherited() ? Handle{} : api::to_saved(state_->handle);
 }
 
 Clock::time_point Lease::safe_until() const {

@@ -9,6 +9,9 @@
 
 namespace tidelock::api {
 
+inline constexpr const char* kHandleIsSaved =
+    "nothing was done: that is a saved handle, whose holder may still run; adopt the lease first";
+
 [[nodiscard]] inline leases::Handle to_wire(Handle handle) {
   return {{handle.token}, {handle.secret}};
 }
@@ -21,6 +24,9 @@ namespace tidelock::api {
 
 [[nodiscard]] inline Handle to_public(leases::Handle handle) {
   return {handle.token.value, handle.secret.value};
+}
+[[nodiscard]] inline Handle to_saved(leases::Handle handle) {
+  return {handle.token.value, handle.secret.value, true};
 }
 [[nodiscard]] inline Clock::time_point to_public(Instant instant) {
   return Clock::time_point(instant.time_since_epoch());

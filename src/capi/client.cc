@@ -33,7 +33,7 @@ bool has_known_size(const Options* options) {
 
 std::string text_or_empty(const char* text) { return text != nullptr ? text : ""; }
 
-Handle from_c(tidelock_handle handle) { return {handle.token, handle.secret}; }
+Handle from_c(tidelock_handle handle) { return {handle.token, handle.secret, handle.saved}; }
 
 std::optional<Condition> from_c(const tidelock_condition* condition) {
   if (condition == nullptr || condition->name == nullptr) return std::nullopt;

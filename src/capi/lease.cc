@@ -38,7 +38,7 @@ int64_t tidelock_lease_ttl_ms(const tidelock_lease* lease) {
 
 tidelock_handle tidelock_lease_handle(const tidelock_lease* lease) {
   const Handle handle = lease->lease.handle();
-  return {handle.token, handle.secret};
+  return {handle.token, handle.secret, handle.saved};
 }
 
 int64_t tidelock_lease_safe_until(const tidelock_lease* lease) {

@@ -366,8 +366,10 @@ components:
     Decimal: {type: string, pattern: '^[0-9]{1,20}$', description: An unsigned 64-bit number.}
     Handle:
       type: string
-      pattern: '^[0-9]+-[0-9a-f]{16}$'
-      description: Controls a lease or a ticket, from any client. Keep it secret.
+      pattern: '^[0-9]+-[0-9a-f]{16}(-saved)?$'
+      description: >-
+        Controls a lease or a ticket, from any client. Keep it secret. A `saved_handle` is for a
+        successor to adopt, and cannot renew, release, transfer or hand off the lease.
     Ttl: {type: integer, format: int64, minimum: 100, default: 10000}
     Millis: {type: integer, format: int64, minimum: 0}
     Count: {type: integer, minimum: 0}
@@ -560,10 +562,11 @@ components:
 
     Grant:
       type: object
-      required: [token, handle, ttl_ms, safe_for_ms]
+      required: [token, handle, saved_handle, ttl_ms, safe_for_ms]
       properties:
         token: {$ref: '#/components/schemas/Decimal'}
         handle: {$ref: '#/components/schemas/Handle'}
+        saved_handle: {$ref: '#/components/schemas/Handle'}
         ttl_ms: {$ref: '#/components/schemas/Millis'}
         safe_for_ms: {$ref: '#/components/schemas/SafeFor'}
 
@@ -577,10 +580,11 @@ components:
 
     GrantedLease:
       type: object
-      required: [token, handle]
+      required: [token, handle, saved_handle]
       properties:
         token: {$ref: '#/components/schemas/Decimal'}
         handle: {$ref: '#/components/schemas/Handle'}
+        saved_handle: {$ref: '#/components/schemas/Handle'}
 
     Renewal:
       type: object

@@ -67,9 +67,10 @@ class Fields {
     return Millis(number(name, usual.count(), leases::kWidestLimits.max_ttl.count()));
   }
 
-  leases::Handle handle(const char* name) {
+  leases::Handle handle(const char* name, bool may_be_saved = false) {
     const std::optional parsed = Handle::parse(text(name));
     if (!parsed) invalid("{} must look like 42-0123456789abcdef", name);
+    if (parsed->saved && !may_be_saved) invalid("{}", api::kHandleIsSaved);
     return api::to_wire(*parsed);
   }
 
@@ -117,7 +118,7 @@ class Fields {
   leases::Adopt adoption() {
     if (object_.value("ticket", nlohmann::json()).is_null()) {
       object_.erase("ticket");
-      return {handle("handle")};
+      return {handle("handle", /*may_be_saved=*/true)};
     }
     if (optional_text("handle")) invalid("give handle or ticket, but not both");
     const leases::Handle ticket = handle("ticket");
@@ -176,7 +177,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
     {"/v1/adopt", [](Fields& in) -> Posted { return in.adoption(); }},
     {"/v1/set-value",
      [](Fields& in) -> Posted {
-       return leases::SetValue{in.handle("handle"), in.value()};
+       return leases::SetValue{in.handle("handle", /*may_be_saved=*/true), in.value()};
      }},
     {"/v1/cordon",
      [](Fields& in) -> Posted {
@@ -280,8 +281,10 @@ leases::Relay parse_write(const http::Request& request) {
 
 client::GangRequest parse_gang(const http::Request& request) {
   Fields fields = fields_of_post(request);
-  client::GangRequest gang{
-      fields.handle("handle"), {}, fields.millis("wait_ms", {}), fields.condition()};
+  client::GangRequest gang{fields.handle("handle", /*may_be_saved=*/true),
+                           {},
+                           fields.millis("wait_ms", {}),
+                           fields.condition()};
   std::vector<Bytes> names;
   for (auto& member : fields.members()) names.push_back(std::move(member.name));
   if (const leases::Problem problem = plan_gang(std::move(names), gang.plan))

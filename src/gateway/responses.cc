@@ -81,7 +81,9 @@ struct Responder {
     return json;
   }
   static Json lease_json(leases::Handle handle) {
-    return {{"token", decimal(handle.token)}, {"handle", api::to_public(handle).text()}};
+    return {{"token", decimal(handle.token)},
+            {"handle", api::to_public(handle).text()},
+            {"saved_handle", api::to_saved(handle).text()}};
   }
 
   http::Response operator()(const leases::Granted& granted) const {

@@ -196,8 +196,9 @@ TEST_F(LeaseCommands, ALeaseIsAdoptedCordonedAndPreempted) {
   await_waiters("printer", 1);
   EXPECT_EQ(run("renew " + handle, 1).at("code"), "revoked");
   run("release " + handle);
-  EXPECT_GT(run("renew " + preemptor.next_line().at("handle").get<std::string>()).at("token"),
-            first.at("token"));
+  const std::string saved = preemptor.next_line().at("handle");
+  EXPECT_EQ(run("release " + saved, 2).at("code"), "invalid");
+  EXPECT_GT(run("set-value --value next " + saved).at("token"), first.at("token"));
   EXPECT_EQ(preemptor.interrupt(), 0);
   EXPECT_EQ(run("acquire scanner" + held, 1).at("code"), "condition_failed");
   run("acquire scanner --if-held printer", 2);

@@ -45,8 +45,10 @@ class Operations(WithGateway):
             lease = led("redeem", ticket=ticket, ttl_ms=LONG, **value)
             led("release", handle=lease["handle"])
             (lease,) = led("acquire-all", names=["s/1"], **terms, **value)["leases"]
+            for path in "renew", "release", "transfer", "hand-off":
+                self.assertEqual(call(path, handle=lease["saved_handle"])["code"], "invalid")
             led("hand-off", handle=lease["handle"])
-            adopted = led("adopt", handle=lease["handle"])
+            adopted = led("adopt", handle=lease["saved_handle"])
             self.assertEqual(adopted["token"], lease["token"])
             self.assertEqual(call("renew", handle=lease["handle"])["code"], "gone")
             must("set-value", handle=adopted["handle"], value="other")

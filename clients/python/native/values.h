@@ -42,7 +42,11 @@ inline int to_handle(PyObject* handle, void* out) {
     return done;
   };
   auto& result = *static_cast<tidelock_handle*>(out);
-  return read("token", result.token) && read("secret", result.secret) ? 1 : 0;
+  std::uint64_t saved = 0;
+  const bool done =
+      read("token", result.token) && read("secret", result.secret) && read("saved", saved);
+  result.saved = saved != 0;
+  return done ? 1 : 0;
 }
 
 // The names are the tuple's, so that must outlive them.

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support import patient
 
-from tidelock import AsyncClient, ChangeKind, Client, CordonState, errors
+from tidelock import AsyncClient, ChangeKind, Client, CordonState, Handle, errors
 
 
 def test_a_leader_cordons_and_preempts() -> None:
@@ -25,8 +25,11 @@ def test_a_leader_cordons_and_preempts() -> None:
 
         watch = leader.watch(machine)
         with runner.acquire(machine, ttl=30) as first:
+            saved = Handle.parse(first.handle.text())
+            with pytest.raises(errors.InvalidError, match="saved handle"):
+                leader.release(saved)
             first.hand_off()
-            job = runner.adopt(first.handle)
+            job = runner.adopt(saved)
         assert (first.safe, job.token) == (False, first.token)
         job.set_value(b"running")
         assert leader.cordon(machine, "fan", if_held=leads) == CordonState(True, 1)

@@ -54,10 +54,10 @@ class Holding:
     def handle(self) -> Handle:
         """Save its text where only this program's successor can read it, for `adopt`.
 
-        While this lease is safe, nobody may release, transfer or hand off that handle.
+        The handle is `saved`, so it cannot renew, release, transfer or hand off the lease.
         """
         self._session.require_same_process()
-        return Handle(*self._native.handle())
+        return Handle(*self._native.handle(), saved=True)
 
     @property
     def safe_until(self) -> float:

@@ -15,16 +15,17 @@ class Handle:
 
     token: int
     secret: int = field(repr=False)
+    saved: bool = False  # It is a lease's `handle`, for `adopt`.
 
     def text(self) -> str:
         """The form that `parse`, the command line and the other clients read."""
-        return f"{self.token}-{self.secret:016x}"
+        return f"{self.token}-{self.secret:016x}" + ("-saved" if self.saved else "")
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        if not (parts := re.fullmatch("([0-9]+)-([0-9a-f]{16})", text)):
+        if not (parts := re.fullmatch("([0-9]+)-([0-9a-f]{16})(-saved)?", text)):
             raise ValueError("this is not a handle; one looks like 7-60c70f508a4ffb11")
-        return cls(int(parts[1]), int(parts[2], 16))
+        return cls(int(parts[1]), int(parts[2], 16), bool(parts[3]))
 
 
 class Actor(NamedTuple):

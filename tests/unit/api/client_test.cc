@@ -92,6 +92,17 @@ TEST_F(Api, ATransferredLeaseIsKeptForWhoeverHasTheTicket) {
   EXPECT_EQ(bob.redeem(ticket).wait().failure().code, Code::kGone);
 }
 
+TEST_F(Api, ASavedHandleGivesNobodyElseABeliefWhileItsHolderRuns) {
+  const Lease lease = ada.acquire("machine", {.ttl = 1h}).wait().value();
+  const Handle saved = Handle::parse(lease.handle().text()).value();
+  EXPECT_EQ(bob.renew(saved).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(bob.release(saved).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(bob.transfer(saved).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(bob.hand_off(saved).wait().failure().code, Code::kInvalid);
+  EXPECT_EQ(bob.acquire("machine").wait().failure().code, Code::kBusy);
+  EXPECT_TRUE(lease.safe());
+}
+
 TEST_F(Api, ALeaseIsReleasedIfItsTransferFails) {
   for (const bool destroyed_first : {false, true}) {
     std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();

@@ -8,7 +8,7 @@ The tests with real servers took 18:30, in five suites that ran one after anothe
 
 | change | why |
 |---|---|
-| `tests/queue` runs the plain, sanitized and thread-sanitized tests of real servers as one queue of 14 clusters. | Their durations add up to 6,800 s. A cluster uses 0.63 cores on average, and 1.7 under ThreadSanitizer. |
+| `tests/run-queue` runs the plain, sanitized and thread-sanitized tests of real servers as one queue of 14 clusters. | Their durations add up to 6,800 s. A cluster uses 0.63 cores on average, and 1.7 under ThreadSanitizer. |
 | Unit tests that read no clock run with the simulators. | Up to 32 of them used to compete with real servers. |
 | The fault scripts and the upgrade trials run side by side, each on its half of the cores. | The trials had only 12 cores anyway, and their disks are in memory. |
 | Simulators and lint start as soon as their builds end. | The ends of the builds left most cores idle. |

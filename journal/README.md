@@ -75,6 +75,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [frontends](frontends.md): why clients no longer take part in a failover, and how the backlog is served.
 - [frontends-on-separate-machines](frontends-on-separate-machines.md): the targets on virtual machines, met and missed, and the rival designs there.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
+- [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
 
 ## Rival designs, built and measured
 

@@ -12,6 +12,14 @@ class Health : public Proxies {
     site.emplace(lookout.emplace(file));
   }
 
+  // For a fault that is aimed at a role: a pause of a busy machine must not give it to another
+  // server.
+  void start_watching_with_lasting_roles(std::size_t proxies) {
+    configure(proxies);
+    start_without_failovers();
+    site.emplace(lookout.emplace(file));
+  }
+
   void close_sequencers_client_ports(bool closed = true) {
     for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i), closed);
   }
@@ -85,7 +93,7 @@ TEST_F(Health, AClusterThatNoClientCanReachIsNotServing) {
 }
 
 TEST_F(Health, AStandbyWithoutALinkToEachProxyIsNotApproved) {
-  start_watching(2);
+  start_watching_with_lasting_roles(2);
   close_sequencers_client_ports();
   const Member standby = sequencer_member(1 - *await_health().active_sequencer());
 
@@ -111,7 +119,7 @@ TEST_F(Health, TheOnlyProxyCannotBeStoppedWhileTheSequencersAreClosedToClients) 
 }
 
 TEST_F(Health, WithoutProxiesClientsMustReachTheStandbyToo) {
-  start_watching(0);
+  start_watching_with_lasting_roles(0);
   const Member standby = sequencer_member(1 - *await_health().active_sequencer());
   cluster->cut_off_clients(standby);
   expect_objection("no read through the client address of " + standby.name() + " was answered");
@@ -139,7 +147,7 @@ TEST_F(Health, FollowersWhoseDisksHangAreNotVoters) {
 }
 
 TEST_F(Health, ALinkBetweenFollowersThatIsBrokenOneWayIsNotApproved) {
-  start_watching(0);
+  start_watching_with_lasting_roles(0);
   const std::uint8_t leader = *await_health().leader();
   const Member from = replica_member((leader + 1) % 5);
   const Member to = replica_member((leader + 2) % 5);

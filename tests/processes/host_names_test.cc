@@ -12,7 +12,7 @@ class HostNames : public Running {
  protected:
   // The LocalCluster goes on using the IP addresses, while the file gets names for some of them.
   void SetUp() override {
-    ::setenv("FAKE_DNS", folder.path().c_str(), 1);
+    ::setenv("FAKE_DNS", records.c_str(), 1);
     ::setenv("LD_PRELOAD", FAKE_DNS, 1);
     ::setenv("ASAN_OPTIONS", "verify_asan_link_order=0", 1);
     start();
@@ -26,7 +26,13 @@ class HostNames : public Running {
   }
   void set_records(const std::string& name, const std::string& ips) const {
     std::ofstream(folder.path() / "draft") << ips;
-    std::filesystem::rename(folder.path() / "draft", folder.path() / name);
+    std::filesystem::rename(folder.path() / "draft", records / name);
+  }
+  // For the processes that the test starts from now on.
+  void use_another_name_server() {
+    records /= "other-records";
+    std::filesystem::create_directory(records);
+    ::setenv("FAKE_DNS", records.c_str(), 1);
   }
 
   void restart(Member member) {
@@ -41,6 +47,7 @@ class HostNames : public Running {
 
   const std::string ip = config.replicas[0].address.host();
   config::Config named;
+  config::Path records = folder.path();
 };
 // NOLINTEND(concurrency-mt-unsafe)
 
@@ -64,6 +71,10 @@ TEST_F(HostNames, ANameServerThatHangsStopsNoCommandAndNoRestart) {
 }
 
 TEST_F(HostNames, RunningReplicasFollowTheSequencersNameToANewAddress) {
+  // A controller may replace its sequencer at any time, and the new one listens where its name
+  // points. So only the replicas, which start again, get the name server with the old address.
+  set_records("sequencers.test", ip);
+  use_another_name_server();
   set_records("sequencers.test", "127.0.0.2");  // Where nothing listens.
   for (config::Sequencer& each : named.sequencers) give_name(each.peer_address, "sequencers.test");
   for (std::uint8_t index = 0; index < 5; ++index) restart(replica_member(index));

@@ -2,7 +2,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level
 
 .PHONY: all install-library wheel up deb compare mutants audit audit-programs promises lint format clean
 .PHONY: test test-all test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
-.PHONY: test-faults test-upgrade test-deb
+.PHONY: test-faults test-upgrade test-deb test-installs test-kubernetes
 
 all:
 	@tools/install build
@@ -86,6 +86,19 @@ audit-programs:
 test-deb: deb
 	@tools/install container
 	@tests/package/run build/tidelock.deb
+
+# Not part of `make test-all`, since it builds the Python client twice more.
+test-installs: deb wheel
+	@tools/install faults
+	@tests/package/installs build
+
+# Not part of `make test-all`, since Debian has no kube-apiserver. It needs that, etcd, kubectl,
+# kube-controller-manager and kube-scheduler on the PATH, or else micromamba to fetch them.
+test-kubernetes: export PATH := $(PATH):$(CURDIR)/build/kubernetes/bin
+test-kubernetes:
+	@command -v kube-apiserver >/dev/null || micromamba create --quiet --yes \
+	  --prefix $(CURDIR)/build/kubernetes -c conda-forge etcd kubernetes-client kubernetes-server
+	@tests/support/apart tests/package/api_server.py
 
 # For example: make compare COMPARE="--quick --systems etcd". See bench/peers/README.md.
 compare: all

@@ -173,6 +173,7 @@ nopaxos::Trust ClusterStatus::trust(std::uint8_t replica) const {
 
 std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
   if (foreign(replica)) return "foreign";
+  if (replicas[replica]->status.away) return "away";
   if (parked(replica)) return "parked";
   return replaced(replica) ? "replaced" : name(trust(replica));
 }
@@ -191,7 +192,7 @@ bool ClusterStatus::has_quorum(const nopaxos::ReplicaStatus& member,
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     if (!replicas[index] || replicas[index]->status.halted || !group().voters[index]) continue;
     const nopaxos::Standing& disk = replicas[index]->status.standing;
-    if (!share_a_history(replicas[index]->status, member)) continue;
+    if (replicas[index]->status.away || !share_a_history(replicas[index]->status, member)) continue;
     const bool at_home = generations_for(index)[index].was_given_at(replicas[index]->status.home);
     replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal, at_home)
                     : tally.add(disk_of(index, replicas[index]->status), generations_for(index),
@@ -236,10 +237,19 @@ bool ClusterStatus::quorum_lacks_a_saved_session(const nopaxos::TrustedDisks& tr
          });
 }
 
+std::vector<std::uint8_t> ClusterStatus::away() const {
+  std::vector<std::uint8_t> indexes;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index] && replicas[index]->status.away) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 std::vector<std::uint8_t> ClusterStatus::unproven() const {
   std::vector<std::uint8_t> indexes;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
-    if (replicas[index] && trust(index) == nopaxos::Trust::kUnproven) indexes.push_back(index);
+    if (!replicas[index] || replicas[index]->status.away) continue;
+    if (trust(index) == nopaxos::Trust::kUnproven) indexes.push_back(index);
   }
   return indexes;
 }

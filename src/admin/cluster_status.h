@@ -60,6 +60,7 @@ struct ClusterStatus {
   [[nodiscard]] nopaxos::Generations generations_for(std::uint8_t replica) const;  // The newest.
   [[nodiscard]] nopaxos::Trust trust(std::uint8_t replica) const;  // What it counts as.
   [[nodiscard]] bool parked(std::uint8_t replica) const;  // Unproven, but its vouchers can help.
+  [[nodiscard]] std::vector<std::uint8_t> away() const;   // See nopaxos::Replica::is_away().
   [[nodiscard]] std::string_view trust_word(std::uint8_t replica) const;
 
   // Whether the replicas that answered may start a view, given an order to trust those disks.

@@ -152,6 +152,7 @@ class Diagnosis {
       return add(fmt::format("halt_at_slot has stopped {}", names_of(kReplica, halted)),
                  "run a mended program without that setting, or see `tidelock accept-loss`");
     }
+    if (const auto away = diagnose_away_disks(status_)) return findings_.push_back(*away);
     status_.awaits_trust() ? explain_wait_for_trust() : explain_lack_of_quorum(down);
   }
 
@@ -473,27 +474,6 @@ class Diagnosis {
 
 std::vector<Finding> diagnose(const ClusterStatus& status, const config::Config& config) {
   return Diagnosis(status, config).findings();
-}
-
-std::optional<std::string> objection_to_loss(const ClusterStatus& status,
-                                             const config::Config& config) {
-  const std::size_t majority = status.group().majority();
-  const auto is_present = [&](std::uint8_t index) {
-    return status.replicas[index] && status.group().voters[index];
-  };
-  const std::size_t present = std::ranges::count_if(status.indexes(kReplica), is_present);
-  if (present < majority) {
-    return fmt::format("{} replicas must answer; start more, with empty directories if need be",
-                       majority);
-  }
-  for (std::size_t index = 0; index < status.replicas.size(); ++index) {
-    const auto& report = status.replicas[index];
-    if (!report || agrees_with(report->process.charter, config)) continue;
-    return fmt::format("replica {} runs with another configuration: {}", index, kCharterRule);
-  }
-  if (status.can_go_on()) return "the group can go on by itself";
-  if (status.awaits_replay()) return "the replicas are still replaying their logs; wait";
-  return std::nullopt;
 }
 
 }  // namespace tidelock::server

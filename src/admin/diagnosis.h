@@ -22,4 +22,7 @@ struct Finding {
 [[nodiscard]] std::optional<std::string> objection_to_loss(const ClusterStatus& status,
                                                            const config::Config& config);
 
+// For a group that does not serve.
+[[nodiscard]] std::optional<Finding> diagnose_away_disks(const ClusterStatus& status);
+
 }  // namespace tidelock::server

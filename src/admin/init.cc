@@ -327,8 +327,9 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
         "empty directory. To start over, see \"Upgrades and restarts\" in docs/runbook.md",
         replica);
   }
-  storage::format(at_home(disk, config, replica), options.owner, net::system_entropy, snapshot,
-                  founder, nopaxos::kLatestVersion);
+  const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
+  storage::format(disk, options.owner, net::system_entropy, snapshot, founder,
+                  nopaxos::kLatestVersion);
   if (founder) disk.note_unused(net::now_counting_suspend());
   return true;
 }
@@ -337,19 +338,19 @@ bool is_known_unused(const config::Config& config, std::uint8_t replica) {
   return storage::PosixDisk(disk_options(config, replica)).is_known_unused();
 }
 
-void require_unborn(const config::Config& config) {
+std::optional<std::string> objection_to_new_disks(const config::Config& config) {
   constexpr std::string_view kAdvice =
       "to replace a disk, start its replica with an empty directory";
   const auto age =
       std::chrono::system_clock::now() - seal::read_keyring(config.cluster_key).made_at;
   if (age > kTimeToMakeDisks) {
-    throw Error(
+    return fmt::format(
         "this cluster's keys are over a day old, so it may have granted leases; {}. A new cluster "
         "needs new keys",
         kAdvice);
   }
   if (has_ended_keys(config)) {
-    throw Error(
+    return fmt::format(
         "this cluster has revoked keys, which new disks would revive; {}. A new "
         "cluster needs new keys",
         kAdvice);
@@ -358,8 +359,13 @@ void require_unborn(const config::Config& config) {
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
     const std::optional<ReplicaReport>& report = status.replicas[index];
     if (!report || report->status.standing.last_normal == nopaxos::View{}) continue;
-    throw Error("replica {} says that this cluster has begun; {}", index, kAdvice);
+    return fmt::format("replica {} says that this cluster has begun; {}", index, kAdvice);
   }
+  return std::nullopt;
+}
+
+void require_unborn(const config::Config& config) {
+  if (const auto objection = objection_to_new_disks(config)) throw Error("{}", *objection);
 }
 
 std::vector<unsigned> local_replicas(const config::Config& config) {

@@ -56,6 +56,7 @@ void count_tokens_above(const config::Path& file, std::uint64_t token);
 // Throws Error if the cluster may have begun. A whole set of fresh disks would begin it again,
 // under the same keys but with no memory of its tokens.
 void require_unborn(const config::Config& config);
+[[nodiscard]] std::optional<std::string> objection_to_new_disks(const config::Config& config);
 
 // Those whose addresses are this machine's.
 [[nodiscard]] std::vector<unsigned> local_replicas(const config::Config& config);

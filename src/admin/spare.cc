@@ -115,14 +115,15 @@ class SpareLookout {
   std::string problem_;
 };
 
-void require_fit_machine(const config::Replica& machine, const config::Config& config) {
+void require_fit_machine(const config::Replica& machine, const Binding& binding,
+                         const config::Config& config) {
   if (::access(machine.data.c_str(), W_OK) != 0 || !is_directory(machine.data)) {
     throw Error("the spare's data directory {} must exist, and be writable", machine.data.string());
   }
   if (machine.zone.empty() && !zone_outlook(config).zones.empty()) {
     throw Error("the spare needs a zone, since other servers have one");
   }
-  const net::UdpSocket own(machine.address.resolve());
+  const net::UdpSocket own(binding.for_peers(machine.address.resolve()));
 }
 
 // Returns the configuration in which it is a member, or nothing on SIGTERM.
@@ -197,21 +198,22 @@ nopaxos::MemberList decode_joined(ByteView bytes) {
   return wire::decode<nopaxos::MemberList>(file->members).value_or(nopaxos::MemberList{});
 }
 
-void run_spare(const config::Path& file, std::size_t index, void (*serve)(const Setup&)) {
+void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&)) {
+  const config::Path& file = invocation.config_file;
   const config::Config listed = config::load(file);
   if (index >= listed.spares.size() || listed.spares[index].vacant()) {
     throw Error("there is no spare {} among the [[spares]] of {}", index, file.string());
   }
   const config::Spare& spare = listed.spares[index];
-  require_fit_machine(spare.machine, listed);
+  require_fit_machine(spare.machine, invocation.binding, listed);
   const std::optional<config::Config> joined = await_membership(spare, listed);
   if (!joined) return;
 
   const nopaxos::MemberList members = config::list_members(*joined);
   if (members != remembered_members(spare.machine)) remember_members(spare.machine, members);
-  const Setup setup({.member = replica_at(spare.machine.address, *joined).value(),
-                     .config_file = file,
-                     .members = members});
+  invocation.member = replica_at(spare.machine.address, *joined).value();
+  invocation.members = members;
+  const Setup setup(invocation);
   SpareLookout lookout(*joined);
   const std::jthread remover(remove_replaced, std::cref(spare.machine), std::ref(lookout));
   serve(setup);

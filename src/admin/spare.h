@@ -8,8 +8,8 @@
 namespace tidelock::server {
 
 // Once the spare is a member, it calls `serve`, which runs a replica. Returns when that does, or on
-// SIGTERM. Throws Error if this machine could not run the replica.
-void run_spare(const config::Path& file, std::size_t index, void (*serve)(const Setup&));
+// SIGTERM. Throws Error if this machine could not run the replica. It fills in the member.
+void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&));
 
 // The file `joined`. A damaged one gives an empty list, so the spare asks the cluster.
 [[nodiscard]] Bytes encode_joined(const nopaxos::MemberList& members);

@@ -152,7 +152,7 @@ std::string version_of_tls_files(const Listen& listen) {
 
 SharedTls tls_for(const Listen& listen) {
   if (!listen.certificate.empty()) return std::make_shared<asio::ssl::context>(load_tls(listen));
-  if (listen.address.is_loopback()) return nullptr;
+  if (listen.address.is_loopback() || !listen.has_secrets) return nullptr;
   throw Error(
       "bearer tokens would reach {} in the clear; add --certificate and --certificate-key, or "
       "listen on 127.0.0.1",

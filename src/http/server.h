@@ -46,6 +46,7 @@ struct Listen {
   net::Address address;               // Port zero is any free one.
   std::filesystem::path certificate;  // With these it speaks TLS, as it must beyond loopback.
   std::filesystem::path certificate_key;
+  bool has_secrets = true;  // If no request or response has one, it needs no TLS anywhere.
 };
 
 struct Settings {

@@ -140,6 +140,8 @@ struct Recovered {
   ReplicaSet vouchers{};                    // See DiskEvidence.
   // The slots just before `entries`, in a long journal. None is beyond the sync point.
   std::deque<ArchivedEntry> archived{};
+  // The disk is not at its home, so it may be one of a whole set of copies. It is not verified.
+  bool away = false;
 };
 
 using WriteNumber = Ordinal<struct WriteNumberTag>;

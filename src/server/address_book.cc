@@ -36,10 +36,12 @@ AddressBook::AddressBook(config::Config config)
       members_(members_of(config_)),
       resolver_(names_of(members_, config_), {.interval = kLookupInterval}) {}
 
-void AddressBook::poll() {
+bool AddressBook::poll() {
   if (reading_.valid() && reading_.wait_for(0s) == std::future_status::ready) adopt_file();
   const bool is_first = !std::exchange(polled_, true);
-  if (resolver_.poll() || is_first) log_changes();
+  const bool changed = resolver_.poll() || is_first;
+  if (changed) log_changes();
+  return changed;
 }
 
 void AddressBook::read_again(const config::Path& file) {

@@ -29,8 +29,8 @@ class AddressBook {
 
   explicit AddressBook(config::Config config);
 
-  // Takes in new addresses, without waiting, and logs the changes.
-  void poll();
+  // Takes in new addresses, without waiting, and logs the changes. False if there were none.
+  bool poll();
   // For a command, which would otherwise take every server with a name for silent at first.
   void await_first_lookups(Duration timeout = kFirstLookupsTimeout) {
     resolver_.await_first_lookups(timeout);

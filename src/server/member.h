@@ -69,7 +69,7 @@ void require_member(Member member, const config::Config& config);  // Throws Err
 // Where `member` hears from other servers and from operators. Throws Error if there is no such one.
 [[nodiscard]] const net::HostPort& address_of(Member member, const config::Config& config);
 
-// Where a sequencer or a proxy listens for clients. It may wait for a name server, and throw Error.
+// Where a sequencer or a proxy is reached by clients. It may wait for DNS, and throw Error.
 [[nodiscard]] net::Address client_address_of(Member member, const config::Config& config);
 
 }  // namespace tidelock::server

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 
+#include "base/error.h"
 #include "config/members.h"
 #include "net/poller.h"
 
@@ -15,19 +16,32 @@ Launch Invocation::launch() const {
   Launch launch{.arguments = {member.role_name(), std::to_string(member.index), "--config",
                               config_file.string()}};
   if (!fault_board.empty()) launch.arguments.push_back("--faults=" + fault_board);
+  if (!binding.peers.empty()) launch.arguments.push_back("--listen=" + binding.peers);
+  if (!binding.clients.empty()) launch.arguments.push_back("--listen-clients=" + binding.clients);
   return launch;
 }
 
 Setup::Setup(const Invocation& given)
     : invocation(given),
       config(config::with_members(config::load(given.config_file), given.members)),
-      address(address_of(given.member, config).resolve()),
+      advertised(address_of(given.member, config).resolve()),
+      address(given.binding.for_peers(advertised)),
       charter(charter_of(config)),
       keys(config.cluster_key) {
+  if (self().role == Member::Role::kSequencer || self().role == Member::Role::kProxy) {
+    advertised_to_clients = client_address_of(self(), config);
+    client_address = given.binding.for_clients(advertised_to_clients);
+  }
   require_predecessor_of(keys.key(), config);
   if (!given.fault_board.empty()) net::count_spinning_on(board.emplace(given.fault_board));
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.
   std::signal(SIGPIPE, SIG_IGN);     // A server outlives the reader of its log.
+}
+
+void Setup::require_unmoved(const net::Address* present) const {
+  if (invocation.binding.peers.empty() || present == nullptr || *present == advertised) return;
+  throw Error("this server's address has changed from {} to {}; start it again", advertised.text(),
+              present->text());
 }
 
 Intake Setup::peer_intake() const {

@@ -8,11 +8,13 @@
 #include "net/faults.h"
 #include "nopaxos/state_machine.h"
 #include "seal/key_watch.h"
+#include "server/binding.h"
 #include "server/intake.h"
 #include "server/member.h"
 #include "server/process/log.h"
 #include "server/process/process.h"
 #include "server/reports.h"
+#include "server/vitals.h"
 
 namespace tidelock::server {
 
@@ -22,6 +24,8 @@ struct Invocation {
   config::Path config_file;
   std::string fault_board;        // Empty, except under the bench and the tests.
   nopaxos::MemberList members{};  // For a spare, which its file may not list as a replica.
+  Binding binding{};
+  Vitals* vitals = nullptr;  // If a supervisor probes this process.
 
   [[nodiscard]] Launch launch() const;
 };
@@ -32,12 +36,22 @@ struct Setup {
 
   [[nodiscard]] Member self() const { return invocation.member; }
   [[nodiscard]] const net::FaultBoard* faults() const { return board ? &*board : nullptr; }
+  // Throws Error if a server that listens elsewhere finds that its `present` address is not the one
+  // that it advertises. Its disk's home, and the route that clients get, would be wrong.
+  void require_unmoved(const net::Address* present) const;
+  // Where its datagrams to other servers most likely seem to come from.
+  [[nodiscard]] const net::Address& source() const {
+    return address.with_port(0) == address.any() ? advertised : address;
+  }
   [[nodiscard]] Intake peer_intake() const;  // For `address`.
   [[nodiscard]] ProcessReport report(const Drops& drops, const seal::Keyring& keyring) const;
 
   Invocation invocation;
   config::Config config;
-  net::Address address;
+  net::Address advertised;             // Where the other servers send to.
+  net::Address address;                // Where it listens for them.
+  net::Address advertised_to_clients;  // These two only for a sequencer or a proxy.
+  net::Address client_address;
   Charter charter;
   seal::KeyringWatch keys;  // Each port follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;

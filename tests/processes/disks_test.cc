@@ -118,22 +118,38 @@ TEST_F(Disks, ALogThatHasLeftMemoryServesALaggardAndARestart) {
   EXPECT_TRUE(printer_is_held());
 }
 
-TEST_F(Disks, ACopyDoesNotRunBesideItsOriginal) {
+// The copies even find their originals' markers, which they must neither use nor spoil.
+TEST_F(Disks, CopiesAtOtherAddressesCountForNothing) {
   start();
   hold_printer();
-  const config::Replica original = config.replicas[4];
-  config.replicas[4] = {original.address.with_port(7420), folder.path() / "copy",
-                        original.marker_directory / "copy"};
-  fs::copy(original.data, config.replicas[4].data);
-  write_config();
+  stop_replicas();
+  config::Config copies = config;
+  for (config::Replica& replica : copies.replicas) {
+    replica.address = replica.address.with_port(replica.address.port() + 20);
+    const config::Path original = replica.data;
+    fs::copy(original, replica.data += ".copy");
+    const config::Path markers = replica.data.string() + ".markers";
+    fs::create_directory_symlink(std::exchange(replica.marker_directory, markers), markers);
+  }
+  for (config::Sequencer& sequencer : copies.sequencers) {
+    for (net::HostPort* address : {&sequencer.client_address, &sequencer.peer_address}) {
+      *address = address->with_port(address->port() + 20);
+    }
+  }
+  copies.controllers[0].address = config.controllers[0].address.with_port(7429);
+  const config::Path other = folder.path() / "copies.toml";
+  std::ofstream(other) << format(copies, other);
+  for (int starts = 0; starts < 2; ++starts) {
+    LocalCluster second(other, copies, {servers_program});
+    const ClusterStatus status = second.await([](auto& seen) { return seen.away().size() == 5; });
+    EXPECT_FALSE(status.has_quorum());
+    EXPECT_THAT(tidelock("get printer --timeout 1s --config " + other.string()), Exits(3, ""));
+    EXPECT_TRUE(eventually([&] {
+      return Value(tidelock("accept-loss --config " + other.string()), Exits(1, "move-in"));
+    }));
+  }
 
-  const auto before = files_in(config.replicas[4].data);
-  // A replica that accepted the copy would never exit.
-  Shell copy(
-      fmt::format("timeout 60 '{}' replica 4 --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
-  EXPECT_THAT(copy.rest(), HasSubstr("made for another address or machine"));
-  EXPECT_EQ(copy.exit_code(), 2);
-  EXPECT_EQ(files_in(config.replicas[4].data), before);
+  for (const std::uint8_t replica : {0, 1, 2}) cluster->start(replica_member(replica));
   EXPECT_TRUE(printer_is_held());
 }
 
@@ -164,7 +180,7 @@ TEST_F(Disks, OneOfAnEarlierClusterWithTheSameConfigurationIsRefusedUntouched) {
 TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
   start();
   hold_printer();
-  EXPECT_THAT(tidelock("move-in 0"), Exits(2, "another process is using"));
+  EXPECT_THAT(tidelock("move-in 0"), Exits(0, "nothing was changed"));
   client.reset();
   cluster.reset();
   for (config::Replica& replica : config.replicas) {
@@ -172,11 +188,29 @@ TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
   }
   write_config();
 
-  for (int replica = 0; replica < 5; ++replica) {
-    EXPECT_THAT(tidelock(fmt::format("replica {}", replica)), Exits(2, "move-in"));
-    EXPECT_THAT(tidelock(fmt::format("move-in {}", replica)), Exits(0, "may now run"));
+  for (const int stopped : {0, 1}) {
+    EXPECT_THAT(tidelock(fmt::format("move-in {}", stopped)), Exits(0, "may now run"));
   }
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+  cluster->await([](const ClusterStatus& status) { return status.away().size() == 3; });
+  EXPECT_TRUE(eventually([&] { return Value(tidelock("status"), Exits(3, "move-in")); }));
+  for (const int running : {2, 3, 4}) {
+    EXPECT_THAT(tidelock(fmt::format("move-in {}", running)), Exits(0, "now has its home"));
+  }
+  await_health();
   start();
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, OneAtANewAddressIsAdmittedAndThenHasItsHomeThere) {
+  start();
+  hold_printer();
+  cluster->kill(replica_member(4));
+  config.replicas[4].address = config.replicas[4].address.with_port(7420);
+  write_config();
+  cluster->start(replica_member(4));
+  ASSERT_TRUE(eventually([&] { return tidelock("replace 4").exit == 0; }));
+  start();  // As after a power cut, which needs all five.
   EXPECT_TRUE(printer_is_held());
 }
 

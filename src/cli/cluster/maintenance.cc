@@ -204,17 +204,36 @@ struct MoveIn {
   void declare(CLI::App& app) {
     add_index(app, "replica", index);
     app.footer(
-        "For a disk that was carried to this machine, or a machine whose address has changed. It\n"
-        "is your word that this is the disk, and not a copy, which would be one of the two disks\n"
-        "that may forget. While the others serve, prefer an empty directory, which is safe.");
+        "For a disk on another machine or at another address, when no majority serves that could\n"
+        "admit it. You state that it is the disk itself. COPIES THAT MOVE IN CAN FORM A SECOND\n"
+        "CLUSTER. Run it anywhere if the replica runs, and otherwise on the replica's machine.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_config();
     const std::string address = address_of(server::replica_member(index), config).text();
-    server::move_in(config, index);
-    return answer(options, {{"replica", index}, {"address", address}},
-                  fmt::format("replica {} may now run on this machine, at {}", index, address));
+    const Json fields{{"replica", index}, {"address", address}};
+    server::Operator admin(config);
+    const auto running = admin.survey(kSurveyPatience).replicas[index];
+    if (running && !running->status.away) {
+      return answer(
+          options, fields,
+          fmt::format("replica {} runs at its home, {}; nothing was changed", index, address));
+    }
+    if (!running) {
+      server::move_in(config, index);
+      return answer(options, fields,
+                    fmt::format("replica {} may now run on this machine, at {}", index, address));
+    }
+    const auto moved_in = [&](const ClusterStatus& status) {
+      return status.replicas[index] && !status.replicas[index]->status.away;
+    };
+    const server::MoveIn order{running->status.incarnation};
+    if (!moved_in(admin.insist(nopaxos::replica_node(index), order, moved_in, kOrderPatience))) {
+      return fail(options, Exit::kUnknown, "the replica has not confirmed it; run this again");
+    }
+    return answer(options, fields,
+                  fmt::format("replica {} now has its home at {}", index, address));
   }
 };
 
@@ -224,7 +243,7 @@ void add_maintenance(Commands& commands) {
   commands.add<Handover>("handover", "Have another replica lead from now on");
   commands.add<WaitHealthy>("wait-healthy", "Wait until any one server could be stopped");
   commands.add<Replace>("replace", "Take in a replica's new machine, at its new address");
-  commands.add<MoveIn>("move-in", "Let a replica's own disk run at another address or machine");
+  commands.add<MoveIn>("move-in", "Let a replica's own disk count at another address or machine");
 }
 
 }  // namespace tidelock::cli

@@ -99,6 +99,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
     const bool adopted = ward.process.has_value();
     if (!adopted) {
       Invocation invocation = setup_.invocation;
+      if (!invocation.binding.peers.empty()) invocation.binding.peers = setup_.address.host();
       invocation.member = sequencer_member(index);
       try {
         ward.process = Process::spawn(invocation.launch());

@@ -55,6 +55,7 @@ class ClientPort final : frontend::Outlet {
   void to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) override;
 
   const net::Station station_;
+  nopaxos::Endpoint advertised_;
   net::UdpSocket socket_;
   ToSequencer to_sequencer_;
   Intake intake_;

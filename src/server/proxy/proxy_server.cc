@@ -15,12 +15,12 @@ class ProxyServer final : PeerPort::Listener {
   explicit ProxyServer(const Setup& setup)
       : setup_(setup),
         peers_(setup, node_of(setup.self()), poller_, 0),
-        clients_(setup, 0, net::UdpSocket(client_address_of(setup.self(), setup.config)),
+        clients_(setup, 0, net::UdpSocket(setup.client_address),
                  [this](std::uint8_t sequencer, const nopaxos::Upstream& message) {
                    peers_.send(nopaxos::sequencer_node(sequencer), message);
                  }) {
     poller_.watch(clients_.fd());
-    log::info("listening", {{"address", client_address_of(setup.self(), setup.config).text()}});
+    log::info("listening", {{"address", setup.client_address.text()}});
   }
 
   void run() {

@@ -22,7 +22,7 @@ std::size_t count_frontends(const config::Config& config) {
 FrontendPool::FrontendPool(const Setup& setup, Bell& main_bell)
     : bells_(count_frontends(setup.config)), placement_(bells_.size(), net::now()) {
   // The kernel steers each connection's datagrams to one socket, so frontends share nothing.
-  const net::Address address = client_address_of(setup.self(), setup.config);
+  const net::Address& address = setup.client_address;
   for (auto& socket : net::UdpSocket::steered(address, bells_.size(), seal::kSteeringOffset)) {
     frontends_.emplace_back(setup, frontends_.size(), std::move(socket), main_bell, bells_.front());
     frontends_.back().port().frontend().set_threads(bells_.size());

@@ -1,0 +1,88 @@
+# One stamps, and two stand by. The kubelet restarts them, so there is no controller.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: tidelock-sequencer}
+spec:
+  replicas: 3
+  serviceName: tidelock-sequencer
+  podManagementPolicy: Parallel  # No pod is ready before the others run.
+  minReadySeconds: 5
+  selector:
+    matchLabels: {app.kubernetes.io/name: tidelock, app.kubernetes.io/component: sequencer}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tidelock, app.kubernetes.io/component: sequencer}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: tidelock, app.kubernetes.io/component: sequencer}
+      containers:
+        - name: sequencer
+          image: tidelock
+          args: [sequencer, $(INDEX), --listen, $(POD_IP), --probes, "[$(POD_IP)]:7479"]
+          env:
+            - name: INDEX
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7479}, periodSeconds: 1}
+          livenessProbe: {httpGet: {path: /healthz, port: 7479}, timeoutSeconds: 5}
+          resources: {requests: {cpu: "2", memory: 1Gi}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: config, mountPath: /etc/tidelock, readOnly: true}
+      volumes:
+        - name: config
+          projected:
+            defaultMode: 288  # 0440
+            sources:
+              - configMap: {name: tidelock}
+              - secret: {name: tidelock-cluster-key}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: tidelock-sequencer}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tidelock, app.kubernetes.io/component: sequencer}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: sequencer-0}
+spec:
+  selector: {statefulset.kubernetes.io/pod-name: tidelock-sequencer-0}
+  publishNotReadyAddresses: true
+  ports: [{name: clients, protocol: UDP, port: 7405}, {name: peers, protocol: UDP, port: 7406}]
+---
+apiVersion: v1
+kind: Service
+metadata: {name: sequencer-1}
+spec:
+  selector: {statefulset.kubernetes.io/pod-name: tidelock-sequencer-1}
+  publishNotReadyAddresses: true
+  ports: [{name: clients, protocol: UDP, port: 7405}, {name: peers, protocol: UDP, port: 7406}]
+---
+apiVersion: v1
+kind: Service
+metadata: {name: sequencer-2}
+spec:
+  selector: {statefulset.kubernetes.io/pod-name: tidelock-sequencer-2}
+  publishNotReadyAddresses: true
+  ports: [{name: clients, protocol: UDP, port: 7405}, {name: peers, protocol: UDP, port: 7406}]

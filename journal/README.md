@@ -98,6 +98,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [restore](restore.md): why a restore brings back no lease, and where its tokens begin.
 - [host-names](host-names.md): why a name that does not resolve is only a silent server.
 - [files-and-hosts](files-and-hosts.md): an own name on loopback, deleted markers, and files as platforms deliver them.
+- [kubernetes](kubernetes.md): a disk at a new address, a Service for each server, and throwaway clusters.
 - [monitor](monitor.md): metrics and a status page from a process apart.
 - [health-checks](health-checks.md): a real read through each address that clients use.
 

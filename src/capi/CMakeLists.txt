@@ -24,6 +24,7 @@ write_basic_package_version_file(tidelock-c-config-version.cmake COMPATIBILITY A
 install(TARGETS tidelock_c EXPORT tidelock-c-config COMPONENT c-library
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/include/tidelock/tidelock.h
+              ${PROJECT_SOURCE_DIR}/include/tidelock/testing.h
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock COMPONENT c-library)
 install(EXPORT tidelock-c-config NAMESPACE tidelock:: DESTINATION ${package} COMPONENT c-library)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tidelock-c-config-version.cmake

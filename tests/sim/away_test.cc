@@ -72,6 +72,19 @@ TEST_P(Away, ALeaderWithoutAMajorityAdmitsNone) {
   for (const ReplicaHost* replica : moved) EXPECT_TRUE(replica->status().away);
 }
 
+TEST(AwayDisk, NoCandidateGetsItsPromise) {
+  Cluster cluster;
+  ReplicaHost& moved = cluster.follower(0);
+  const Trap& plain = cluster.trap(from(moved) && carrying<nopaxos::DoViewChange>());
+  const Trap& with_evidence = cluster.trap(from(moved) && carrying<nopaxos::PromiseWithEvidence>());
+  for (ReplicaHost& replica : cluster.replicas()) {
+    if (&replica != &moved) replica.slow_disk(10ms);  // So that the election lasts.
+  }
+  relocate(moved);
+  cluster.run_until("it is admitted", [&] { return !moved.status().away; });
+  EXPECT_FALSE(plain.sprung() || with_evidence.sprung());
+}
+
 TEST_P(Away, AParkedDiskCountsOnlyOnceItHasMovedIn) {
   ReplicaHost& parked = cluster.follower(1);
   cluster.trap(touching(cluster.follower(2), cluster.follower(3)));

@@ -1,5 +1,8 @@
 // `tidelock up`: a whole cluster on this machine, in the foreground.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <set>
@@ -23,10 +26,31 @@ constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLookEveryAtFirst = 10ms;
 constexpr Duration kExplainAfter = 10s;
 
+bool output_closes_within(Duration wait) {
+  pollfd output{.fd = STDOUT_FILENO};
+  return ::poll(&output, 1, static_cast<int>(wait / 1ms)) > 0;
+}
+
 class Session {
  public:
-  Session(const Options& options, std::optional<std::size_t> proxies)
-      : options_(options), cluster_(options.config_file, config_for(options, proxies), {}) {}
+  Session(const Options& options, const config::Config& config)
+      : options_(options), cluster_(options.config_file, config, {}) {}
+
+  // The libraries' test helpers read these lines, in this order. A test that dies closes its pipe.
+  void run_for_a_test() {
+    if (!await_service()) return;
+    const net::Address any_port = net::Address::resolve(gateway::kUsualAddress).with_port(0);
+    gateway_.emplace(cluster_.config(), http::Listen{any_port}, gateway::Gateway::Options{});
+    const std::string key = cluster_.config().client_key;
+    if (options_.json) {
+      print(options_,
+            {{"config", options_.config_file}, {"key", key}, {"gateway", gateway_->url()}});
+    } else {
+      say("TIDELOCK_CONFIG={}\nTIDELOCK_KEY={}\nTIDELOCK_GATEWAY={}\n", options_.config_file, key,
+          gateway_->url());
+    }
+    while (!stop_.arrive_within(0s) && !output_closes_within(kLookEvery)) continue;
+  }
 
   void run() {
     if (!await_service()) return;
@@ -37,13 +61,6 @@ class Session {
   }
 
  private:
-  static config::Config config_for(const Options& options, std::optional<std::size_t> proxies) {
-    const config::Path file = options.config_file;
-    if (!exists(file)) return server::default_config(file, proxies.value_or(0));
-    if (proxies) server::set_local_proxies(file, *proxies);
-    return options.load_config();
-  }
-
   // False if we were told to stop first.
   bool await_service() {
     const Instant began = net::now();
@@ -137,6 +154,7 @@ class Session {
 
 struct Up {
   std::optional<std::size_t> proxies;
+  bool temporary = false;
   const CLI::Option* config_flag = nullptr;
 
   void declare(CLI::App& app) {
@@ -144,13 +162,40 @@ struct Up {
     app.add_option("--proxies", proxies, "Run this many proxies, now and in later runs")
         ->type_name("N")
         ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxProxies));
+    app.add_flag("--temporary", temporary,
+                 "For tests: make a new cluster, ignoring --config. Delete it on Ctrl-C, or once "
+                 "the pipe from standard output is closed");
     app.footer("Makes the cluster on first use. A replica or proxy that you kill stays down.");
   }
 
   [[nodiscard]] Exit run(Options options) const {
+    if (temporary) return run_temporary(options);
     // The package's file is a real cluster's, whose servers must not all be started here.
     if (config_flag->count() == 0) options.config_file = kLocalConfig;
-    Session(options, proxies).run();
+    const config::Path file = options.config_file;
+    if (exists(file) && proxies) server::set_local_proxies(file, *proxies);
+    Session(options, exists(file) ? options.load_config()
+                                  : server::default_config(file, proxies.value_or(0)))
+        .run();
+    return Exit::kDone;
+  }
+
+  [[nodiscard]] Exit run_temporary(Options& options) const {
+    const StopSignals held_back;
+    std::string folder = absolute(std::filesystem::temp_directory_path()) / "tidelock-XXXXXX";
+    if (::mkdtemp(folder.data()) == nullptr) {
+      throw Error("cannot make {}: {}", folder, net::last_error());
+    }
+    const absl::Cleanup remove = [&] {
+      std::error_code ignored;
+      std::filesystem::remove_all(folder, ignored);
+    };
+    options.config_file = folder + "/tidelock.toml";
+    config::Config config = server::LocalCluster::scratch_config(folder, proxies.value_or(0));
+    config.limits = {};                     // Those of any new cluster.
+    config.layout.segment_bytes = 1 << 20;  // Many tests may run at once.
+    config.frontend_threads = 1;
+    Session(options, config).run_for_a_test();
     return Exit::kDone;
   }
 };

@@ -21,12 +21,15 @@ WEB = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                   urllib.request.HTTPSHandler(context=ssl._create_unverified_context()))
 
 os.umask(0o022)
+(FOLDER / "nsswitch.conf").write_text("hosts: files\n")  # There is no name server to wait for.
+shell(f"mount --bind {FOLDER}/nsswitch.conf /etc/nsswitch.conf")
 shell("ip link add node type bridge && ip address add 10.1.0.1/8 dev node && ip link set node up")
 Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
 shell("nft 'add table ip kube; add map ip kube services { type ipv4_addr . inet_proto . inet_service : ipv4_addr; }'")
 for hook in ("prerouting", "output"):
     shell(f"nft 'add chain ip kube {hook} {{ type nat hook {hook} priority -100; }};"
           f"add rule ip kube {hook} dnat to ip daddr . meta l4proto . th dport map @services'")
+shell("nft 'add chain ip kube hairpin { type nat hook postrouting priority 100; }'")  # For a pod's own Service.
 
 
 class Pod:
@@ -44,7 +47,8 @@ class Pod:
         need(self.sandbox.stdout.readline(), "no namespace")
         self.enter = f"nsenter --target {self.sandbox.pid} --net --mount"
         shell(f"ip link add pod{number} type veth peer eth0 netns {self.sandbox.pid} && ip link set pod{number} up"
-              f" && ip route add {self.ip} dev pod{number} src 10.1.0.1")
+              f" && ip route add {self.ip} dev pod{number} src 10.1.0.1"
+              f" && nft add rule ip kube hairpin ip saddr {self.ip} ip daddr {self.ip} masquerade")
         self.root = Path(tempfile.mkdtemp(dir=namespace.folder))
         self.root.chmod(0o755)
         for folder in ("usr", "dev", "proc", "etc"):
@@ -53,7 +57,7 @@ class Pod:
         steps = ["ip link set lo up", f"ip address add {self.ip} dev eth0", "ip link set eth0 up",
                  "ip route add default via 10.1.0.1 dev eth0 onlink", f"cd {self.root}", "ln -s usr/lib usr/lib64 .",
                  "touch tidelock dev/null", f"mount -r --bind {BINARY} tidelock", "mount --bind /dev/null dev/null",
-                 "mount -r --bind /usr usr", "mount -m -t tmpfs shm dev/shm"]
+                 "cp /etc/nsswitch.conf etc", "mount -r --bind /usr usr", "mount -m -t tmpfs shm dev/shm"]
         for mount in self.spec["containers"][0]["volumeMounts"]:
             steps.append(f"mount -m --bind {self.volume(namespace, mount['name'])} .{mount['mountPath']}")
         shell(f"{self.enter} sh -c '{' && '.join(steps)}'")

@@ -19,7 +19,8 @@ inline void init_at_version_1(const config::Path& file, const config::Config& co
     const storage::PosixDisk::Options options = disk_options(config, index);
     std::filesystem::create_directories(options.directory);
     storage::PosixDisk disk(options);
-    storage::format(at_home(disk, config, index), options.owner, net::system_entropy, {},
+    const Residence home(disk, options.owner, config.replicas[index].address.resolve());
+    storage::format(disk, options.owner, net::system_entropy, {},
                     /*founder=*/true, nopaxos::kVersion1);
     disk.note_unused(net::now_counting_suspend());
   }

@@ -51,4 +51,5 @@ with tidelock.Client() as client, tidelock.Client() as holder:
 @pytest.mark.parametrize("library", PATCHES)
 def test_a_call_blocks_only_its_greenlet(library: str) -> None:
     command = [sys.executable, "-Wignore", "-c", PATCHES[library] + PROGRAM, f"python/{library}"]
-    subprocess.run(command, check=True, timeout=120)
+    run = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (run.returncode, run.stderr) == (0, "")  # A greenlet that fails only prints its error.

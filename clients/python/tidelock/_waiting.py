@@ -64,7 +64,7 @@ class _Hub:
     def wait(self, call: Call, timeout: float) -> bool:
         event = self._events[tag := next(self._tags)] = self._new_event()
         call.notify(self._queue, tag)
-        if not self._poller:
+        if self._poller is None:  # Under eventlet, a greenlet is false until it has started.
             _hubs[thread := threading.get_native_id()] = self
             self._poller = self._spawn(self._poll, thread)
         return bool(event.wait(None if timeout == math.inf else timeout))

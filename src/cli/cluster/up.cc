@@ -194,6 +194,7 @@ struct Up {
     config::Config config = server::LocalCluster::scratch_config(folder, proxies.value_or(0));
     config.limits = {};                     // Those of any new cluster.
     config.layout.segment_bytes = 1 << 20;  // Many tests may run at once.
+    config.protocol.snapshot_after_bytes = 16 << 20;
     config.frontend_threads = 1;
     Session(options, config).run_for_a_test();
     return Exit::kDone;

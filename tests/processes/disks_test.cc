@@ -145,7 +145,8 @@ TEST_F(Disks, CopiesAtOtherAddressesCountForNothing) {
     EXPECT_FALSE(status.has_quorum());
     EXPECT_THAT(tidelock("get printer --timeout 1s --config " + other.string()), Exits(3, ""));
     EXPECT_TRUE(eventually([&] {
-      return Value(tidelock("accept-loss --config " + other.string()), Exits(1, "move-in"));
+      return testing::Value(tidelock("accept-loss --config " + other.string()),
+                            Exits(1, "move-in"));
     }));
   }
 
@@ -193,7 +194,7 @@ TEST_F(Disks, AWholeClusterCanChangeItsAddressesOnTheOperatorsWord) {
   }
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
   cluster->await([](const ClusterStatus& status) { return status.away().size() == 3; });
-  EXPECT_TRUE(eventually([&] { return Value(tidelock("status"), Exits(3, "move-in")); }));
+  EXPECT_TRUE(eventually([&] { return testing::Value(tidelock("status"), Exits(3, "move-in")); }));
   for (const int running : {2, 3, 4}) {
     EXPECT_THAT(tidelock(fmt::format("move-in {}", running)), Exits(0, "now has its home"));
   }
@@ -479,7 +480,7 @@ TEST_F(Disks, OneWithAnUnreadableFileIsRebuiltWithoutAnOperator) {
 }
 
 TEST_F(Disks, AfterAPowerCutTheGroupResumesBesideACopyFromBeforeARebuild) {
-  if (home_of(config.replicas[1]) == nopaxos::Home{}) GTEST_SKIP() << "this machine has no id";
+  if (std::string id; !(std::ifstream("/etc/machine-id") >> id)) GTEST_SKIP() << "no machine id";
   start();
   hold_printer();
   cluster->kill(replica_member(1));

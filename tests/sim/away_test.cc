@@ -6,16 +6,17 @@
 namespace tidelock::sim {
 namespace {
 
+void relocate(ReplicaHost& replica) {
+  replica.change_address();
+  replica.start();
+}
+
 class Away : public testing::TestWithParam<bool> {
  protected:
   static Plan plan() {
     Plan plan;
     plan.settings.trust_synced_disks = GetParam();
     return plan;
-  }
-  static void relocate(ReplicaHost& replica) {
-    replica.change_address();
-    replica.start();
   }
   void expect_no_view() {
     const nopaxos::View view = cluster.world().invariants.newest_view();

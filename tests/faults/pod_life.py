@@ -1,5 +1,5 @@
 """The manifests' pods start as docs/kubernetes.md says, and a lease survives what Kubernetes does to them, with no operator.
-usage: pod_life.py STORY"""
+usage: pod_life.py STORY..."""
 import json
 import shutil
 import signal
@@ -99,6 +99,7 @@ need((run := home.pods[REPLICAS[0]].execute("shorten-wait", "--longest-ttl", "1s
 proxies = ",".join(f"{home.names[f'proxy-{index}']}:7410" for index in range(3))
 with tidelock.Client(tidelock.Config.at(proxies, keys / "client.key")) as client:
     lease = client.acquire("printer", ttl=300, wait=60)
-    globals()[sys.argv[1]]()
+    for story in sys.argv[1:]:
+        globals()[story]()
     expect(lease.safe, "the lease was lost")
 verdict(True, "the lease is held")

@@ -14,10 +14,9 @@ T draw(Range<T> range, Random& random) {
 }  // namespace
 
 Random random_for(std::uint64_t seed, std::initializer_list<std::uint64_t> purpose) {
-  std::vector<std::uint64_t> words{seed, seed >> 32};
-  words.insert(words.end(), purpose);
-  std::seed_seq sequence(words.begin(), words.end());
-  return Random(sequence);
+  Random random(seed);
+  for (const std::uint64_t word : purpose) random = Random(random() + word);
+  return random;
 }
 
 std::size_t draw_below(std::size_t bound, Random& random) {

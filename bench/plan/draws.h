@@ -9,12 +9,11 @@
 #include <vector>
 
 #include "bench/plan/plan.h"
+#include "bench/plan/random.h"
 #include "bench/plan/zipf.h"
 #include "leases/operations.h"
 
 namespace tidelock::bench {
-
-using Random = std::mt19937_64;
 
 // Each `purpose` has a stream of its own, so that one does not shift another's draws.
 [[nodiscard]] Random random_for(std::uint64_t seed, std::initializer_list<std::uint64_t> purpose);

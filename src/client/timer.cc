@@ -9,20 +9,28 @@ namespace tidelock::client {
 
 void Schedule::run(Instant now) {
   while (next() <= now && !heap_.empty()) {
-    Timer& timer = *seats_[heap_.front().seat].timer;
+    const Entry entry = pop();
+    if (is_stale(entry)) continue;
+    Timer& timer = *seats_[entry.seat].timer;
     timer.set(kNever);
     const Timer::Action action = timer.action_;  // A copy, which outlives the timer.
     action(now);
   }
 }
 
+// In a large heap, add() drops the stale entries in bulk, which costs far less than popping each.
 Instant Schedule::next() {
-  while (!heap_.empty() && is_stale(heap_.front())) {
-    // One of these two comes next.
-    for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&seats_[heap_[i].seat]);
-    pop_earliest(heap_);
-  }
+  while (taken_ <= kMostForExactTimes && !heap_.empty() && is_stale(heap_.front())) pop();
   return heap_.empty() ? kNever : heap_.front().when;
+}
+
+Schedule::Entry Schedule::pop() {
+  const Entry earliest = heap_.front();
+  // One of these two comes next.
+  for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&seats_[heap_[i].seat]);
+  prefetch_line(seats_[earliest.seat].timer);
+  pop_earliest(heap_);
+  return earliest;
 }
 
 std::uint32_t Schedule::add(Timer& timer, Instant when) {

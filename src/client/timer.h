@@ -15,7 +15,7 @@ namespace tidelock::client {
 class Timer;
 
 // Nearly every timer is cancelled before it fires. So that only frees its seat, and the entry in
-// the heap goes when it reaches the top. Neither touches another timer's memory.
+// the heap goes later. Neither touches another timer's memory.
 class Schedule {
  public:
   Schedule() = default;
@@ -23,11 +23,13 @@ class Schedule {
   Schedule& operator=(const Schedule&) = delete;
 
   void run(Instant now);  // Fires what is due: earliest first, and ties in the order they were set.
+  // When the next timer is due. With many timers it may be earlier: the time of a cancelled one.
   [[nodiscard]] Instant next();
 
  private:
   friend class Timer;
   static constexpr std::uint32_t kNoSeat = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t kMostForExactTimes = 256;
 
   struct Seat {
     Timer* timer = nullptr;    // Null while it is free.
@@ -45,6 +47,7 @@ class Schedule {
 
   [[nodiscard]] std::uint32_t add(Timer& timer, Instant when);
   void remove(std::uint32_t seat);
+  Entry pop();
   [[nodiscard]] bool is_stale(const Entry& entry) const;
 
   absl::InlinedVector<Entry, 2> heap_;

@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <cstddef>
+#include <deque>
+#include <utility>
 
 #include "base/check.h"
 #include "net/poller.h"
@@ -38,8 +40,6 @@ class Bell {
 template <class Letter>
 class Mailbox {
  public:
-  static constexpr std::size_t kCapacity = 1 << 20;  // Bytes.
-
   explicit Mailbox(Bell& readers_bell) : bell_(&readers_bell) {}
 
   // For the writer, when another thread becomes the reader.
@@ -47,20 +47,19 @@ class Mailbox {
 
   // For the writer. False if the reader is too far behind.
   [[nodiscard]] bool put(const Letter& letter) {
-    const std::size_t size = unposted_.size();
+    if (unposted_.size() >= kBundle) {
+      if (bundles_.size() == kMostBundles) return false;
+      if (!bundles_.empty() || !push(unposted_)) bundles_.push_back(std::exchange(unposted_, {}));
+    }
     wire::put(unposted_, letter);
-    if (unposted_.size() > room_) room_ = queue_.write_available();
-    if (unposted_.size() <= room_) return true;
-    unposted_.resize(size);
-    return false;
+    return true;
   }
 
-  // For the writer: lets the reader see all that was put, in one step.
+  // For the writer: lets the reader see what was put. What the ring has no room for stays with the
+  // writer until a later post().
   void post() {
-    if (unposted_.empty()) return;
-    room_ -= queue_.push(unposted_.data(), unposted_.size());
-    unposted_.clear();
-    bell_->ring();
+    while (!bundles_.empty() && push(bundles_.front())) bundles_.pop_front();
+    if (bundles_.empty() && !unposted_.empty()) push(unposted_);
   }
 
   // For the reader.
@@ -76,9 +75,24 @@ class Mailbox {
   }
 
  private:
+  // In bytes. The ring holds only 10 ms of long answers, and a lost answer is executed again.
+  static constexpr std::size_t kCapacity = 1 << 20;
+  static constexpr std::size_t kBundle = 64 << 10;
+  static constexpr std::size_t kMostBundles = 256;
+
+  bool push(Bytes& letters) {
+    if (letters.size() > room_) room_ = queue_.write_available();
+    if (letters.size() > room_) return false;
+    room_ -= queue_.push(letters.data(), letters.size());
+    letters.clear();
+    bell_->ring();
+    return true;
+  }
+
   Bell* bell_;
   boost::lockfree::spsc_queue<char> queue_{kCapacity};
   alignas(64) Bytes unposted_;
+  std::deque<Bytes> bundles_;     // Older than `unposted_`.
   std::size_t room_ = kCapacity;  // At least.
   alignas(64) Bytes taken_;
 };

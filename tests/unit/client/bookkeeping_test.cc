@@ -69,5 +69,21 @@ TEST(Schedule, FiresOnlyTheLastSettingEarliestFirstAndTiesInOrder) {
   }
 }
 
+TEST(Schedule, AmongManyTimersTheCancelledNeverFireAndTheOthersFireOnTime) {
+  Schedule schedule;
+  std::vector<Instant> fired;
+  std::vector<Instant> expected;
+  std::deque<Timer> timers;
+  for (int i = 0; i < 3000; ++i) {
+    timers.emplace_back(schedule, [&](Instant now) { fired.push_back(now); }).set(Instant(1ms * i));
+  }
+  for (int i = 0; i < 3000; ++i) {
+    i % 3 == 2 ? expected.push_back(Instant(1ms * i)) : timers[i].set(kNever);
+  }
+
+  for (Instant now = schedule.next(); now != kNever; now = schedule.next()) schedule.run(now);
+  EXPECT_EQ(fired, expected);
+}
+
 }  // namespace
 }  // namespace tidelock::client

@@ -15,9 +15,26 @@ TEST(Mailbox, RefusesLettersWhenFullAndTakesThemAgainOnceRead) {
   for (; mailbox.put(letter); ++put) mailbox.post();
 
   std::size_t read = 0;
-  mailbox.read([&](const Bytes& each) { read += each == letter; });
+  while (mailbox.read([&](const Bytes& each) { read += each == letter; })) mailbox.post();
   EXPECT_EQ(read, put);
   EXPECT_TRUE(mailbox.put(letter));
+}
+
+TEST(Mailbox, KeepsTenThousandLongLettersInOrderForAReaderThatHasPaused) {
+  Bell bell;
+  Mailbox<Bytes> mailbox(bell);
+  const auto letter = [](int number) { return std::to_string(number) + Bytes(1300, 'x'); };
+  int put = 0;
+  for (; put < 10'000; mailbox.post()) ASSERT_TRUE(mailbox.put(letter(put++)));
+
+  int read = 0;
+  while (mailbox.read([&](const Bytes& each) { EXPECT_EQ(each, letter(read++)); })) {
+    if (put < 10'020) {
+      ASSERT_TRUE(mailbox.put(letter(put++)));
+    }
+    mailbox.post();
+  }
+  EXPECT_EQ(read, put);
 }
 
 TEST(Mailbox, ASleepingReaderMissesNoLetter) {

@@ -66,7 +66,6 @@ void Actor::prefetch_next_pick() const {
 void Actor::prefetch_next_lease() const {
   if (held_.empty()) return;
   const Held& held = held_[next_pick()];
-  prefetch(held.claim);
   prefetch(footprint_with_counts(*held.holding));
   endpoint_.recorder().prefetch(held.token);
 }
@@ -75,6 +74,7 @@ void Actor::acquire(Stub offer, Duration wait, Instant now) {
   Surroundings& around = script_.around;
   const NameId name = script_.draws.name(around.choices);
   present_trail.add(footprint_of(acquirer_));
+  if (!held_.empty()) present_trail.add(footprint_of(*held_[next_pick()].holding));  // For keep().
   acquirer_.acquire(around.plan.names.text(name), script_.draws.terms(around.choices),
                     std::chrono::round<leases::Millis>(wait), now, claim_for(offer));
 }
@@ -95,7 +95,7 @@ void Actor::renew(Stub offer, Held& held, Instant now) {
   const bool due = now >= held.holding->belief().until - held.holding->ttl() * 5 / 6;
   if (due && !offers.is_open(held.last_renewal)) offers.mark_urgent(offer);
   held.last_renewal = offer;
-  held.claim = endpoint_.recorder().expect_renewal(held.token, now);
+  endpoint_.recorder().expect_renewal(held.token, now);
   present_trail.add(footprint_with_counts(*held.holding));
   if (held_.capacity() > kHeldInline) present_trail.add(std::as_bytes(std::span(held_)));
   held.holding->renew(now, [this, offer](const client::Reply& reply) {

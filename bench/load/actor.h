@@ -40,7 +40,6 @@ class Actor {
   struct Held {
     std::shared_ptr<client::Holding> holding;
     Token token;
-    Footprint claim;  // Where the recorder last had it.
     Stub last_renewal;
     std::unique_ptr<client::Timer> release_timer;
     std::unique_ptr<client::Timer> retry_timer;

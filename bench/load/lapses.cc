@@ -10,23 +10,22 @@ void Lapses::watch(leases::Token lease, Instant believed_until, Duration ttl) {
 }
 
 void Lapses::on_belief(leases::Token lease, Instant until, Instant now) {
-  const auto found = watched_.find(lease);
-  if (found == watched_.end()) return;
-  inspect(found->second, now);
-  found->second.until = until;
+  Watched* found = watched_.find(lease);
+  if (found == nullptr) return;
+  inspect(*found, now);
+  found->until = until;
 }
 
 void Lapses::unwatch(leases::Token lease, Instant now) {
-  if (const auto found = watched_.extract(lease)) inspect(found.mapped(), now);
+  if (std::optional found = watched_.take(lease)) inspect(*found, now);
 }
 
 void Lapses::unwatch_all(Instant now) {
-  for (auto& [token, lease] : watched_) inspect(lease, now);
-  watched_.clear();
+  for (const leases::Token lease : watched_.tokens()) unwatch(lease, now);
 }
 
 void Lapses::pause(Instant now) {
-  for (auto& [token, lease] : watched_) inspect(lease, now);
+  watched_.for_each([&](Watched& lease) { inspect(lease, now); });
   running_since_ = kNever;
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/time.h"
 #include "bench/history/belief_counts.h"
+#include "bench/load/token_table.h"
 #include "leases/operations.h"
 
 namespace tidelock::bench {
@@ -34,7 +33,7 @@ class Lapses {
   void inspect(Watched& lease, Instant now);
 
   BeliefCounts& counts_;
-  absl::flat_hash_map<leases::Token, Watched> watched_;
+  TokenTable<Watched> watched_;
   Instant running_since_ = Instant::min();  // kNever during a pause.
 };
 

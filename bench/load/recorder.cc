@@ -11,6 +11,9 @@
 namespace tidelock::bench {
 namespace {
 
+// The answers of the datagram at hand whose trails have yet to be fetched, the next one last.
+thread_local std::vector<nopaxos::CallId> unfetched_answers;
+
 std::uint32_t hash_of(ByteView value) { return XXH32(value.data(), value.size(), 0); }
 
 Operation with_terms(Operation operation, Kind kind, const leases::Terms& terms) {
@@ -51,6 +54,12 @@ Outcome outcome_of(const leases::Result& result) {
                     result);
 }
 
+std::optional<Token> token_granted_by(ByteView result) {
+  static const char tag = wire::encode<leases::Result>(leases::Granted{}).front();
+  if (!result.starts_with(tag)) return std::nullopt;
+  return Token{wire::Cursor(result.substr(1)).varint()};
+}
+
 }  // namespace
 
 void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Instant now) {
@@ -72,19 +81,30 @@ void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Ins
   pending_.add(call) = std::move(pending);
 }
 
+// The processor fetches only so many lines at a time. So each answer fetches for a later one, and
+// the work on it hides that wait.
 void Recorder::on_datagram(ByteView messages) {
-  absl::InlinedVector<const Pending*, 128> answered;
+  constexpr int kAnswersAhead = 2;
+  unfetched_answers.clear();
   wire::decode_each<nopaxos::ToClient>(messages, [&](const nopaxos::ToClient& message) {
     const auto* answer = std::get_if<nopaxos::Answer>(&message);
     const Pending* pending = answer != nullptr ? pending_.find(answer->call) : nullptr;
     if (pending == nullptr) return;
     prefetch_object(*pending);
-    answered.push_back(pending);
+    if (const std::optional token = token_granted_by(answer->body)) prefetch(*token);
+    unfetched_answers.push_back(answer->call);
   });
-  for (const Pending* pending : answered) {
+  std::ranges::reverse(unfetched_answers);
+  for (int i = 0; i < kAnswersAhead; ++i) prefetch_next_answer();
+}
+
+void Recorder::prefetch_next_answer() {
+  if (unfetched_answers.empty()) return;
+  if (const Pending* pending = pending_.find(unfetched_answers.back())) {
     prefetch(pending->token);
     pending->trail.prefetch();
   }
+  unfetched_answers.pop_back();
 }
 
 Recorder::Pending Recorder::draft(const Operation& first) {
@@ -96,7 +116,9 @@ Recorder::Pending Recorder::draft(const Operation& first) {
 Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
   Operation next{
       .began = now, .sent = now, .client = static_cast<std::uint32_t>(write.client.value)};
-  if (auto earlier = postponed_.extract({next.client, write.number})) return earlier.mapped();
+  if (!postponed_.empty()) {
+    if (auto earlier = postponed_.extract({next.client, write.number})) return earlier.mapped();
+  }
   const auto use = [&](Kind kind, const leases::Handle& handle) {
     next.kind = kind;
     return record_use(handle.token, next);
@@ -125,11 +147,10 @@ Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
 }
 
 Recorder::Pending Recorder::record_use(Token token, Operation operation) {
-  const auto found = claims_.find(token);
-  if (found == claims_.end()) return {};  // It was found gone while this request waited its turn.
-  note_use(token, found->second, operation);
-  present_trail.add(footprint_of(*found));
-  if (operation.kind != Kind::kRenew) present_trail.add(footprint_of(*found->second.origin));
+  Claim* found = claims_.find(token);
+  if (found == nullptr) return {};  // It was found gone while this request waited its turn.
+  note_use(token, *found, operation);
+  if (operation.kind != Kind::kRenew) present_trail.add(footprint_of(*found->origin));
   return draft(operation);
 }
 
@@ -170,12 +191,12 @@ Recorder::Pending Recorder::record(const leases::KeepAlive& keep_alive, Instant 
   for (const Kind kind : {Kind::kRenew, Kind::kConfirm}) {
     leases::for_each_seat(
         kind == Kind::kRenew ? keep_alive.leases : keep_alive.places, [&](leases::Seat seat) {
-          const auto found = claims_.find(seated.at(seat));
-          if (found == claims_.end()) return;
+          Claim* found = claims_.find(seated.at(seat));
+          if (found == nullptr) return;
           Operation& use = draft->records.emplace_back(
               Operation{.began = now, .sent = now, .client = client, .kind = kind});
-          note_use(found->first, found->second, use);
-          found->second.just_named = kind == Kind::kRenew;
+          note_use(seated[seat], *found, use);
+          found->just_named = kind == Kind::kRenew;
           draft->seats.push_back(seat);
         });
   }
@@ -221,6 +242,7 @@ void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
                          const nopaxos::Certificate& /*proof*/, Instant now) {
   const std::optional found = pending_.take(call);
   if (!found) return;
+  prefetch_next_answer();
   const Pending& pending = *found;
   present_trail.keep_first(0);
   present_trail.append(pending.trail, pending.own_steps);
@@ -280,14 +302,14 @@ void Recorder::claim(Token token, std::shared_ptr<Operation> origin) {
 
 void Recorder::on_belief(const client::Belief& belief, Instant now) {
   lapses_.on_belief(belief.token, belief.until, now);
-  const auto found = claims_.find(belief.token);
-  if (found != claims_.end()) found->second.believed_until = belief.until;
+  Claim* found = claims_.find(belief.token);
+  if (found != nullptr) found->believed_until = belief.until;
 }
 
 void Recorder::forget(Token lease) {
-  const auto found = claims_.extract(lease);
+  const std::optional found = claims_.take(lease);
   if (!found) return;
-  const Claim& claim = found.mapped();
+  const Claim& claim = *found;
   claim.origin->believed_until = claim.believed_until;
   if (claim.in_doubt) forgotten_in_doubt_.push_back(claim.name);
   if (claim.renewal_waits_since == kNever) return;
@@ -308,18 +330,16 @@ void Recorder::prefetch_trail_with(nopaxos::CallId call) {
   if (Pending* pending = pending_.find(call)) pending->trail.append(present_trail);
 }
 
-Footprint Recorder::expect_renewal(Token lease, Instant now) {
-  const auto found = claims_.find(lease);
-  if (found == claims_.end()) return {};
-  Claim& claim = found->second;
-  claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
-  return footprint_of(*found);
+void Recorder::expect_renewal(Token lease, Instant now) {
+  Claim* found = claims_.find(lease);
+  if (found == nullptr) return;
+  found->renewal_waits_since = std::min(found->renewal_waits_since, now);
 }
 
 bool Recorder::expect_automatic_renewal(Token lease, Instant due, Instant now) {
-  const auto found = claims_.find(lease);
-  if (found == claims_.end()) return true;
-  Claim& claim = found->second;
+  Claim* found = claims_.find(lease);
+  if (found == nullptr) return true;
+  Claim& claim = *found;
   if (claim.due_by_itself == Instant{}) claim.due_by_itself = due;
   if (!std::exchange(claim.just_named, false)) {
     claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
@@ -340,33 +360,33 @@ bool Recorder::awaits_keep_alive_from_before(Instant time) {
 }
 
 void Recorder::renewals_answered(Token lease) {
-  const auto found = claims_.find(lease);
-  if (found != claims_.end()) found->second.renewal_waits_since = kNever;
+  Claim* found = claims_.find(lease);
+  if (found != nullptr) found->renewal_waits_since = kNever;
 }
 
 void Recorder::expect_release(Token lease, Instant now) {
-  const auto found = claims_.find(lease);
-  if (found != claims_.end()) found->second.origin->release_called = now;
+  Claim* found = claims_.find(lease);
+  if (found != nullptr) found->origin->release_called = now;
 }
 
 void Recorder::clear_doubt(Token lease) {
-  if (const auto found = claims_.find(lease); found != claims_.end())
-    found->second.in_doubt = false;
+  if (Claim* found = claims_.find(lease); found != nullptr)
+    found->in_doubt = false;
 }
 
-std::vector<NameId> Recorder::names_in_doubt() const {
+std::vector<NameId> Recorder::names_in_doubt() {
   std::vector<NameId> names = forgotten_in_doubt_;
-  for (const auto& [token, claim] : claims_) {
+  claims_.for_each([&](const Claim& claim) {
     if (claim.in_doubt || claim.renewal_waits_since != kNever) names.push_back(claim.name);
-  }
+  });
   return names;
 }
 
 void Recorder::interrupt() {
-  for (auto& [token, claim] : claims_) {
+  claims_.for_each([](Claim& claim) {
     claim.renewal_waits_since = kNever;
     claim.in_doubt = false;
-  }
+  });
   for (auto& [call, pending] : pending_) {
     for (Operation& record : pending.draft->records) record.interrupted = true;
   }
@@ -374,7 +394,7 @@ void Recorder::interrupt() {
 }
 
 void Recorder::file_everything() {
-  for (auto next = claims_.begin(); next != claims_.end();) forget((next++)->first);
+  for (const Token lease : claims_.tokens()) forget(lease);
   pending_ = {};
   postponed_.clear();
   seated_.clear();

@@ -8,6 +8,7 @@
 
 #include "bench/history/archive.h"
 #include "bench/load/lapses.h"
+#include "bench/load/token_table.h"
 #include "bench/load/trail.h"
 #include "client/call_table.h"
 #include "client/observer.h"
@@ -29,8 +30,7 @@ class Recorder final : public client::Observer {
   void on_belief(const client::Belief& belief, Instant now) override;
 
   // A renewal of this lease begins, though it may have to wait its turn inside the client.
-  // Returns where the lease's row lies for now. prefetch() only fetches the way there.
-  Footprint expect_renewal(Token lease, Instant now);
+  void expect_renewal(Token lease, Instant now);
   // The same for the library's own renewal, which was `due` then. A keep-alive takes leases along
   // early, so this is false for those that would not have been renewed by themselves yet.
   [[nodiscard]] bool expect_automatic_renewal(Token lease, Instant due, Instant now);
@@ -40,17 +40,14 @@ class Recorder final : public client::Observer {
   // No renewal of the lease waits any more. The last may have shared an earlier one's request.
   void renewals_answered(Token lease);
   void reserve(std::size_t leases) { claims_.reserve(leases); }  // Growing would stall the worker.
-  void prefetch(Token lease) const {
-    claims_.prefetch(lease);
-    asm volatile("");  // As in prefetch_line().
-  }
+  void prefetch(Token lease) const { claims_.prefetch(lease); }
   [[nodiscard]] nopaxos::CallId last_call() const { return last_call_; }
   // The present operation waits inside its client, and the answer to `call` will let it out.
   void prefetch_trail_with(nopaxos::CallId call);
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.
   // The names of the leases whose last renewal has not succeeded, and whose end nobody has seen.
-  [[nodiscard]] std::vector<NameId> names_in_doubt() const;
+  [[nodiscard]] std::vector<NameId> names_in_doubt();
   void file_everything();
   [[nodiscard]] Lapses& lapses() { return lapses_; }
 
@@ -85,6 +82,7 @@ class Recorder final : public client::Observer {
     bool in_doubt = false;    // A renewal has been sent since the last one succeeded.
   };
 
+  void prefetch_next_answer();
   Pending draft(const Operation& first);
   Pending record(const leases::Write& write, Instant now);
   Pending record_use(Token token, Operation operation);
@@ -103,7 +101,7 @@ class Recorder final : public client::Observer {
   Lapses lapses_;
   client::CallTable<Pending> pending_;
   nopaxos::CallId last_call_;
-  absl::flat_hash_map<Token, Claim> claims_;
+  TokenTable<Claim> claims_;
   // By client and group: the token of the last join for each seat.
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Token>> seated_;
   std::vector<NameId> forgotten_in_doubt_;

@@ -26,7 +26,7 @@ constexpr double kLeastArrivalsInABeat = 5;
 constexpr double kBaseHeap = 32 << 20;
 constexpr double kHeapPerSocket = 3000;
 constexpr double kHeapPerClient = 1000;
-constexpr double kHeapPerLease = 900;
+constexpr double kHeapPerLease = 1100;
 constexpr double kHeapPerWaitingOperation = 1000;
 constexpr double kMaxHeapForBacklog = 256 << 20;
 

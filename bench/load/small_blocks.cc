@@ -21,10 +21,17 @@ class SmallBlocks {
   [[nodiscard]] void* take(std::size_t bytes) {
     if (base_ == 0 || bytes - 1 >= kLargest) return nullptr;
     const std::size_t grains = (bytes + kGrain - 1) / kGrain;
-    if (free_[grains] == nullptr && !add_slab(grains)) return nullptr;
-    Block* block = std::exchange(free_[grains], free_[grains]->next);
-    if (free_[grains] != nullptr) prefetch(free_[grains]->footprint(bytes));
-    present_trail.add(block->footprint(bytes));
+    SizeClass& own = classes_[grains];
+    std::byte* block = nullptr;
+    if (own.freed != nullptr) {
+      block = std::exchange(own.freed, own.freed->next)->bytes();
+    } else {
+      if (own.unused == 0 && !add_slab(grains)) return nullptr;
+      --own.unused;
+      block = std::exchange(own.next_unused, own.next_unused + grains * kGrain);
+    }
+    prefetch_bytes(own.freed != nullptr ? own.freed->bytes() : own.next_unused, bytes);
+    present_trail.add({block, bytes});
     return block;
   }
 
@@ -32,7 +39,7 @@ class SmallBlocks {
     if (base_ == 0 || slab_of(block) >= kMostSlabs) return false;
     const std::size_t grains = grains_[slab_of(block)];
     if (grains == 0) return false;
-    free_[grains] = new (block) Block{free_[grains]};
+    classes_[grains].freed = new (block) Block{classes_[grains].freed};
     present_trail.remove(block);
     return true;
   }
@@ -47,9 +54,12 @@ class SmallBlocks {
   struct Block {
     Block* next;
 
-    [[nodiscard]] Footprint footprint(std::size_t bytes) const {
-      return {reinterpret_cast<const std::byte*>(this), bytes};
-    }
+    [[nodiscard]] std::byte* bytes() { return reinterpret_cast<std::byte*>(this); }
+  };
+  struct SizeClass {
+    Block* freed = nullptr;
+    std::byte* next_unused = nullptr;  // In its newest slab.
+    std::size_t unused = 0;
   };
 
   [[nodiscard]] std::size_t slab_of(const void* block) const {
@@ -65,16 +75,14 @@ class SmallBlocks {
     std::byte* slab = std::exchange(next_slab_, next_slab_ + kSlab);
     --slabs_left_;
     grains_[slab_of(slab)] = grains;
-    for (std::size_t i = kSlab / (grains * kGrain); i-- > 0;) {
-      free_[grains] = new (slab + i * grains * kGrain) Block{free_[grains]};
-    }
+    classes_[grains] = {.next_unused = slab, .unused = kSlab / (grains * kGrain)};
     return true;
   }
 
   std::uintptr_t base_ = 0;  // The slab that has this object, which the heap follows.
   std::byte* next_slab_ = nullptr;
   std::size_t slabs_left_ = 0;
-  std::array<Block*, kLargest / kGrain + 1> free_{};
+  std::array<SizeClass, kLargest / kGrain + 1> classes_{};
   std::array<std::uint8_t, kMostSlabs> grains_{};  // Zero where the heap is no slab.
 };
 

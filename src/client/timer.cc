@@ -35,7 +35,7 @@ Schedule::Entry Schedule::pop() {
 
 std::uint32_t Schedule::add(Timer& timer, Instant when) {
   constexpr std::size_t kSpareEntries = 16;
-  if (heap_.size() > 2 * std::size_t{taken_} + kSpareEntries) {
+  if (heap_.size() > 4 * std::size_t{taken_} + kSpareEntries) {
     const auto stale = [this](const Entry& entry) { return is_stale(entry); };
     heap_.erase(std::remove_if(heap_.begin(), heap_.end(), stale), heap_.end());
     std::make_heap(heap_.begin(), heap_.end(), std::greater());

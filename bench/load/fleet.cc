@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "bench/load/core_split.h"
 #include "bench/load/sizing.h"
 #include "bench/load/small_blocks.h"
 #include "bench/load/worker.h"
@@ -67,7 +68,8 @@ client::KnownFrontends resolve_frontends(const config::Config& config) {
   return known;
 }
 
-Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start)
+Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start,
+             std::span<const int> own_cores)
     : plan_(plan),
       shelves_(std::make_shared<Shelves>(nameless_file(
           plan.workload.expected_operations() * Archivist::kBytesPerOperation / machine.among))) {
@@ -77,7 +79,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
   draws.reserve(plan.workload.populations.size());
   for (const Population& each : plan.workload.populations) draws.emplace_back(each, plan.names);
 
-  const std::uint32_t workers = count_workers(plan, machine);
+  const std::uint32_t workers = own_cores.empty() ? count_workers(plan, machine) : own_cores.size();
   for (std::uint32_t index = 0; index < workers; ++index) {
     Process& process = workers_.emplace_back();
     const pid_t pid = ::fork();
@@ -87,6 +89,7 @@ Fleet::Fleet(const Plan& plan, const config::Config& config, Share machine, Inst
 
     const Share share = machine.split({index, workers});
     const auto as_worker = [&] {
+      if (!own_cores.empty()) run_on(own_cores.subspan(index, 1));
       Surroundings around{.plan = plan,
                           .config = config,
                           .frontends = frontends,

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <span>
 #include <vector>
 
 #include "bench/history/recording.h"
@@ -23,7 +24,9 @@ namespace tidelock::bench {
 class Fleet {
  public:
   // The workers begin to set up at once. They will be told to start by `latest_start`.
-  Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start);
+  // If there are `own_cores`, each of them gets one worker.
+  Fleet(const Plan& plan, const config::Config& config, Share machine, Instant latest_start,
+        std::span<const int> own_cores = {});
   Fleet(const Fleet&) = delete;
   ~Fleet() { disbanded_ = true; }
 

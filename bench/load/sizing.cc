@@ -79,6 +79,15 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
 }
 
+std::uint32_t count_own_cores(const Plan& plan) {
+  if (!net::has_cores_to_spin() || beat_for(plan.workload, {}) == 0ns) return 0;
+  const auto cores = static_cast<double>(net::usable_cores());
+  const double most = std::floor(cores * kShareForSpinning);
+  double workers = count_workers(plan, {});
+  if (!plan.workers) workers = without_idle_workers(plan.workload, {}, std::min(workers, most));
+  return workers >= cores / 4 && workers <= most ? static_cast<std::uint32_t>(workers) : 0;
+}
+
 // Between such frequent arrivals a worker would spin, and so take a whole core from the servers.
 // Calls on a shared socket wait for their datagram anyway, where a lone client's would not.
 Duration beat_for(const Workload& workload, Share worker) {

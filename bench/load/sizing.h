@@ -11,6 +11,10 @@ namespace tidelock::bench {
 // Raises this process's limit on descriptors as far as it goes. Throws Error.
 [[nodiscard]] std::uint32_t count_workers(const Plan& plan, Share machine);
 
+// How many cores the workers get to themselves beside a cluster on this machine, at one each. Zero
+// unless the load needs a good part of a large machine, and that part is enough for it.
+[[nodiscard]] std::uint32_t count_own_cores(const Plan& plan);
+
 // How often a worker wakes to do all that has gathered. Zero if it meets each event as it comes.
 [[nodiscard]] Duration beat_for(const Workload& workload, Share worker);
 

@@ -4,7 +4,9 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/load/core_split.h"
 #include "bench/load/fleet.h"
+#include "bench/load/sizing.h"
 #include "bench/run/audience.h"
 #include "bench/run/flood.h"
 #include "bench/run/junk.h"
@@ -107,6 +109,7 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   std::filesystem::create_directories(folder);
   const Instant began = net::now();
   const Sleeper sleeper;
+  const CoreSplit cores(count_own_cores(plan));
   server::LocalCluster cluster(folder / "tidelock.toml",
                                server::LocalCluster::scratch_config(folder, plan.workload.proxies),
                                {.program = program, .with_faults = true});
@@ -115,7 +118,8 @@ Run run_on_own_cluster(const Plan& plan, const std::filesystem::path& folder,
   }
   cluster.await(&server::ClusterStatus::healthy);
   if (!fits_usual_quota(plan.workload)) lift_quota(cluster.config());
-  Fleet fleet(plan, cluster.config(), {}, net::now() + kLongestSetup + plan.workload.warmup);
+  Fleet fleet(plan, cluster.config(), {}, net::now() + kLongestSetup + plan.workload.warmup,
+              cores.for_workers());
   sleeper.until([&] { return fleet.ready(); });
   Audience audience(plan, cluster.config());
   sleeper.until([&] { return audience.ready(); });

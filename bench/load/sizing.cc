@@ -82,6 +82,11 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
 std::uint32_t count_own_cores(const Plan& plan) {
   if (!net::has_cores_to_spin() || beat_for(plan.workload, {}) == 0ns) return 0;
   const auto cores = static_cast<double>(net::usable_cores());
+  double wanted = 0;
+  for (const Population& each : plan.workload.populations) {
+    wanted += workers_for(plan.workload, each);
+  }
+  if (wanted > cores * kShareOfCores) return 0;
   const double most = std::floor(cores * kShareForSpinning);
   double workers = count_workers(plan, {});
   if (!plan.workers) workers = without_idle_workers(plan.workload, {}, std::min(workers, most));

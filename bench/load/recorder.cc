@@ -370,8 +370,7 @@ void Recorder::expect_release(Token lease, Instant now) {
 }
 
 void Recorder::clear_doubt(Token lease) {
-  if (Claim* found = claims_.find(lease); found != nullptr)
-    found->in_doubt = false;
+  if (Claim* found = claims_.find(lease); found != nullptr) found->in_doubt = false;
 }
 
 std::vector<NameId> Recorder::names_in_doubt() {

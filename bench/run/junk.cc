@@ -13,8 +13,6 @@
 namespace tidelock::bench {
 namespace {
 
-using seal::Kind;
-
 constexpr double kMostJunkPerThread = 35'000;  // On loopback the sender pays for the delivery too.
 constexpr Duration kJunkPause = 200us;
 constexpr seal::Epoch kEpoch = 1;  // A new cluster's.
@@ -41,17 +39,18 @@ class Forger {
       case 0:
         return with_noise({});
       case 1:
-        return Bytes(seal::bytes_of(seal::Hello{prefix(Kind::kHello), kEpoch, 1}));
+        return Bytes(seal::bytes_of(seal::Hello{prefix(seal::Kind::kHello), kEpoch, 1}));
       default:
         return with_noise(seal::bytes_of(
-            seal::FromClientHeader{prefix(Kind::kFromClient), kEpoch, 1, 1, random_()}));
+            seal::FromClientHeader{prefix(seal::Kind::kFromClient), kEpoch, 1, 1, random_()}));
     }
   }
 
   Bytes for_a_peer(nopaxos::Node node) {
     if (below(4) == 0) return with_noise({});
-    return with_noise(seal::bytes_of(seal::PeerHeader{
-        .prefix = prefix(Kind::kPeer), .epoch = kEpoch, .to = seal::PeerChannel::party(node)}));
+    return with_noise(seal::bytes_of(seal::PeerHeader{.prefix = prefix(seal::Kind::kPeer),
+                                                      .epoch = kEpoch,
+                                                      .to = seal::PeerChannel::party(node)}));
   }
 
   Bytes with_noise(ByteView header) {
@@ -59,7 +58,7 @@ class Forger {
     return Bytes(header).append(noise_, below(wire::kMaxDatagram), seal::kTagSize + below(room));
   }
 
-  seal::Prefix prefix(Kind kind) { return {.kind = kind, .id = random_()}; }
+  seal::Prefix prefix(seal::Kind kind) { return {.kind = kind, .id = random_()}; }
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
 
   const config::Config& cluster_;

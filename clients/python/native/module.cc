@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "box.h"
-#include "turnstile.h"
 #include "values.h"
 
 namespace tidelock::python {
@@ -20,10 +19,8 @@ PyObject* wait(tidelock_call* call, PyObject* timeout) {
   std::int64_t timeout_ms = 0;
   if (to_milliseconds(timeout, &timeout_ms) == 0) return nullptr;
   PyThreadState* thread = PyEval_SaveThread();
-  Turnstile::end_turn();
   // A wait for ever would not end at a signal.
   const tidelock_result* result = tidelock_wait(call, std::min(timeout_ms, TIDELOCK_FOREVER - 1));
-  if (result != nullptr) Turnstile::await_turn();
   PyEval_RestoreThread(thread);
   return PyBool_FromLong(result != nullptr);
 }
@@ -439,7 +436,6 @@ bool add_type(PyObject* module, const char* name, PyMethodDef* methods) {
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
 PyMODINIT_FUNC PyInit__native() {
   using namespace tidelock::python;
-  Turnstile::set_up();
   PyObject* module = PyModule_Create(&definition);
   if (module != nullptr &&
       !(add_type<tidelock_call>(module, "tidelock._native.Call", call_methods.data()) &&

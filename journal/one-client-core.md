@@ -50,6 +50,9 @@ Holding 10,000 leases of 10 s takes 0.0049 cores in Python and 0.0039 in C++, wi
 **Python's threads miss 25,000.** `perf stat` counted 3.6 context switches for each write, and the kernel took two thirds of the CPU: a thread wakes for its result, and then sleeps again for the interpreter's lock.
 Passing the wake from thread to thread would still need two switches, so it was not built. Tasks and greenlets need no switch for each call.
 
+Commit 91713c59 later woke the next two threads early, and had them spin until their turn. On 24 otherwise idle cores, in turn, that took 13,900 (138) and 15,000 (126) to 17,400 (203) and 17,100 (207).
+On eight crowded cores it took 14,100 and 15,500 to 16,800 and 11,700. It was not kept. With the wake-ups hidden, a write still takes 58 us, twice a task's. We guess that the interpreter's memory moves between cores with its lock.
+
 ## A command's start
 
 By callgrind, `tidelock get` ran 30.1 million instructions: 11.5 in the dynamic loader, 5.3 declaring the flags of every command, and 9.2 while OpenSSL 3 built its tables of algorithms. Static constructors were under 0.2, so that guess was wrong.

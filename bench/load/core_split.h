@@ -17,13 +17,11 @@ class CoreSplit {
   CoreSplit(const CoreSplit&) = delete;
   ~CoreSplit() { run_on(all_); }
 
-  [[nodiscard]] std::span<const int> for_workers() const {
-    return std::span(all_).last(for_workers_);
-  }
+  [[nodiscard]] std::span<const int> for_workers() const { return for_workers_; }
 
  private:
   std::vector<int> all_;
-  std::size_t for_workers_;
+  std::vector<int> for_workers_;
 };
 
 }  // namespace tidelock::bench

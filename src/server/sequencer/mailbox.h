@@ -89,9 +89,9 @@ class Mailbox {
     return true;
   }
 
-  Bell* bell_;
   boost::lockfree::spsc_queue<char> queue_{kCapacity};
   alignas(64) Bytes unposted_;
+  Bell* bell_;
   std::deque<Bytes> bundles_;     // Older than `unposted_`.
   std::size_t room_ = kCapacity;  // At least.
   alignas(64) Bytes taken_;

@@ -51,6 +51,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [shares-follow-the-latency](shares-follow-the-latency.md): a slow spell throttled the gateways, and their backlog made it last.
 - [parity-for-stamps](parity-for-stamps.md): where a call waits in `region`; parity and shorter rounds both lost.
 - [sharing-the-cores](sharing-the-cores.md): 16 cores, and a million a second on 32: fewer busy threads, fresh huge pages, dozing, and the generator.
+- [region-at-ten-ms](region-at-ten-ms.md): a million a second beside its generator: the rooflines, cores for the workers, and what makes the tail.
 - [spacing-of-flows](spacing-of-flows.md): each hop across zones, and why a lost datagram cost a gateway 8 ms.
 - [journal-writes](journal-writes.md): the ways of syncing a write, compared.
 - [background-writes](background-writes.md): keeping new segments and snapshots out of the journal's way.

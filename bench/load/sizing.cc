@@ -26,7 +26,7 @@ constexpr double kLeastArrivalsInABeat = 5;
 constexpr double kBaseHeap = 32 << 20;
 constexpr double kHeapPerSocket = 3000;
 constexpr double kHeapPerClient = 1000;
-constexpr double kHeapPerLease = 900;
+constexpr double kHeapPerLease = 1100;
 constexpr double kHeapPerWaitingOperation = 1000;
 constexpr double kMaxHeapForBacklog = 256 << 20;
 
@@ -77,6 +77,20 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
           : without_idle_workers(workload, machine, std::max(std::min(wanted, affordable), 1.0));
   const double needed = std::max(sockets / most_sockets_per_worker(), 1.0);
   return static_cast<std::uint32_t>(std::ceil(std::max(std::min(chosen, sockets), needed)));
+}
+
+std::uint32_t count_own_cores(const Plan& plan) {
+  if (!net::has_cores_to_spin() || beat_for(plan.workload, {}) == 0ns) return 0;
+  const auto cores = static_cast<double>(net::usable_cores());
+  double wanted = 0;
+  for (const Population& each : plan.workload.populations) {
+    wanted += workers_for(plan.workload, each);
+  }
+  if (wanted > cores * kShareOfCores) return 0;
+  const double most = std::floor(cores * kShareForSpinning);
+  double workers = count_workers(plan, {});
+  if (!plan.workers) workers = without_idle_workers(plan.workload, {}, std::min(workers, most));
+  return workers >= cores / 4 && workers <= most ? static_cast<std::uint32_t>(workers) : 0;
 }
 
 // Between such frequent arrivals a worker would spin, and so take a whole core from the servers.

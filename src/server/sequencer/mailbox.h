@@ -38,7 +38,7 @@ class Bell {
 
 // Carries letters from one thread to one other, a batch at a time.
 template <class Letter>
-class Mailbox {
+class Mailbox {  // NOLINT(clang-analyzer-optin.performance.Padding): each thread has its own lines.
  public:
   explicit Mailbox(Bell& readers_bell) : bell_(&readers_bell) {}
 

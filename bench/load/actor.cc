@@ -29,8 +29,11 @@ void Actor::perform(Verb verb, Instant due, Instant now) {
   Recorder& recorder = endpoint_.recorder();
   const nopaxos::CallId before = recorder.last_call();
   ask(verb, begin(due, now), now);
-  if (recorder.last_call() == before) return recorder.prefetch_trail_with(last_call_);
-  last_call_ = recorder.last_call();
+  if (recorder.last_call() != before) {
+    last_call_ = recorder.last_call();
+  } else if (!recorder.prefetch_trail_with(last_call_)) {
+    client_.keep_present_trail();
+  }
 }
 
 void Actor::ask(Verb verb, Stub offer, Instant now) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "bench/load/endpoint.h"
+#include "bench/load/trailed_client.h"
 #include "client/acquirer.h"
 
 namespace tidelock::bench {
@@ -71,7 +72,7 @@ class Actor {
 
   Endpoint& endpoint_;
   const Script& script_;
-  client::Client client_;
+  TrailedClient client_;
   nopaxos::CallId last_call_;
   std::uint32_t next_pick_ = 0;  // Drawn ahead of time.
   absl::InlinedVector<Held, kHeldInline> held_;

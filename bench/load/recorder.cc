@@ -304,8 +304,10 @@ void Recorder::forget(Token lease) {
          .outcome = Outcome::kNotExecuted});
 }
 
-void Recorder::prefetch_trail_with(nopaxos::CallId call) {
-  if (Pending* pending = pending_.find(call)) pending->trail.append(present_trail);
+bool Recorder::prefetch_trail_with(nopaxos::CallId call) {
+  Pending* pending = pending_.find(call);
+  if (pending != nullptr) pending->trail.append(present_trail);
+  return pending != nullptr;
 }
 
 Footprint Recorder::expect_renewal(Token lease, Instant now) {

@@ -46,7 +46,8 @@ class Recorder final : public client::Observer {
   }
   [[nodiscard]] nopaxos::CallId last_call() const { return last_call_; }
   // The present operation waits inside its client, and the answer to `call` will let it out.
-  void prefetch_trail_with(nopaxos::CallId call);
+  // False if that call is not open.
+  [[nodiscard]] bool prefetch_trail_with(nopaxos::CallId call);
   void forget(Token lease);
   void interrupt();  // The clients are killed or paused.
   // The names of the leases whose last renewal has not succeeded, and whose end nobody has seen.

@@ -6,10 +6,12 @@ import "time"
 const (
 	// A burst's backlog is shorter, and is best served in order. Behind a longer one, requests would time
 	// out after they had left, and each would then cost a resolve as well.
-	longBacklog        = 1500 * time.Millisecond
-	freshFor           = 100 * time.Millisecond
-	stalePerAnswer     = 4
-	staleProbeInterval = 500 * time.Millisecond
+	longBacklog = 1500 * time.Millisecond
+	freshFor    = 100 * time.Millisecond
+	// So a backlog leaves about one and a half times as fast as it came. The whole fleet hears at once
+	// that a crowd has gone, and at any faster pace it would make another.
+	stepInterval        = 200 * time.Millisecond
+	stepsOfAFullBacklog = 16
 )
 
 // crowded follows the advice while the frontend has no spare capacity.
@@ -17,30 +19,42 @@ type crowded struct{}
 
 // noteCapacity is for each answer.
 func (w *window) noteCapacity(took time.Duration, crowded bool, now Instant, retryFor time.Duration) {
-	if crowded && took > longBacklog {
+	if !crowded {
+		return
+	}
+	w.restsUntil = now.Add(stepInterval)
+	if took > longBacklog {
+		if w.stale.Len() == 0 {
+			w.stepAt = now.Add(time.Duration(uint64(randomOpaque()) % uint64(stepInterval)))
+		}
 		for _, t := range tasksIn(func(t *task) bool { return t.expiresAt < now.Add(retryFor-freshFor) }, &w.ordinary) {
 			if _, givesUp := t.givesUp(); !givesUp { // A later request must not overtake the end of a lease.
 				t.moveTo(&w.stale)
 			}
 		}
 	}
-	for i := 0; i < stalePerAnswer && !crowded && w.stale.Len() > 0; i++ {
-		w.revive(w.stale.Front().Value.(*task))
-	}
-	w.probeAt = now.Add(staleProbeInterval)
 }
 
-// probeCapacity lets one stale task leave if the client hears nothing else. It says when to call it again.
-func (w *window) probeCapacity(now Instant) Instant {
+// stepForward lets the oldest stale tasks leave, if it is time. It says when to call it again.
+func (w *window) stepForward(crowded bool, now Instant, retryFor time.Duration) Instant {
 	if w.stale.Len() == 0 {
 		return never
 	}
-	if now >= w.probeAt {
-		if w.probeAt = now.Add(staleProbeInterval); w.taken == 0 {
-			w.revive(w.stale.Front().Value.(*task))
-		}
+	if now < w.stepAt {
+		return w.stepAt
 	}
-	return w.probeAt
+	oldest := func() *task { return w.stale.Front().Value.(*task) }
+	switch w.stepAt = now.Add(stepInterval); {
+	case now < w.restsUntil:
+	case !crowded:
+		until := oldest().expiresAt.Add(retryFor / stepsOfAFullBacklog)
+		for w.stale.Len() > 0 && oldest().expiresAt <= until {
+			w.revive(oldest())
+		}
+	case w.taken == 0:
+		w.revive(oldest()) // Its answer brings news.
+	}
+	return w.stepAt
 }
 
 func (w *window) revive(t *task) {

@@ -15,7 +15,7 @@ func TestALongBacklogWaitsForSpareCapacity(t *testing.T) {
 	}
 	lengths := func() [2]int { return [2]int{w.ordinary.Len(), w.stale.Len()} }
 	for i := 0; i < 10; i++ {
-		enter(newRead(get{}), time.Second)
+		enter(newRead(get{}), time.Duration(20-i)*100*time.Millisecond)
 	}
 	enter(newWrite(transfer{}), time.Second)
 	enter(newRead(get{}), 0)
@@ -25,8 +25,11 @@ func TestALongBacklogWaitsForSpareCapacity(t *testing.T) {
 	equal(t, lengths(), [2]int{12, 0})
 	w.noteCapacity(2*time.Second, true, now, retryFor)
 	equal(t, lengths(), [2]int{2, 10})
-	w.noteCapacity(time.Millisecond, false, now, retryFor)
+	next := w.stepForward(false, w.stepAt, retryFor)
+	equal(t, lengths(), [2]int{2, 10})
+	next = w.stepForward(false, next, retryFor)
+	w.stepForward(false, next-1, retryFor)
 	equal(t, lengths(), [2]int{6, 6})
-	w.probeCapacity(w.probeCapacity(now))
+	w.stepForward(true, next, retryFor)
 	equal(t, lengths(), [2]int{7, 5})
 }

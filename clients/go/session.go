@@ -128,11 +128,11 @@ func (s *session) setTimer(t *task) { s.timers.set(&t.timer, least(t.expiresAt, 
 // advance ends each event.
 func (s *session) advance() Instant {
 	s.giveUpIfRejected()
-	probeAt := s.window.probeCapacity(s.now)
+	stepAt := s.window.stepForward(s.dispatcher.crowded, s.now, s.config.RetryFor)
 	s.letOut()
 	s.resumeRefused()
 	identityDueAt := s.keepIdentity()
-	return least(s.sendDue(), least(identityDueAt, probeAt))
+	return least(s.sendDue(), least(identityDueAt, stepAt))
 }
 
 func (s *session) letOut() {
@@ -143,7 +143,7 @@ func (s *session) letOut() {
 	if w.urgent.Len() > 0 {
 		s.promoteBatch()
 	} else if s.inStage[stageRefused] == 0 { // A later result would take their room.
-		if w.batch.Len() == 0 {
+		if w.inBatch == 0 {
 			if s.now >= w.flowsUntil && w.taken <= maxBatch { // A stream's writes may still be out, as urgent ones.
 				w.widening = 0
 			}

@@ -30,6 +30,7 @@ type task struct {
 	element *linked.Element
 	rank    ranking
 	leftAt  Instant
+	inBatch bool // It is out, and left as an ordinary task.
 
 	// A numbered write belongs to its identity for good: under another it could be executed twice.
 	who          *identity

@@ -33,9 +33,11 @@ type window struct {
 	hurried     linked.List // The urgent tasks that are out.
 	batch       linked.List // The ordinary tasks that are out.
 	taken       int         // Places.
+	inBatch     int         // Counts promoted tasks too, or an outage would draw the whole backlog out.
 	work        int64       // Of the latest batch, unless that has ended with none waiting.
 	batchLeftAt Instant
-	probeAt     Instant // While tasks are stale.
+	stepAt      Instant // These two are for stale tasks.
+	restsUntil  Instant
 
 	// Rule 9's exception. A busy client that is answered promptly sends through a sliding window, which
 	// doubles in each round trip in which requests wait for it. Delay, silence or a refusal ends that stream.
@@ -104,6 +106,10 @@ func (w *window) leave(t *task) {
 	if t.list == &w.batch || t.list == &w.hurried {
 		w.taken--
 	}
+	if t.inBatch {
+		t.inBatch = false
+		w.inBatch--
+	}
 	w.urgent.remove(t)
 	t.moveTo(nil)
 }
@@ -146,6 +152,9 @@ func (w *window) letOutStream(now Instant, start func(*task)) {
 func (w *window) letOut(t *task, to *linked.List) *task {
 	t.moveTo(to)
 	w.taken++
+	if t.inBatch = to == &w.batch; t.inBatch {
+		w.inBatch++
+	}
 	return t
 }
 

@@ -219,6 +219,18 @@ func TestADueRenewalPromotesTheRequestThatItShares(t *testing.T) {
 	c.awaitQueues(0, 0)
 }
 
+func TestAPromotedRequestIsStillOut(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.next()
+	c.session.do(c.session.promoteBatch)
+	promoted := c.next()
+	c.revoke()
+	c.awaitQueues(0, 1)
+	c.answer(promoted, Revocation{})
+	equal(t, c.next().Number, promoted.Number+1)
+}
+
 func TestAWriteThatIsBeingResolvedIsStillOut(t *testing.T) {
 	c := answeringByHand(t)
 	impatient, cancel := context.WithCancel(ctx)

@@ -10,28 +10,37 @@ constexpr Duration kLeastPeriod = 25ms;
 // A client that has been in line for longer steps aside, so a backlog never delays new requests by
 // more than this.
 constexpr Duration kFreshInLine = 100ms;
-// The oldest stale client gets a turn for this many answers, so that few requests time out.
+// The oldest stale request gets a turn for this many answers, whatever else waits.
 constexpr std::size_t kAnswersPerStaleTurn = 8;
+// A timeout is worse than a slow call, so requests with little time left get half of the turns.
+constexpr Duration kLittleTime = 2500ms;
+constexpr std::size_t kAnswersPerLateTurn = 2;
+constexpr Duration kSpanOfAStaleLine = 250ms;
 // Capacity is spare while calls take no longer than twice the shortest write, plus this.
 constexpr Duration kSpareQueue = 3ms;
 constexpr Duration kSpanOfShortestWrite = 10s;
 
 }  // namespace
 
-void Admission::Applicant::leave_line(Priority priority) {
-  if (priority == Priority::kUrgent) return urgent_place_.unlink();
-  fresh_place_.unlink();
-  stale_place_.unlink();
+// Each step of prefetching reads only what the step before has fetched.
+Admission::Applicant& Admission::first_of(const auto& line) {
+  auto place = line.begin();
+  Applicant& first = place->owner;
+  if (++place == line.end()) return first;
+  place->owner.prefetch(Prefetch::kRow);
+  if (++place == line.end()) return first;
+  place->owner.prefetch(Prefetch::kIndex);
+  if (++place == line.end()) return first;
+  prefetch_object(place->owner);
+  if (++place != line.end()) prefetch_object(*place);
+  return first;
 }
 
 bool Admission::admit(Applicant& applicant, Priority priority, std::size_t others,
                       Instant safe_until, Instant now) {
   const bool is_urgent = priority == Priority::kUrgent;
   const bool is_first = urgent_line_.empty() && (is_urgent || fresh_line_.empty());
-  if (has_turn_[priority] == &applicant || (is_first && others < window(priority))) {
-    if (!is_urgent && !stale_line_.empty()) applicant.stale_place_.unlink();
-    return true;
-  }
+  if (has_turn_[priority] == &applicant || (is_first && others < window(priority))) return true;
   if (auto& place = applicant.urgent_place_; is_urgent) {
     if (place.is_linked() && place.until <= safe_until) return false;
     place.unlink();
@@ -48,29 +57,51 @@ bool Admission::admit(Applicant& applicant, Priority priority, std::size_t other
 // ordinary calls, which shorten the round trip, can help them.
 void Admission::serve(const nopaxos::ByPriority<std::uint32_t>& open, Instant now) {
   while (!urgent_line_.empty() && open.urgent < window(Priority::kUrgent)) {
-    give_turn(urgent_line_.begin()->owner, Priority::kUrgent, now);
+    give_turn(first_of(urgent_line_), Priority::kUrgent, now);
   }
-  for (; !fresh_line_.empty() && fresh_line_.front().until < now; fresh_line_.pop_front()) {
-    auto& place = fresh_line_.front().owner.stale_place_;
-    if (!place.is_linked()) stale_line_.push_back(place);
+  while (!fresh_line_.empty() && fresh_line_.front().until < now) {
+    Applicant& applicant = first_of(fresh_line_);
+    fresh_line_.pop_front();
+    enter_stale_line(applicant, applicant.step_aside());
   }
-  if (stale_line_.empty()) answers_since_stale_turn_ = 0;
+  if (stale_lines_.empty()) answers_since_stale_turn_ = 0;
   while (open.ordinary < windows_.ordinary.size()) {
-    const bool is_owed = answers_since_stale_turn_ >= kAnswersPerStaleTurn;
-    const bool none_before = urgent_line_.empty() && fresh_line_.empty();
-    if (!stale_line_.empty() && (is_owed || (none_before && open.ordinary < stale_window()))) {
-      answers_since_stale_turn_ -= is_owed ? kAnswersPerStaleTurn : 0;
-      give_turn(stale_line_.front().owner, Priority::kOrdinary, now);
-    } else if (!fresh_line_.empty() && urgent_line_.empty()) {
-      give_turn(fresh_line_.front().owner, Priority::kOrdinary, now);
-    } else {
-      return;
-    }
+    if (give_stale_turn(open.ordinary, now)) continue;
+    if (fresh_line_.empty() || !urgent_line_.empty()) return;
+    give_turn(first_of(fresh_line_), Priority::kOrdinary, now);
   }
 }
 
+void Admission::enter_stale_line(Applicant& applicant, Instant deadline) {
+  applicant.leave_stale_line();
+  if (deadline == kNever) return;
+  const Instant span = deadline - deadline.time_since_epoch() % kSpanOfAStaleLine;
+  stale_lines_[span].push_back(applicant.stale_place_);
+}
+
+bool Admission::give_stale_turn(std::size_t open, Instant now) {
+  auto first = stale_lines_.begin();
+  while (first != stale_lines_.end() && first->second.empty()) first = stale_lines_.erase(first);
+  if (first == stale_lines_.end()) return false;
+  const bool is_late = first->first < now + kLittleTime && urgent_line_.empty();
+  const std::size_t price = is_late ? kAnswersPerLateTurn : kAnswersPerStaleTurn;
+  if (answers_since_stale_turn_ >= price) {
+    answers_since_stale_turn_ -= price;
+  } else if (has_line() || (!is_late && open >= stale_window())) {
+    return false;
+  }
+  Applicant& applicant = first_of(first->second);
+  enter_stale_line(applicant, applicant.step_forward());
+  give_turn(applicant, Priority::kOrdinary, now);
+  return true;
+}
+
 void Admission::give_turn(Applicant& applicant, Priority priority, Instant now) {
-  applicant.leave_line(priority);
+  if (priority == Priority::kUrgent) {
+    applicant.urgent_place_.unlink();
+  } else {
+    applicant.fresh_place_.unlink();
+  }
   has_turn_[priority] = &applicant;
   applicant.take_turn(now);
   has_turn_[priority] = nullptr;
@@ -86,7 +117,7 @@ std::size_t Admission::stale_window() const {
   const Window& window = windows_.ordinary;
   const Duration shortest = std::max(std::ranges::min(shortest_writes_), least_round_trip_);
   const Duration held = 2 * shortest + kSpareQueue;
-  return std::max<std::size_t>(window.answers() * held / window.period, kLeastWindow / 4);
+  return std::max<std::size_t>(window.answers() * held / window.period, kLeastWindow / 16);
 }
 
 // A window that followed its own queue would grow without end. So a longer round trip counts only

@@ -7,7 +7,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "protocol/priority.h"
 
@@ -35,6 +37,10 @@ class Admission {
     Applicant& operator=(const Applicant&) = delete;
     virtual ~Applicant() = default;
 
+   protected:
+    [[nodiscard]] bool has_stepped_aside() const { return stale_place_.is_linked(); }
+    void leave_stale_line() { stale_place_.unlink(); }
+
    private:
     friend class Admission;
     template <class Hook>
@@ -49,7 +55,12 @@ class Admission {
     };
 
     virtual void take_turn(Instant now) = 0;
-    void leave_line(Priority priority);
+    // Its waiting requests become stale; or the oldest stop being so. Each returns when the first
+    // of those that then need a stale turn times out, or kNever.
+    [[nodiscard]] virtual Instant step_aside() = 0;
+    [[nodiscard]] virtual Instant step_forward() = 0;
+    // One of those three is near. A client that has waited is out of the processor's cache.
+    virtual void prefetch(Prefetch step) const = 0;
 
     Place<SetHook> urgent_place_{*this};
     Place<ListHook> fresh_place_{*this};
@@ -84,13 +95,16 @@ class Admission {
   };
 
   void give_turn(Applicant& applicant, Priority priority, Instant now);
+  [[nodiscard]] bool give_stale_turn(std::size_t open, Instant now);
+  void enter_stale_line(Applicant& applicant, Instant deadline);
+  [[nodiscard]] static Applicant& first_of(const auto& line);
   [[nodiscard]] std::size_t window(Priority priority) const;
   [[nodiscard]] std::size_t stale_window() const;
 
   nopaxos::ByPriority<Window> windows_;
   boost::intrusive::multiset<Applicant::Place<SetHook>, Uncounted> urgent_line_;
   Line fresh_line_;
-  Line stale_line_;
+  std::map<Instant, Line> stale_lines_;  // By their deadlines, roughly. Some may be empty.
   nopaxos::ByPriority<const Applicant*> has_turn_;
   Duration least_round_trip_{};
   std::size_t answers_since_stale_turn_ = 0;

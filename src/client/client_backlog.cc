@@ -1,6 +1,7 @@
 // The part of Client that sets a backlog aside, so that new requests do not wait for the whole
-// fleet's backlog after an outage (rule 14 of docs/protocol.md).
-#include <iterator>
+// fleet's backlog after an outage or a burst (rules 13 and 14 of docs/protocol.md).
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "client/client.h"
@@ -12,39 +13,83 @@ namespace {
 // time out after they had left, and each would then cost a Resolve as well.
 constexpr Duration kLongBacklog = 1500ms;
 constexpr Duration kFreshFor = 100ms;
-constexpr std::size_t kStalePerAnswer = 4;
-constexpr Duration kStaleProbeInterval = 500ms;
+// So a backlog leaves about one and a half times as fast as it came. The whole fleet hears at once
+// that a crowd has gone, and at any faster pace it would make another.
+constexpr Duration kStepInterval = 200ms;
+constexpr int kStepsOfAFullBacklog = 16;
 
 }  // namespace
 
 void Client::note_capacity(const Task& answered, Instant now) {
-  if (connection_.is_crowded() && now - answered.first_sent > kLongBacklog) {
-    Tasks& queue = queued_.ordinary;
-    const Instant fresh_deadline = now - kFreshFor + settings_.retry_for;
-    for (auto next = queue.begin(); next != queue.end() && next->deadline < fresh_deadline;) {
-      const auto task = next++;
-      // A later request must not overtake the end of a lease.
-      task->stale = !task->gives_up;
-      if (task->stale) stale_.splice(stale_.end(), queue, task);
-    }
+  if (!connection_.is_crowded() || has_stepped_aside()) return;
+  const bool had_backlog = !stale_.empty();
+  if (now - answered.first_sent > kLongBacklog) set_aside(now - kFreshFor + settings_.retry_for);
+  if (stale_.empty()) return;
+  stale_rest_until_ = now + kStepInterval;
+  if (had_backlog) return;
+  stale_timer_ =
+      std::make_unique<Timer>(connection_.schedule(), [this](Instant at) { on_stale_timer(at); });
+  stale_timer_->set(now + Duration(connection_.random() % kStepInterval.count()));
+}
+
+// For the waiting requests that time out before `deadline`.
+void Client::set_aside(Instant deadline) {
+  Tasks& queue = queued_.ordinary;
+  Tasks aside;
+  for (auto next = queue.begin(); next != queue.end() && next->deadline < deadline;) {
+    const auto task = next++;
+    // A later request must not overtake the end of a lease.
+    task->stale = !task->gives_up;
+    if (task->stale) aside.splice(aside.end(), queue, task);
   }
-  if (!stale_.empty()) revive_oldest(connection_.is_crowded() ? 0 : kStalePerAnswer, now);
+  if (aside.empty()) return;
+  // Some may have been stale before.
+  const auto sooner = [](const Task& one, const Task& other) {
+    return one.deadline < other.deadline;
+  };
+  if (!std::ranges::is_sorted(aside, sooner)) aside.sort(sooner);
+  if (!stale_.empty() && sooner(aside.front(), stale_.back())) stale_.merge(aside, sooner);
+  stale_.splice(stale_.end(), aside);
+}
+
+Instant Client::step_aside() {
+  set_aside(kNever);
+  const auto first = [](const Tasks& all) { return all.empty() ? kNever : all.front().deadline; };
+  return std::min(first(stale_), first(queued_.ordinary));
+}
+
+Instant Client::step_forward() {
+  if (stale_.empty()) return kNever;
+  const Instant until = stale_.front().deadline + settings_.retry_for / kStepsOfAFullBacklog;
+  while (!stale_.empty() && stale_.front().deadline <= until) revive(stale_.begin());
+  return stale_.empty() ? kNever : stale_.front().deadline;
+}
+
+void Client::prefetch(Prefetch step) const {
+  if (step == Prefetch::kIndex) return prefetch_object(*this);
+  for (const Tasks* tasks : {&queued_.urgent, &queued_.ordinary, &stale_}) {
+    if (tasks->empty()) continue;
+    prefetch_object(tasks->front());
+    if (tasks->size() > 1) prefetch_object(tasks->back());
+  }
 }
 
 void Client::revive(Tasks::iterator task) {
   if (!std::exchange(task->stale, false)) return;
   queued_.ordinary.splice(queued_.ordinary.end(), stale_, task);
+  if (stale_.empty()) leave_stale_line();
 }
 
-void Client::revive_oldest(std::size_t most, Instant now) {
-  for (; most > 0 && !stale_.empty(); --most) revive(stale_.begin());
-  if (!stale_timer_) {
-    stale_timer_ = std::make_unique<Timer>(connection_.schedule(), [this](Instant at) {
-      revive_oldest(in_flight_.empty() ? 1 : 0, at);
-      start_queued(at);
-    });
+void Client::on_stale_timer(Instant now) {
+  if (stale_.empty()) return;
+  stale_timer_->set(now + kStepInterval);
+  if (now < stale_rest_until_) return;
+  if (!connection_.is_crowded()) {
+    std::ignore = step_forward();
+  } else if (in_flight_.empty()) {
+    revive(stale_.begin());  // Its answer brings news.
   }
-  stale_timer_->set(stale_.empty() ? kNever : now + kStaleProbeInterval);
+  start_queued(now);
 }
 
 }  // namespace tidelock::client

@@ -56,7 +56,7 @@ class SharedSocket final : public Process, private client::Link {
     if (roll == 0) {
       client.read(leases::Get{"x"}, now(), on_reply);
     } else {
-      client.write(roll <= 2 ? leases::Operation(leases::Renew{}) : leases::Release{}, now(),
+      client.write(roll <= 2 ? leases::Operation(leases::Renew{}) : ordinary_write_, now(),
                    on_reply);
     }
     ++figures_.offered;
@@ -64,6 +64,7 @@ class SharedSocket final : public Process, private client::Link {
   }
   // As in a process that is behind with its socket, and still runs its timers.
   void read_late_by(Duration lag) { lag_ = lag; }
+  void write_ordinarily(leases::Operation operation) { ordinary_write_ = std::move(operation); }
   [[nodiscard]] bool up() const override { return true; }
 
  private:
@@ -91,6 +92,7 @@ class SharedSocket final : public Process, private client::Link {
   std::size_t next_ = 0;
   std::deque<std::pair<Instant, Packet>> unread_;
   Duration lag_{};
+  leases::Operation ordinary_write_ = leases::Release{};
   RetryFigures& figures_;
 };
 
@@ -223,6 +225,24 @@ TEST_F(OverloadedGroup, ServesASharedSocketAtFullSpeedAndThenItsFreshCallsFirst)
   EXPECT_GT(figures.latencies.size(), 0.9 * figures.offered);
   EXPECT_LT(figures.latency(0.99), 60ms);
   EXPECT_GT(figures.done, 8000);
+}
+
+// Most clients have a backlog when their next call comes.
+TEST_F(OverloadedGroup, CompletesABurstAndLetsAClientsFreshCallsPassItsBacklog) {
+  connect(1, 5000, 0, 1s);
+  sockets[0].write_ordinarily(leases::Redeem{});
+  measure(16'000, 3s);
+  const std::size_t left = figures.offered - figures.done;
+  measure(2000, 300ms);
+  const std::size_t backlog = left + figures.offered - figures.done;
+  ASSERT_GT(backlog, 10'000);
+
+  measure(2000, 1s);
+  figures.print("fresh calls beside their clients' backlogs");
+  EXPECT_GT(figures.latencies.size(), 0.9 * figures.offered);
+  EXPECT_LT(figures.latency(0.9), 20ms);
+  cluster.run_for(5s);
+  EXPECT_EQ(figures.done, backlog + figures.offered);
 }
 
 // It serves 5,000 datagrams a second.

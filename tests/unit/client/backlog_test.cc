@@ -64,6 +64,39 @@ TEST_F(AfterAnOutage, AStaleRenewalLeavesWhenItFallsDue) {
   EXPECT_TRUE(renewed);
 }
 
+TEST_F(AfterAnOutage, APromotedRenewalHasDrawnNoBacklogOut) {
+  const std::shared_ptr holding = user.hold("lease", 6s);
+  world.sequencers[0] = Mode::kStandby;
+  holding->renew(world.now, {});
+  world.run_for(50ms);
+  const Later<Reply> behind = user.get("behind");
+  world.run_for(2s);
+  const Instant end_of_outage = world.now;
+  world.sequencers[0] = Mode::kActive;
+  const Reply reply = world.await(behind);
+  EXPECT_EQ(reply.outcome, Outcome::kDone);
+  EXPECT_GE(reply.first_sent, end_of_outage);
+}
+
+TEST_F(AfterAnOutage, ABacklogLeavesALittleFasterThanItCame) {
+  world.service.crowded = true;
+  world.sequencers[0] = Mode::kStandby;
+  first = user.get("first");
+  while (backlog.size() < 30) {
+    world.run_for(100ms);
+    backlog.push_back(user.get("stale"));
+  }
+  world.sequencers[0] = Mode::kActive;
+  world.await(first);
+  world.service.crowded = false;
+  world.await(user.get("fresh"));
+  world.run_for(1s);
+  EXPECT_GT(count(Outcome::kDone), 10);
+  EXPECT_LE(count(Outcome::kDone), 21);
+  world.run_for(1s);
+  EXPECT_EQ(count(Outcome::kDone), 30);
+}
+
 TEST_F(AfterAnOutage, AShortBacklogLeavesAtOnce) {
   world.service.crowded = true;
   lose_service_for(1s);

@@ -10,11 +10,12 @@ constexpr Duration kLeastPeriod = 25ms;
 // A client that has been in line for longer steps aside, so a backlog never delays new requests by
 // more than this.
 constexpr Duration kFreshInLine = 100ms;
-// The oldest stale request gets a turn for this many answers, whatever else waits.
-constexpr std::size_t kAnswersPerStaleTurn = 8;
-// A timeout is worse than a slow call, so requests with little time left get half of the turns.
+// Stale requests get one call for this many answers, whatever else waits.
+constexpr std::int64_t kAnswersPerStaleCall = 8;
+// A timeout is worse than a slow call. So requests with little time left get half of a full window,
+// and at the last they may fill it.
 constexpr Duration kLittleTime = 2500ms;
-constexpr std::size_t kAnswersPerLateTurn = 2;
+constexpr std::int64_t kAnswersPerLateCall = 2;
 constexpr Duration kSpanOfAStaleLine = 250ms;
 // Capacity is spare while calls take no longer than twice the shortest write, plus this.
 constexpr Duration kSpareQueue = 3ms;
@@ -64,7 +65,7 @@ void Admission::serve(const nopaxos::ByPriority<std::uint32_t>& open, Instant no
     fresh_line_.pop_front();
     enter_stale_line(applicant, applicant.step_aside());
   }
-  if (stale_lines_.empty()) answers_since_stale_turn_ = 0;
+  if (stale_lines_.empty()) stale_credit_ = 0;
   while (open.ordinary < windows_.ordinary.size()) {
     if (give_stale_turn(open.ordinary, now)) continue;
     if (fresh_line_.empty() || !urgent_line_.empty()) return;
@@ -79,20 +80,20 @@ void Admission::enter_stale_line(Applicant& applicant, Instant deadline) {
   stale_lines_[span].push_back(applicant.stale_place_);
 }
 
-bool Admission::give_stale_turn(std::size_t open, Instant now) {
+bool Admission::give_stale_turn(const std::uint32_t& open, Instant now) {
   auto first = stale_lines_.begin();
   while (first != stale_lines_.end() && first->second.empty()) first = stale_lines_.erase(first);
   if (first == stale_lines_.end()) return false;
-  const bool is_late = first->first < now + kLittleTime && urgent_line_.empty();
-  const std::size_t price = is_late ? kAnswersPerLateTurn : kAnswersPerStaleTurn;
-  if (answers_since_stale_turn_ >= price) {
-    answers_since_stale_turn_ -= price;
-  } else if (has_line() || (!is_late && open >= stale_window())) {
-    return false;
-  }
+  const Duration left = first->first - now;
+  const bool gets_half = left < kLittleTime && urgent_line_.empty() && !fresh_line_.empty();
+  const std::int64_t price = gets_half ? kAnswersPerLateCall : kAnswersPerStaleCall;
+  const bool is_owed = stale_credit_ >= price;
+  if (!is_owed && (has_line() || (left > kLittleTime / 2 && open >= stale_window()))) return false;
+  const std::int64_t open_before = open;
   Applicant& applicant = first_of(first->second);
   enter_stale_line(applicant, applicant.step_forward());
   give_turn(applicant, Priority::kOrdinary, now);
+  if (is_owed) stale_credit_ -= price * std::max<std::int64_t>(open - open_before, 1);
   return true;
 }
 
@@ -138,7 +139,7 @@ void Admission::note_answer(Priority priority, Duration advised_wait, Instant no
     window = {.began_at = now, .period = period, .answered_before = expected};
   }
   ++window.answered;
-  ++answers_since_stale_turn_;
+  ++stale_credit_;
 }
 
 void Admission::note_write(Duration took, Instant now) {

@@ -95,7 +95,7 @@ class Admission {
   };
 
   void give_turn(Applicant& applicant, Priority priority, Instant now);
-  [[nodiscard]] bool give_stale_turn(std::size_t open, Instant now);
+  [[nodiscard]] bool give_stale_turn(const std::uint32_t& open, Instant now);
   void enter_stale_line(Applicant& applicant, Instant deadline);
   [[nodiscard]] static Applicant& first_of(const auto& line);
   [[nodiscard]] std::size_t window(Priority priority) const;
@@ -107,7 +107,7 @@ class Admission {
   std::map<Instant, Line> stale_lines_;  // By their deadlines, roughly. Some may be empty.
   nopaxos::ByPriority<const Applicant*> has_turn_;
   Duration least_round_trip_{};
-  std::size_t answers_since_stale_turn_ = 0;
+  std::int64_t stale_credit_ = 0;  // In answers.
   std::array<Duration, 2> shortest_writes_{};  // Of this span, and of the one before.
   Instant span_ends_at_ = Instant::min();
 };

@@ -107,7 +107,7 @@ class Admission {
   std::map<Instant, Line> stale_lines_;  // By their deadlines, roughly. Some may be empty.
   nopaxos::ByPriority<const Applicant*> has_turn_;
   Duration least_round_trip_{};
-  std::int64_t stale_credit_ = 0;  // In answers.
+  std::int64_t stale_credit_ = 0;              // In answers.
   std::array<Duration, 2> shortest_writes_{};  // Of this span, and of the one before.
   Instant span_ends_at_ = Instant::min();
 };

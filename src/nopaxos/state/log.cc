@@ -71,8 +71,7 @@ void Log::append(Entry entry) {
   }
   const auto* stamped = std::get_if<Stamped>(&entry);
   const std::size_t size = kBytesPerEntry + (stamped != nullptr ? stamped->batch.size() : 0);
-  entries_.push_back(
-      {longer, bytes_, std::make_unique<LoggedEntry>(LoggedEntry{longer, std::move(entry)})});
+  entries_.push_back({longer, bytes_, spares_.make(longer, std::move(entry))});
   bytes_ += size;
 }
 
@@ -99,12 +98,13 @@ std::vector<Entry> Log::truncate(Slot keep) {
 void Log::evict(Slot slot, LogArchive& archive) {
   Held& held = entries_.at(lead(slot, trimmed()) - 1);
   if (!std::holds_alternative<Stamped>(held.logged->entry)) return;
-  held.logged.reset();
+  spares_.take_back(std::move(held.logged));
   archive_ = &archive;
 }
 
 void Log::trim_one() {
   base_ = entries_.front().prefix;
+  spares_.take_back(std::move(entries_.front().logged));
   entries_.pop_front();
   if (!noops_.empty() && noops_.front() == trimmed()) noops_.pop_front();
   if (configs_.size() > 1 && configs_[1].from == trimmed()) configs_.pop_front();

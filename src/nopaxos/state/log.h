@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "nopaxos/log_archive.h"
+#include "nopaxos/state/spare_entries.h"
 #include "protocol/journal.h"
 
 namespace tidelock::nopaxos {
@@ -69,6 +70,7 @@ class Log {
   Prefix base_;
   std::deque<Configured> configs_;  // The base's, and then those among the entries.
   boost::container::deque<Held, void, LargeBlocks> entries_;
+  SpareEntries spares_;
   std::deque<Slot> noops_;
   std::uint64_t bytes_ = 0;  // Of every entry, trimmed ones included.
   LogArchive* archive_ = nullptr;

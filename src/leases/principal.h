@@ -127,7 +127,8 @@ struct Policy {
     }
     return false;
   }
-  [[nodiscard]] bool allows_all(Right right) const { return allows(right, {}); }
+  // Not a null view, on which glibc's memcmp for AVX-512 is very slow, though it compares nothing.
+  [[nodiscard]] bool allows_all(Right right) const { return allows(right, ""); }
 };
 
 }  // namespace tidelock::leases

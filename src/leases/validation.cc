@@ -6,6 +6,7 @@
 #include <initializer_list>
 
 #include "base/overloaded.h"
+#include "base/short_bytes.h"
 #include "leases/gang_names.h"
 #include "leases/relay.h"
 #include "leases/streams.h"
@@ -30,6 +31,7 @@ Problem in_size(std::string_view what, ByteView bytes, std::size_t most) {
 }
 
 Problem in_name(ByteView name) {
+  if (is_valid_name(name)) return {};
   if (name.empty()) return fmt::format("the name is empty; use 1 to {} bytes", kMaxName);
   const auto* odd = std::ranges::find_if(name, [](unsigned char c) { return c <= ' ' || c > '~'; });
   if (odd == name.end()) return in_size("name", name, kMaxName);
@@ -161,6 +163,21 @@ Problem in_wrapper(const Operation& wrapper, const Limits& limits) {
 }
 
 }  // namespace
+
+// Eight bytes at a time. One below '!' borrows, and one above '~' has or gets its top bit.
+bool is_valid_name(ByteView name) {
+  constexpr std::uint64_t kEach = 0x0101'0101'0101'0101;
+  const auto odd_in = [](std::uint64_t word) {
+    return ((word - '!' * kEach) | (word + kEach) | word) & 0x80 * kEach;
+  };
+  const std::size_t size = name.size();
+  if (size == 0 || size > kMaxName) return false;
+  if (size < 8) return odd_in(first_word(name) | '!' * kEach << 8 * size) == 0;
+  std::uint64_t odd = odd_in(load_word<std::uint64_t>(&name[size - 8]));
+  for (std::size_t at = 0; at + 8 < size; at += 8)
+    odd |= odd_in(load_word<std::uint64_t>(&name[at]));
+  return odd == 0;
+}
 
 Problem find_problem_in_name(ByteView name) { return in_name(name); }
 

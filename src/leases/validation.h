@@ -19,5 +19,6 @@ inline constexpr Limits kWidestLimits{.max_ttl = 365 * 24h, .max_wait = 365 * 24
 [[nodiscard]] Problem find_problem(const Request& request, const Limits& limits);
 
 [[nodiscard]] Problem find_problem_in_name(ByteView name);
+[[nodiscard]] bool is_valid_name(ByteView name);
 
 }  // namespace tidelock::leases

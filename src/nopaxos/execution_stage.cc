@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "protocol/parse_batch.h"
 #include "wire/codec.h"
 
@@ -29,14 +30,12 @@ class SlotSink final : public OutputSink {
   Job& job_;
 };
 
-// Another core wrote it.
-void prefetch_batch(const Job& job) {
-  constexpr std::size_t kCacheLine = 64;
+// Another core wrote its batch, and read its last outputs.
+void prefetch_buffers(const Job& job) {
   const auto* stamped = std::get_if<Stamped>(&job.entry);
-  if (stamped == nullptr) return;
-  for (std::size_t at = 0; at < stamped->batch.size(); at += kCacheLine) {
-    __builtin_prefetch(&stamped->batch[at]);
-  }
+  if (job.kind != Job::Kind::kApply || stamped == nullptr) return;
+  prefetch_bytes(stamped->batch.data(), stamped->batch.size());
+  if (job.awaited) job.outputs.prefetch();
 }
 
 // Flattened, since copying a request that was just stored field by field stalls the processor.
@@ -64,7 +63,9 @@ bool ExecutionStage::is_brief() {
 
 bool ExecutionStage::work() {
   using enum Job::Kind;
-  if (jobs_.pending() > 1) prefetch_batch(jobs_.pending_job(1));
+  const std::size_t pending = jobs_.pending();
+  if (pending > 2) prefetch_aligned_row(&jobs_.pending_job(2));
+  if (pending > 1) prefetch_buffers(jobs_.pending_job(1));
   Job& job = jobs_.pending_job(0);
   switch (job.kind) {
     case kApply:

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "protocol/batch.h"
 
 namespace tidelock::nopaxos {
@@ -13,7 +14,7 @@ class PackedOutputs {
  public:
   void add(const Output& output);
   void clear() {
-    bytes_.clear();
+    size_ = 0;
     cuts_.clear();
   }
 
@@ -21,13 +22,15 @@ class PackedOutputs {
   [[nodiscard]] std::size_t parts() const { return cuts_.size() + 1; }
   [[nodiscard]] ByteView part(std::size_t index) const {
     const std::size_t begin = index == 0 ? 0 : cuts_[index - 1];
-    const std::size_t end = index < cuts_.size() ? cuts_[index] : bytes_.size();
+    const std::size_t end = index < cuts_.size() ? cuts_[index] : size_;
     return ByteView(bytes_).substr(begin, end - begin);
   }
   [[nodiscard]] std::size_t capacity() const { return bytes_.capacity(); }
+  void prefetch() const { prefetch_bytes(bytes_.data(), size_); }
 
  private:
-  Bytes bytes_;
+  Bytes bytes_;  // Room, of which `size_` is used.
+  std::size_t size_ = 0;
   std::vector<std::size_t> cuts_;  // Where each part but the first begins.
 };
 

@@ -52,8 +52,11 @@ inline std::uint64_t bounded(Cursor& in, std::uint64_t highest) {
 
 }  // namespace detail
 
-template <class T>
-void put(Pen& out, const T& value) {
+template <class Out>
+concept Writer = requires(Out out) { out.varint(0); };  // A Pen or a Nib.
+
+template <class T, Writer Out>
+void put(Out& out, const T& value) {
   if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
     out.varint(static_cast<std::uint64_t>(value));
   } else if constexpr (detail::kIs<T, Opaque>) {

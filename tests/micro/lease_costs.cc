@@ -106,6 +106,20 @@ class Fleet : nopaxos::OutputSink {
       write(Acquire{doomed, {}, {1s}, 1min});
     }
   }
+  // A fleet that restarts: this many leases end in no order, over as long as it takes to ask for
+  // them.
+  void doom_scattered(std::size_t leases) {
+    const auto span = std::chrono::ceil<Millis>(kRequestInterval * leases + kMinTtl);
+    for (std::size_t i = 0; i < leases; ++i) {
+      const auto passed = std::chrono::floor<Millis>(kRequestInterval * i);
+      write(Acquire{name(),
+                    {},
+                    {span + kMinTtl - passed + Millis(random_() % span.count()), kExclusive,
+                     Bytes(random_() % 65, 'v')}});
+    }
+    flush();
+    timings = {};
+  }
   // Returns how long it takes to record the expiry of leases that all end at one moment.
   Duration expire_together(std::size_t leases) {
     flush();
@@ -184,35 +198,7 @@ class Fleet : nopaxos::OutputSink {
   Duration clock_{};
 };
 
-void measure(std::size_t batch, std::size_t clients, const Bytes& prefix, std::size_t leases) {
-  Fleet fleet(batch, clients, prefix, leases);
-  const std::size_t bytes_before = resident_bytes();
-  while (fleet.machine.census().leases < leases) fleet.acquire();
-  fleet.timings.report("acquires", batch);
-  fmt::print("{} bytes a lease, with a value of 0 to 64; {} MB in all\n",
-             (resident_bytes() - bytes_before) / leases, resident_bytes() >> 20);
-
-  for (int i = 0; i < 2'000'000; ++i) fleet.renew();
-  fleet.timings.report("renewals", batch);
-  for (int i = 0; i < 2'000'000; ++i) fleet.one_of_the_mix();
-  fleet.timings.report("the mix", batch);
-  fleet.read_shared(std::min<std::size_t>(clients, 100));
-  fleet.timings.report("gets, 100 holders", batch);
-
-  fleet.doom(12'000);
-  fleet.timings.report("queueing", batch);
-  for (int i = 0; i < 500'000; ++i) fleet.one_of_the_mix();
-  fleet.timings.report("mix, in a die-off", batch);
-  fleet.doom(12'000);
-  fleet.timings.report("queueing", batch);
-  for (int i = 0; i < 100; ++i) fleet.tick();
-  fleet.timings.report("die-off, by ticks");
-
-  for (const std::size_t waiters : {100, 1000, 10'000, 30'000}) {
-    fleet.serve_line(std::min(waiters, clients - 1));
-    fleet.timings.report(fmt::format("line of {}", waiters));
-  }
-
+void measure_snapshot(Fleet& fleet, std::size_t batch, std::size_t leases) {
   Timings timings;
   std::vector<Bytes> pieces(1);
   Bytes piece;
@@ -244,6 +230,42 @@ void measure(std::size_t batch, std::size_t clients, const Bytes& prefix, std::s
     timings.time([&] { check(skimmed.skim(next), "a snapshot can be skimmed"); });
   }
   timings.report("skim piece");
+}
+
+void measure(std::size_t batch, std::size_t clients, const Bytes& prefix, std::size_t leases) {
+  Fleet fleet(batch, clients, prefix, leases);
+  const std::size_t bytes_before = resident_bytes();
+  while (fleet.machine.census().leases < leases) fleet.acquire();
+  fleet.timings.report("acquires", batch);
+  fmt::print("{} bytes a lease, with a value of 0 to 64; {} MB in all\n",
+             (resident_bytes() - bytes_before) / leases, resident_bytes() >> 20);
+
+  for (int i = 0; i < 2'000'000; ++i) fleet.renew();
+  fleet.timings.report("renewals", batch);
+  for (int i = 0; i < 2'000'000; ++i) fleet.one_of_the_mix();
+  fleet.timings.report("the mix", batch);
+  fleet.read_shared(std::min<std::size_t>(clients, 100));
+  fleet.timings.report("gets, 100 holders", batch);
+
+  fleet.doom_scattered(leases / 5);
+  for (std::size_t i = 0; i < leases / 5; ++i) fleet.acquire();
+  fleet.timings.report("acquire + expiry", batch);
+
+  fleet.doom(12'000);
+  fleet.timings.report("queueing", batch);
+  for (int i = 0; i < 500'000; ++i) fleet.one_of_the_mix();
+  fleet.timings.report("mix, in a die-off", batch);
+  fleet.doom(12'000);
+  fleet.timings.report("queueing", batch);
+  for (int i = 0; i < 100; ++i) fleet.tick();
+  fleet.timings.report("die-off, by ticks");
+
+  for (const std::size_t waiters : {100, 1000, 10'000, 30'000}) {
+    fleet.serve_line(std::min(waiters, clients - 1));
+    fleet.timings.report(fmt::format("line of {}", waiters));
+  }
+
+  measure_snapshot(fleet, batch, leases);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <memory>
@@ -22,14 +23,30 @@ class ChunkedArray {
     return chunks_[chunk]->elements[i % kChunkSize];
   }
 
+  // Afterwards, threads may use operator[] at the same time on different chunks below `end`.
+  void share_below(std::size_t end) {
+    chunks_.resize(std::max(chunks_.size(), (end + kChunkSize - 1) / kChunkSize));
+  }
+
   // Null if its chunk was never touched. Several threads may call this.
   [[nodiscard]] T* find(std::size_t i) const {
     const std::size_t chunk = i / kChunkSize;
     return chunk < chunks_.size() && chunks_[chunk] ? &chunks_[chunk]->elements[i % kChunkSize]
                                                     : nullptr;
   }
-  // For prefetching the way to an element that exists.
-  [[nodiscard]] const void* link_to(std::size_t i) const { return &chunks_[i / kChunkSize]; }
+  // For prefetching the way to an element.
+  [[nodiscard]] const void* link_to(std::size_t i) const {
+    return i / kChunkSize < chunks_.size() ? &chunks_[i / kChunkSize] : nullptr;
+  }
+
+  [[nodiscard]] ChunkedArray copy() const {
+    ChunkedArray made;
+    made.chunks_.reserve(chunks_.size());
+    for (const auto& chunk : chunks_) {
+      made.chunks_.push_back(chunk ? std::make_unique<Chunk>(*chunk) : nullptr);
+    }
+    return made;
+  }
 
   // Makes an element T{} again. An assignment would keep the memory of its strings.
   static void clear(T& element) {

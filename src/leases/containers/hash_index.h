@@ -1,5 +1,9 @@
 #pragma once
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -78,9 +82,10 @@ class HashIndex {
     return hashed;
   }
   void prefetch_by_hash(ShortHash hash, PrefetchBurst& burst) const {
-    const Shard& shard = shard_of(hash);
-    burst.add_line(&shard.slots[shard.wrap(hash)]);
-    burst.add_line(&shard.slots[shard.wrap(hash + kUsualRun)]);
+    each_line_of(hash, [&](const void* line) { burst.add_line(line); });
+  }
+  void prefetch_by_hash(ShortHash hash) const {
+    each_line_of(hash, [](const void* line) { prefetch_line(line); });
   }
   // Almost surely what find() would give, but without waiting for the row.
   [[nodiscard]] Row* guess(const Key& key) const { return guess_by_hash(hash(key)); }
@@ -89,14 +94,19 @@ class HashIndex {
   }
   // The same for a key that is probably here. No branch depends on how far it lies from its home.
   [[nodiscard]] Row* guess_present(ShortHash hash) const {
+#ifdef __SSE2__
     const Shard& shard = shard_of(hash);
-    Entry found = 0;
-#pragma GCC unroll 8
-    for (ShortHash step = 0; step <= kUsualRun; ++step) {
-      const Entry entry = shard.slots[shard.wrap(hash + step)];
-      found = std::max(found, entry & -static_cast<Entry>(((entry ^ hash) & kHashMask) == 0));
+    if (shard.wrap(hash) + kUsualRun <= shard.mask) [[likely]] {
+      const Entry* run = &shard.slots[shard.wrap(hash)];
+      const unsigned matches = matches_among_four(run, hash) | matches_among_four(run + 4, hash)
+                                                                   << 4;
+      const Entry found = matches != 0 ? run[std::countr_zero(matches)] : 0;
+      if (found != 0) [[likely]] {
+        return row_in(found);
+      }
     }
-    return found != 0 ? row_in(found) : guess_by_hash(hash);
+#endif
+    return guess_by_hash(hash);
   }
   // The same as find(). `guess` is null, or a row that may have been removed, and so emptied,
   // since.
@@ -114,7 +124,7 @@ class HashIndex {
 
  private:
   static constexpr std::size_t kShardsPerStep = 64;
-  static constexpr ShortHash kUsualRun = 6;  // How far beyond its home most probes end.
+  static constexpr ShortHash kUsualRun = 7;  // How far beyond its home most probes end.
 
   // Shards fill at the same rate. With one limit, a large index would double within a second.
   static constexpr std::size_t kFullLoad = 128;
@@ -202,6 +212,24 @@ class HashIndex {
   }
   Shard& shard_of(ShortHash hash) { return shards_[hash >> kHashBits]; }
   [[nodiscard]] const Shard& shard_of(ShortHash hash) const { return shards_[hash >> kHashBits]; }
+
+  void each_line_of(ShortHash hash, const auto& use) const {
+    const Shard& shard = shard_of(hash);
+    use(&shard.slots[shard.wrap(hash)]);
+    use(&shard.slots[shard.wrap(hash + kUsualRun)]);
+  }
+
+#ifdef __SSE2__
+  static unsigned matches_among_four(const Entry* entries, ShortHash hash) {
+    const auto two = [&](std::size_t at) {
+      return _mm_castsi128_ps(_mm_loadu_si128(reinterpret_cast<const __m128i*>(entries + at)));
+    };
+    const __m128i low_halves = _mm_castps_si128(_mm_shuffle_ps(two(0), two(2), 0b10'00'10'00));
+    const __m128i wanted = _mm_set1_epi32(static_cast<int>(hash << (32 - kHashBits)));
+    const __m128i equal = _mm_cmpeq_epi32(_mm_slli_epi32(low_halves, 32 - kHashBits), wanted);
+    return _mm_movemask_ps(_mm_castsi128_ps(equal));
+  }
+#endif
 
   [[nodiscard]] Row* search(ShortHash hash, auto matches) const {
     const Shard& shard = shard_of(hash);

@@ -8,9 +8,10 @@
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
+#include "base/short_bytes.h"
 #include "leases/containers/pool.h"
 #include "leases/containers/prefetch_burst.h"
-#include "wire/codec.h"
+#include "wire/nib.h"
 
 namespace tidelock::leases {
 
@@ -65,6 +66,7 @@ class InlineBytes {
 
   // On the wire they are like Bytes.
   friend void put(wire::Pen& out, const InlineBytes& bytes) { wire::put(out, bytes.view()); }
+  friend void put(wire::Nib& out, const InlineBytes& bytes) { wire::put(out, bytes.view()); }
   friend void get(wire::Cursor& in, InlineBytes& bytes) { bytes.assign(in.take(in.varint())); }
 
  private:
@@ -91,7 +93,7 @@ class InlineBytes {
       std::memcpy(here_.data(), &block, sizeof block);
       tag_ = kElsewhere;
     }
-    bytes.copy(data, bytes.size());
+    copy_short(bytes, data);
   }
 
   void release() {

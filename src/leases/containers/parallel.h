@@ -1,5 +1,5 @@
-// A restore builds its indexes on all cores. No result depends on how many threads there are, and
-// a small state uses none. See journal/flat-tables.md.
+// A restore fills its rows and indexes on all cores. No result depends on how many threads there
+// are, and a small state uses none. See journal/flat-tables.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>

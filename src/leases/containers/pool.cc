@@ -9,6 +9,7 @@
 #include <atomic>
 #include <bit>
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <new>
 #include <span>
@@ -106,13 +107,10 @@ class Pool {
   }
   void free(std::span<void* const> blocks, std::size_t size_class) {
     const std::scoped_lock lock(mutex_);
-    for (void* block : blocks) give(block, size_class);
+    for (void* block : blocks) free_[size_class].push_back(block);
   }
 
  private:
-  struct FreeBlock {
-    FreeBlock* next;
-  };
   struct Run {  // Small blocks that were never used.
     std::byte* next = nullptr;
     std::byte* end = nullptr;
@@ -121,32 +119,29 @@ class Pool {
   static constexpr std::size_t kClasses = std::bit_width(kRegion / kSmallestBlock);
 
   void* take(std::size_t size_class) {
-    if (FreeBlock* block = free_[size_class]) {
-      prefetch_line(free_[size_class] = block->next);
+    if (std::deque<void*>& blocks = free_[size_class]; !blocks.empty()) {
+      void* const block = blocks.back();
+      blocks.pop_back();
       return block;
     }
     if (size_class == kClasses - 1) return regions_.take();
     const std::size_t size = kSmallestBlock << size_class;
     if (size_class < kSmallClasses) return take_from(runs_[size_class], size);
     void* const block = take(size_class + 1);
-    give(static_cast<std::byte*>(block) + size, size_class);
+    free_[size_class].push_back(static_cast<std::byte*>(block) + size);
     return block;
   }
-  // Unlike halving, this writes to no memory that is out of the cache.
   void* take_from(Run& run, std::size_t size) {
     if (run.next == run.end) {
       run.next = static_cast<std::byte*>(take(class_of(kRunBytes)));
       run.end = run.next + kRunBytes;
     }
-    prefetch_line(run.next + std::min<std::size_t>(4 * size, run.end - run.next));
     return std::exchange(run.next, run.next + size);
-  }
-  void give(void* block, std::size_t size_class) {
-    free_[size_class] = new (block) FreeBlock{free_[size_class]};
   }
 
   std::mutex mutex_;
-  std::array<FreeBlock*, kClasses> free_{};
+  // Not linked through the blocks, since each link would miss the cache after the one before.
+  std::array<std::deque<void*>, kClasses> free_;
   std::array<Run, kSmallClasses> runs_{};
   Regions regions_;
 };
@@ -166,8 +161,8 @@ class BlockCache {
       give_back_at_exit();
       the_pool().allocate(std::span(blocks).first(kAtOnce), size_class);
       count = kAtOnce;
+      for (const void* block : std::span(blocks).first(kAtOnce)) prefetch_line(block);
     }
-    if (count > 1) prefetch_line(blocks[count - 2]);
     return blocks[--count];
   }
   void free(void* block, std::size_t size_class) {

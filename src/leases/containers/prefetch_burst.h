@@ -15,7 +15,8 @@ class PrefetchBurst {
  public:
   void add_line(const void* address) {
     if (count_ == lines_.size()) issue();
-    lines_[count_++] = address;
+    lines_[count_] = address;
+    count_ += static_cast<std::size_t>(address != nullptr);  // That would cost a page walk.
   }
   // For a row that ends where a cache line does, or null.
   template <class Row>

@@ -1,36 +1,30 @@
 #include "leases/containers/separators.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <span>
 
 #include "base/prefetch.h"
 
 namespace tidelock::leases {
 
-Head head_of(ByteView text) {
-  std::array<unsigned char, sizeof(Head)> bytes{};
-  text.copy(reinterpret_cast<char*>(bytes.data()), bytes.size());
-  return absl::MakeUint128(boost::endian::load_big_u64(&bytes[0]),
-                           boost::endian::load_big_u64(&bytes[8]));
-}
-
 std::size_t common_prefix(ByteView one, ByteView other) {
-  return std::ranges::mismatch(one, other).in1 - one.begin();
+  const std::size_t most = std::min(one.size(), other.size());
+  for (std::size_t at = 0; at < most; at += 8) {
+    const std::uint64_t differences = first_word(one.substr(at)) ^ first_word(other.substr(at));
+    if (differences != 0) return std::min(most, at + std::countr_zero(differences) / 8U);
+  }
+  return most;
 }
 
-std::size_t Separators::range_of(ByteView text) const {
+[[gnu::flatten]] std::size_t Separators::range_of(ByteView text) const {
   if (heads_.empty()) return 0;
   const ByteView prefix = prefix_;
-  if (const int order = text.substr(0, prefix.size()).compare(prefix); order != 0) {
-    return order < 0 ? 0 : heads_.size();
-  }
+  if (common_prefix(text, prefix) < prefix.size()) return text < prefix ? 0 : heads_.size();
   const Head head = head_of(text.substr(prefix.size()));
   std::size_t at = 0;
   for (std::size_t left = heads_.size(); left > 1; left -= left / 2) {
-    at += left / 2 * static_cast<std::size_t>(heads_[at + left / 2 - 1] < head);  // No branch.
+    at += left / 2 & -static_cast<std::size_t>(heads_[at + left / 2 - 1] < head);  // No branch.
   }
   at += static_cast<std::size_t>(heads_[at] < head);
   if (at == heads_.size() || heads_[at] != head) return at;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/numeric/int128.h>
+#include <boost/endian/conversion.hpp>
 
 #include <cstddef>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/short_bytes.h"
 #include "leases/containers/inline_bytes.h"
 #include "leases/containers/pool.h"
 
@@ -13,8 +13,12 @@ namespace tidelock::leases {
 
 // The first sixteen bytes of a text, as a number. Of two texts with different heads, the one with
 // the lower head sorts first.
-using Head = absl::uint128;
-[[nodiscard]] Head head_of(ByteView text);
+__extension__ using Head = unsigned __int128;
+[[nodiscard]] inline Head head_of(ByteView text) {
+  const std::uint64_t second = text.size() > 8 ? first_word(text.substr(8)) : 0;
+  return Head{boost::endian::endian_reverse(first_word(text))} << 64 |
+         boost::endian::endian_reverse(second);
+}
 
 [[nodiscard]] std::size_t common_prefix(ByteView one, ByteView other);  // Its length.
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <new>
@@ -28,22 +29,28 @@ template <class Row>
 class Table {
  public:
   const Row& add(Row row) {
-    if (holes_.empty()) return put(shape_.end++, std::move(row));
-    const Position position = holes_.lowest();
-    holes_.erase(position);
-    return put(position, std::move(row));
+    return add_made([&] { return std::move(row); });
+  }
+  // The same for the row that `make` returns, which is built in its place.
+  const Row& add_made(const auto& make) {
+    const bool appends = holes_.empty();
+    const Position position = appends ? shape_.end++ : holes_.lowest();
+    if (!appends) holes_.erase(position);
+    reclaim(position);
+    ++shape_.rows;
+    return fill(position, make);
   }
   // Adds the cells that the next few rows will take.
   void prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {
-    for (Position at = holes_.empty() ? shape_.end : holes_.lowest(); count > 0; --count, ++at) {
-      if (at < shape_.end && !holes_.contains(at)) return;
+    for (Position at = holes_.empty() ? shape_.end : holes_.lowest(); count > 0; --count) {
       burst.add_row(cells_.find(at));
+      at = at < shape_.end ? holes_.next_after(at).value_or(shape_.end) : at + 1;
     }
   }
-  // Adds what it takes to free the position of `row`, and to fill it again.
-  void prefetch_to_remove(const Row& row, PrefetchBurst& burst) const {
-    burst.add_line(holes_.word_of(position_of(row)));
-    burst.add_line(cells_.link_to(position_of(row)));
+  // Adds what it takes to find a position, to free it, and to fill it again.
+  void prefetch_way_to(Position position, PrefetchBurst& burst) const {
+    burst.add_line(holes_.word_of(position));
+    burst.add_line(cells_.link_to(position));
   }
 
   Row& edit(const Row& row) { return open(row); }
@@ -76,14 +83,28 @@ class Table {
     }
   }
 
+  // For prefetching: visits the rows among the patrol's next positions, up to the table's end.
+  void ahead_of_patrol(std::size_t steps, const auto& visit) const {
+    for (Position next = shape_.patrol; next < shape_.end && steps > 0; ++next, --steps) {
+      if (const Row* row = at(next)) visit(*row);
+    }
+  }
+
   [[nodiscard]] const Row* at(Position position) const {
     const Cell* cell = cells_.find(position);
     return cell != nullptr && cell->in_use() ? cell : nullptr;
   }
   // For a position that has a row. It does not wait to read that.
   [[nodiscard]] const Row& known_at(Position position) const { return *cells_.find(position); }
-  // For prefetching. It may be null, or hold no row.
-  [[nodiscard]] const Row* address_of(Position position) const { return cells_.find(position); }
+  // Calls `visit(row, exists)` for `count` positions of one chunk, the last first, or for none if
+  // none has a row. A row that does not exist is Row{}.
+  void each_among(Position first, std::size_t count, const auto& visit) const {
+    const std::span cells = cells_among(first, count);
+    for (auto cell = cells.rbegin(); cell != cells.rend(); ++cell) visit(*cell, cell->in_use());
+  }
+  void prefetch_among(Position first, std::size_t count) const {  // Their starts.
+    for (const Cell& cell : cells_among(first, count)) prefetch_line(&cell);
+  }
   void prefetch(Position position) const { prefetch_line(cells_.find(position)); }  // Its start.
   [[nodiscard]] static Position position_of(const Row& row) {
     return static_cast<const Cell&>(row).position;
@@ -151,12 +172,23 @@ class Table {
     return true;
   }
   [[nodiscard]] const Row* restore(Position position, Row row) {
-    if (!holes_.contains(position)) return nullptr;
-    holes_.erase(position);
-    return &put(position, std::move(row));
+    return reserve(position) ? &fill(position, [&] { return std::move(row); }) : nullptr;
   }
   [[nodiscard]] bool finish_restore() const { return shape_.rows == rows_to_restore_; }
 
+  // The two halves of restore(). Other threads may fill the positions that one has reserved, once
+  // prefetch_to_restore() has made their chunks. See ChunkedArray::share_below().
+  [[nodiscard]] bool reserve(Position position) {
+    if (!holes_.contains(position)) return false;
+    holes_.erase(position);
+    ++shape_.rows;
+    return true;
+  }
+  // A free cell owns nothing, so it is overwritten without waiting to read it.
+  const Row& fill(Position position, const auto& make) {
+    return *new (&cells_[position]) Cell{{position, snapshot_number_}, make()};
+  }
+  void share_below(Position end) { cells_.share_below(end); }
   void prefetch_to_restore(Position position) {
     if (position < shape_.end) prefetch_aligned_row(&cells_[position]);
   }
@@ -172,7 +204,7 @@ class Table {
   bool dismantle() { return cells_.dismantle(); }
 
  private:
-  static constexpr Position kRowsAhead = 4;  // Prefetched by the patrol.
+  static constexpr Position kRowsAhead = 16;  // Prefetched by the patrol.
   static constexpr Position kScanRows = kChunkSize;
   static constexpr std::size_t kScanBytes = 16 << 10;
 
@@ -185,11 +217,9 @@ class Table {
   };
   struct alignas(kCacheLine) Cell : Label, Row {};
 
-  // A free cell owns nothing, so it is overwritten without waiting to read it.
-  const Row& put(Position position, Row&& row) {
-    reclaim(position);
-    ++shape_.rows;
-    return *new (&cells_[position]) Cell{{position, snapshot_number_}, std::move(row)};
+  [[nodiscard]] std::span<const Cell> cells_among(Position first, std::size_t count) const {
+    const Cell* cells = cells_.find(first);
+    return {cells, cells != nullptr ? count : 0};
   }
 
   static Cell& cell_of(const Row& row) { return static_cast<Cell&>(const_cast<Row&>(row)); }
@@ -222,13 +252,15 @@ class Table {
   }
 
   ChunkedArray<Cell> cells_;
+  std::uint32_t snapshot_number_ = 1;  // Odd.
+  [[maybe_unused]] std::array<char, kCacheLine>
+      apart_{};  // fill() reads those, and reserve() writes these.
   TableShape shape_;
   PositionSet holes_;
 
   Bytes* snapshot_ = nullptr;
   BackgroundEncoder* encoder_ = nullptr;
-  std::uint32_t snapshot_number_ = 1;  // Odd.
-  Position scanned_ = 0;               // The rows below this are saved, or lent to the encoder.
+  Position scanned_ = 0;  // The rows below this are saved, or lent to the encoder.
   Position scan_end_ = 0;
   std::uint32_t rows_to_restore_ = 0;
 };

@@ -66,6 +66,11 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   return enqueue(who, *taken, std::move(state), request.wait);
 }
 
+Token Registrar::grant_unused(const Applicant& who, const ShortWrite& acquire) {
+  Name& name = claims_.names().add(acquire.name, acquire.hash);
+  return issue(name, draft(who, acquire.handle.secret, acquire), Stage::kHeld, acquire.ttl);
+}
+
 Result Registrar::enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait) {
   if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
   if (claims_.waiters_by_owner().of(who.principal()) >= who.quota.waiters) {
@@ -134,13 +139,17 @@ Result Registrar::release(const Release& request) {
   if (claim->stage == Stage::kAdopting && now_ < claim->active_until) {
     return may_be_believed(claim->active_until - now_);
   }
-  Name& name = *claim->name;
-  history_.record(Change::Kind::kReleased, *claim);
-  const Gang* gang = claim->provenance.has_gang() ? gangs_.of_lease(claim->token) : nullptr;
-  if (gang != nullptr) gangs_.end(*gang, GangEnding::kReleased);
-  claims_.remove(*claim);
-  lines_.settle(name);
+  release_live(*claim);
   return Released{};
+}
+
+void Registrar::release_live(const Claim& claim) {
+  Name& name = *claim.name;
+  history_.record(Change::Kind::kReleased, claim);
+  const Gang* gang = claim.provenance.has_gang() ? gangs_.of_lease(claim.token) : nullptr;
+  if (gang != nullptr) gangs_.end(*gang, GangEnding::kReleased);
+  claims_.remove(claim);
+  lines_.settle(name);
 }
 
 Result Registrar::transfer(const Applicant& who, const Transfer& request) {

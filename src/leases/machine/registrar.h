@@ -7,6 +7,7 @@
 #include "leases/operations.h"
 #include "leases/tables/claim_table.h"
 #include "leases/tables/principal_table.h"
+#include "leases/tables/short_write.h"
 
 namespace tidelock::leases {
 
@@ -35,6 +36,11 @@ class Registrar {
   // The operation must be valid and permitted.
   Result apply(const Applicant& who, const Operation& operation,
                const Condition* condition = nullptr);
+
+  // The parts of an acquire and a release that the ShortPath needs. The name must have no claim.
+  [[nodiscard]] bool has_room_for_one(const Applicant& who) const { return !lack_of_room(who, 1); }
+  Token grant_unused(const Applicant& who, const ShortWrite& acquire);
+  void release_live(const Claim& claim);
 
   // Takes about `steps` members of gangs into their lines, to their grants, or away.
   void work_on_gangs(std::size_t steps);
@@ -89,8 +95,9 @@ class Registrar {
   void catch_up(const Operation& operation);
   void catch_up_on(ByteView name);
 
+  template <class AnyTerms = Terms>
   [[gnu::always_inline]] static ClaimState draft(const Applicant& who, Secret secret,
-                                                 const Terms& terms) {
+                                                 const AnyTerms& terms) {
     return {.secret = secret,
             .limit = terms.limit,
             .owner = who.principal(),

@@ -1,5 +1,6 @@
 #include "leases/machine/scrubber.h"
 
+#define XXH_INLINE_ALL  // A call into the library takes longer than hashing a result.
 #include <xxhash.h>
 
 #include <algorithm>
@@ -24,7 +25,7 @@ RowRange rows_of_scrub_step(std::size_t step, std::size_t table_size) {
 
 }  // namespace
 
-void Scrubber::note_result(ByteView result) {
+[[gnu::flatten]] void Scrubber::note_result(ByteView result) {
   sum_ = XXH3_64bits_withSeed(result.data(), result.size(), sum_);
 }
 

@@ -6,24 +6,23 @@
 
 #include "leases/machine/state.h"
 #include "leases/validation.h"
-#include "wire/codec.h"
+#include "wire/nib.h"
 
 namespace tidelock::leases {
 namespace {
 
-// So the index of each is a zero byte.
-static_assert(std::same_as<std::variant_alternative_t<0, Request>, Write>);
-static_assert(std::same_as<std::variant_alternative_t<0, Operation>, Renew>);
-static_assert(std::same_as<std::variant_alternative_t<0, Result>, Renewed>);
+template <class Variant, auto kIndex, class Alternative>
+constexpr bool kIsAt =
+    std::same_as<std::variant_alternative_t<static_cast<std::size_t>(kIndex), Variant>,
+                 Alternative>;
 
-// Whether no limit or quota, of any cluster version, could refuse `ttl` for this lease.
-bool is_plainly_allowed(const State& state, const Quota& quota, ClientId client, const Claim& lease,
-                        Millis ttl) {
-  if (ttl == 0ms) return true;
-  if (ttl < kMinTtl || ttl > state.limits.max_ttl) return false;
-  return ttl <= lease.ttl ||
-         (ttl <= quota.ttl && client.value > state.past_limits.last_version_1_client);
-}
+constexpr char kGrantedTag = 1;
+constexpr char kReleasedTag = 5;
+static_assert(kIsAt<Request, 0, Write> && kIsAt<Operation, ShortWrite::Kind::kRenew, Renew> &&
+              kIsAt<Operation, ShortWrite::Kind::kAcquire, Acquire> &&
+              kIsAt<Operation, ShortWrite::Kind::kRelease, Release>);
+static_assert(kIsAt<Result, 0, Renewed> && kIsAt<Result, kGrantedTag, Granted> &&
+              kIsAt<Result, kReleasedTag, Released>);
 
 // The encoding of Renewed, stored as one word. It is hashed and copied at once, and a load that
 // spans several recent stores must wait until all earlier stores have reached the cache.
@@ -40,42 +39,118 @@ char* write_renewed(char* out, Millis ttl) {
 
 }  // namespace
 
-[[gnu::flatten]] bool decode_renewal(ByteView request, Renewal& renewal) {
-  wire::Cursor in(request);
-  if (in.varint() != 0) return false;
-  wire::get(in, renewal.client);
-  wire::get(in, renewal.number);
-  wire::get(in, renewal.acknowledged);
-  if (in.varint() != 0) return false;
-  wire::get(in, renewal.renew);
-  return in.ok() && in.rest().empty();
+[[gnu::flatten]] void ShortPath::decode(const nopaxos::Request& request, ShortWrite& write) {
+  using enum ShortWrite::Kind;
+  write.kind = kNone;
+  wire::Cursor in(request.body);
+  const auto get_all = [&](auto&... fields) { (wire::get(in, fields), ...); };
+  if (in.varint() != 0) return;
+  std::uint8_t operation = 0;
+  get_all(write.client, write.number, write.acknowledged, operation);
+  const ShortWrite::Kind kind{operation};
+  if (kind == kRenew) [[likely]] {
+    get_all(write.handle, write.ttl);
+    if (credential_ != request.caller.credential) look_up(request.caller.credential);
+    write.reads_name = checks_names_;
+  } else if (kind == kAcquire) {
+    get_all(write.name, write.handle.secret, write.ttl, write.limit, write.value, write.wait);
+  } else if (kind == kRelease) {
+    get_all(write.handle);
+  } else {
+    return;
+  }
+  if (in.ok() && in.rest().empty()) write.kind = kind;
 }
 
-std::optional<ByteView> try_to_renew(State& state, const nopaxos::Caller& caller,
-                                     const Account* account, const Renewal& renewal,
-                                     const Client* client, const Claim* lease) {
-  const auto& [handle, asked] = renewal.renew;
-  const LeaseTime now = state.clock.now;
-  client = state.clients.by_id().find_by_guess(renewal.client, client);
-  lease = state.claims.by_token().find_by_guess(handle.token, lease);
-  if (account == nullptr || client == nullptr || lease == nullptr ||
-      lease->secret != handle.secret || !lease->held() || lease->revoked || lease->expired(now) ||
-      lease->in_gang() || renewal.number <= renewal.acknowledged) {
-    return std::nullopt;
-  }
-  const Policy& policy = account->policy;
-  if (!is_plainly_allowed(state, policy.quota, renewal.client, *lease, asked) ||
-      (!policy.allows_all(Right::kHold) && state.claims.denied_name(*lease, policy))) {
-    return std::nullopt;
-  }
-  StoredResult* stored = state.clients.begin_newest_write(caller, policy.quota, *client,
-                                                          renewal.number, renewal.acknowledged);
-  if (stored == nullptr) return std::nullopt;
+[[gnu::flatten]] ByteView ShortPath::try_to_answer(const nopaxos::Caller& caller,
+                                                   const ShortWrite& write) {
+  using enum ShortWrite::Kind;
+  if (credential_ != caller.credential) look_up(caller.credential);
+  const Client* client = state_.clients.by_id().find_by_guess(write.client, write.likely_client);
+  if (account_ == nullptr || client == nullptr || write.number <= write.acknowledged) return {};
+  if (write.kind == kRenew) return renew(caller, *client, write);
+  return write.kind == kAcquire ? acquire(caller, *client, write) : release(caller, *client, write);
+}
 
-  const Millis ttl = asked == 0ms ? lease->ttl : asked;
-  state.claims.extend(*lease, now + ttl);
+[[gnu::noinline]] void ShortPath::look_up(nopaxos::Credential credential) {
+  credential_ = credential;
+  account_ = state_.principals.authenticate(credential);
+  checks_names_ = account_ != nullptr && !account_->policy.allows_all(Right::kHold);
+}
+
+const Claim* ShortPath::find_held(const ShortWrite& write) const {
+  const Claim* lease =
+      state_.claims.by_token().find_by_guess(write.handle.token, write.likely_lease);
+  if (lease == nullptr || lease->secret != write.handle.secret || !lease->held() ||
+      lease->revoked || lease->expired(state_.clock.now) || lease->in_gang()) {
+    return nullptr;
+  }
+  return checks_names_ && state_.claims.denied_name(*lease, account_->policy) ? nullptr : lease;
+}
+
+// Whether no limit or quota, of any cluster version, could refuse the write's TTL.
+bool ShortPath::is_plainly_allowed(const ShortWrite& write, Millis granted_ttl) const {
+  if (write.ttl < kMinTtl || write.ttl > state_.limits.max_ttl) return false;
+  return write.ttl <= granted_ttl ||
+         (write.ttl <= account_->policy.quota.ttl &&
+          write.client.value > state_.past_limits.last_version_1_client);
+}
+
+StoredResult* ShortPath::begin(const nopaxos::Caller& caller, const Client& client,
+                               const ShortWrite& write) const {
+  return state_.clients.begin_newest_write(caller, account_->policy.quota, client, write.number,
+                                           write.acknowledged);
+}
+
+ByteView ShortPath::renew(const nopaxos::Caller& caller, const Client& client,
+                          const ShortWrite& write) {
+  const Claim* lease = find_held(write);
+  if (lease == nullptr || (write.ttl != 0ms && !is_plainly_allowed(write, lease->ttl))) return {};
+  StoredResult* stored = begin(caller, client, write);
+  if (stored == nullptr) return {};
+
+  const Millis ttl = write.ttl == 0ms ? lease->ttl : write.ttl;
+  state_.claims.extend(*lease, state_.clock.now + ttl);
   stored->reply.write([&](char* next) { return write_renewed(next, ttl); });
-  return stored->reply.view();
+  return stored->reply;
+}
+
+[[gnu::noinline, gnu::flatten]] ByteView ShortPath::acquire(const nopaxos::Caller& caller,
+                                                            const Client& client,
+                                                            const ShortWrite& write) {
+  const Applicant who{caller, write.client, account_->policy.quota};
+  if (client.guest || !is_valid_name(write.name) || write.value.size() > kMaxValue ||
+      write.limit < kExclusive || write.limit > kShared || write.wait > state_.limits.max_wait ||
+      !is_plainly_allowed(write, 0ms) ||
+      (checks_names_ && !account_->policy.allows(Right::kHold, write.name)) ||
+      state_.claims.names().by_text().find(write.name, write.hash) != nullptr ||
+      !state_.registrar.has_room_for_one(who)) {
+    return {};
+  }
+  StoredResult* stored = begin(caller, client, write);
+  if (stored == nullptr) return {};
+
+  const Witness::Acting acting(state_.witness, who.principal(), client.host);
+  const Granted granted{state_.registrar.grant_unused(who, write), write.ttl};
+  stored->reply.write([&](char* next) {
+    *next = kGrantedTag;
+    return wire::put_in_place(next + 1, granted);
+  });
+  return stored->reply;
+}
+
+[[gnu::noinline, gnu::flatten]] ByteView ShortPath::release(const nopaxos::Caller& caller,
+                                                            const Client& client,
+                                                            const ShortWrite& write) {
+  const Claim* lease = find_held(write);
+  StoredResult* stored = lease != nullptr ? begin(caller, client, write) : nullptr;
+  if (stored == nullptr) return {};
+
+  const Witness::Acting acting(state_.witness, principal_of(caller.credential), client.host);
+  state_.lines.begin_request();
+  state_.registrar.release_live(*lease);
+  stored->reply.assign({&kReleasedTag, 1});
+  return stored->reply;
 }
 
 }  // namespace tidelock::leases

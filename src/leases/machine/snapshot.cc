@@ -16,9 +16,8 @@ constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 constexpr std::size_t kChangesSkimmed = 4096;  // Before they are forgotten.
 constexpr std::size_t kRowsAtOnce = 32;
 constexpr std::size_t kPiece = 16 << 10;
-
-// No real count or time comes near this, and below it none can overflow.
-constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
+constexpr std::size_t kMostDigested = 15 << 20;  // At once. Each time starts threads.
+constexpr std::size_t kDigestedPerClaim = 32;    // About a third of its record.
 
 void each_side_rows(State& state, const auto& use) {
   state.each_side_table([&](auto& side) {
@@ -87,19 +86,14 @@ std::size_t runs_of(TableShape claims) {
   return (claims.end + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun;
 }
 
-ExpiryIndex::Bounds bounds_of(State& state) {
-  const auto& bounds = state.claims.expiries().run_bounds();
-  const auto runs = static_cast<std::ptrdiff_t>(runs_of(state.claims.rows().shape()));
-  return {bounds.begin(), bounds.begin() + runs};
-}
-
 }  // namespace
 
 SnapshotWriter::SnapshotWriter(State& state)
     : state_(state),
       history_(state.history),
       history_saved_(history_.forgotten()),
-      bounds_(bounds_of(state)),
+      bounds_(state.claims.expiries().run_bounds().copy()),
+      runs_(runs_of(state.claims.rows().shape())),
       encoder_(state.claims.size() >= kRowsPerBlock) {
   save(saved_, state_);
   state_.claims.rows().begin_snapshot(saved_);
@@ -175,16 +169,39 @@ bool SnapshotWriter::continue_history() {
 }
 
 bool SnapshotWriter::continue_bounds() {
-  for (; bounds_saved_ < bounds_.size() && saved_.size() < kPiece; ++bounds_saved_) {
-    save(saved_, bounds_saved_, bounds_[bounds_saved_]);
+  for (; bounds_saved_ < runs_ && saved_.size() < kPiece; ++bounds_saved_) {
+    save(saved_, bounds_saved_, bounds_[bounds_saved_].time);
   }
-  return bounds_saved_ == bounds_.size();
+  return bounds_saved_ == runs_;
+}
+
+bool SnapshotReader::read(ByteView piece) {
+  const bool is_large = claims_ && header_ && header_->claims.rows >= kRowsPerBlock;
+  const std::size_t enough =
+      is_large ? std::min(kMostDigested, kDigestedPerClaim * header_->claims.rows) : 0;
+  unread_.reserve(enough + piece.size());
+  unread_.append(piece);
+  if (unread_.size() >= enough) digest();
+  return !malformed_;
+}
+
+// Reads the records that have come, while other threads load the claims among those before them.
+void SnapshotReader::digest() {
+  if (malformed_) return;
+  std::size_t whole = 0;
+  const auto read_on = [&] { whole = read_records(unread_); };
+  if (!claims_) {
+    read_on();
+  } else if (!claims_->load(read_on)) {
+    malformed_ = true;
+  }
+  noted_.swap(unread_);  // With a claim in it, the string is on the heap, so no byte moves.
+  unread_.assign(noted_, whole);
 }
 
 // A record that is cut short looks like a malformed one, until too much has come for that.
-bool SnapshotReader::read(ByteView piece) {
-  unread_.append(piece);
-  ByteView rest = unread_;
+std::size_t SnapshotReader::read_records(ByteView bytes) {
+  ByteView rest = bytes;
   while (!malformed_ && !rest.empty()) {
     wire::Cursor in(rest);
     const bool accepted = read_record(in);
@@ -195,12 +212,12 @@ bool SnapshotReader::read(ByteView piece) {
     malformed_ = !accepted;
     rest = in.rest();
   }
-  if (!add_rows()) malformed_ = true;
-  unread_.erase(0, unread_.size() - rest.size());
-  return !malformed_;
+  if (!add_clients()) malformed_ = true;
+  return bytes.size() - rest.size();
 }
 
 bool SnapshotReader::finish() {
+  digest();
   if (malformed_ || !unread_.empty() || !header_ || state_.history.newest() != header_->newest ||
       bounds_read_ != runs_of(header_->claims) || !state_.principals.rows().finish_restore()) {
     return false;
@@ -210,9 +227,9 @@ bool SnapshotReader::finish() {
     return seen.leases + seen.waiters == header_->claims.rows &&
            seen.clients == header_->clients.rows;
   }
-  return state_.claims.finish_restore() && state_.clients.finish_restore() &&
+  return claims_->load([] {}) && claims_->finish() && state_.clients.finish_restore() &&
          state_.receipts.rows().finish_restore() && state_.receipts.forgotten().finish_restore() &&
-         state_.groups.rows().finish_restore() &&
+         state_.groups.finish_restore() &&
          state_.each_side_table([](auto& side) { return side.rows().finish_restore(); });
 }
 
@@ -268,8 +285,9 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   };
   const std::uint32_t leases = highest(state_.limits.max_leases, state_.past_limits.max_leases);
   const std::uint32_t clients = highest(state_.limits.max_clients, state_.past_limits.max_clients);
-  return state_.claims.rows().begin_restore(header.claims, leases) &&
-         state_.clients.rows().begin_restore(header.clients,
+  if (!state_.claims.rows().begin_restore(header.claims, leases)) return false;
+  if (!skims_) claims_ = std::make_unique<ClaimLoader>(state_.claims, hosts_, header.revision);
+  return state_.clients.rows().begin_restore(header.clients,
                                              clients + kOperatorsReserve + kMaxGuests) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
          std::max(header.clock.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
@@ -363,29 +381,15 @@ bool SnapshotReader::read_side_row(Position position, wire::Cursor& in) {
   });
 }
 
-[[gnu::noinline]] PackedHost SnapshotReader::pack(ByteView host) {
-  if (host.size() <= sizeof(PackedHost)) return PackedHost(host);
-  return hosts_.try_emplace(Bytes(host), host).first->second;
-}
-
-[[gnu::flatten]] bool SnapshotReader::read_claim(RecordKind kind, Position position,
-                                                 wire::Cursor& in) {
-  SavedProvenance from;
-  if (kind == RecordKind::kClaimFrom) wire::get(in, from);
-  if (!in.ok() || from.host.size() > kMaxHost || from.second > Provenance::kLastSecond)
-    return false;
-  ReadClaim& read = claims_.emplace_back(ReadClaim{position});
-  read.provenance = {pack(from.host), from.second, from.has_gang};
-  ClaimState& claim = read.state;
-  wire::get(in, read.name);
-  wire::get(in, claim);
-  if (!in.ok() || claim.token > header_->revision ||
-      std::max(claim.deadline, claim.active_until) >= LeaseTime(Duration(kImplausible))) {
-    claims_.pop_back();
-    return false;
-  }
-  if (!skims_) state_.claims.rows().prefetch_to_restore(position);
-  return claims_.size() < kRowsAtOnce || add_rows();
+bool SnapshotReader::read_claim(RecordKind kind, Position position, wire::Cursor& in) {
+  if (!skims_) return claims_->note(kind, position, in);
+  SavedClaim saved;
+  if (!saved.read(kind, in, header_->revision)) return false;
+  Skimmed& seen = state_.skimmed;
+  ++(saved.state.granted() ? seen.leases : seen.waiters);
+  seen.longest_ttl = std::max(seen.longest_ttl, saved.state.longest_belief(state_.clock.now));
+  if (saved.state.stage == Stage::kCordon) seen.cordons.emplace_back(saved.name, saved.state);
+  return true;
 }
 
 bool SnapshotReader::read_client(RecordKind kind, Position position, wire::Cursor& in) {
@@ -395,34 +399,21 @@ bool SnapshotReader::read_client(RecordKind kind, Position position, wire::Curso
     wire::get(in, host);
     wire::get(in, client.guest);
     if (!in.ok() || !is_address(host)) return false;
-    client.host = pack(host);
+    client.host = hosts_.pack(host);
   }
   wire::get(in, static_cast<ClientState&>(client));
   if (!in.ok()) return false;
   if (!skims_) state_.clients.rows().prefetch_to_restore(position);
   clients_.push_back({position, std::move(client)});
-  return clients_.size() < kRowsAtOnce || add_rows();
+  return clients_.size() < kRowsAtOnce || add_clients();
 }
 
-bool SnapshotReader::add_rows() {
-  Skimmed& seen = state_.skimmed;
-  const auto add_claim = [&](ReadClaim& read) {
-    if (!skims_)
-      return state_.claims.restore(read.position, read.name, std::move(read.state),
-                                   std::move(read.provenance));
-    ++(read.state.granted() ? seen.leases : seen.waiters);
-    seen.longest_ttl = std::max(seen.longest_ttl, read.state.longest_belief(state_.clock.now));
-    if (read.state.stage == Stage::kCordon) seen.cordons.emplace_back(read.name, read.state);
-    return could_be_saved(read.name, read.state);
-  };
-  const auto add_client = [&](ReadClient& read) {
+bool SnapshotReader::add_clients() {
+  const bool added = std::ranges::all_of(clients_, [&](ReadClient& read) {
     if (!skims_) return state_.clients.restore(read.position, std::move(read.client));
-    ++seen.clients;
+    ++state_.skimmed.clients;
     return could_be_saved(read.client);
-  };
-  const bool added =
-      std::ranges::all_of(claims_, add_claim) && std::ranges::all_of(clients_, add_client);
-  claims_.clear();
+  });
   clients_.clear();
   return added;
 }
@@ -470,8 +461,9 @@ std::uint64_t fingerprint_of(State& state, absl::FunctionRef<RowRange(std::size_
   const History& history = state.history;
   each_chosen(lead(history.newest(), history.forgotten()),
               [&](std::size_t age) { include(history, Revision{history.newest().value - age}); });
-  each_chosen(runs_of(state.claims.rows().shape()),
-              [&](std::size_t run) { include(run, state.claims.expiries().run_bounds()[run]); });
+  each_chosen(runs_of(state.claims.rows().shape()), [&](std::size_t run) {
+    include(run, state.claims.expiries().run_bounds()[run].time);
+  });
   return sum;
 }
 

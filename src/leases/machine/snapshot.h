@@ -1,17 +1,18 @@
 // Turns a State into bytes and back, a little at a time. The format is in snapshot_format.h.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/bytes.h"
 #include "leases/containers/snapshot_format.h"
 #include "leases/machine/state.h"
+#include "leases/tables/claim_loader.h"
 #include "wire/cursor.h"
 
 namespace tidelock::leases {
@@ -38,7 +39,8 @@ class SnapshotWriter {
   State& state_;
   const History history_;
   Revision history_saved_;
-  const ExpiryIndex::Bounds bounds_;  // A 256th of the size of the claims, so simply copied.
+  ExpiryIndex::Bounds bounds_;  // A 256th of the size of the claims, so simply copied.
+  const std::size_t runs_;
   std::size_t bounds_saved_ = 0;
   // What is yet to be handed over. Changes can outrun the disk, but save each row at most once.
   // The pool's pages are warm, so a pile of those causes no page faults.
@@ -63,18 +65,14 @@ class SnapshotReader {
  private:
   // Rows that changed during the snapshot come in no order. So they are added some at a time, and
   // their misses of the cache overlap.
-  struct ReadClaim {
-    Position position = 0;
-    ByteView name;
-    ClaimState state;
-    Provenance provenance{};
-  };
   struct ReadClient {
     Position position = 0;
     Client client;
   };
 
-  bool add_rows();
+  void digest();
+  [[nodiscard]] std::size_t read_records(ByteView bytes);  // Returns the size of the whole ones.
+  bool add_clients();
   bool read_record(wire::Cursor& in);
   bool read_config(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
@@ -90,7 +88,6 @@ class SnapshotReader {
   bool read_witness(wire::Cursor& in);
   bool read_side_shape(wire::Cursor& in);
   bool read_side_row(Position position, wire::Cursor& in);
-  PackedHost pack(ByteView host);
   bool read_claim(RecordKind kind, Position position, wire::Cursor& in);
   bool read_client(RecordKind kind, Position position, wire::Cursor& in);
   bool read_account(RecordKind kind, Position position, wire::Cursor& in);
@@ -98,10 +95,11 @@ class SnapshotReader {
   State& state_;
   bool skims_;
   std::optional<SnapshotHeader> header_;
-  Bytes unread_;  // The start of a record that the next piece goes on with.
-  std::vector<ReadClaim> claims_;
+  Bytes unread_;  // From the start of a record on.
+  Bytes noted_;   // The bytes before those, which have the claims that are yet to be loaded.
+  HostPacker hosts_;
+  std::unique_ptr<ClaimLoader> claims_;  // From the header on, unless it skims.
   std::vector<ReadClient> clients_;
-  absl::flat_hash_map<Bytes, PackedHost> hosts_;  // So that their rows share them again.
   std::size_t bounds_read_ = 0;
   bool malformed_ = false;
 };

@@ -69,7 +69,7 @@ void LeaseMachine::read(std::span<const nopaxos::Request> requests, nopaxos::Out
   for (const nopaxos::Request& request : requests) {
     std::optional<Request>& decoded = reads_.emplace_back(std::in_place);
     if (nopaxos::is_read(request.body) && wire::decode_into(request.body, *decoded)) {
-      state_->lookahead.note(*decoded);
+      state_->lookahead.note(request.caller, *decoded);
     } else {
       decoded.reset();
     }

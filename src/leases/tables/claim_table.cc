@@ -1,11 +1,12 @@
 #include "leases/tables/claim_table.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
 #include "leases/validation.h"
-#include "wire/codec.h"
+#include "wire/nib.h"
 
 namespace tidelock::leases {
 namespace {
@@ -16,7 +17,9 @@ Position end_of_run(Position position) {
 
 [[gnu::flatten]] void save_with_deadline(Bytes& out, Position position, const Claim& claim,
                                          LeaseTime deadline) {
-  wire::Pen pen(out);
+  constexpr std::size_t kMaxFraming = 160;
+  std::array<char, kMaxFraming + kMaxHost + kMaxName + kMaxValue> record;
+  wire::Nib pen{record.data()};
   const Provenance& from = claim.provenance;
   wire::put(pen, from.empty() ? RecordKind::kClaim : RecordKind::kClaimFrom);
   wire::put(pen, position);
@@ -32,6 +35,7 @@ Position end_of_run(Position position) {
         }
         put(pen, field);
       });
+  out.append(record.data(), pen.next - record.data());
 }
 
 }  // namespace
@@ -49,18 +53,10 @@ void prefetch_to_save(const Claim& claim) {
   claim.value.prefetch();
 }
 
-bool could_be_saved(ByteView name, const ClaimState& state) {
-  if (state.stage == Stage::kCordon &&
-      (state.deadline != kCordonsDeadline || state.value.size() > kMaxReason)) {
-    return false;
-  }
-  return name.size() <= kMaxName && state.value.size() <= kMaxValue && state.limit >= kExclusive &&
-         state.limit <= kShared && state.ttl <= kWidestLimits.max_ttl &&
-         (state.stage != Stage::kCalled || state.active_until <= state.deadline);
-}
-
-const Claim& ClaimTable::add(Name& name, ClaimState state, Provenance provenance) {
-  return index(rows_.add({std::move(state), &name, std::move(provenance)}));
+const Claim& ClaimTable::add(Name& name, ClaimState&& state, Provenance&& provenance) {
+  return index(rows_.add_made([&] {
+    return Claim{std::move(state), &name, std::move(provenance)};
+  }));
 }
 
 const Claim& ClaimTable::index(const Claim& claim) {
@@ -203,11 +199,24 @@ LeaseTime ClaimTable::sweep_time(const Claim& claim) const {
   return version_ == nopaxos::kVersion1 ? LeaseTime{} : LeaseTime::max();
 }
 
+ExpiryIndex::Finding ClaimTable::read_run(Position first, LeaseTime now) const {
+  const bool is_version_1 = version_ == nopaxos::kVersion1;
+  ExpiryIndex::Finding finding;
+  rows_.each_among(first, ExpiryIndex::kRun, [&](const Claim& claim, bool exists) {
+    const LeaseTime time = is_version_1 ? sweep_time(claim) : claim.end();
+    const auto is_left_out = static_cast<Duration::rep>(!exists) |
+                             static_cast<Duration::rep>(claim.unrecorded && !is_version_1);
+    const Duration never(-is_left_out & Duration::max().count());  // Or zero, with no branch.
+    finding.add(std::max(time, LeaseTime(never)), now);
+  });
+  return finding;
+}
+
 std::optional<Position> ClaimTable::first_due(LeaseTime now, std::size_t& misses, bool to_sweep) {
-  const std::optional position = expiries_.first_due(now, misses, [&](Position at) {
-    if (!prefetched_due_.covers(at) || now != prefetched_at_) prefetch_due_runs(at, now, to_sweep);
-    const Claim* claim = rows_.at(at);
-    return claim != nullptr ? sweep_time(*claim) : LeaseTime::max();
+  const std::optional position = expiries_.first_due(now, misses, [&](Position run) {
+    if (!prefetched_due_.covers(run) || now != prefetched_at_)
+      prefetch_due_runs(run, now, to_sweep);
+    return last_read_ = read_run(run, now);
   });
   if (position && version_ >= nopaxos::kVersion2) ++misses;  // Its run will be read again.
   return position;
@@ -216,27 +225,24 @@ std::optional<Position> ClaimTable::first_due(LeaseTime now, std::size_t& misses
 // A dead fleet's leases expire one to a run. Each would miss the cache for its run, its token, its
 // name and that name's bucket, one after the other.
 void ClaimTable::prefetch_due_runs(Position first, LeaseTime now, bool to_sweep) {
-  constexpr std::size_t kRunsAtOnce = 8;
-  absl::InlinedVector<Position, kRunsAtOnce> runs;
-  expiries_.look_ahead(now, first, [&](Position run) {
-    runs.push_back(run);
-    return runs.size() < kRunsAtOnce;
-  });
+  ExpiryIndex::Runs room{};
+  const std::span runs = expiries_.look_ahead(now, first, room);
   if (runs.empty()) return;
   prefetched_due_ = {runs.front(), end_of_run(runs.back())};
   prefetched_at_ = now;
   PrefetchBurst burst;
   for (const Position run : runs) {
-    for (Position at = run; at < end_of_run(run); ++at) burst.add_row(rows_.address_of(at));
+    rows_.prefetch_way_to(run, burst);
+    if (!to_sweep) burst.add_line(unrecorded_.word_of(run));
   }
   burst.issue();
+  for (const Position run : runs) rows_.prefetch_among(run, ExpiryIndex::kRun);
   if (!to_sweep) return;
   Swept due;
   for (const Position run : runs) {
-    for (Position at = run; at < end_of_run(run); ++at) {
-      const Claim* claim = rows_.at(at);
-      if (claim != nullptr && sweep_time(*claim) <= now) due.push_back(claim);
-    }
+    if (due.size() + ExpiryIndex::kRun > kSweptAtOnce) break;
+    prefetched_due_.end = end_of_run(run);
+    read_run(run, now).each_due([&](unsigned row) { due.push_back(&rows_.known_at(run + row)); });
   }
   prefetch_to_sweep(due);
 }
@@ -249,11 +255,8 @@ const Claim* ClaimTable::first_to_sweep(LeaseTime now, std::size_t& misses) {
 bool ClaimTable::put_off_first_run(LeaseTime now, std::size_t& misses) {
   const std::optional first = first_due(now, misses, /*to_sweep=*/false);
   if (!first) return false;
-  const Position end = end_of_run(*first);
-  for (Position at = *first; at < end; ++at) {
-    const Claim* claim = rows_.at(at);
-    if (claim != nullptr && sweep_time(*claim) <= now) set_unrecorded(*claim, true);
-  }
+  const Position run = *first - *first % ExpiryIndex::kRun;
+  last_read_.each_due([&](unsigned row) { set_unrecorded(rows_.known_at(run + row), true); });
   return true;
 }
 
@@ -280,58 +283,11 @@ void ClaimTable::prefetch_to_sweep(const Swept& claims) const {
   PrefetchBurst burst;
   for (const Claim* claim : claims) {
     by_token_.prefetch(claim->token, burst);
-    burst.add_row(claim->name);
+    prefetch_to_remove(*claim, burst);
   }
   burst.issue();
   for (const Claim* claim : claims) names_.prefetch_to_erase(*claim->name, burst);
   burst.issue();
-}
-
-// For now each holder gets a name of its own, so that this reads no index and misses no cache.
-bool ClaimTable::restore(Position position, ByteView name, ClaimState&& state,
-                         Provenance&& provenance) {
-  if (!could_be_saved(name, state)) return false;
-  if (!state.granted() || state.stage == Stage::kCordon) {
-    saved_places_.push_back({position, name, std::move(state), std::move(provenance)});
-    return saved_places_.size() <= rows_.shape().end;
-  }
-  const Claim* claim = rows_.restore(
-      position, {std::move(state), &names_.add_unindexed(name), std::move(provenance)});
-  if (claim == nullptr) return false;
-  claim->name->holders.add(*claim);
-  count(*claim);
-  return true;
-}
-
-bool ClaimTable::finish_restore() {
-  if (!rows_.index_all(by_token_)) return false;
-  for (Name* copy : names_.index_all()) {
-    const Claim& holder = *copy->holders.front();
-    Name& name = *names_.by_text().find(copy->text, copy->hash);
-    if (!name.admits(holder.limit)) return false;
-    rows_.edit(holder).name = &name;
-    name.holders.add(holder);
-    names_.discard(*copy);
-  }
-  names_.order_all();
-  for (; !saved_places_.empty(); saved_places_.pop_front()) {
-    if (!restore_place(saved_places_.front())) return false;
-  }
-  return rows_.finish_restore();
-}
-
-bool ClaimTable::restore_place(SavedPlace& place) {
-  ClaimState& state = place.state;
-  Name& name = names_.find_or_add(place.name);
-  if (find(state.token) != nullptr || find_place(name, state.client) != nullptr) return false;
-  if (name.cordon() != nullptr ? state.stage == Stage::kCordon
-                               : state.stage == Stage::kCalled && !name.admits(state.limit)) {
-    return false;
-  }
-  const Claim* claim =
-      rows_.restore(place.position, {std::move(state), &name, std::move(place.provenance)});
-  if (claim != nullptr) index(*claim);
-  return claim != nullptr;
 }
 
 }  // namespace tidelock::leases

@@ -5,7 +5,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
-#include <deque>
 #include <optional>
 #include <utility>
 
@@ -30,14 +29,13 @@ struct SavedProvenance {
 void save(Bytes& out, Position position, const Claim& claim);
 void save_unamended(Bytes& out, Position position, const Claim& claim);
 void prefetch_to_save(const Claim& claim);
-[[nodiscard]] bool could_be_saved(ByteView name, const ClaimState& state);
 
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
  public:
   explicit ClaimTable(const nopaxos::ClusterVersion& version) : version_(version) {}
 
-  const Claim& add(Name& name, ClaimState state, Provenance provenance = {});
+  const Claim& add(Name& name, ClaimState&& state, Provenance&& provenance = {});
   // Leaves the name, even with no claim, until forget_if_unused().
   void remove(const Claim& claim);
   void forget_if_unused(Name& name);
@@ -77,10 +75,11 @@ class ClaimTable {
   [[nodiscard]] const auto& by_token() const { return by_token_; }  // For prefetching.
   void prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {
     rows_.prefetch_to_add(count, burst);
+    names_.prefetch_to_add(count, burst);
   }
   void prefetch_to_remove(const Claim& claim, PrefetchBurst& burst) const {
     burst.add_row(claim.name);
-    rows_.prefetch_to_remove(claim, burst);
+    rows_.prefetch_way_to(Table<Claim>::position_of(claim), burst);
   }
 
   // The place in line with the earliest alarm, if that is due.
@@ -107,12 +106,6 @@ class ClaimTable {
   [[nodiscard]] Table<Claim>& rows() { return rows_; }         // For snapshots.
   [[nodiscard]] ExpiryIndex& expiries() { return expiries_; }  // Likewise.
 
-  // Each of these fails if no machine could have saved the claims. The first adds one from a
-  // snapshot. None can be found until the second has built the indexes, on all cores.
-  [[nodiscard]] bool restore(Position position, ByteView name, ClaimState&& state,
-                             Provenance&& provenance = {});
-  [[nodiscard]] bool finish_restore();
-
   bool dismantle() {
     // Rows and names go side by side, as a restore will want memory for both.
     const bool rows_gone = rows_.dismantle();
@@ -122,6 +115,8 @@ class ClaimTable {
   }
 
  private:
+  friend class ClaimLoader;
+
   static constexpr std::size_t kSweptAtOnce = 32;
   using Swept = absl::InlinedVector<const Claim*, kSweptAtOnce>;
   struct Rows {
@@ -136,22 +131,15 @@ class ClaimTable {
   using Party = std::pair<const Name*, ClientId>;
   static Party party_of(const Claim& claim) { return {claim.name, claim.client}; }
 
-  struct SavedPlace {
-    Position position = 0;
-    InlineBytes<32> name;
-    ClaimState state;
-    Provenance provenance{};
-  };
-
   const Claim& index(const Claim& claim);
   void count(const Claim& claim);
   void end_gang_without(const Claim& claim);
   [[nodiscard]] LeaseTime sweep_time(const Claim& claim) const;
   [[nodiscard]] std::optional<Position> first_due(LeaseTime now, std::size_t& misses,
                                                   bool to_sweep);
+  [[nodiscard]] ExpiryIndex::Finding read_run(Position first, LeaseTime now) const;
   void prefetch_due_runs(Position first, LeaseTime now, bool to_sweep);
   void prefetch_to_sweep(const Swept& claims) const;
-  [[nodiscard]] bool restore_place(SavedPlace& place);
 
   const nopaxos::ClusterVersion& version_;
   Table<Claim> rows_;
@@ -162,12 +150,12 @@ class ClaimTable {
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
+  ExpiryIndex::Finding last_read_;  // By first_due().
   Rows prefetched_due_;
   LeaseTime prefetched_at_;
   Rows prefetched_unrecorded_;
   Usage by_owner_;
   Usage waiters_by_owner_;
-  std::deque<SavedPlace> saved_places_;  // With the cordons, until finish_restore().
 };
 
 }  // namespace tidelock::leases

@@ -151,6 +151,22 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   if (!belongs_to(found, caller) || number <= found.acknowledged) return nullptr;
   Client& client = rows_.edit(found);
   prolong(client, caller);
+  // Most clients have one write in flight, whose result takes the place of the last one's.
+  if (client.results.capacity() == 1 && !client.results.empty() && client.reserve.packed.empty()) {
+    StoredResult& last = client.results.front();
+    if (last.number == acknowledged && acknowledged > client.acknowledged &&
+        number == acknowledged.next()) {
+      client.acknowledged = acknowledged;
+      last.number = number;
+      return &last;
+    }
+  }
+  return add_newest_write(client, quota, number, acknowledged);
+}
+
+[[gnu::noinline]] StoredResult* ClientTable::add_newest_write(Client& client, const Quota& quota,
+                                                              RequestNumber number,
+                                                              RequestNumber acknowledged) {
   acknowledge(client, acknowledged);
   const bool is_newest = client.reserve.packed.empty() &&
                          (client.results.empty() || client.results.back().number < number);

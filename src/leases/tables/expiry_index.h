@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstddef>
-#include <deque>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
-#include "leases/containers/pool.h"
+#include "base/prefetch.h"
+#include "leases/containers/chunked_array.h"
 #include "leases/containers/snapshot_format.h"
 #include "leases/lease_clock.h"
 
@@ -22,7 +24,27 @@ namespace tidelock::leases {
 // finds then depends on the bounds of the lowest level, which are therefore replicated state.
 class ExpiryIndex {
  public:
-  using Bounds = std::deque<LeaseTime, PoolAllocator<LeaseTime>>;  // It grows without a pause.
+  static constexpr std::size_t kRun = 16;
+
+  struct Bound {
+    LeaseTime time = LeaseTime::max();
+  };
+  using Bounds = ChunkedArray<Bound>;
+
+  // What the parts of one run show.
+  struct Finding {
+    unsigned due = 0;  // A bit for each.
+    LeaseTime earliest = LeaseTime::max();
+
+    // The parts come last first. Which of them are due is hard to predict, so this has no branch.
+    void add(LeaseTime time, LeaseTime now) {
+      due = 2 * due + static_cast<unsigned>(time <= now);
+      earliest = std::min(earliest, time);
+    }
+    void each_due(const auto& visit) const {
+      for (unsigned rest = due; rest != 0; rest &= rest - 1) visit(std::countr_zero(rest));
+    }
+  };
 
   // For a new row, and for one whose deadline moves back.
   void note(Position position, LeaseTime deadline) {
@@ -31,30 +53,49 @@ class ExpiryIndex {
     if (fresh_.size() == kMostFresh) take_in_fresh();
   }
 
-  // The lowest position for which `deadline_at` gives `now` or earlier. Each run of rows that is
-  // read in vain takes one of the `misses`, and the search fails when there are none left.
+  // The lowest position that is due at `now`. `read_run` gives the Finding of the run that begins
+  // at a position. Each run that is read in vain takes one of the `misses`, and the search fails
+  // when there are none left.
   [[nodiscard]] std::optional<Position> first_due(LeaseTime now, std::size_t& misses,
-                                                  auto deadline_at) {
-    const auto due = [&](LeaseTime bound) { return bound <= now; };
-    if (!due(fresh_bound_) && std::ranges::none_of(bounds_.back(), due)) return std::nullopt;
-    take_in_fresh();
-    for (std::size_t run = 0; run < bounds_.back().size(); ++run) {
-      if (const auto found = search<kLevels - 1>(run, now, misses, deadline_at)) return found;
+                                                  auto read_run) {
+    if (fresh_bound_ <= now) take_in_fresh();
+    for (std::size_t run = 0; run < top_runs_; ++run) {
+      LeaseTime& bound = bounds_.back()[run].time;
+      if (bound > now) continue;
+      take_in_fresh();
+      if (const auto found = search<kLevels - 1>(run, bound, now, misses, read_run)) return found;
     }
     return std::nullopt;
   }
 
-  // For prefetching. Visits the first row of each run that may be due, from that of `from` on,
-  // until `visit` returns false.
-  void look_ahead(LeaseTime now, Position from, auto visit) const {
-    constexpr std::size_t kTop = kLevels - 1;
-    look_into<kTop>(from / rows_in(kTop), now, from, visit);
+  // For prefetching: the first rows of the next runs that may be due, from that of `from` on. It
+  // goes down a level at a time, so that its own misses of the cache overlap.
+  using Runs = std::array<Position, 8>;
+  [[nodiscard]] std::span<const Position> look_ahead(LeaseTime now, Position from,
+                                                     Runs& runs) const {
+    runs.front() = static_cast<Position>(from / rows_in(kLevels - 1) * kRun);  // Its first part.
+    std::size_t count = 1;
+    for (std::size_t level = kLevels - 1; level-- > 0;) {
+      const Runs copy = runs;
+      const std::span above = std::span(copy).first(std::exchange(count, 0));
+      for (const Position first : above) {
+        prefetch_aligned_bytes(bounds_[level].find(first), kRun * sizeof(Bound));
+      }
+      const std::size_t lowest = from / rows_in(level);
+      for (const Position first : above) {
+        const Bound* parts = bounds_[level].find(first);
+        if (parts == nullptr || count == runs.size()) break;
+        read(parts, now).each_due([&](unsigned part) {
+          if (first + part >= lowest && count < runs.size()) runs[count++] = (first + part) * kRun;
+        });
+      }
+    }
+    return std::span(runs).first(count);
   }
 
   // For snapshots: the bound of each run of rows, or LeaseTime::max(). To restore a bound, note()
   // it for the first row of its run.
-  static constexpr std::size_t kRun = 16;
-  [[nodiscard]] const Bounds& run_bounds() {
+  [[nodiscard]] Bounds& run_bounds() {
     take_in_fresh();
     return bounds_.front();
   }
@@ -63,70 +104,67 @@ class ExpiryIndex {
   static constexpr std::size_t kLevels = 5;  // So a run at the top has a million rows.
   static constexpr std::size_t kMostFresh = 32;
 
+  static_assert(kChunkSize % kRun == 0, "the parts of a run are adjacent");
+
   static constexpr std::size_t rows_in(std::size_t level) {
-    return level == 0 ? kRun : kRun * rows_in(level - 1);
+    return kRun << std::countr_zero(kRun) * level;
   }
 
-  template <std::size_t kLevel>
-  bool look_into(std::size_t run, LeaseTime now, Position from, auto& visit) const {
-    if constexpr (kLevel == 0) {
-      return visit(static_cast<Position>(run * kRun));
-    } else {
-      constexpr std::size_t kRows = rows_in(kLevel - 1);
-      std::size_t part = std::max(run * kRun, from / kRows);
-      for (auto bound = bounds_[kLevel - 1].begin() + static_cast<std::ptrdiff_t>(part);
-           part < (run + 1) * kRun; ++part, ++bound) {
-        if (*bound <= now && !look_into<kLevel - 1>(part, now, from, visit)) return false;
-      }
-      return true;
-    }
+  [[gnu::always_inline]] static Finding read(const Bound* parts, LeaseTime now) {
+    Finding finding;
+#pragma GCC unroll 16
+    for (std::size_t part = kRun; part-- > 0;) finding.add(parts[part].time, now);
+    return finding;
   }
 
   // Many rows at once, so that their misses of the cache overlap. A row that does not lower the
   // bound of one level cannot lower those above it.
   void take_in_fresh() {
+    if (fresh_.empty()) return;
     for (Bounds& level : bounds_) {
       std::size_t lowered = 0;
+      for (const auto& noted : fresh_) prefetch_line(level.find(noted.first / kRun));
       for (const auto& noted : fresh_) {
         const Position run = noted.first / kRun;
         const LeaseTime deadline = noted.second;
-        if (run >= level.size()) level.resize((run / kRun + 1) * kRun, LeaseTime::max());
-        if (deadline >= level[run]) continue;
-        level[run] = deadline;
+        LeaseTime& bound = level[run].time;
+        if (deadline >= bound) continue;
+        bound = deadline;
         fresh_[lowered++] = {run, deadline};
       }
       fresh_.resize(lowered);
     }
+    for (const auto& [run, bound] : fresh_) top_runs_ = std::max<std::size_t>(top_runs_, run + 1);
     fresh_.clear();
     fresh_bound_ = LeaseTime::max();
   }
 
-  // If nothing in the run is due, this brings its bound up to date.
+  // For a run whose `bound` has passed. If nothing in it is due, this brings that up to date.
   template <std::size_t kLevel>
-  std::optional<Position> search(std::size_t run, LeaseTime now, std::size_t& misses,
-                                 auto& deadline_at) {
-    if (bounds_[kLevel][run] > now || misses == 0) return std::nullopt;
-    LeaseTime earliest = LeaseTime::max();
+  std::optional<Position> search(std::size_t run, LeaseTime& bound, LeaseTime now,
+                                 std::size_t& misses, auto& read_run) {
+    if (misses == 0) return std::nullopt;
     if constexpr (kLevel == 0) {
-      for (std::size_t row = run * kRun; row < (run + 1) * kRun; ++row) {
-        earliest = std::min(earliest, deadline_at(static_cast<Position>(row)));
-        if (earliest <= now) return static_cast<Position>(row);
-      }
+      const Finding finding = read_run(static_cast<Position>(run * kRun));
+      if (finding.due != 0)
+        return static_cast<Position>(run * kRun + std::countr_zero(finding.due));
+      bound = finding.earliest;
       --misses;
     } else {
-      auto bound = bounds_[kLevel - 1].begin() + static_cast<std::ptrdiff_t>(run * kRun);
-      for (std::size_t part = run * kRun; part < (run + 1) * kRun; ++part, ++bound) {
-        if (*bound <= now) {
-          if (const auto found = search<kLevel - 1>(part, now, misses, deadline_at)) return found;
-        }
-        earliest = std::min(earliest, *bound);
+      Bound* const parts = &bounds_[kLevel - 1][run * kRun];
+      for (unsigned due = read(parts, now).due; due != 0; due &= due - 1) {
+        const std::size_t part = std::countr_zero(due);
+        const auto found =
+            search<kLevel - 1>(run * kRun + part, parts[part].time, now, misses, read_run);
+        if (found) return found;
       }
+      bound = read(parts, now).earliest;
     }
-    bounds_[kLevel][run] = earliest;
     return std::nullopt;
   }
 
   std::array<Bounds, kLevels> bounds_;
+  std::size_t top_runs_ = 0;
   std::vector<std::pair<Position, LeaseTime>> fresh_;  // Noted, but not yet in the bounds.
   LeaseTime fresh_bound_ = LeaseTime::max();
 };

@@ -55,6 +55,14 @@ std::variant<SeatGroup*, Result> GroupTable::open(PrincipalId owner, const Quota
 void GroupTable::patrol(std::size_t steps) {
   constexpr std::size_t kSeatsPerStep = 64;  // So it still passes rows faster than they come.
   const auto exists = [this](Token token) { return claims_.find(token) != nullptr; };
+  const auto& clients = clients_.by_id();
+  PrefetchBurst burst;
+  rows_.ahead_of_patrol(steps,
+                        [&](const SeatGroup& group) { clients.prefetch(group.client, burst); });
+  burst.issue();
+  rows_.ahead_of_patrol(
+      steps, [&](const SeatGroup& group) { burst.add_line(clients.guess(group.client)); });
+  burst.issue();
   rows_.patrol(steps, [&](const SeatGroup& group) -> std::size_t {
     std::size_t searched = 0;
     if (clients_.contains(group.client)) {
@@ -88,12 +96,9 @@ std::size_t GroupTable::most_rows(const Limits& limits, const PastLimits& past) 
 bool GroupTable::restore(Position position, SeatGroup group) {
   const bool fits = group.seats.size() <= kSeats && group.answer.kept.size() <= kSeats / 8 &&
                     group.answer.called.size() <= kSeats / 8;
-  if (!fits || group.client > clients_.last_id() || by_key_.find(key_of(group)) != nullptr) {
-    return false;
-  }
-  const SeatGroup* row = rows_.restore(position, std::move(group));
-  if (row != nullptr) index(*row);
-  return row != nullptr;
+  if (!fits || group.client > clients_.last_id()) return false;
+  if (group.index >= kOwnGroups) extra_.add(group.owner);
+  return rows_.restore(position, std::move(group)) != nullptr;
 }
 
 const SeatGroup& GroupTable::index(const SeatGroup& group) {

@@ -30,6 +30,7 @@ struct SeatGroup {
 };
 
 void save(Bytes& out, Position position, const SeatGroup& group);
+inline void prefetch_to_save(const SeatGroup& group) { prefetch_line(group.seats.data()); }
 
 // Stores the groups, and lets each KeepAlive take effect at most once and in order.
 class GroupTable {
@@ -59,8 +60,9 @@ class GroupTable {
   [[nodiscard]] Table<SeatGroup>& rows() { return rows_; }  // For snapshots.
 
   [[nodiscard]] static std::size_t most_rows(const Limits& limits, const PastLimits& past);
-  // Adds a group from a snapshot, unless no machine could have saved it.
+  // As in ClientTable.
   [[nodiscard]] bool restore(Position position, SeatGroup group);
+  [[nodiscard]] bool finish_restore() { return rows_.finish_restore() && rows_.index_all(by_key_); }
 
   bool dismantle() { return by_key_.dismantle() && rows_.dismantle(); }
 

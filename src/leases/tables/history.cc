@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "base/short_bytes.h"
 #include "leases/containers/pool.h"
 #include "leases/events.h"
-#include "wire/codec.h"
+#include "wire/nib.h"
 
 namespace tidelock::leases {
 namespace {
@@ -23,6 +24,8 @@ constexpr std::size_t kMaxScannedBytes = 32 << 10;
 constexpr std::size_t kMaxPassedOver = 16 << 10;
 constexpr std::size_t kRoom = nopaxos::kMaxOutputBody - 16;
 
+constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its three texts.
+
 constexpr Duration kMarkInterval = 1s;
 constexpr std::size_t kMostMarks = History::kKeptFor / kMarkInterval + 1;
 
@@ -31,14 +34,8 @@ constexpr std::size_t kMissesWorthAnIndex = 4 * kChangesPerRun;
 constexpr std::size_t kMostIndexedRuns = 512;
 constexpr std::size_t kMostFoundByIndex = 64;
 
-std::uint64_t start_of(ByteView text) {
-  std::uint64_t start = 0;
-  text.copy(reinterpret_cast<char*>(&start), sizeof start);
-  return start;
-}
-
 std::uint64_t mask_for(ByteView prefix) {
-  return start_of(Bytes(std::min(prefix.size(), sizeof(std::uint64_t)), '\xff'));
+  return first_word(Bytes(std::min(prefix.size(), sizeof(std::uint64_t)), '\xff'));
 }
 
 ByteView name_in(ByteView change) {
@@ -55,16 +52,17 @@ struct History::Chunk {
   // Texts packed into blocks of the pool.
   class Column {
    public:
-    void set(std::size_t row, ByteView text) {
-      if (blocks_.empty() || used_ + text.size() > sizeof(Block)) {
+    // The encoding of `record` has at most `most` bytes.
+    void set(std::size_t row, const auto& record, std::size_t most) {
+      if (blocks_.empty() || used_ + most > sizeof(Block)) {
         blocks_.push_back(std::make_unique_for_overwrite<Block>());
         prefetch_aligned_row(blocks_.back().get());  // It was last used millions of changes ago.
         used_ = 0;
       }
-      text.copy(blocks_.back()->bytes.data() + used_, text.size());
-      places_[row] = {static_cast<std::uint8_t>(blocks_.size() - 1), used_ & 0xfff,
-                      static_cast<std::uint32_t>(text.size()) & 0xfff};
-      used_ += static_cast<std::uint32_t>(text.size());
+      char* const start = blocks_.back()->bytes.data() + used_;
+      const auto size = static_cast<std::uint32_t>(wire::put_in_place(start, record) - start);
+      places_[row] = {static_cast<std::uint8_t>(blocks_.size() - 1), used_ & 0xfff, size & 0xfff};
+      used_ += size;
     }
     ByteView operator[](std::size_t row) const {
       const Place place = places_[row];
@@ -75,6 +73,7 @@ struct History::Chunk {
     struct Block : Pooled {
       std::array<char, 2048> bytes;
     };
+    static_assert(kMaxChangeFraming + kMaxName + kMaxValue + 2 * kMaxActor <= sizeof(Block));
     struct Place {
       std::uint32_t block : 8;
       std::uint32_t offset : 12;
@@ -107,14 +106,13 @@ void History::note_time(LeaseTime now) {
   if (marks_.size() == kMostMarks) old_through_ = marks_.front().newest;
 }
 
-void History::append(const auto& record, ByteView name) {
+void History::append(const auto& record, const ChangeView& change, ByteView who) {
   const std::size_t index = lead(newest_, chunks_after_) % kChangesPerChunk;
   if (index == 0) chunks_.push_back(std::allocate_shared<Chunk>(PoolAllocator<Chunk>()));
   Chunk& chunk = *chunks_.back();
-  encoded_.clear();
-  wire::put(encoded_, record);
-  chunk.changes.set(index, encoded_);
-  chunk.starts[index] = start_of(name);
+  chunk.changes.set(index, record,
+                    kMaxChangeFraming + change.name.size() + change.value.size() + who.size());
+  chunk.starts[index] = first_word(change.name);
   ++newest_;
 
   if (lead(newest_, forgotten_) > capacity_) ++forgotten_;
@@ -123,7 +121,7 @@ void History::append(const auto& record, ByteView name) {
   chunks_after_ = chunks_after_ + kChangesPerChunk;
 }
 
-void History::record(Change::Kind kind, const Claim& claim, Token replaces) {
+[[gnu::flatten]] void History::record(Change::Kind kind, const Claim& claim, Token replaces) {
   if (!claim.granted()) return;
   // Two go for each that comes, so the history shrinks again after a burst. A restore forgets none.
   forgotten_ =
@@ -133,8 +131,8 @@ void History::record(Change::Kind kind, const Claim& claim, Token replaces) {
   const ChangeView change{newest_.next(), kind, claim.name->text, claim.token, replaces, value};
   const std::uint16_t limit = claim.stage == Stage::kCordon ? kCordonsLimit : claim.limit;
   const ByteView who = witness_ != nullptr ? witness_->note_change(kind, claim, replaces) : "";
-  if (version_ >= nopaxos::kVersion2) return append(ChangeRecord{change, limit, who}, change.name);
-  append(change, change.name);
+  if (version_ >= nopaxos::kVersion2) return append(ChangeRecord{change, limit, who}, change, who);
+  append(change, change, {});
   version_1_end_ = newest_;
 }
 
@@ -148,7 +146,7 @@ Result History::read(const Watch& watch, nopaxos::ClusterVersion version) const 
   if (after < forgotten_ || after > newest_) return HistoryGone{forgotten_, newest_};
 
   const bool passes_over = version >= nopaxos::kVersion2;
-  const std::uint64_t wanted = start_of(watch.prefix);
+  const std::uint64_t wanted = first_word(watch.prefix);
   const std::uint64_t mask = mask_for(watch.prefix);
   Changes page{.through = after};
   const Revision last = std::min(newest_, Revision{after.value + kMaxPassedOver});
@@ -184,7 +182,7 @@ class History::Reading {
  public:
   Reading(const History& history, std::span<const Bytes> prefixes, PieceWriter& out)
       : history_(history), prefixes_(prefixes), out_(out) {
-    for (const Bytes& prefix : prefixes) filters_.push_back({start_of(prefix), mask_for(prefix)});
+    for (const Bytes& prefix : prefixes) filters_.push_back({first_word(prefix), mask_for(prefix)});
   }
 
   void run(Revision after, Revision through) {
@@ -298,14 +296,14 @@ bool History::may_follow(const ChangeView& change) const {
 
 bool History::restore(const ChangeView& change) {
   if (!may_follow(change) || version_1_end_ != newest_) return false;
-  append(change, change.name);
+  append(change, change, {});
   version_1_end_ = newest_;
   return true;
 }
 
 bool History::restore(const ChangeRecord& record) {
   if (!may_follow(record.change) || record.who.size() > kMaxActor) return false;
-  append(record, record.change.name);
+  append(record, record.change, record.who);
   return version_ >= nopaxos::kVersion2;
 }
 

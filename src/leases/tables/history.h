@@ -71,7 +71,7 @@ class History {
   struct Chunk;
   class Reading;
 
-  void append(const auto& record, ByteView name);
+  void append(const auto& record, const ChangeView& change, ByteView who);  // Its parts.
   [[nodiscard]] bool may_follow(const ChangeView& change) const;
 
   Witness* witness_ = nullptr;
@@ -84,7 +84,6 @@ class History {
   Revision old_through_;   // By the marks, the changes up to here are older than kKeptFor.
   Revision chunks_after_;  // The first chunk starts with the change after this one.
   std::deque<std::shared_ptr<Chunk>> chunks_;
-  Bytes encoded_;  // Reused, so that recording allocates nothing.
 
   // When a frontend dies, its many watchers of narrow prefixes all read the last few seconds. So a
   // run of changes that is read in vain again and again gets an index. No snapshot has it.

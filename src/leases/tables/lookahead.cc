@@ -15,7 +15,7 @@ void clear_all(auto& lists) {
 
 }  // namespace
 
-void Lookahead::note(const Request& request) {
+void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
   std::visit(Overloaded{
                  [&](const Write& write) {
                    note(write.client);
@@ -31,9 +31,30 @@ void Lookahead::note(const Request& request) {
                  [&](const Get& get) { note_name(get.name); },
                  [&](const Inspect& inspect) { note_name(inspect.get.name); },
                  [&](const Validate& validate) { note(validate.token, keys_.named); },
-                 [](const auto&) {},
+                 [&](const auto& other) {
+                   if constexpr (requires { other.nonce; }) {
+                     clients_.prefetch_origin(caller, other.nonce, burst_);
+                     ++enrolled_;
+                   }
+                 },
              },
              request);
+}
+
+// An acquire or a release has a longer chain, which goes the way of the noted requests' chains.
+inline void Lookahead::note(ShortWrite& write) {
+  using enum ShortWrite::Kind;
+  if (write.kind == kNone) return;
+  write.client_hash = clients_.by_id().hash(write.client);
+  if (write.kind == kAcquire) {
+    note_name(write.name);
+    write.hash = keys_.names.back();
+    ++acquired_;
+    return;
+  }
+  write.hash = claims_.by_token().hash(write.handle.token);
+  if (write.kind == kRelease) return keys_.ended.push_back(write.hash);
+  if (write.reads_name) keys_.named.push_back(write.hash);
 }
 
 void Lookahead::note(const Operation& operation) {
@@ -57,13 +78,20 @@ void Lookahead::note(const Operation& operation) {
   wrapped != nullptr ? std::visit(cases, *wrapped) : std::visit(cases, operation);
 }
 
-void Lookahead::fetch_rest(Token revision) {
+void Lookahead::fetch_rest(Token revision, std::span<ShortWrite> writes) {
+  for (ShortWrite& write : writes) note(write);
+  if (enrolled_ > 0) clients_.prefetch_to_add(std::exchange(enrolled_, 0), burst_);
   if (acquired_ > 0) claims_.prefetch_to_add(acquired_, burst_);
   // Tokens are issued in turn, so we know where the new ones will go.
   for (; acquired_ > 0; --acquired_) claims_.by_token().prefetch(++revision, burst_);
   burst_.issue();
-  fetch_second_links();
-  fetch_third_links();
+  for (const ShortWrite& write : writes) {
+    if (write.kind == ShortWrite::Kind::kNone) continue;
+    clients_.by_id().prefetch_by_hash(write.client_hash);
+    if (write.kind != ShortWrite::Kind::kAcquire) claims_.by_token().prefetch_by_hash(write.hash);
+  }
+  fetch_second_links(writes);
+  fetch_third_links(writes);
   fetch_fourth_links();
   if (!rows_.groups.empty()) fetch_lone_occupants();
   clear_all(keys_);
@@ -78,27 +106,31 @@ void Lookahead::fetch_rows(const auto& index, const Hashes& hashes,
   }
 }
 
-void Lookahead::fetch_second_links() {
+void Lookahead::fetch_second_links(std::span<ShortWrite> writes) {
   fetch_rows(groups_.by_key(), keys_.groups, rows_.groups);
   fetch_rows(claims_.by_token(), keys_.ended, rows_.ended);
   fetch_rows(claims_.names().by_text(), keys_.names, rows_.names);
   fetch_rows(claims_.by_token(), keys_.named, rows_.named);
   fetch_rows(clients_.by_id(), keys_.clients, rows_.clients);
-  guesses_.clear();
-  for (const RenewalKeys& keys : keys_.renewals) {
-    auto& [client, lease] = guesses_.emplace_back();
-    client = clients_.by_id().guess_present(keys.client);
-    lease = claims_.by_token().guess_present(keys.lease);
-    if (client != nullptr) burst_.add_row(rows_.clients.emplace_back(client));
-    if (lease == nullptr) continue;
-    keys.reads_name ? burst_.add_row(rows_.named.emplace_back(lease)) : burst_.add_line(lease);
-  }
   for (const ShortHash hash : keys_.extended)
     burst_.add_line(claims_.by_token().guess_by_hash(hash));
+  for (ShortWrite& write : writes) {
+    using enum ShortWrite::Kind;
+    if (write.kind == kNone) continue;
+    write.likely_client = clients_.by_id().guess_present(write.client_hash);
+    write.likely_lease =
+        write.kind != kAcquire ? claims_.by_token().guess_present(write.hash) : nullptr;
+  }
   burst_.issue();
+  for (const ShortWrite& write : writes) {
+    if (write.kind == ShortWrite::Kind::kNone || write.likely_client == nullptr) continue;
+    prefetch_aligned_row(write.likely_client);
+    const void* const lease = write.likely_lease;
+    prefetch_line(lease != nullptr ? lease : &write);  // No branch.
+  }
 }
 
-void Lookahead::fetch_third_links() {
+void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
   for (const SeatGroup* group : rows_.groups) {
     for (std::size_t at = 0; at < group->seats.size(); at += kCacheLine / sizeof(Token)) {
       burst_.add_line(&group->seats[at]);
@@ -113,10 +145,14 @@ void Lookahead::fetch_third_links() {
     name->text.prefetch(burst_);
     burst_.add_row(name->holders.front());
   }
-  for (const Client* client : rows_.clients) {
-    if (client->results.size() < 2) continue;
+  const auto fetch_results = [&](const Client* client) {
+    if (client == nullptr || client->results.size() < 2) return;
     burst_.add_line(&client->results.front());
     burst_.add_line(&client->results.back());
+  };
+  for (const Client* client : rows_.clients) fetch_results(client);
+  for (const ShortWrite& write : writes) {
+    if (write.kind != ShortWrite::Kind::kNone) fetch_results(write.likely_client);
   }
   burst_.issue();
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "leases/operations.h"
 #include "leases/tables/claim_table.h"
 #include "leases/tables/client_table.h"
 #include "leases/tables/group_table.h"
+#include "leases/tables/short_write.h"
 
 namespace tidelock::leases {
 
@@ -19,32 +21,15 @@ class Lookahead {
   Lookahead(const ClientTable& clients, const GroupTable& groups, const ClaimTable& claims)
       : clients_(clients), groups_(groups), claims_(claims) {}
 
-  // Each of these notes the first link, in an index. fetch_rest() must follow.
-  void note(const Request& request);
-  void note_renewal(ClientId client, Token lease, bool reads_name) {
-    RenewalKeys& keys = keys_.renewals.emplace_back();
-    keys.client = clients_.by_id().prefetch(client, burst_);
-    keys.lease = claims_.by_token().prefetch(lease, burst_);
-    keys.reads_name = reads_name;
-  }
-  void fetch_rest(Token revision);
-
-  // What that found for each noted renewal, in order. A row may be null, or no longer the right
-  // one.
-  struct Guess {
-    const Client* client = nullptr;
-    const Claim* lease = nullptr;
-  };
-  [[nodiscard]] const std::vector<Guess>& guesses() const { return guesses_; }
+  // Notes the first link, in an index. fetch_rest() must follow.
+  void note(const nopaxos::Caller& caller, const Request& request);
+  // For the noted requests, and for `writes`.
+  void fetch_rest(Token revision, std::span<ShortWrite> writes = {});
 
  private:
   using Hashes = std::vector<ShortHash>;
-  struct RenewalKeys {
-    ShortHash client = 0;
-    ShortHash lease = 0;
-    bool reads_name = false;
-  };
 
+  void note(ShortWrite& write);
   void note(ClientId client) { keys_.clients.push_back(clients_.by_id().prefetch(client, burst_)); }
   void note(Token token, Hashes& list) {
     list.push_back(claims_.by_token().prefetch(token, burst_));
@@ -55,8 +40,8 @@ class Lookahead {
   void note(const Operation& operation);
   template <class Row>
   void fetch_rows(const auto& index, const Hashes& hashes, std::vector<const Row*>& fetched);
-  void fetch_second_links();
-  void fetch_third_links();
+  void fetch_second_links(std::span<ShortWrite> writes);
+  void fetch_third_links(std::span<const ShortWrite> writes);
   void fetch_fourth_links();
   void fetch_lone_occupants();
 
@@ -71,7 +56,6 @@ class Lookahead {
     Hashes named;     // Claims that are needed whole, with their names.
     Hashes ended;     // The same, for those that may take their names with them.
     Hashes names;
-    std::vector<RenewalKeys> renewals;
   } keys_;
   struct {
     std::vector<const Client*> clients;
@@ -81,7 +65,7 @@ class Lookahead {
     std::vector<const Name*> names;
   } rows_;
   std::size_t acquired_ = 0;
-  std::vector<Guess> guesses_;
+  std::size_t enrolled_ = 0;
   PrefetchBurst burst_;
 };
 

@@ -4,7 +4,11 @@ namespace tidelock::leases {
 
 Name& NameIndex::find_or_add(ByteView text) {
   const ShortHash hash = ByText::hash(text);
-  if (Name* found = by_text_.find(text, hash)) return *found;
+  Name* const found = by_text_.find(text, hash);
+  return found != nullptr ? *found : add(text, hash);
+}
+
+[[gnu::flatten]] Name& NameIndex::add(ByteView text, ShortHash hash) {
   Name& name = add_unindexed(text);
   name.hash = hash;
   by_text_.insert(name, hash);
@@ -18,22 +22,23 @@ void NameIndex::erase(Name& name) {
   discard(name);
 }
 
+void NameIndex::prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {
+  for (auto name = free_.rbegin(); count > 0 && name != free_.rend(); --count, ++name) {
+    burst.add_line(*name);
+  }
+  for (std::size_t i = 0; i < count; ++i) burst.add_line(names_.find(end_ + i));
+}
+
 // A free name owns nothing, so it is overwritten without waiting to read it.
 Name& NameIndex::add_unindexed(ByteView text) {
-  constexpr std::size_t kNamesAhead = 4;
-  if (free_.empty()) {
-    prefetch_line(names_.find(end_ + kNamesAhead));
-    return *new (&names_[end_++]) Name{.text = text};
-  }
-  Name* const name = free_.back();
-  free_.pop_back();
-  if (!free_.empty()) prefetch_line(free_.back());
+  Name* const name = free_.empty() ? &names_[end_++] : free_.back();
+  if (!free_.empty()) free_.pop_back();
   return *new (name) Name{.text = text};
 }
 
 std::vector<Name*> NameIndex::index_all() {
   return by_text_.insert_all(
-      end_, [this](std::size_t i) { return names_.find(i); },
+      end_, [this](std::size_t i) { return held_at(i); },
       [](Name& name) { return name.hash = ByText::hash(name.text); });
 }
 
@@ -43,10 +48,12 @@ void NameIndex::discard(Name& name) {
 }
 
 void NameIndex::order_all() {
-  order_.add_all(end_, [this](std::size_t i) {
-    Name* const name = names_.find(i);
-    return name->holders.empty() ? nullptr : name;
-  });
+  order_.add_all(end_, [this](std::size_t i) { return held_at(i); });
+}
+
+Name* NameIndex::held_at(std::size_t number) const {
+  Name* const name = names_.find(number);
+  return name->holders.empty() ? nullptr : name;
 }
 
 }  // namespace tidelock::leases

@@ -16,6 +16,7 @@ namespace tidelock::leases {
 class NameIndex {
  public:
   Name& find_or_add(ByteView text);
+  Name& add(ByteView text, ShortHash hash);  // It must not be here yet.
   void erase(Name& name);
 
   [[nodiscard]] Name* find(ByteView text) const { return by_text_.find(text); }
@@ -25,15 +26,18 @@ class NameIndex {
     order_.scan(first, visit);
   }
   [[nodiscard]] const auto& by_text() const { return by_text_; }  // For prefetching.
+  void prefetch_to_add(std::size_t count, PrefetchBurst& burst) const;
   void prefetch_to_erase(const Name& name, PrefetchBurst& burst) const {
     by_text_.prefetch_by_hash(name.hash, burst);
     burst.add_line(name.bucket);
     name.text.prefetch(burst);
   }
 
-  // Restoring an empty index goes in three stages. The first takes the names, even one many times.
+  // Restoring an empty index goes in three stages. In the first, the names below `end` get a text
+  // and a holder, or are discarded. Many may get one text. See ChunkedArray::share_below().
+  void share_below(std::size_t end) { names_.share_below(end_ = end); }
+  [[nodiscard]] Name& numbered(std::size_t number) { return names_[number]; }
   // The second lets find() give one of each, and returns the others, which must be discarded.
-  Name& add_unindexed(ByteView text);
   [[nodiscard]] std::vector<Name*> index_all();
   void discard(Name& name);
   void order_all();  // Every name must have a holder by now.
@@ -42,6 +46,9 @@ class NameIndex {
 
  private:
   using ByText = HashIndex<ByteView, Name, &Name::text>;
+
+  Name& add_unindexed(ByteView text);
+  [[nodiscard]] Name* held_at(std::size_t number) const;  // Null if it has no holder.
 
   ChunkedArray<Name> names_;
   std::size_t end_ = 0;

@@ -175,7 +175,7 @@ std::vector<NameOrder::Filled> NameOrder::divide(std::span<Name* const> names,
 }
 
 // As in Lookahead, each link of the chain is fetched for all the names before the next link.
-void NameOrder::file_inbox() {
+[[gnu::noinline]] void NameOrder::file_inbox() {
   inbox_.list(listed_);
   inbox_.refill({});
   const std::size_t count = listed_.size();

@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
+#include "base/short_bytes.h"
 #include "leases/tables/principal_table.h"
 #include "wire/pen.h"
 
@@ -55,12 +54,12 @@ ByteView Witness::name_of(PrincipalId id) const {
 }
 
 // Every grant and release comes here, so this spares the codec's checks for room.
-ByteView Witness::encode(ByteView principal, ByteView host, WallTime time, bool in_gang,
-                         bool value_only) const {
+[[gnu::flatten]] ByteView Witness::encode(ByteView principal, ByteView host, WallTime time,
+                                          bool in_gang, bool value_only) const {
   char* next = encoded_.data();
   for (const ByteView text : {principal, host}) {
     *next++ = static_cast<char>(text.size());
-    next = std::ranges::copy(text, next).out;
+    next = copy_short(text, next);
   }
   next = wire::write_varint(next, time.time_since_epoch().count());
   *next++ = in_gang ? 1 : 0;

@@ -57,6 +57,31 @@ TEST_F(LargeState, IsRestoredWholeAndInOrder) {
   EXPECT_TRUE(next == names.end());
 }
 
+// Threads decode the claims, but only one of them may share a long host.
+TEST_F(LargeState, KeepsItsHostsInARestoreAndIsRefusedIfAnyClaimIsDamaged) {
+  for (int n = 0; n < 4; ++n) {
+    const Bytes host(n % 2 == 0 ? 16 : 4, static_cast<char>(n == 3 ? 0xe0 : 1 + n));
+    ada.id = as<Registered>(service.send(RegisterFrom{{1U + n}, {}, host}, ada.caller)).client;
+    ada.number = {};
+    hold_all(ada, n * 20'000, (n + 1) * 20'000, {1h});
+  }
+  const std::uint64_t before = service.machine.fingerprint();
+  const Bytes snapshot = snapshot_of(service.machine);
+  LeaseMachine copy;
+  ASSERT_TRUE(restore_into(copy, snapshot, 4099));
+  EXPECT_EQ(copy.fingerprint(), before);
+
+  for (const int n : {3, 39'999, 79'998}) {
+    Bytes damaged = snapshot;
+    const Bytes name = wire::encode(name_of(n));
+    wire::Cursor in(ByteView(snapshot).substr(snapshot.find(name) + name.size()));
+    Handle handle;
+    wire::get(in, handle);
+    damaged[snapshot.size() - in.rest().size()] = 100;  // Its stage.
+    EXPECT_FALSE(restore_into(copy, damaged, 1 << 20)) << n;
+  }
+}
+
 // Another thread encodes the rows, and the changes fall before, among and behind those.
 TEST_F(LargeState, ASnapshotShowsNoneOfTheChangesThatComeWhileItIsEncoded) {
   constexpr int kNames = 70'000;

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxWatchers = 1 << 19;  // A principal gets half of what 
 // this frontend is gone.
 constexpr std::size_t kQuietPullsPerSecond = 4000;
 constexpr Millis kShortestPause = 200ms;
+// A watcher of a busy prefix pulls once it has had no news for this many of its usual gaps.
+constexpr int kGapsOfASilence = 4;
 constexpr Rate kFetchesOfAPrincipal{.per_second = 5000, .burst = 500};
 constexpr Rate kLatecomersServedSingly{.per_second = 50, .burst = 4};
 constexpr Rate kRefusalsOfWatchers{.per_second = 200, .burst = 200};
@@ -313,7 +315,10 @@ std::size_t Streams::serve(Watcher& watcher, const Reader& reader, Instant now) 
   const Revision through = std::max(watcher.after, feed_.position());
   leases::PieceWriter writer({watcher.unacknowledged == 0 ? watcher.pieces : 1},
                              leases::position_of(watcher.after), through, pieces_);
+  const auto gap = std::clamp<Duration>(now - watcher.news_at, 0s, nopaxos::kLongestPullWait);
   if (ChangeFeed::read(*watcher.topic, watcher.after, through, writer)) {
+    watcher.news_at = now;
+    watcher.usual_gap += (gap - watcher.usual_gap) / 4;
     send_pieces(connection, id);
     watcher.unpaid += pieces_.size() - 1;
     if (!watcher.was_parked) return pieces_.size();
@@ -324,7 +329,9 @@ std::size_t Streams::serve(Watcher& watcher, const Reader& reader, Instant now) 
   watcher.stage = Watcher::Stage::kParked;
   if (std::exchange(watcher.was_parked, true)) return 1;
   watcher.after = through;
-  send(connection, {.id = id, .wait = pause(), .piece = pieces_.front()});
+  const auto silence = ceil<Millis>(kGapsOfASilence * std::max(watcher.usual_gap, gap));
+  const Millis wait = std::clamp(silence, kShortestPause, pause());
+  send(connection, {.id = id, .wait = wait, .piece = pieces_.front()});
   return 1;
 }
 

@@ -33,6 +33,8 @@ struct Watcher {
   std::list<Watcher*>::iterator in_topic;
   std::list<Watcher*>::iterator in_order;
   Instant expires_at;
+  Instant news_at;                                 // When it was last sent changes,
+  Duration usual_gap = nopaxos::kLongestPullWait;  // and how far apart those have lately come.
 
   // Of its latest pull.
   nopaxos::PullNumber pull;

@@ -129,6 +129,28 @@ TEST(Streams, AWatchOutlivesItsFrontendAndEachFollower) {
   }
 }
 
+TEST(Streams, AWatcherOfABusyPrefixSoonLeavesADeadFrontendThatHadACrowd) {
+  Cluster cluster;
+  ClientHost& gateway = cluster.add_client();
+  std::deque<ReadRange> crowd(6000, {.prefix = "quiet/"});  // Each pulls every 1.5 s.
+  for (ReadRange& range : crowd) gateway.next(range, 0s);
+  cluster.eventually("all have begun", [&] { return gateway.open_calls() == 0; });
+  for (ReadRange& range : crowd) gateway.next(range);
+  cluster.run_for(2s);
+  ClientHost& ada = cluster.add_client();
+  Parked watcher(cluster, "p");
+  for (int round = 0; round < 30; ++round, cluster.run_for(20ms)) {
+    ada.acquire(fmt::format("p{}", round), {.ttl = 9min});
+    cluster.await(watcher.news);
+    watcher.news = watcher.host.next(watcher.range);
+  }
+  ASSERT_GT(cluster.sequencer().stats().watchers, crowd.size());
+  cluster.sequencer().crash();
+  ada.acquire("printer");
+  cluster.eventually(
+      "the watcher hears", [&] { return watcher.news->ended(); }, 700ms);
+}
+
 TEST(Streams, APullDoesNotRepeatWhatAnOldReadGaveJustAfterFinalize) {
   Cluster cluster({.version = nopaxos::kVersion1});
   ClientHost& ada = cluster.add_client();

@@ -56,7 +56,7 @@ Not run: power cuts on real disks, a state of real size, damaged snapshots or ba
 
 ## Still open
 
-- With `segment_bytes` raised far above its default, the wanted extents of several readers can together exceed the cache's 63 MiB, and push each other out. This is from reading. Bounding a frame's size would end it.
+- With `segment_bytes` raised far above its default, the wanted extents of several readers can together exceed the cache's 63 MiB, and push each other out. This is from reading. The cache has since been given room for a segment for each reader (`ArchiveOfLargeWrites.ReadersDoNot…`).
 - No test of real processes reaches eviction or a scaled journal, since the two sizes cannot be configured. Only the simulator and unit tests do.
 - `check-backup` no longer notices two rows with one token, in a file whose checksum is right. `restore` uses no such row.
 - A peer's request for an evicted entry that is damaged on disk makes the replica exit, as a damaged snapshot does when it is restored.

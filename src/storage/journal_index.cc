@@ -12,7 +12,11 @@ constexpr std::size_t kPiecesPerExtent = 16;
 constexpr std::ptrdiff_t kExtentsAhead = 4;
 // A window of 2,048 full slots, and the extents around it and ahead of it.
 constexpr std::size_t kBytesPerReader = 9 << 20;
-constexpr std::size_t kCachedBytes = nopaxos::kMaxReplicas * kBytesPerReader;
+
+// Each reader needs room for the extent that it wants, which can be a whole segment.
+std::size_t cached_bytes(const Layout& layout) {
+  return nopaxos::kMaxReplicas * std::max(kBytesPerReader, layout.segment_bytes);
+}
 
 std::vector<nopaxos::LoggedEntry> read_extent(Disk& disk, const JournalIndex::Extent& extent) {
   const Bytes bytes = disk.read(extent.file, extent.offset, extent.size).value_or(Bytes());
@@ -34,7 +38,7 @@ JournalIndex::JournalIndex(Disk& disk, const Layout& layout)
       layout_(layout),
       resident_bytes_(layout.resident_log_bytes),
       extent_bytes_(kPiecesPerExtent * layout.piece_bytes),
-      cache_(kCachedBytes) {}
+      cache_(cached_bytes(layout)) {}
 
 void JournalIndex::note_synced(Extent frame) {
   for (; !extents_.empty() && extents_.back().extent.after >= frame.after; extents_.pop_back()) {

@@ -82,6 +82,21 @@ TEST(ArchiveOfLargeWrites, ReadingAheadLeavesRoomForTheEntryThatIsWanted) {
   EXPECT_EQ(found->prefix.mark.slot, Slot{1});
 }
 
+TEST(ArchiveOfLargeWrites, ReadersDoNotPushOutEachOthersEntries) {
+  Machine machine(1, {.segment_bytes = 32 << 20, .spare_segments = 1, .usual_segments = 0});
+  nopaxos::LogArchive& archive = machine.storage->archive();
+  archive.retain({}, {UINT64_MAX});
+  const std::array wanted{Slot{16'000}, Slot{48'000}, Slot{80'000}};
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    machine.begin_append(32'000);
+    machine.settle();
+  }
+  machine.disk.hold_reads();
+  for (const Slot slot : wanted) ASSERT_EQ(archive.find(slot).logged, nullptr);
+  while (machine.disk.has_reads()) machine.disk.finish_next_read();
+  for (const Slot slot : wanted) EXPECT_NE(archive.find(slot).logged, nullptr) << slot.value;
+}
+
 TEST_F(Archive, KeepsTrimmedSegmentsOnlyWhileTheyAreRetained) {
   append(50);
   machine.snapshot({50}, "state");

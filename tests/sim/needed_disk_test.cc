@@ -1,7 +1,6 @@
 // Outages in which every sound majority needs a slow disk, or a faulty one needs a slower disk.
 #include "sim/story.h"
 #include "sim/workload.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -176,10 +175,9 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   }
 }
 
-// It waits for the dead donor's log for as long as the snapshot took, and only then fetches again.
+// The donor has been silent for as long as the snapshot took, so its log is not worth waiting for.
 TEST(NeededDisk, AFailoverAsADeadDonorsSnapshotEndsCostsOnlyOneMore) {
-  std::uint64_t late = 0;
-  for (std::uint64_t seed = 1; seed <= 20 * kDiskSeeds && late == 0; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 20 * kDiskSeeds; ++seed) {
     DeadDonor story(seed, 300);
     Cluster& cluster = story.cluster;
     cluster.eventually("it has written every chunk",
@@ -187,11 +185,8 @@ TEST(NeededDisk, AFailoverAsADeadDonorsSnapshotEndsCostsOnlyOneMore) {
     cluster.sequencer().crash();
     cluster.eventually("it has the snapshot",
                        [&] { return story.slow.status().events[Event::kSnapshotFetched] > 0; });
-    if (large_call_ends_in_time(cluster)) continue;
-    ++late;
-    ASSERT_TRUE(large_call_ends_in_time(cluster)) << "it is a delay, and no standstill";
+    EXPECT_TRUE(large_call_ends_in_time(cluster)) << seed;
   }
-  KNOWN_ISSUE(late == 0);
 }
 
 // Only the leader can give the laggard its view's log, so to wait for the laggard is in vain.

@@ -60,8 +60,12 @@ bool LogFetch::advance(bool keeps_up) {
   if (context_.agenda.every(timing.heartbeat, probe_at_)) {
     context_.send(donor_, LogRequest{{{newest_.value, 1}}});
   }
+  // A donor may have used up our patience already, by its silence while we wrote its snapshot.
+  const RoundTrip& trip = context_.detector.seen().round_trips[donor_];
+  const bool gone =
+      trip.echoed && context_.now() - trip.sampled_at > patience_ && ledger_.log().end() < needed_;
   return probes_answered_ * timing.heartbeat > timing.donor_timeout ||
-         context_.agenda.reached(progressed_at_ + patience_);
+         context_.agenda.reached(progressed_at_ + (gone ? timing.donor_timeout : patience_));
 }
 
 bool LogFetch::append_arrived() {

@@ -147,6 +147,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [heartbeats-kept-the-sequencer-behind](heartbeats-kept-the-sequencer-behind.md): one slow save made every heartbeat costly, and the sequencer fell silent.
 - [relays-that-fell-behind](relays-that-fell-behind.md): two tests failed on a very busy machine.
 - [a-write-with-two-places](a-write-with-two-places.md): a test of the Go window did not wait for a write to leave.
+- [busy-leaders-were-deposed](busy-leaders-were-deposed.md): a slot that was slow on every replica replaced the sequencer, and then the leader.
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer, a cold start had two elections; and what overload still causes (open).
 - [very-slow-disks](very-slow-disks.md): sessions lapsed faster than disks of over 5 s could uphold them (open from 10 s); and late votes undid a lapse.
 

@@ -27,6 +27,9 @@ The laggard now gives up a snapshot that ends before both the new view's start a
 With 250 leases and a failover as the donor dies, the call then takes 8.9 to 9.4 s in ten seeds.
 To give up every dead donor's snapshot would be wrong: without a failover, that snapshot is the quickest way.
 
+A laggard that had finished such a snapshot still waited up to 5 s for the donor's log. The donor's silence during the transfer now counts toward that wait.
+`NeededDisk.AFailoverAsADeadDonorsSnapshotEnds…` failed before that change.
+
 ### Still open
 
 A snapshot that is being published cannot be given up, and before `upgrade finalize` there are no echoes. Any failover also costs the part that was written.
@@ -40,5 +43,5 @@ The call then ends, but still after more than 10 s. That delay was not traced.
 
 ## A stuck leader that was elected again
 
-This one is open. In seed 7522014545838313 at 6434cd31, a leader with a stuck executor resigned for `no_answers`, and stood again 191 ms later, before either peer.
+[Later work](busy-leaders-were-deposed.md) mended this. In seed 7522014545838313 at 6434cd31, a leader with a stuck executor resigned for `no_answers`, and stood again 191 ms later, before either peer.
 Both peers had lately been deposed or restarted. A stuck replica counts as a poor leader only once it is 1,024 slots behind. Another led 2.4 s after the fault, and the trial's limit of 2.8 s ran out.

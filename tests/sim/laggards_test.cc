@@ -50,6 +50,28 @@ TEST(Laggard, DoesNotSlowDownWhenItsFirstChoiceOfPeerIsDead) {
   EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
 }
 
+TEST(Laggard, DoesNotReplayALogThatASnapshotWillReplace) {
+  Plan plan{.settings = {.snapshot_after_bytes = 32 << 10,
+                         .log_tail_bytes = 1 << 10,
+                         .catch_up_bytes_per_second = kSlowPace}};
+  plan.execution.depth = 8;
+  Cluster cluster(plan);
+  ReplicaHost& laggard = cluster.follower(3);
+  cluster.run_for(1s);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+  laggard.block_executor(true);
+  laggard.start();
+  cluster.run_until("it fetches", [&] { return laggard.status().fetched_percent > 0; });
+  laggard.block_executor(false);
+  cluster.run_until("it has half", [&] { return laggard.status().fetched_percent > 50; });
+  ASSERT_EQ(laggard.status().events[Event::kSnapshotFetched], 0);
+  EXPECT_LT(laggard.status().executed, laggard.status().standing.sync_point);
+
+  const Slot saved = cluster.saved().end();
+  cluster.eventually("it executes again", [&] { return laggard.status().executed > saved; });
+}
+
 TEST(Laggard, DoesNotSlowDownWhenTheSequencerNeverAnswers) {
   Cluster cluster({.settings = {.tick_interval = 1ms}});
   ReplicaHost& laggard = cluster.follower(3);

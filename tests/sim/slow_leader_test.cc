@@ -82,6 +82,41 @@ TEST(SlowLeader, StaysAfterEveryReplicaWasPausedForLong) {
   pause_every_replica(cluster, 5s);
 }
 
+// As when a slot makes every state machine touch new memory.
+TEST(SlowLeader, StaysWhileEveryReplicaTakesLongOverOneSlot) {
+  Cluster cluster(logging_reads({}));
+  const NoFailover no_failover(cluster);
+  for (ReplicaHost& replica : cluster.replicas()) {
+    replica.block_executor(true);
+    cluster.world().timeline.after(&replica == &cluster.leader() ? 1200ms : 1s,
+                                   [&replica] { replica.block_executor(false); });
+  }
+  offer_reads(cluster, 500, 2s);
+}
+
+TEST(SlowLeader, StaysThoughItsStateMachinePausesAndFollowersRunFarAhead) {
+  Cluster cluster(logging_reads({.settings = {.min_unanswered_slots = 4096}}));
+  const NoFailover no_failover(cluster);
+  ReplicaHost& leader = cluster.leader();
+  leader.block_executor(true);
+  CallPtr last;
+  for (int i = 0; i < 1800; ++i, cluster.run_for(150us)) {
+    last = cluster.add_client({.retry_for = 1h}).read(leases::Get{"printer"});
+  }
+  ASSERT_GT(lead(cluster.follower(0).status().executed, leader.status().executed), 1200);
+  leader.block_executor(false);
+  EXPECT_TRUE(cluster.await(last)->as<leases::Lease>());
+}
+
+TEST(SlowLeader, IsReplacedIfItsStateMachineIsStuckAndTheSequencerStays) {
+  Cluster cluster;
+  const NoFailover only(cluster, {Reason::kNoAnswers});
+  cluster.leader().block_executor(true);
+  const CallPtr call = cluster.add_client().acquire("printer");
+  cluster.run_for(400ms);
+  EXPECT_TRUE(call->granted());
+}
+
 // It takes a replica 1.5 s to execute these again.
 void write_a_long_log(Cluster& cluster) {
   ClientHost& client = cluster.add_client();

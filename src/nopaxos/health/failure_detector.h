@@ -55,6 +55,8 @@ class FailureDetector {
   void observe_session(const Session& session, bool may_speak);
   // It restores a piece of a snapshot, or executes the slot after `executed`.
   void executor_worked(Slot executed);
+  // The state machine has been given the slots up to `submitted`.
+  void observe_execution(Slot executed, Slot submitted);
   void promised(const View& view);
   void resigned(Reason reason);
   void installed(const ViewReasons& reasons);

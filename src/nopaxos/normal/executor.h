@@ -23,6 +23,8 @@ class Executor {
            ReadServer& reads);
 
   void advance(bool leading);
+  // A peer's snapshot will replace the state, so meanwhile nothing is restored or replayed.
+  void expect_snapshot(bool expected) { snapshot_expected_ = expected; }
   // Rebuilds the state, if it has run beyond a sync point that has stood still for as long as an
   // outage. It is out of step until then, which for a large state is many seconds.
   void undo_speculation();
@@ -67,6 +69,7 @@ class Executor {
   Slot executed_;
   std::uint64_t extra_weight_ = 0;
   bool undoing_ = false;
+  bool snapshot_expected_ = false;
   Instant in_step_at_;
   Slot saved_;
   Instant saved_at_;  // When the sync point last moved.

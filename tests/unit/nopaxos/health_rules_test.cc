@@ -192,6 +192,21 @@ TEST(HealthRules, TheStandbyThatReachesAMajorityIsChosenUnlessAnotherIsAskedFor)
   EXPECT_EQ(choose_replacement(seen, kTiming, kNow)->standby, 1);
 }
 
+TEST(HealthRules, AStuckLeaderStandsAfterAPeerWithEverythingElseAgainstIt) {
+  Seen stuck = healthy(Office::kFollower);
+  stuck.own.leader = stuck.self;
+  stuck.execution.observe({7}, {8}, kNow - 300ms);
+  stuck.execution.heard_peer({8}, kNow - 290ms);
+  Seen peer = healthy(Office::kFollower);
+  peer.own.leader = 2;
+  peer.write_time = 100ms;
+  peer.failures = {kTiming.max_backoff, kNow, kNow + 1s};
+  EXPECT_GT(election_delay(stuck, kTiming, kNow), election_delay(peer, kTiming, kNow));
+
+  stuck.execution.observe({8}, {9}, kNow);
+  EXPECT_EQ(election_delay(stuck, kTiming, kNow), 4 * kTiming.stagger);
+}
+
 TEST(HealthRules, APoorOrFailedLeaderLetsTheOthersStandFirst) {
   const std::vector<std::pair<std::function<void(Seen&)>, Duration>> cases{
       {[](Seen&) {}, 0ms},

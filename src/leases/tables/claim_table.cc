@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
@@ -200,31 +201,26 @@ LeaseTime ClaimTable::sweep_time(const Claim& claim) const {
 }
 
 ExpiryIndex::Finding ClaimTable::read_run(Position first, LeaseTime now) const {
-  const bool is_version_1 = version_ == nopaxos::kVersion1;
   ExpiryIndex::Finding finding;
+  if (version_ == nopaxos::kVersion1) {
+    rows_.each_among(first, ExpiryIndex::kRun, [&](const Claim& claim, bool exists) {
+      finding.add(exists ? sweep_time(claim) : LeaseTime::max(), now);
+    });
+    return finding;
+  }
+  // The same, with no branch on holes and marks.
   rows_.each_among(first, ExpiryIndex::kRun, [&](const Claim& claim, bool exists) {
-    const LeaseTime time = is_version_1 ? sweep_time(claim) : claim.end();
-    const auto is_left_out = static_cast<Duration::rep>(!exists) |
-                             static_cast<Duration::rep>(claim.unrecorded && !is_version_1);
-    const Duration never(-is_left_out & Duration::max().count());  // Or zero, with no branch.
-    finding.add(std::max(time, LeaseTime(never)), now);
+    const auto is_left_out = static_cast<Duration::rep>(int{exists} <= int{claim.unrecorded});
+    const Duration::rep end = claim.end().time_since_epoch().count();
+    finding.add(LeaseTime(Duration((end | -is_left_out) & Duration::max().count())), now);
   });
   return finding;
-}
-
-std::optional<Position> ClaimTable::first_due(LeaseTime now, std::size_t& misses, bool to_sweep) {
-  const std::optional position = expiries_.first_due(now, misses, [&](Position run) {
-    if (!prefetched_due_.covers(run) || now != prefetched_at_)
-      prefetch_due_runs(run, now, to_sweep);
-    return last_read_ = read_run(run, now);
-  });
-  if (position && version_ >= nopaxos::kVersion2) ++misses;  // Its run will be read again.
-  return position;
 }
 
 // A dead fleet's leases expire one to a run. Each would miss the cache for its run, its token, its
 // name and that name's bucket, one after the other.
 void ClaimTable::prefetch_due_runs(Position first, LeaseTime now, bool to_sweep) {
+  if (prefetched_due_.covers(first) && now == prefetched_at_) return;
   ExpiryIndex::Runs room{};
   const std::span runs = expiries_.look_ahead(now, first, room);
   if (runs.empty()) return;
@@ -248,16 +244,27 @@ void ClaimTable::prefetch_due_runs(Position first, LeaseTime now, bool to_sweep)
 }
 
 const Claim* ClaimTable::first_to_sweep(LeaseTime now, std::size_t& misses) {
-  const std::optional first = first_due(now, misses, /*to_sweep=*/true);
+  const std::optional first = expiries_.first_due(now, misses, [&](Position run) {
+    prefetch_due_runs(run, now, /*to_sweep=*/true);
+    return read_run(run, now);
+  });
+  if (first && version_ >= nopaxos::kVersion2) ++misses;  // Its run will be read again.
   return first ? rows_.at(*first) : nullptr;
 }
 
-bool ClaimTable::put_off_first_run(LeaseTime now, std::size_t& misses) {
-  const std::optional first = first_due(now, misses, /*to_sweep=*/false);
-  if (!first) return false;
-  const Position run = *first - *first % ExpiryIndex::kRun;
-  last_read_.each_due([&](unsigned row) { set_unrecorded(rows_.known_at(run + row), true); });
-  return true;
+std::size_t ClaimTable::put_off(LeaseTime now, std::size_t& misses, std::size_t runs) {
+  if (runs == 0) return 0;
+  std::size_t marked = 0;
+  std::ignore = expiries_.first_due(now, misses, [&](Position run) {
+    prefetch_due_runs(run, now, /*to_sweep=*/false);
+    ExpiryIndex::Finding finding = read_run(run, now);
+    if (finding.due == 0) return finding;
+    finding.each_due([&](unsigned row) { set_unrecorded(rows_.known_at(run + row), true); });
+    ++misses;                              // It was not read in vain.
+    if (++marked < runs) finding.due = 0;  // So the search goes on.
+    return finding;
+  });
+  return marked;
 }
 
 const Claim* ClaimTable::first_unrecorded() {

@@ -90,9 +90,9 @@ class ClaimTable {
   // The expired claim in the lowest row, if one is found. See ExpiryIndex for `misses`. At cluster
   // version 1 it finds all unrecorded claims too, and from version 2 on it finds none of them.
   [[nodiscard]] const Claim* first_to_sweep(LeaseTime now, std::size_t& misses);
-  // Marks that claim as unrecorded, with the expired ones in its run of rows. False if there is
-  // none.
-  bool put_off_first_run(LeaseTime now, std::size_t& misses);
+  // From version 2 on. Marks the expired claims as unrecorded, in the lowest runs of rows that have
+  // any. Returns how many runs those were, which is at most `runs`.
+  std::size_t put_off(LeaseTime now, std::size_t& misses, std::size_t runs);
   [[nodiscard]] const Claim* first_unrecorded();  // In the lowest row, or null.
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
@@ -135,8 +135,6 @@ class ClaimTable {
   void count(const Claim& claim);
   void end_gang_without(const Claim& claim);
   [[nodiscard]] LeaseTime sweep_time(const Claim& claim) const;
-  [[nodiscard]] std::optional<Position> first_due(LeaseTime now, std::size_t& misses,
-                                                  bool to_sweep);
   [[nodiscard]] ExpiryIndex::Finding read_run(Position first, LeaseTime now) const;
   void prefetch_due_runs(Position first, LeaseTime now, bool to_sweep);
   void prefetch_to_sweep(const Swept& claims) const;
@@ -150,7 +148,6 @@ class ClaimTable {
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
-  ExpiryIndex::Finding last_read_;  // By first_due().
   Rows prefetched_due_;
   LeaseTime prefetched_at_;
   Rows prefetched_unrecorded_;

@@ -33,13 +33,17 @@ class ExpiryIndex {
 
   // What the parts of one run show.
   struct Finding {
-    unsigned due = 0;  // A bit for each.
-    LeaseTime earliest = LeaseTime::max();
+    unsigned due = 0;                           // A bit for each.
+    std::uint64_t nearest = ~std::uint64_t{0};  // In ticks from just after now, so a due one wraps.
 
     // The parts come last first. Which of them are due is hard to predict, so this has no branch.
     void add(LeaseTime time, LeaseTime now) {
-      due = 2 * due + static_cast<unsigned>(time <= now);
-      earliest = std::min(earliest, time);
+      const auto ahead = static_cast<std::uint64_t>((time - now).count() - 1);
+      due = 2 * due + static_cast<unsigned>(ahead >> 63);
+      nearest = std::min(nearest, ahead);
+    }
+    [[nodiscard]] LeaseTime earliest_after(LeaseTime now) const {
+      return nearest >> 63 != 0 ? LeaseTime::max() : now + Duration(nearest + 1);
     }
     void each_due(const auto& visit) const {
       for (unsigned rest = due; rest != 0; rest &= rest - 1) visit(std::countr_zero(rest));
@@ -148,7 +152,7 @@ class ExpiryIndex {
       const Finding finding = read_run(static_cast<Position>(run * kRun));
       if (finding.due != 0)
         return static_cast<Position>(run * kRun + std::countr_zero(finding.due));
-      bound = finding.earliest;
+      bound = finding.earliest_after(now);
       --misses;
     } else {
       Bound* const parts = &bounds_[kLevel - 1][run * kRun];
@@ -158,7 +162,7 @@ class ExpiryIndex {
             search<kLevel - 1>(run * kRun + part, parts[part].time, now, misses, read_run);
         if (found) return found;
       }
-      bound = read(parts, now).earliest;
+      if (const Finding left = read(parts, now); left.due == 0) bound = left.earliest_after(now);
     }
     return std::nullopt;
   }

@@ -71,7 +71,8 @@ void Log::append(Entry entry) {
   }
   const auto* stamped = std::get_if<Stamped>(&entry);
   const std::size_t size = kBytesPerEntry + (stamped != nullptr ? stamped->batch.size() : 0);
-  entries_.push_back({longer, bytes_, spares_.make(longer, std::move(entry))});
+  entries_.push_back({longer, bytes_, nullptr});
+  entries_.back().logged = spares_.make(longer, std::move(entry));
   bytes_ += size;
 }
 

@@ -13,7 +13,7 @@
 namespace tidelock::nopaxos {
 
 // The memory of entries that have left a log, for the next ones of about their size. It is in no
-// cache by then, and malloc's sorting of such blocks took a quarter of a busy replica's loop.
+// cache by then, and malloc's sorting of such blocks took a sixth of a busy replica's loop.
 class SpareEntries {
  public:
   [[nodiscard]] std::unique_ptr<LoggedEntry> make(const Prefix& prefix, Entry entry) {

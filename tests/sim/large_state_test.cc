@@ -32,19 +32,31 @@ TEST(LargeState, SnapshotsGrowRarerInProportion) {
   EXPECT_LT(3 * scaled, snapshots_with(1 << 20));
 }
 
-TEST(LargeState, AModerateLoadStillGetsASnapshotWithinFortySeconds) {
+TEST(LargeState, AModerateLoadGetsASnapshotWithinFortySecondsAndThenEveryThirtyInTurns) {
   Plan plan{.settings = {.snapshot_after_bytes = 64 << 10}};
   plan.layout.usual_snapshot_bytes = 1;
   plan.settings.idle_after = 1h;  // The ticks are the load.
   Cluster cluster(plan);
   hold_many_leases(cluster);
   cluster.run_for(1s);
-  const std::uint64_t before = cluster.count(Event::kSnapshotTaken);
-  ASSERT_EQ(before, 5);
-  cluster.run_for(20s);
-  EXPECT_EQ(cluster.count(Event::kSnapshotTaken), before);
-  cluster.run_for(21s);
-  EXPECT_EQ(cluster.count(Event::kSnapshotTaken), 2 * before);
+  ASSERT_EQ(cluster.count(Event::kSnapshotTaken), 5);
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.count(Event::kSnapshotTaken), 5);
+  cluster.run_for(32s);
+  for (const ReplicaHost& replica : cluster.replicas()) {
+    EXPECT_GE(replica.status().events[Event::kSnapshotTaken], 2);
+  }
+  EXPECT_LE(cluster.count(Event::kSnapshotTaken), 11);
+
+  cluster.run_for(30s);
+  std::vector<int> seconds;  // In which one was finished.
+  for (int second = 0; second < 60; ++second) {
+    const std::uint64_t before = cluster.count(Event::kSnapshotTaken);
+    cluster.run_for(1s);
+    seconds.insert(seconds.end(), cluster.count(Event::kSnapshotTaken) - before, second);
+  }
+  ASSERT_EQ(seconds.size(), 10);
+  for (std::size_t i = 1; i < seconds.size(); ++i) EXPECT_NEAR(seconds[i] - seconds[i - 1], 6, 1);
 }
 
 TEST(LargeState, ALaggardGetsEntriesThatAreOnlyOnItsPeersDisks) {

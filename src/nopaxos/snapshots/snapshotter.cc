@@ -2,11 +2,19 @@
 
 #include <algorithm>
 
+#include "wire/codec.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
 // About how long a million requests a second take to make a snapshot of ten million leases due.
 constexpr Duration kSnapshotIsOldAfter = 40s;
+
+// Replicas with a large state take turns. So one of them always has little to replay, and those
+// that share a disk write one snapshot at a time. See journal/restore-on-all-cores.md.
+constexpr double kScaleForTurns = 2;
+constexpr Duration kRoundOfTurns = 30s;
+constexpr Duration kTurnBeginsWithin = 1s;
 
 }  // namespace
 
@@ -78,20 +86,47 @@ bool Snapshotter::is_due() const {
   // A journal that is filling up cannot wait for an executor that lags, but the snapshot must free
   // more than it leaves for the next one.
   if (ledger_.journal_space().over_half()) return uncovered - unexecuted >= lag;
-  const std::uint64_t threshold = scaled(threshold_, snapshots_.scale());
+  const std::uint64_t unscaled = unscaled_threshold();
+  const std::uint64_t threshold = scaled(unscaled, snapshots_.scale());
   // After a restart, one snapshot at the end of the replay is enough.
   if (lag > threshold / 4) return false;
   // Keep-alives are short, but slow to replay.
   const std::uint64_t weight = uncovered + executor_.extra_weight() - extra_weight_at_last_;
   // Under a moderate load, a large state need not have minutes of log to replay.
-  if (weight > threshold_ && lag <= threshold_ / 4 && last_is_old()) return true;
+  if (weight > unscaled && lag <= unscaled / 4 && last_is_old()) return true;
+  // A heavy load needs two turns in a round.
+  if (weight > threshold / 2 && has_turn(kRoundOfTurns / 2)) return true;
   return weight > threshold || ledger_.bytes_written() - written_at_last_ > 2 * threshold;
 }
 
+std::uint64_t Snapshotter::unscaled_threshold() const {
+  return snapshots_.scale() > kScaleForTurns ? context_.settings.snapshot_after_bytes : threshold_;
+}
+
 bool Snapshotter::last_is_old() const {
-  const double drawn =
-      static_cast<double>(threshold_) / static_cast<double>(context_.settings.snapshot_after_bytes);
-  return began_at_ && context_.now() - *began_at_ > drawn * kSnapshotIsOldAfter;
+  const double drawn = static_cast<double>(unscaled_threshold()) /
+                       static_cast<double>(context_.settings.snapshot_after_bytes);
+  const Duration age = context_.now() - began_at_.value_or(context_.now());
+  return age > drawn * kSnapshotIsOldAfter ||
+         (age > kSnapshotIsOldAfter - kRoundOfTurns && has_turn(kRoundOfTurns));
+}
+
+// By the sequencer's clock, which all replicas see.
+bool Snapshotter::has_turn(Duration round) const {
+  if (snapshots_.scale() <= kScaleForTurns) return false;
+  const LoggedEntry* last = ledger_.log().find(ledger_.log().end());
+  const auto* stamped = last != nullptr ? std::get_if<Stamped>(&last->entry) : nullptr;
+  if (stamped == nullptr) return false;
+  BatchHeader header;
+  wire::Cursor in(stamped->batch);
+  wire::get(in, header);
+  int replicas = 1;
+  int later = 0;
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    ++replicas;
+    if (peer > context_.self) ++later;
+  });
+  return (header.clock % round + round * later / replicas) % round < kTurnBeginsWithin;
 }
 
 void Snapshotter::begin() {

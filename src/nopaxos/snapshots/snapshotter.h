@@ -33,7 +33,9 @@ class Snapshotter {
   enum class Stage { kIdle, kWriting, kAwaitingSync, kPublishing };
 
   [[nodiscard]] bool is_due() const;
+  [[nodiscard]] std::uint64_t unscaled_threshold() const;
   [[nodiscard]] bool last_is_old() const;
+  [[nodiscard]] bool has_turn(Duration round) const;
   void begin();
   void write_some();
   void draw_threshold();

@@ -1,0 +1,29 @@
+# Restarting with ten million leases
+
+## The problem
+
+When all five replicas restarted with ten million leases, the service [stopped for about 9 s](large-states.md#a-restart-leaves-the-journal-on-disk), against a target of 5.
+A restart opens the disk, restores the snapshot and replays the log. The group serves again as soon as one replica has done all three.
+
+## The restore
+
+One thread decoded every record, which was over 80% of a restore. A record does not say how long it is, so threads could not share a piece.
+
+- **Blocks with lengths, in the new format.** Not built, since older snapshots would have needed a second reader.
+- **One thread finds where each claim ends, and the others decode.** Kept. It passes over runs of varints eight bytes at a time.
+  It scans the next 15 MiB while the others load the last, so no thread outlives a call. If the scan and the decoder ever disagree, the snapshot is refused.
+
+Waiters, cordons and long hosts go back to the calling thread, and clients and the history are still read by one. The index of keep-alive groups is now built in bulk.
+
+With [`lease_costs`](short-paths.md) on 32 quiet cores, a restore took 3.85, 3.44 and 3.39 s at 04e52927, and 1.85, 2.00 and 1.95 s at 2ff61114. The indexes are 0.4 s of that.
+A skim, which checks a backup, went from 1.94 to 2.00 s down to 1.23 to 1.28.
+The roofline is [0.4 s](flat-tables.md#the-roofline) if the host has backed the pages. On our busy machine it had not, and the kernel's clearing of pages was 59% of a restore's CPU time.
+
+## Replicas take turns at snapshots
+
+Each replica drew its own threshold, between two thirds of the setting and all of it. That spreads replicas only over many snapshots, so in a young cluster all five had a long log at once.
+They also wrote their snapshots together, and a disk that they shared then stalled for 40 to 50 ms at a time.
+
+- **Snapshots every 5 s** would bound the replay on every replica, but multiply their cost by six. Not built.
+- **Turns by slot number.** Not built: replicas would have to agree on a period, and each knows only its own snapshot's size.
+- **Turns by the sequencer's clock,** which every batch carries. Kept, [for large states](../docs/storage.md#large-states). It needs no message.

@@ -9,25 +9,33 @@ namespace tidelock::client {
 
 void Schedule::run(Instant now) {
   while (next() <= now && !heap_.empty()) {
-    Timer& timer = *seats_[heap_.front().seat].timer;
+    const Entry entry = pop();
+    if (is_stale(entry)) continue;
+    Timer& timer = *seats_[entry.seat].timer;
     timer.set(kNever);
     const Timer::Action action = timer.action_;  // A copy, which outlives the timer.
     action(now);
   }
 }
 
+// In a large heap, add() drops the stale entries in bulk, which costs far less than popping each.
 Instant Schedule::next() {
-  while (!heap_.empty() && is_stale(heap_.front())) {
-    // One of these two comes next.
-    for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&seats_[heap_[i].seat]);
-    pop_earliest(heap_);
-  }
+  while (taken_ <= kMostForExactTimes && !heap_.empty() && is_stale(heap_.front())) pop();
   return heap_.empty() ? kNever : heap_.front().when;
+}
+
+Schedule::Entry Schedule::pop() {
+  const Entry earliest = heap_.front();
+  // One of these two comes next.
+  for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&seats_[heap_[i].seat]);
+  prefetch_line(seats_[earliest.seat].timer);
+  pop_earliest(heap_);
+  return earliest;
 }
 
 std::uint32_t Schedule::add(Timer& timer, Instant when) {
   constexpr std::size_t kSpareEntries = 16;
-  if (heap_.size() > 2 * std::size_t{taken_} + kSpareEntries) {
+  if (heap_.size() > 4 * std::size_t{taken_} + kSpareEntries) {
     const auto stale = [this](const Entry& entry) { return is_stale(entry); };
     heap_.erase(std::remove_if(heap_.begin(), heap_.end(), stale), heap_.end());
     std::make_heap(heap_.begin(), heap_.end(), std::greater());

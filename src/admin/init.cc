@@ -14,6 +14,7 @@
 
 #include "admin/ended_keys.h"
 #include "admin/operator.h"
+#include "admin/role_key_files.h"
 #include "base/error.h"
 #include "config/table.h"
 #include "net/clock.h"
@@ -129,8 +130,8 @@ void write_new_key(const config::Path& file, const std::string& text) {
   }
 }
 
-seal::Keyring new_keyring(const config::Config& config) {
-  seal::Keyring keyring = seal::Keyring::generate();
+seal::Keyring new_keyring(const config::Config& config, seal::Roles roles) {
+  seal::Keyring keyring = seal::Keyring::generate(roles);
   keyring.tokens_above = config.limits.counts_from;
   keyring.grants_after_ms = config.limits.grants_from.count();
   keyring.max_ttl_ms = config.limits.max_ttl.count();
@@ -149,6 +150,7 @@ void write_cluster_key(const config::Config& config, const seal::Keyring& keyrin
                                            leases::outlasted_by(config.limits.grants_from)});
   replace(max_ttl_file(config), fmt::format("{}\n", longest.count()));
   write_new_key(config.cluster_key, seal::to_text(keyring));
+  write_role_keys(config);
 }
 
 // A second set of disks waits out its own max_ttl, which must therefore be the first set's too.
@@ -281,7 +283,7 @@ void require_wait_for_predecessor(const config::Config& config, leases::Millis w
       config::duration_text(earlier), max_ttl_file(config).string());
 }
 
-bool create_cluster_key(const config::Config& config) {
+bool create_cluster_key(const config::Config& config, seal::Roles roles) {
   if (!prepare_for(config.cluster_key)) return false;
   // Running servers follow that file, so a new key would cut them off from the rest.
   if (std::ranges::any_of(config.replicas, holds_data)) {
@@ -289,7 +291,7 @@ bool create_cluster_key(const config::Config& config) {
                 config.cluster_key.string());
   }
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
-  write_cluster_key(config, new_keyring(config));
+  write_cluster_key(config, new_keyring(config, roles));
   return true;
 }
 
@@ -301,7 +303,7 @@ bool create_client_key(const config::Config& config) {
 }
 
 void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former) {
-  seal::Keyring keyring = new_keyring(config);
+  seal::Keyring keyring = new_keyring(config, seal::Roles::kWith);
   keyring.former = former;
   for (const config::Path& key : {config.client_key, config.cluster_key}) {
     if (!prepare_for(key)) throw Error("{} exists already", key.string());

@@ -37,7 +37,7 @@ void require_wait_for_predecessor(const config::Config& config, leases::Millis w
 
 // These return false if it was there already, and throw Error if they fail.
 bool create_config(const config::Path& file, const config::Config& config);
-bool create_cluster_key(const config::Config& config);
+bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::Roles::kWith);
 bool create_client_key(const config::Config& config);
 // Neither may exist. The cluster key comes last, so that no cluster is ever without the other.
 void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former);

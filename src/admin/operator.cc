@@ -40,7 +40,10 @@ nopaxos::Node sender_of(const Report& report, std::uint8_t index) {
 }  // namespace
 
 Operator::Operator(const config::Config& config, Duration for_names)
-    : config_(config), port_(config, seal::KeyringWatch(config.cluster_key), {}, {}, for_names) {
+    : Operator(config, seal::KeyringWatch(config.cluster_key), for_names) {}
+
+Operator::Operator(const config::Config& config, const seal::KeyringWatch& keys, Duration for_names)
+    : config_(config), port_(config, keys, {}, {}, for_names) {
   watch_socket();
 }
 
@@ -117,7 +120,8 @@ ClusterStatus Operator::await(const Wanted& wanted, Duration patience) {
 std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names) {
   std::optional<nopaxos::MemberNews> latest;
   const Instant names_by = net::now() + for_names;
-  const std::vector<nopaxos::Node> nodes = nodes_of(config_);
+  std::vector<nopaxos::Node> nodes = nodes_of(config_);
+  std::erase_if(nodes, [](nopaxos::Node node) { return node.role == nopaxos::Role::kProxy; });
   std::size_t accounted_for = 0;
   Instant end = net::now() + survey_patience();
   for (Instant ask_at = net::now(); accounted_for < nodes.size() && net::now() < end;) {

@@ -17,6 +17,8 @@ class Operator {
   // `config` must outlive it. It waits up to `for_names` for DNS. Throws Error.
   explicit Operator(const config::Config& config,
                     Duration for_names = AddressBook::kFirstLookupsTimeout);
+  Operator(const config::Config& config, const seal::KeyringWatch& keys,
+           Duration for_names = AddressBook::kFirstLookupsTimeout);
 
   // Returns when every server has answered or proved to be down, or after `patience`. It waits up
   // to 2 s for a server whose answer to an earlier survey came too late.

@@ -26,11 +26,22 @@ std::vector<Bytes> page_starts(std::span<const leases::Principal> all) {
   return starts;
 }
 
+// A proxy's key opens no connection that writes as the operator, and no sequencer would stamp such
+// a write from a proxy.
+std::shared_ptr<Engine> engine_for(config::Config config, const seal::PrincipalKey& key,
+                                   Millis timeout) {
+  const bool direct =
+      key.credential == leases::kOperator && seal::reading_half(key.secret) != key.secret;
+  if (direct) config.proxies.clear();
+  return std::make_shared<Engine>(config, client::Settings{timeout, timeout}, key, Sources{},
+                                  direct ? client::Routes::kIgnore : client::Routes::kFollow);
+}
+
 }  // namespace
 
 Administrator::Administrator(const config::Config& config, const seal::PrincipalKey& key,
                              Millis timeout)
-    : engine_(std::make_shared<Engine>(config, client::Settings{timeout, timeout}, key)) {}
+    : engine_(engine_for(config, key, timeout)) {}
 
 Result<leases::Principal> Administrator::change(const leases::Administer& request) {
   return plain_call<leases::Principal>(*engine_, leases::Operation(request)).wait();

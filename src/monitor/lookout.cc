@@ -60,7 +60,7 @@ void Lookout::follow_config_file() {
   const std::string old_problem = std::exchange(config_problem_, {});
   try {
     line_ = std::make_unique<Line>(config::load(config_file_));
-    if (line_->keys.key().cluster() != draft_.keyring.cluster()) {
+    if (line_->keys.key().cluster != draft_.keyring.cluster) {
       draft_.retired_below = 0;
       draft_.tally.reset();
     }
@@ -89,7 +89,8 @@ void Lookout::follow_key_file() {
   }
   if (line_->reader) return;
   line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
-  line_->reader.emplace(line_->config, line_->keys.key(), kProbePatience);
+  line_->reader.emplace(line_->config, line_->keys.key().issue_for_reading(leases::kOperator),
+                        kProbePatience);
 }
 
 void Lookout::look() {

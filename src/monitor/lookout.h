@@ -18,7 +18,7 @@ namespace tidelock::monitor {
 struct Sighting {
   Instant at;
   config::Config config;
-  seal::Keyring keyring;
+  seal::RoleKeys keyring;
   seal::Epoch retired_below = 0;  // What the servers have shown, which `keyring` may lag behind.
   bool key_refused = false;       // The servers do not take the keyring's current key.
   server::ClusterStatus status;
@@ -33,7 +33,7 @@ struct Sighting {
 
 // Looks at the cluster once a second, on a thread of its own. Visitors are shown the last sighting,
 // so the servers do the same work however many there are. It follows changes to the configuration
-// and to the cluster key.
+// and to its key.
 class Lookout {
  public:
   static constexpr Duration kInterval = 1s;
@@ -52,8 +52,8 @@ class Lookout {
     explicit Line(config::Config given);
 
     config::Config config;
-    seal::KeyringWatch keys{config.cluster_key};
-    server::Operator surveyor{config};
+    seal::KeyringWatch keys{config.cluster_key, seal::KeyRole::kMonitor};
+    server::Operator surveyor{config, keys};
     std::optional<Prober> prober;
     std::optional<api::Administrator> reader;
   };

@@ -33,7 +33,7 @@ struct Bearer {
 
 // Nothing if it is forged, has expired, or is from a cluster key that has been retired. Whether its
 // principal is still in force is for the cluster to say.
-[[nodiscard]] std::optional<Bearer> verify(std::string_view text, const seal::Keyring& keyring,
+[[nodiscard]] std::optional<Bearer> verify(std::string_view text, const seal::RoleKeys& keyring,
                                            WallTime now);
 
 }  // namespace tidelock::monitor

@@ -32,8 +32,8 @@ bool might_answer_a_read(const ClusterStatus& status) {
 
 }  // namespace
 
-Prober::Prober(const config::Config& config, const seal::Keyring& keyring, Duration timeout)
-    : config_(config), key_(keyring.issue(leases::kOperator)), timeout_(timeout) {}
+Prober::Prober(const config::Config& config, const seal::RoleKeys& keyring, Duration timeout)
+    : config_(config), key_(keyring.issue_for_reading(leases::kOperator)), timeout_(timeout) {}
 
 Prober::~Prober() {
   for (const auto& [address, client] : clients_) client->close();

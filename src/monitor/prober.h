@@ -14,7 +14,7 @@ namespace tidelock::monitor {
 class Prober {
  public:
   // `config` must outlive the Prober. A read has failed if it has no answer within `timeout`.
-  Prober(const config::Config& config, const seal::Keyring& keyring, Duration timeout);
+  Prober(const config::Config& config, const seal::RoleKeys& keyring, Duration timeout);
   Prober(const Prober&) = delete;
   Prober& operator=(const Prober&) = delete;
   ~Prober();

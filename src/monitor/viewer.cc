@@ -54,8 +54,8 @@ Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes
 }  // namespace
 
 std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, WallTime now) {
-  seal::Keyring keyring = sighting.keyring;
-  std::erase_if(keyring.keys, [&](const seal::ClusterKey& key) {
+  seal::RoleKeys keyring = sighting.keyring;
+  std::erase_if(keyring.keys, [&](const seal::KeyShare& key) {
     return key.epoch < sighting.retired_below ||
            (sighting.key_refused && key.epoch <= keyring.current);
   });
@@ -73,7 +73,7 @@ std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, 
 Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sighting& sighting) {
   const auto engine = std::make_shared<api::Engine>(
       sighting.config, client::Settings{kSearchPatience, kSearchPatience},
-      sighting.keyring.issue(viewer.credential));
+      sighting.keyring.issue_for_reading(viewer.credential));
   const absl::Cleanup closer = [&] { engine->close(); };
 
   Result<Found> found = list(*engine, narrow(prefix, viewer));

@@ -10,13 +10,23 @@
 namespace tidelock::seal {
 namespace {
 
-Key connection_key(const ClusterKey& cluster, nopaxos::Caller caller, ByteView source) {
-  return derive(cluster.secret, "connection", {bytes_of(caller), source});
+Key connection_key(const Key& root, nopaxos::Caller caller, ByteView source) {
+  return derive(root, "connection", {bytes_of(caller), source});
+}
+
+// Nothing at a proxy, for a connection that writes as the operator.
+const std::optional<Key>& connection_root(const KeyShare& cluster, nopaxos::Caller caller) {
+  const bool only_reads = caller.connection.high == nopaxos::kReadOnlyConnection;
+  return only_reads ? cluster.proxies : cluster.root_of(caller.credential);
+}
+
+bool is_signed_with(const Key& secret, const Hello& hello) {
+  return equal_in_constant_time(bytes_of(hello.proof), bytes_of(hello_proof(secret, hello)));
 }
 
 }  // namespace
 
-Gate::Gate(Keyring keyring, HelloQuota quota, HelloQuota assured)
+Gate::Gate(RoleKeys keyring, HelloQuota quota, HelloQuota assured)
     : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
              .counter = random_word()},
       hello_quota_(std::move(quota)),
@@ -24,13 +34,13 @@ Gate::Gate(Keyring keyring, HelloQuota quota, HelloQuota assured)
   rekey(std::move(keyring));
 }
 
-void Gate::rekey(Keyring keyring) {
-  for (const ClusterKey& key : keyring_.keys) {
+void Gate::rekey(RoleKeys keyring) {
+  for (const KeyShare& key : keyring_.keys) {
     if (!keyring.has(key)) table_.forget_keys(key.epoch);
   }
   keyring_ = std::move(keyring);
   identities_.clear();
-  for (const ClusterKey& key : keyring_.keys) {
+  for (const KeyShare& key : keyring_.keys) {
     identities_.emplace(key.epoch, key.sequencer_identity());
   }
 }
@@ -53,12 +63,15 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   if (refuses_old_clients_ && hello.prefix.id < kClientVersionTag) {
     return reject_old_client(datagram, now);
   }
-  const ClusterKey* cluster = key_in_force(hello.epoch);
+  const KeyShare* cluster = key_in_force(hello.epoch);
   if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
   const nopaxos::Credential credential{hello.credential};
-  const Key principal = cluster->principal_secret(credential);
-  if (!equal_in_constant_time(bytes_of(hello.proof), bytes_of(hello_proof(principal, hello)))) {
-    return rejector_.reject(datagram, Drop::kForged, now);
+  const std::optional<Key> whole = cluster->principal_secret(credential);
+  const bool writes = whole && is_signed_with(*whole, hello);
+  const Key principal = writes ? *whole : cluster->reading_secret(credential);
+  if (!writes && !is_signed_with(principal, hello)) {
+    // A proxy cannot tell the operator's hello from a forgery, so it blames no key.
+    return whole ? rejector_.reject(datagram, Drop::kForged, now) : Dropped{Drop::kMisdirected};
   }
 
   if (hello.cookie == Cookie{}) {
@@ -80,8 +93,10 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   if (!agreed) return Dropped{Drop::kMalformed};
   // Anyone may name another's public key, but only its owner can read the welcome.
   const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
-  const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
-  const Grant grant{id, connection_key(*cluster, {id, credential}, source)};
+  const nopaxos::ConnectionId id{hash[0].value,
+                                 writes ? hash[1].value : nopaxos::kReadOnlyConnection};
+  const nopaxos::Caller caller{id, credential};
+  const Grant grant{id, connection_key(connection_root(*cluster, caller).value(), caller, source)};
   hello_reply_.clear();
   seal_with(welcome_key(principal, *agreed, client),
             {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), hello_reply_);
@@ -120,7 +135,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   if (!header) return Dropped{Drop::kMalformed};
   const bool old_client = header->counter < kClientVersionTag;
   if (refuses_old_clients_ && old_client) return reject_old_client(datagram, now);
-  const ClusterKey* cluster = key_in_force(header->epoch);
+  const KeyShare* cluster = key_in_force(header->epoch);
   if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
 
   const nopaxos::Caller caller{{header->prefix.id, header->id_high}, {header->credential}};
@@ -129,7 +144,9 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   const bool cached = connection && connection->epoch == header->epoch &&
                       connection->credential == header->credential &&
                       connection->source.view() == source;
-  const Key key = cached ? connection->key : connection_key(*cluster, caller, source);
+  if (!cached && !connection_root(*cluster, caller)) return Dropped{Drop::kMisdirected};
+  const Key key =
+      cached ? connection->key : connection_key(*connection_root(*cluster, caller), caller, source);
   if (!decrypt(key, {.counter = header->counter}, sizeof *header, datagram, plain)) {
     return rejector_.reject(datagram, Drop::kForged, now);
   }

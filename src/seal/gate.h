@@ -56,7 +56,7 @@ class Gate {
 
   // A hello passes even while the Gate is over its own limit, if `assured` admits it. That must
   // admit fewer than kHellos in all.
-  explicit Gate(Keyring keyring, HelloQuota quota = {}, HelloQuota assured = {});
+  explicit Gate(RoleKeys keyring, HelloQuota quota = {}, HelloQuota assured = {});
   Gate(Gate&&) = default;  // A copy would repeat nonces.
 
   void prefetch(Prefetch step, nopaxos::ConnectionId id) const { table_.prefetch(step, id); }
@@ -69,7 +69,7 @@ class Gate {
   // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
   std::optional<ByteView> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
 
-  void rekey(Keyring keyring);
+  void rekey(RoleKeys keyring);
   // Earlier keys count as retired, though the keyring may have them.
   void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
   // From now on, clients of a version before kClientVersion get a rejection that says so.
@@ -84,7 +84,7 @@ class Gate {
   // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
 
-  [[nodiscard]] const ClusterKey* key_in_force(Epoch epoch) const {
+  [[nodiscard]] const KeyShare* key_in_force(Epoch epoch) const {
     return epoch < oldest_key_ ? nullptr : keyring_.find(epoch);
   }
   Dropped reject_old_client(ByteView datagram, Instant now) {
@@ -97,7 +97,7 @@ class Gate {
   Opened on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain);
   void seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out);
 
-  Keyring keyring_;
+  RoleKeys keyring_;
   Epoch oldest_key_ = 0;
   bool refuses_old_clients_ = false;
   std::map<Epoch, KeyPair> identities_;

@@ -8,13 +8,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <optional>
 #include <system_error>
 #include <thread>
 
+#include "base/check.h"
 #include "base/error.h"
 #include "wire/codec.h"
 
@@ -22,6 +25,10 @@ namespace tidelock::seal {
 namespace {
 
 constexpr std::string_view kClusterLabel = "tidelock-cluster-key-3:";
+// The same layout, but some key has roles. Release 0.2.0 would derive wrong keys from it.
+constexpr std::string_view kClusterWithRolesLabel = "tidelock-cluster-key-4:";
+constexpr std::string_view kProxyLabel = "tidelock-proxy-key-1:";
+constexpr std::string_view kMonitorLabel = "tidelock-monitor-key-1:";
 constexpr std::string_view kAnyClusterLabel = "tidelock-cluster-key-";
 constexpr std::string_view kPrincipalLabel = "tidelock-principal-key-1:";
 constexpr std::string_view kDraftInfix = ".draft-";
@@ -39,6 +46,17 @@ std::optional<T> unlabelled(std::string_view label, std::string_view text) {
   Bytes encoded;
   if (!absl::WebSafeBase64Unescape(base64, &encoded)) return std::nullopt;
   return wire::decode<T>(encoded);
+}
+
+std::string_view label_of(KeyRole lesser) {
+  return lesser == KeyRole::kProxy ? kProxyLabel : kMonitorLabel;
+}
+
+std::optional<KeyRole> lesser_role_in(std::string_view text) {
+  for (const KeyRole role : {KeyRole::kProxy, KeyRole::kMonitor}) {
+    if (text.starts_with(label_of(role))) return role;
+  }
+  return std::nullopt;
 }
 
 [[noreturn]] void fail(std::string_view action, const std::filesystem::path& file) {
@@ -72,7 +90,8 @@ template <class T>
 T read_key_file(const std::filesystem::path& file, T (*parse)(std::string_view)) {
   require_algorithms();
   // A platform can put a secret into a variable as easily as into a file. It must stay out of logs.
-  for (const std::string_view label : {kPrincipalLabel, kClusterLabel}) {
+  for (const std::string_view label :
+       {kPrincipalLabel, kClusterLabel, kClusterWithRolesLabel, kProxyLabel, kMonitorLabel}) {
     if (file.native().find(label) == std::string::npos) continue;
     throw Error("a key was given in place of a key file's name; put the key in a file");
   }
@@ -149,7 +168,14 @@ void delete_other_drafts(const std::filesystem::path& file, const std::filesyste
 }  // namespace
 
 std::string to_text(const Keyring& keyring) {
-  return labelled(kClusterLabel, wire::encode(keyring));
+  const bool has_roles = std::ranges::any_of(keyring.keys, &ClusterKey::has_roles);
+  return labelled(has_roles ? kClusterWithRolesLabel : kClusterLabel, wire::encode(keyring));
+}
+
+std::string to_text(const Keyring& keyring, KeyRole lesser) {
+  const RoleKeys keys = RoleKeys(keyring).reduced_to(lesser);
+  check(lesser != KeyRole::kCluster && keys.all_have_roles(), "a role key has no cluster key");
+  return labelled(label_of(lesser), wire::encode(keys));
 }
 
 std::string to_text(const PrincipalKey& key) {
@@ -160,19 +186,42 @@ Keyring parse_keyring(std::string_view text) {
   if (text.starts_with(kPrincipalLabel)) {
     throw Error("this is a principal's key, but the cluster key is needed");
   }
-  if (text.starts_with(kAnyClusterLabel) && !text.starts_with(kClusterLabel)) {
+  if (const std::optional role = lesser_role_in(text)) {
+    throw Error("this is a {}'s key, but the cluster key is needed", name(*role));
+  }
+  const auto label = text.starts_with(kClusterLabel) ? kClusterLabel : kClusterWithRolesLabel;
+  if (text.starts_with(kAnyClusterLabel) && !text.starts_with(label)) {
     throw Error(
         "this cluster key is in another release's format; run the release that made it, or see "
         "\"Upgrades\" in docs/runbook.md");
   }
-  const auto keyring = unlabelled<Keyring>(kClusterLabel, text);
+  const auto keyring = unlabelled<Keyring>(label, text);
   if (!keyring || keyring->keys.size() > Keyring::kMaxKeys || !keyring->find(keyring->current)) {
     throw Error("this is not a cluster key, or it is damaged; copy it again from a server");
   }
   return *keyring;
 }
 
+RoleKeys parse_role_keys(std::string_view text) {
+  const std::optional role = lesser_role_in(text);
+  if (!role) return parse_keyring(text);
+  const auto suits_role = [&](const KeyShare& key) {
+    return key.has_roles && !key.servers && key.proxies.has_value() == (role == KeyRole::kProxy) &&
+           key.monitors.has_value() == (role == KeyRole::kMonitor);
+  };
+  const auto ring = unlabelled<RoleKeys>(label_of(*role), text);
+  if (!ring || ring->role != role || ring->keys.size() > Keyring::kMaxKeys ||
+      !ring->find(ring->current) || !std::ranges::all_of(ring->keys, suits_role)) {
+    throw Error("this {}'s key is damaged; make it again with `tidelock write-role-keys`",
+                name(*role));
+  }
+  return *ring;
+}
+
 PrincipalKey parse_principal_key(std::string_view text) {
+  if (const std::optional role = lesser_role_in(text)) {
+    throw Error("this is a {}'s key; a client needs a principal's key", name(*role));
+  }
   if (text.starts_with(kAnyClusterLabel)) {
     throw Error("this is the cluster key, which is for servers; a client needs a principal's key");
   }
@@ -189,6 +238,32 @@ Keyring read_keyring(const std::filesystem::path& file) {
 
 PrincipalKey read_principal_key(const std::filesystem::path& file) {
   return read_key_file(file, parse_principal_key);
+}
+
+RoleKeys read_role_keys(const std::filesystem::path& file, KeyRole role) {
+  const RoleKeys keys = read_key_file(file, parse_role_keys);
+  if (keys.role != role && keys.role != KeyRole::kCluster) {
+    throw Error("{}: this is a {}'s key, but the {} key is needed", file.string(), name(keys.role),
+                name(role));
+  }
+  return keys.reduced_to(role);
+}
+
+std::filesystem::path role_key_file(const std::filesystem::path& cluster_key, KeyRole lesser) {
+  return cluster_key.parent_path() / fmt::format("{}.key", name(lesser));
+}
+
+std::filesystem::path key_file_for(const std::filesystem::path& cluster_key, KeyRole role) {
+  if (role == KeyRole::kCluster || ::access(cluster_key.c_str(), R_OK) == 0) return cluster_key;
+  const std::filesystem::path own = role_key_file(cluster_key, role);
+  const bool is_there = ::access(cluster_key.c_str(), F_OK) == 0;
+  return is_there && ::access(own.c_str(), F_OK) != 0 ? cluster_key : own;  // For the error.
+}
+
+bool is_role_key_file(const std::filesystem::path& file, KeyRole lesser) {
+  std::string start(label_of(lesser).size(), '\0');
+  std::ifstream(file).read(start.data(), std::ssize(start));
+  return start == label_of(lesser);
 }
 
 void require_writable(const std::filesystem::path& file) {

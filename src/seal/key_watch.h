@@ -15,14 +15,14 @@
 namespace tidelock::seal {
 
 // Follows a key file, so that replacing the file is all that a rotation takes.
-template <class Content, Content (*kRead)(const std::filesystem::path&)>
+template <class Content>
 class KeyWatch {
  public:
   static constexpr Duration kInterval = 250ms;
 
-  // Throws an Error if the file is unusable.
-  explicit KeyWatch(std::filesystem::path file)
-      : file_(std::move(file)), read_version_(version()), key_(kRead(file_)) {}
+  // Throws an Error if the file is unusable. For a proxy or a monitor, name the cluster key's.
+  explicit KeyWatch(const std::filesystem::path& file, KeyRole role = KeyRole::kCluster)
+      : file_(key_file_for(file, role)), role_(role), read_version_(version()), key_(read()) {}
 
   [[nodiscard]] const Content& key() const { return key_; }
   // Why the file as it is now was ignored, or empty.
@@ -38,8 +38,8 @@ class KeyWatch {
     if (!replaced && problem_.empty()) return false;
     const std::string old_problem = std::exchange(problem_, {});
     try {
-      Content latest = kRead(file_);
-      if constexpr (std::same_as<Content, Keyring>) require_successor(latest);
+      Content latest = read();
+      if constexpr (std::same_as<Content, RoleKeys>) require_successor(latest);
       key_ = std::move(latest);
     } catch (const Error& error) {
       problem_ = error.what();
@@ -50,9 +50,17 @@ class KeyWatch {
  private:
   using Version = std::tuple<ino_t, time_t, long>;
 
-  void require_successor(const Keyring& latest) const {
+  [[nodiscard]] Content read() const {
+    if constexpr (std::same_as<Content, RoleKeys>) {
+      return read_role_keys(file_, role_);
+    } else {
+      return read_principal_key(file_);
+    }
+  }
+
+  void require_successor(const RoleKeys& latest) const {
     // A running server would take the state of one cluster into the other.
-    if (latest.cluster() != key_.cluster()) {
+    if (latest.cluster != key_.cluster) {
       throw Error("{} is now the key of another cluster, which takes a restart", file_.string());
     }
     if (latest.keys.front().epoch < key_.keys.front().epoch) {
@@ -69,13 +77,14 @@ class KeyWatch {
   }
 
   std::filesystem::path file_;
+  KeyRole role_;
   Version read_version_;
   Content key_;
   std::string problem_;
   Instant next_look_;
 };
 
-using KeyringWatch = KeyWatch<Keyring, read_keyring>;
-using PrincipalKeyWatch = KeyWatch<PrincipalKey, read_principal_key>;
+using KeyringWatch = KeyWatch<RoleKeys>;
+using PrincipalKeyWatch = KeyWatch<PrincipalKey>;
 
 }  // namespace tidelock::seal

@@ -11,22 +11,31 @@ KeyId id_of(const PublicKey& sequencers) {
   return {derive({}, "key id", {bytes_of(sequencers)})[0].value};
 }
 
-}  // namespace
+// The last word of a key that has roles. The other 192 bits are random.
+constexpr std::uint64_t kRolesMark = 0x3176'7365'6c6f'7221;
 
-Key ClusterKey::principal_secret(nopaxos::Credential credential) const {
-  return derive(secret, "principal", {bytes_of(credential)});
+Key new_cluster_secret(Roles roles) {
+  Key secret = random_key();
+  if (roles == Roles::kWith) secret.back() = {kRolesMark};
+  return secret;
 }
 
-KeyPair ClusterKey::sequencer_identity() const { return KeyPair(derive(secret, "sequencer")); }
+}  // namespace
+
+bool ClusterKey::has_roles() const { return secret.back().value == kRolesMark; }
+
+KeyShare ClusterKey::share() const {
+  return KeyShare::whole(epoch, secret, has_roles(), retirement_proof());
+}
 
 RetirementProof ClusterKey::retirement_proof() const {
   const Key hash = derive(secret, "retired");
   return {hash[0].value, hash[1].value};
 }
 
-Keyring Keyring::generate() {
+Keyring Keyring::generate(Roles roles) {
   require_algorithms();
-  return {.keys = {{.epoch = 1, .secret = random_key()}},
+  return {.keys = {{.epoch = 1, .secret = new_cluster_secret(roles)}},
           .current = 1,
           .naming = random_key(),
           .made_at = floor<std::chrono::seconds>(std::chrono::system_clock::now())};
@@ -37,27 +46,26 @@ const ClusterKey* Keyring::find(Epoch epoch) const {
   return found == keys.end() ? nullptr : &*found;
 }
 
-const RetirementProof* Keyring::find_retired(Epoch epoch) const {
-  const Epoch oldest = keys.front().epoch;
-  if (epoch >= oldest || oldest - epoch > retired.size()) return nullptr;
-  return &retired[retired.size() - (oldest - epoch)];
-}
-
-bool Keyring::has(const ClusterKey& key) const {
-  return std::ranges::find(keys, key) != keys.end();
-}
-
 bool Keyring::once_issued(const PrincipalKey& key) const {
   const ClusterKey* source = find(key.epoch);
-  return (source != nullptr && source->principal_secret(key.credential) == key.secret) ||
+  return (source != nullptr && source->share().principal_secret(key.credential) == key.secret) ||
          std::ranges::count(former, id_of(key.sequencers)) > 0;
 }
 
 std::vector<KeyId> Keyring::lineage() const {
   std::vector<KeyId> ids = former;
-  for (const ClusterKey& key : keys) ids.push_back(id_of(key.sequencer_identity().public_key()));
+  for (const ClusterKey& key : keys) ids.push_back(id_of(key.share().sequencers));
   if (ids.size() > kMaxFormer) ids.erase(ids.begin(), ids.end() - kMaxFormer);
   return ids;
+}
+
+void Keyring::add_key() {
+  if (keys.back().has_roles()) return add_key_with_roles();
+  keys.push_back({keys.back().epoch + 1, new_cluster_secret(Roles::kWithout)});
+}
+
+void Keyring::add_key_with_roles() {
+  keys.push_back({keys.back().epoch + 1, new_cluster_secret(Roles::kWith)});
 }
 
 void Keyring::drop_older_keys() {
@@ -75,14 +83,21 @@ Fingerprint Keyring::fingerprint() const {
 
 Fingerprint Keyring::cluster() const { return {derive(naming, "cluster")[0].value}; }
 
-WordHash Keyring::secret_hash() const { return WordHash(derive(naming, "secrets")); }
-
 PrincipalKey Keyring::issue(nopaxos::Credential credential) const {
-  const ClusterKey& key = *find(current);
-  return {.epoch = current,
-          .credential = credential,
-          .secret = key.principal_secret(credential),
-          .sequencers = key.sequencer_identity().public_key()};
+  const KeyShare key = find(current)->share();
+  return {current, credential, key.principal_secret(credential).value(), key.sequencers};
+}
+
+Keyring::operator RoleKeys() const {
+  RoleKeys whole{.current = current,
+                 .naming = naming,
+                 .fingerprint = fingerprint(),
+                 .cluster = cluster(),
+                 .tokens_above = tokens_above,
+                 .grants_after_ms = grants_after_ms,
+                 .retired = retired};
+  for (const ClusterKey& key : keys) whole.keys.push_back(key.share());
+  return whole;
 }
 
 }  // namespace tidelock::seal

@@ -1,4 +1,4 @@
-// The two kinds of key that people handle. Every other key is derived from these.
+// The cluster key. Every other key is derived from it.
 #pragma once
 
 #include <chrono>
@@ -8,10 +8,9 @@
 
 #include "protocol/batch.h"
 #include "seal/crypto.h"
+#include "seal/role_keys.h"
 
 namespace tidelock::seal {
-
-using Epoch = std::uint32_t;  // Counts rotations of the cluster key, from 1.
 
 // The credential of the principal that a new cluster starts with.
 inline constexpr nopaxos::Credential kFirstCredential{1};
@@ -19,32 +18,19 @@ inline constexpr nopaxos::Credential kFirstCredential{1};
 // Names a cluster key. It is a hash of the public half, which every key made from it has.
 using KeyId = Opaque<struct KeyIdTag>;
 
-// What a client holds. It cannot pass for a server's key, or for another principal's.
-struct PrincipalKey {
-  Epoch epoch = 0;
-  nopaxos::Credential credential;
-  Key secret{};
-  PublicKey sequencers{};  // Tells real sequencers from other holders of this key.
-
-  friend bool operator==(const PrincipalKey&, const PrincipalKey&) = default;
-};
-
-// Shows a holder of one cluster key that it is retired. It is a secret of that key's holders until
-// then, and true for ever after, so it may be sent in the clear and repeated.
-using RetirementProof = Opaque128<struct RetirementProofTag>;
-
 struct ClusterKey {
   Epoch epoch = 0;
   Key secret{};
 
-  [[nodiscard]] Key principal_secret(nopaxos::Credential credential) const;
-  [[nodiscard]] KeyPair sequencer_identity() const;
+  // Whether role keys can be made from it. Release 0.2.0 cannot use such a key.
+  [[nodiscard]] bool has_roles() const;
+  [[nodiscard]] KeyShare share() const;
   [[nodiscard]] RetirementProof retirement_proof() const;
 
   friend bool operator==(const ClusterKey&, const ClusterKey&) = default;
 };
 
-using Fingerprint = Opaque<struct FingerprintTag>;  // Tells rings apart, and reveals nothing.
+enum class Roles : bool { kWithout, kWith };
 
 // What servers and operators hold. They accept every key on the ring, and seal with the current
 // one. So a rotation is three changes, each made everywhere before the next: add a key, make it
@@ -68,23 +54,24 @@ struct Keyring {
   std::vector<RetirementProof> retired;  // Of the epochs just before `keys`. Oldest first.
 
   // For a new cluster.
-  static Keyring generate();
+  static Keyring generate(Roles roles = Roles::kWith);
+
+  // NOLINTNEXTLINE(google-explicit-constructor): it serves wherever a role's keys do.
+  operator RoleKeys() const;
 
   [[nodiscard]] const ClusterKey* find(Epoch epoch) const;
-  [[nodiscard]] const RetirementProof* find_retired(Epoch epoch) const;
-  // A rotation that begins again from an old file gives another key the same epoch.
-  [[nodiscard]] bool has(const ClusterKey& key) const;
   [[nodiscard]] PrincipalKey issue(nopaxos::Credential credential) const;
   [[nodiscard]] bool once_issued(const PrincipalKey& key) const;  // It may be dead by now.
   [[nodiscard]] std::vector<KeyId> lineage() const;  // What `former` would be with no key left.
   [[nodiscard]] Fingerprint fingerprint() const;
-  [[nodiscard]] Fingerprint cluster() const;   // Tells clusters apart. No rotation changes it.
-  [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
+  [[nodiscard]] Fingerprint cluster() const;  // Tells clusters apart. No rotation changes it.
 
   // The three changes.
-  void add_key() { keys.push_back({keys.back().epoch + 1, random_key()}); }
+  void add_key();  // It has roles if the last one has.
   void use_newest_key() { current = keys.back().epoch; }
   void drop_older_keys();
+
+  void add_key_with_roles();  // In place of the first change, once no server is of release 0.2.0.
 
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };

@@ -15,9 +15,9 @@ static_assert(wire::kMaxMessage + sizeof(RunId) <= PeerChannel::kFullPlain);
 // No key has it. Such a run opens nothing, and only shows when its process was last heard.
 constexpr Epoch kDeadEpoch = 0;
 
-Key run_key(const ClusterKey& cluster, const PeerHeader& header) {
+Key run_key(const Key& link_secret, const PeerHeader& header) {
   const std::array<std::uint64_t, 3> run{header.prefix.id, header.salt, header.from};
-  return derive(cluster.secret, "peer", {bytes_of(run)});
+  return derive(link_secret, "peer", {bytes_of(run)});
 }
 
 Nonce nonce(const PeerHeader& header) { return {.lane = header.to, .counter = header.counter}; }
@@ -28,25 +28,34 @@ Epoch oldest_epoch(const PeerHeader& header) {
 
 }  // namespace
 
-PeerChannel::PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self)
+PeerChannel::PeerChannel(RoleKeys keyring, std::optional<nopaxos::Node> self)
     : own_{.prefix = {.kind = Kind::kPeer, .id = random_word()},
            .salt = random_word(),
            .from = party(self)} {
   rekey(std::move(keyring));
 }
 
-void PeerChannel::rekey(Keyring keyring) {
+void PeerChannel::rekey(RoleKeys keyring) {
   for (auto& runs : runs_) {
     for (Run& run : runs) {
-      const ClusterKey* key = keyring_.find(run.epoch);
+      const KeyShare* key = keyring_.find(run.epoch);
       if (key == nullptr || !keyring.has(*key)) run.epoch = kDeadEpoch;
     }
   }
   keyring_ = std::move(keyring);
-  cluster_ = keyring_.cluster();
+  if (gives_orders(own_.from))
+    own_.from = keyring_.role == KeyRole::kMonitor ? kMonitor : kOperator;
   own_.epoch = keyring_.current;
   own_.older_keys = keyring_.current - keyring_.keys.front().epoch;
-  own_key_ = run_key(*keyring_.find(keyring_.current), own_);
+  own_keys_ = {};
+}
+
+const Key* PeerChannel::link_secret(const KeyShare& key, Party one, Party other) {
+  const bool proxy = is_proxy(one) || is_proxy(other);
+  const bool monitor = one == kMonitor || other == kMonitor;
+  if (proxy && monitor) return &key.readers;
+  const std::optional<Key>& secret = proxy ? key.proxies : monitor ? key.monitors : key.servers;
+  return secret ? &*secret : nullptr;
 }
 
 PeerChannel::Party PeerChannel::party(std::optional<nopaxos::Node> node) {
@@ -56,7 +65,7 @@ PeerChannel::Party PeerChannel::party(std::optional<nopaxos::Node> node) {
 }
 
 std::optional<nopaxos::Node> PeerChannel::node(Party party) {
-  if (party == kOperator) return std::nullopt;
+  if (gives_orders(party)) return std::nullopt;
   if (party >= kFirstProxy) return nopaxos::proxy_node(party - kFirstProxy);
   return party < nopaxos::kMaxReplicas ? nopaxos::replica_node(party)
                                        : nopaxos::sequencer_node(party - nopaxos::kMaxReplicas);
@@ -72,7 +81,7 @@ std::vector<nopaxos::Node> PeerChannel::heard_lately(Instant now) const {
 }
 
 void PeerChannel::seal(nopaxos::Node to, ByteView message, Bytes& out, ByteView extension) {
-  if (own_.from != kOperator) return seal_to(party(to), message, out);
+  if (!gives_orders(own_.from)) return seal_to(party(to), message, out);
   Bytes padded;
   for (const ByteView part : {message, extension}) {
     wire::put_varint(padded, part.size());
@@ -86,8 +95,9 @@ void PeerChannel::seal_for_replicas(ByteView message, Bytes& out) {
   seal_to(kAllReplicas, message, out);
 }
 
-void PeerChannel::seal_for_operator(RunId run, ByteView message, Bytes& out) {
-  seal_to(kOperator, Bytes(bytes_of(run)).append(message), out);
+void PeerChannel::seal_for_operator(const FromPeer& order, ByteView message, Bytes& out) {
+  seal_to(order.from_monitor ? kMonitor : kOperator, Bytes(bytes_of(order.run)).append(message),
+          out);
 }
 
 void PeerChannel::seal_to(Party to, ByteView plain, Bytes& out) {
@@ -95,7 +105,13 @@ void PeerChannel::seal_to(Party to, ByteView plain, Bytes& out) {
   PeerHeader header = own_;
   header.to = to;
   header.counter = ++sent_[to];
-  encrypt(own_key_, nonce(header), bytes_of(header), plain, out);
+  std::optional<Key>& key = own_keys_[to];
+  if (!key) {
+    const Key* secret = link_secret(*keyring_.find(keyring_.current), own_.from, to);
+    check(secret != nullptr, "a process has the keys of its role");
+    key = run_key(*secret, own_);
+  }
+  encrypt(*key, nonce(header), bytes_of(header), plain, out);
 }
 
 std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, Instant now,
@@ -106,14 +122,15 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
     auto complaint = read_rejection(datagram);
     if (!complaint || prefix->id != own_.prefix.id) return Dropped{Drop::kMisdirected};
     note_proofs(datagram);
-    if (own_.from != kOperator) return Dropped{Drop::kMisdirected};
-    complaint->is_behind = datagram.substr(sizeof(Rejection)) == bytes_of(cluster_);
+    if (!gives_orders(own_.from)) return Dropped{Drop::kMisdirected};
+    complaint->is_behind = datagram.substr(sizeof(Rejection)) == bytes_of(keyring_.cluster);
     return *complaint;
   }
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
 
   const auto header = peek<PeerHeader>(datagram);
-  if (!header || prefix->kind != Kind::kPeer || header->from > kOperator) {
+  if (!header || prefix->kind != Kind::kPeer ||
+      (header->from > kOperator && header->from != kMonitor)) {
     return Dropped{Drop::kMalformed};
   }
   const bool for_all = header->to == kAllReplicas && own_.from < nopaxos::kMaxReplicas;
@@ -134,10 +151,11 @@ Dropped PeerChannel::turn_away(const PeerHeader& header, ByteView datagram, Drop
       if (proof != nullptr) proofs += bytes_of(*proof);
     }
   }
-  if (why == Drop::kReplayed || (header.from != kOperator && proofs.empty())) return {why};
+  if (why == Drop::kReplayed || (!gives_orders(header.from) && proofs.empty())) return {why};
   // Another cluster's epochs say nothing of its key. A forger gains nothing by naming ours.
   const bool is_behind = header.epoch > keyring_.keys.back().epoch;
-  return rejector_.reject(datagram, why, now, is_behind ? bytes_of(cluster_) : ByteView(proofs));
+  return rejector_.reject(datagram, why, now,
+                          is_behind ? bytes_of(keyring_.cluster) : ByteView(proofs));
 }
 
 void PeerChannel::note_proofs(ByteView rejection) {
@@ -145,8 +163,8 @@ void PeerChannel::note_proofs(ByteView rejection) {
   for (std::size_t i = 0; i < Keyring::kMaxKeys; ++i) {
     const ByteView proof = in.take(sizeof(RetirementProof));
     if (!in.ok()) return;
-    for (const ClusterKey& key : keyring_.keys) {
-      if (!equal_in_constant_time(proof, bytes_of(key.retirement_proof()))) continue;
+    for (const KeyShare& key : keyring_.keys) {
+      if (!key.is_retired_by(proof)) continue;
       retired_below_ = std::max(retired_below_, key.epoch + 1);
     }
   }
@@ -154,7 +172,7 @@ void PeerChannel::note_proofs(ByteView rejection) {
 
 std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView datagram,
                                               Instant now, Bytes& plain) {
-  const ClusterKey* cluster = keyring_.find(header.epoch);
+  const KeyShare* cluster = keyring_.find(header.epoch);
   if (!cluster || header.epoch == kDeadEpoch || header.epoch < retired_below_)
     return Drop::kUnknownEpoch;
   std::vector<Run>& runs = runs_[header.from];
@@ -162,10 +180,14 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
     return each.id == header.prefix.id && each.salt == header.salt && each.epoch == header.epoch;
   });
   const bool known = run != runs.end();
-  const Key key = known ? run->key : run_key(*cluster, header);
+  const Key* secret = known ? nullptr : link_secret(*cluster, header.from, own_.from);
+  if (!known && secret == nullptr) return Drop::kForged;
+  const Key key = known ? run->key : run_key(*secret, header);
   if (!decrypt(key, nonce(header), sizeof header, datagram, plain)) return Drop::kForged;
 
-  retired_below_ = std::max(retired_below_, oldest_epoch(header));
+  // A lesser key's word could end a rotation early, and cut off all who still use the old key.
+  const bool is_lesser = cluster->has_roles && (is_proxy(header.from) || header.from == kMonitor);
+  if (!is_lesser) retired_below_ = std::max(retired_below_, oldest_epoch(header));
 
   // It would let in clients of a key that we have retired. One that we have heard all along is from
   // before the retirement, and `retire-cluster-key` waits for those: see heard_lately().
@@ -173,12 +195,12 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
   const auto heard_all_along = [&](const Run& each) {
     return each.id == header.prefix.id && each.salt == header.salt && !each.is_away(now);
   };
-  if (has_old_file && header.from != kOperator && own_.from != kOperator &&
+  if (has_old_file && !gives_orders(header.from) && !gives_orders(own_.from) &&
       std::ranges::none_of(runs, heard_all_along)) {
     return Drop::kUnknownEpoch;
   }
   // Its file is from before our key, so it could open no answer but the proof of the retirement.
-  if (has_old_file && header.from == kOperator && header.epoch < own_.epoch) {
+  if (has_old_file && gives_orders(header.from) && header.epoch < own_.epoch) {
     return Drop::kUnknownEpoch;
   }
   if (!known) {
@@ -198,11 +220,12 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
 std::variant<FromPeer, Dropped, Complaint> PeerChannel::unwrap(const PeerHeader& header,
                                                                ByteView plain) const {
   wire::Cursor in(plain);
-  if (header.to == kOperator && in.fixed() != own_.prefix.id) return Dropped{Drop::kMisdirected};
-  const ByteView message = header.from == kOperator ? in.take(in.varint()) : in.rest();
-  const ByteView extension = header.from == kOperator ? in.take(in.varint()) : ByteView();
+  if (gives_orders(header.to) && in.fixed() != own_.prefix.id) return Dropped{Drop::kMisdirected};
+  const ByteView message = gives_orders(header.from) ? in.take(in.varint()) : in.rest();
+  const ByteView extension = gives_orders(header.from) ? in.take(in.varint()) : ByteView();
   if (!in.ok()) return Dropped{Drop::kMalformed};
-  return FromPeer{node(header.from), RunId{header.prefix.id}, message, extension};
+  return FromPeer{node(header.from), RunId{header.prefix.id}, message, extension,
+                  header.from == kMonitor};
 }
 
 }  // namespace tidelock::seal

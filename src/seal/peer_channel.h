@@ -22,15 +22,19 @@ namespace tidelock::seal {
 using RunId = Opaque<struct RunIdTag>;
 
 struct FromPeer {
-  std::optional<nopaxos::Node> from;  // Nothing if it is from an operator.
+  std::optional<nopaxos::Node> from;  // Nothing if it is from an operator or a monitor.
   RunId run;
   ByteView message;
-  ByteView extension{};  // Only from an operator.
+  ByteView extension{};  // Only from those two.
+  bool from_monitor = false;
 };
 
 // Seals and opens what holders of the cluster key say to each other: servers, and operators (the
 // controller and the command line). It needs no handshake. Each channel seals under a key of its
 // own, derived from a random salt, so nonces cannot repeat whatever is restarted or restored.
+//
+// A link with a proxy or a monitor is sealed under that role's secret, so neither can make a
+// datagram that a replica, a sequencer or an operator takes for any other role's.
 //
 // Use it from one thread. The seal functions append one datagram to `out`, and take a message of at
 // most wire::kMaxMessage.
@@ -41,8 +45,8 @@ class PeerChannel {
   // Between two servers a message may be this long, since nothing is put around it.
   static constexpr std::size_t kFullPlain = wire::kMaxDatagram - sizeof(PeerHeader) - kTagSize;
 
-  // `self` is nothing for an operator.
-  PeerChannel(Keyring keyring, std::optional<nopaxos::Node> self);
+  // `self` is nothing for an operator or a monitor, which differ only by their keys.
+  PeerChannel(RoleKeys keyring, std::optional<nopaxos::Node> self);
   PeerChannel(PeerChannel&&) = default;  // A copy would repeat nonces.
 
   // An operator's datagram is padded to the full size, so that no one answer can amplify it. The
@@ -51,12 +55,12 @@ class PeerChannel {
   // One datagram that every replica accepts.
   void seal_for_replicas(ByteView message, Bytes& out);
   // Only that run of the operator's program accepts it.
-  void seal_for_operator(RunId run, ByteView message, Bytes& out);
+  void seal_for_operator(const FromPeer& order, ByteView message, Bytes& out);
 
   // The message points into `plain`. Only an operator is given a Complaint.
   std::variant<FromPeer, Dropped, Complaint> open(ByteView datagram, Instant now, Bytes& plain);
 
-  void rekey(Keyring keyring);
+  void rekey(RoleKeys keyring);
   // All keys before this one are retired. It is past our file's oldest if a peer has said so.
   [[nodiscard]] Epoch oldest_key() const {
     return std::max(keyring_.keys.front().epoch, retired_below_);
@@ -65,7 +69,7 @@ class PeerChannel {
   // The servers that a retirement would not cut off now, so it must wait for them to have the file.
   [[nodiscard]] std::vector<nopaxos::Node> heard_lately(Instant now) const;
 
-  // A node, an operator or all replicas, as a header names them.
+  // A node, an operator, a monitor or all replicas, as a header names them.
   using Party = std::uint8_t;
   static Party party(std::optional<nopaxos::Node> node);
 
@@ -73,6 +77,7 @@ class PeerChannel {
   static constexpr Party kFirstProxy = nopaxos::kMaxReplicas + nopaxos::kMaxSequencers;
   static constexpr Party kOperator = kFirstProxy + nopaxos::kMaxProxies;
   static constexpr Party kAllReplicas = kOperator + 1;
+  static constexpr Party kMonitor = kAllReplicas + 1;
   static constexpr std::size_t kMaxRunsPerSender = 16;
 
   // What we have heard from one other channel under one cluster key.
@@ -89,6 +94,9 @@ class PeerChannel {
   };
 
   static std::optional<nopaxos::Node> node(Party party);
+  static bool is_proxy(Party party) { return party >= kFirstProxy && party < kOperator; }
+  static bool gives_orders(Party party) { return party == kOperator || party == kMonitor; }
+  static const Key* link_secret(const KeyShare& key, Party one, Party other);  // Null if not ours.
 
   void seal_to(Party to, ByteView plain, Bytes& out);
   std::optional<Drop> authenticate(const PeerHeader& header, ByteView datagram, Instant now,
@@ -97,13 +105,12 @@ class PeerChannel {
   void note_proofs(ByteView rejection);
   std::variant<FromPeer, Dropped, Complaint> unwrap(const PeerHeader& header, ByteView plain) const;
 
-  Keyring keyring_;
-  Fingerprint cluster_;
+  RoleKeys keyring_;
   Epoch retired_below_ = 0;  // By a peer's word or proof. Our file may be an old copy.
   PeerHeader own_;           // The fields that all our datagrams share.
-  Key own_key_{};
-  std::array<std::uint64_t, kAllReplicas + 1> sent_{};  // By destination.
-  std::array<std::vector<Run>, kOperator + 1> runs_;    // By sender.
+  std::array<std::optional<Key>, kMonitor + 1> own_keys_;  // By destination, once used.
+  std::array<std::uint64_t, kMonitor + 1> sent_{};         // By destination.
+  std::array<std::vector<Run>, kMonitor + 1> runs_;        // By sender.
   Rejector rejector_;
 };
 

@@ -32,10 +32,12 @@ ReadPath::ReadPath(const Settings& settings, SessionNumber session, Network& net
 
 // ---- From the frontends
 
-RequestCounts ReadPath::submit(const ByPriority<ByteView>& requests, Events& events) {
+RequestCounts ReadPath::submit(const ByPriority<ByteView>& requests, OperatorWrites operator_writes,
+                               Events& events) {
   client_called_ |= !requests.urgent.empty();
-  if (!queue_.push(Priority::kUrgent, requests.urgent)) events.count(Event::kMessageDropped);
-  if (!split(requests.ordinary)) events.count(Event::kMessageDropped);
+  if (!queue_.push(Priority::kUrgent, requests.urgent, operator_writes))
+    events.count(Event::kMessageDropped);
+  if (!split(requests.ordinary, operator_writes)) events.count(Event::kMessageDropped);
   const Receipt receipt{queue_.pushed().ordinary, last_batch()};
   if (receipts_.empty() || receipts_.back() != receipt) receipts_.push_back(receipt);
   return {.ordinary = finished_receipts_ + receipts_.size(), .urgent = queue_.pushed().urgent};
@@ -50,7 +52,7 @@ RequestCounts ReadPath::finished() {
   return {.ordinary = finished_receipts_, .urgent = answered.urgent};
 }
 
-bool ReadPath::split(ByteView ordinary) {
+bool ReadPath::split(ByteView ordinary, OperatorWrites operator_writes) {
   bool queued = true;
   std::size_t to_log = 0;  // Bytes at the start of `ordinary`.
   for_each_request(ordinary, [&](const Request& request, ByteView encoded) {
@@ -59,12 +61,13 @@ bool ReadPath::split(ByteView ordinary) {
       writers_.add(request.caller.connection);
     } else if (takes(request)) {
       add(encoded);
-      if (to_log > 0) queued &= queue_.push(Priority::kOrdinary, ordinary.substr(0, to_log));
+      if (to_log > 0)
+        queued &= queue_.push(Priority::kOrdinary, ordinary.substr(0, to_log), operator_writes);
       return ordinary.remove_prefix(std::exchange(to_log, 0) + encoded.size());
     }
     to_log += encoded.size();
   });
-  return queue_.push(Priority::kOrdinary, ordinary) && queued;
+  return queue_.push(Priority::kOrdinary, ordinary, operator_writes) && queued;
 }
 
 // An idle cluster's lease time is up to one long tick old. A logged read brings it up to date.

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/read_messages.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 
-bool RequestQueue::push(Priority priority, ByteView requests) {
+bool RequestQueue::push(Priority priority, ByteView requests, OperatorWrites operator_writes) {
   Lane& lane = lanes_[priority];
   if (lane.waiting().size() > kMaxLaneBytes) return false;
   std::size_t valid = 0;  // Bytes.
@@ -15,6 +16,10 @@ bool RequestQueue::push(Priority priority, ByteView requests) {
     Request request;
     wire::get(in, request);
     if (!in.ok() || request.body.size() > kMaxRequestBody) break;
+    if (request.caller.credential == kOperatorCredential &&
+        operator_writes == OperatorWrites::kRefused && !is_read(request.body)) {
+      break;
+    }
     const std::size_t end = requests.size() - in.rest().size();
     lane.sizes.push_back(end - std::exchange(valid, end));
   }

@@ -25,7 +25,7 @@ using Charter = storage::ClusterId;
                                       std::uint8_t replica);
 
 // Throws Error if the keys were made for a cluster with a predecessor that `config` lacks.
-void require_predecessor_of(const seal::Keyring& keyring, const config::Config& config);
+void require_predecessor_of(const seal::RoleKeys& keyring, const config::Config& config);
 
 inline constexpr std::string_view kCharterRule =
     "cluster_id, the number of replicas and [predecessor] must be the same on all servers, and as "

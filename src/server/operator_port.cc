@@ -15,7 +15,8 @@ net::Address local_address(const std::optional<net::Address>& chosen, AddressBoo
 }
 
 bool suits_role(const Report& report, nopaxos::Role role) {
-  if (std::holds_alternative<MembersReport>(report)) return true;
+  // Commands act on the list of members, so a proxy's key must not be enough to invent one.
+  if (std::holds_alternative<MembersReport>(report)) return role != nopaxos::Role::kProxy;
   return std::holds_alternative<SequencerReport>(report) == (role == nopaxos::Role::kSequencer) &&
          std::holds_alternative<ProxyReport>(report) == (role == nopaxos::Role::kProxy);
 }

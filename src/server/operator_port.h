@@ -44,7 +44,7 @@ class OperatorPort {
   [[nodiscard]] AddressBook& addresses() { return addresses_; }
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
   [[nodiscard]] const Drops& drops() const { return drops_; }
-  [[nodiscard]] const seal::Keyring& keyring() const { return keys_.key(); }
+  [[nodiscard]] const seal::RoleKeys& keyring() const { return keys_.key(); }
   [[nodiscard]] seal::Epoch oldest_key() const { return channel_.oldest_key(); }
   [[nodiscard]] std::optional<seal::Complaint> take_complaint();
 

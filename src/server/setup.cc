@@ -23,7 +23,9 @@ Setup::Setup(const Invocation& given)
       config(config::with_members(config::load(given.config_file), given.members)),
       address(address_of(given.member, config).resolve()),
       charter(charter_of(config)),
-      keys(config.cluster_key) {
+      keys(config.cluster_key, given.member.role == Member::Role::kProxy
+                                   ? seal::KeyRole::kProxy
+                                   : seal::KeyRole::kCluster) {
   require_predecessor_of(keys.key(), config);
   if (!given.fault_board.empty()) net::count_spinning_on(board.emplace(given.fault_board));
   ::prctl(PR_SET_NAME, "tidelock");  // Not "exe", if it was started through /proc.
@@ -45,8 +47,8 @@ Intake Setup::peer_intake() const {
   return {faults(), station_of(self()), 0, locate, net::Inbox::for_trains()};
 }
 
-ProcessReport Setup::report(const Drops& drops, const seal::Keyring& keyring) const {
-  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint(), drops,
+ProcessReport Setup::report(const Drops& drops, const seal::RoleKeys& keyring) const {
+  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint, drops,
           this_build()};
 }
 

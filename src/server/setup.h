@@ -33,7 +33,7 @@ struct Setup {
   [[nodiscard]] Member self() const { return invocation.member; }
   [[nodiscard]] const net::FaultBoard* faults() const { return board ? &*board : nullptr; }
   [[nodiscard]] Intake peer_intake() const;  // For `address`.
-  [[nodiscard]] ProcessReport report(const Drops& drops, const seal::Keyring& keyring) const;
+  [[nodiscard]] ProcessReport report(const Drops& drops, const seal::RoleKeys& keyring) const;
 
   Invocation invocation;
   config::Config config;

@@ -25,7 +25,7 @@ struct World {
     sequencer.seal_for_replicas("stamp", genuine.emplace_back());
     tool.seal(nopaxos::replica_node(0), "status?", genuine.emplace_back());
     const auto asked = std::get<FromPeer>(replica.open(genuine.back(), now, plain));
-    replica.seal_for_operator(asked.run, "fine", genuine.emplace_back());
+    replica.seal_for_operator(asked, "fine", genuine.emplace_back());
 
     earn_welcome(newcomer);
     earn_challenge(newcomer);

@@ -14,6 +14,14 @@ void run(Input& input) try {
   if (input.ConsumeBool()) {
     seal::PeerChannel(seal::parse_keyring(damaged(to_text(keyring), input)), std::nullopt)
         .seal({}, "", datagram);
+  } else if (input.ConsumeBool()) {
+    static const seal::Keyring with_roles = seal::Keyring::generate();
+    static const Bytes proxy = to_text(with_roles, seal::KeyRole::kProxy);
+    static const Bytes monitor = to_text(with_roles, seal::KeyRole::kMonitor);
+    const auto keys = seal::parse_role_keys(damaged(input.ConsumeBool() ? proxy : monitor, input));
+    const bool is_proxy = keys.role == seal::KeyRole::kProxy;
+    seal::PeerChannel(keys, is_proxy ? std::optional(nopaxos::proxy_node(0)) : std::nullopt)
+        .seal({}, "", datagram);
   } else {
     seal::ClientChannel(seal::parse_principal_key(damaged(principal, input))).hello(datagram);
   }

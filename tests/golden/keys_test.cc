@@ -34,7 +34,7 @@ TEST(Golden, WhatIsDerivedFromKeysAndTheConfiguration) {
   out.add("cluster", ring.cluster());
   out.add("lineage", ring.lineage());
   out.add("retirement_proof", ring.keys[0].retirement_proof());
-  out.add("secret_hash", ring.secret_hash()(1));
+  out.add("secret_hash", seal::RoleKeys(ring).secret_hash()(1));
 
   // A file without [limits] has the defaults, so the charter depends on those too.
   config::Config config{.cluster_id = "golden"};

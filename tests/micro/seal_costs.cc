@@ -30,7 +30,7 @@ void measure_secrets(const Keyring& keyring) {
   };
   const Bytes renew = write(leases::Renew{{{5'000'000}, {1}}});
   const Bytes acquire = write(leases::Acquire{"machine/123456", {1}, {10s, 1, Bytes(32, 'v')}});
-  const WordHash aes = keyring.secret_hash();
+  const WordHash aes = RoleKeys(keyring).secret_hash();
   const auto hmac = [&](std::uint64_t secret) {
     return derive(keyring.naming, "secret", {bytes_of(secret)})[0].value;
   };

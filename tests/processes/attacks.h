@@ -14,6 +14,13 @@ inline Bytes with_bit_flipped(Bytes datagram, std::size_t at) {
   return datagram;
 }
 
+template <class Variant>
+std::vector<Variant> one_of_each() {
+  return []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
+    return std::vector<Variant>{Variant(std::in_place_index<kIndex>)...};
+  }(std::make_index_sequence<std::variant_size_v<Variant>>{});
+}
+
 class Attacks : public Running {
  protected:
   void SetUp() override {

@@ -8,13 +8,6 @@
 namespace tidelock::server {
 namespace {
 
-template <class Variant>
-std::vector<Variant> one_of_each() {
-  return []<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
-    return std::vector<Variant>{Variant(std::in_place_index<kIndex>)...};
-  }(std::make_index_sequence<std::variant_size_v<Variant>>{});
-}
-
 TEST_F(Attacks, NoMessageOrOrderPassesUnderAnotherKeyOrTamperedWith) {
   const seal::Keyring ours = seal::read_keyring(config.cluster_key);
   const seal::Keyring another_clusters = seal::Keyring::generate();

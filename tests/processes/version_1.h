@@ -13,7 +13,7 @@ namespace tidelock::server {
 // Makes the files, keys and disks as the previous release's `init --first` does.
 inline void init_at_version_1(const config::Path& file, const config::Config& config) {
   create_config(file, config);
-  create_cluster_key(config);
+  create_cluster_key(config, seal::Roles::kWithout);
   create_client_key(config);
   for (std::size_t index = 0; index < config.replicas.size(); ++index) {
     const storage::PosixDisk::Options options = disk_options(config, index);

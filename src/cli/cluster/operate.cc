@@ -23,7 +23,7 @@ struct Status {
   static Exit run(const Options& options) {
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+    const seal::RoleKeys keyring = seal::read_keyring(config.cluster_key);
     const ClusterStatus status =
         monitor::Prober(config, keyring, kProbeTimeout).survey(admin, kSurveyPatience);
     const monitor::Busiest busiest =
@@ -37,10 +37,11 @@ struct Status {
   // Frontends know principals by number. Their names take a read through the log.
   static std::vector<leases::Principal> principals_of(const ClusterStatus& status,
                                                       const config::Config& config,
-                                                      const seal::Keyring& keyring) {
+                                                      const seal::RoleKeys& keyring) {
     constexpr Millis kTimeout = 1s;
     if (!status.serving() || monitor::busiest_in(status, {}).empty()) return {};
-    auto all = api::Administrator(config, keyring, kTimeout).list();
+    auto all =
+        api::Administrator(config, keyring.issue_for_reading(leases::kOperator), kTimeout).list();
     return all ? std::move(all).value() : std::vector<leases::Principal>();
   }
 };

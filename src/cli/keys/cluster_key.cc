@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/operator.h"
+#include "admin/role_key_files.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
@@ -39,6 +40,8 @@ class Rollout {
   Exit guard(const Options& options, std::string_view then, const std::function<Exit()>& steps) {
     config_ = options.load_cluster();
     keyring = in_file_ = seal::read_keyring(config_.cluster_key);
+    // An earlier step may have been interrupted before it came to them.
+    if (!server::role_key_files(config_).empty()) server::write_role_keys(config_);
     try {
       return steps();
     } catch (const std::runtime_error& error) {
@@ -61,6 +64,7 @@ class Rollout {
     if (!seal::write_key_file(file, to_text(keyring), unchanged)) return false;
     in_file_ = keyring;
     saved_ = true;
+    server::write_role_keys(config_);
     return true;
   }
 
@@ -74,12 +78,15 @@ class Rollout {
   [[nodiscard]] bool may_step() { return reaches_all() || (force && !saved_); }
 
   [[nodiscard]] Exit blame_laggards(const Options& options, std::string_view then) const {
+    const bool has_proxy_key = !config_.proxies.empty() && keyring.keys.front().has_roles();
+    const char* for_proxies = has_proxy_key ? " (to a proxy's, proxy.key)" : "";
     return fail(
         options, saved_ ? Exit::kUnknown : Exit::kUnavailable,
-        fmt::format("{}; waiting for {}. Start them, or copy {} to their machines{}. {}",
+        fmt::format("{}; waiting for {}. Start them, or copy {} to their machines{}{}. {}",
                     saved_ ? "the key file has changed" : "nothing was changed",
                     absl::StrJoin(laggards(status), ", "), config_.cluster_key.string(),
-                    saved_ ? "" : ", unless the last step of a rotation ran elsewhere", then));
+                    for_proxies, saved_ ? "" : ", unless the last step of a rotation ran elsewhere",
+                    then));
   }
   [[nodiscard]] Exit blame_overlap(const Options& options) const {
     return fail(options, saved_ ? Exit::kUnknown : Exit::kRefused,
@@ -146,6 +153,13 @@ struct Rotate : Rollout {
     return guard(options, kThenResume, [&] { return rotate(options); });
   }
 
+  // Until the upgrade is finalized, a server may go back to a release that knows no roles.
+  [[nodiscard]] bool is_finalized() const {
+    return std::ranges::any_of(status.replicas, [](const auto& replica) {
+      return replica && replica->config.version >= nopaxos::kVersion2;
+    });
+  }
+
   Exit rotate(const Options& options) {
     // The file's newest key may be the stolen one, and the later steps would keep it.
     if (const bool begun = keyring.keys.size() > 1; begun != resume) {
@@ -157,7 +171,7 @@ struct Rotate : Rollout {
     }
     if (!resume) {
       if (!may_step()) return blame_laggards(options, "Then run this command again");
-      keyring.add_key();
+      is_finalized() ? keyring.add_key_with_roles() : keyring.add_key();
       if (!save()) return blame_overlap(options);
     }
     if (keyring.current != keyring.keys.back().epoch) {
@@ -225,12 +239,42 @@ struct Retire : Rollout {
   }
 };
 
+struct WriteRoleKeys {
+  static void declare(CLI::App& app) {
+    app.footer(
+        "Writes proxy.key and monitor.key beside the cluster key. A proxy's or a monitor's "
+        "machine\n"
+        "needs only its own. `init`, `restore` and each step of a rotation write them too.");
+  }
+
+  static Exit run(const Options& options) {
+    const config::Config config = options.load_config();
+    if (!seal::read_keyring(config.cluster_key).keys.front().has_roles()) {
+      return fail(options, Exit::kRefused,
+                  "no role key can be made while a cluster key from before `tidelock upgrade "
+                  "finalize` is in force. Finalize, and then rotate the cluster key and retire the "
+                  "old one; see docs/security.md");
+    }
+    server::write_role_keys(config);
+    std::vector<std::string> files;
+    for (const seal::KeyRole role : server::kLesserRoles) {
+      files.push_back(seal::role_key_file(config.cluster_key, role));
+      if (seal::is_role_key_file(files.back(), role)) continue;
+      return fail(options, Exit::kRefused,
+                  fmt::format("{} is not a {}'s key, so it was left alone; move it away",
+                              files.back(), name(role)));
+    }
+    return answer(options, {{"files", files}}, "wrote " + absl::StrJoin(files, " and "));
+  }
+};
+
 }  // namespace
 
 void add_cluster_key(Commands& commands) {
   commands.add<Rotate>("rotate-cluster-key", "Move the servers to a new cluster key");
   commands.add<Retire>("retire-cluster-key",
                        "Stop accepting the old one, and all keys made from it");
+  commands.add<WriteRoleKeys>("write-role-keys", "Write the keys for proxies and monitors again");
 }
 
 }  // namespace tidelock::cli

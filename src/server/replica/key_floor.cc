@@ -12,8 +12,8 @@ constexpr storage::Lane kLane = storage::Lane::kPreparation;
 
 }  // namespace
 
-KeyFloor::KeyFloor(storage::Disk& disk, const seal::Keyring& keyring)
-    : disk_(disk), prefix_(fmt::format("cluster-{:016x}-oldest-key-", keyring.cluster().value)) {
+KeyFloor::KeyFloor(storage::Disk& disk, const seal::RoleKeys& keyring)
+    : disk_(disk), prefix_(fmt::format("cluster-{:016x}-oldest-key-", keyring.cluster.value)) {
   for (const std::string& file : disk.files()) {
     if (!file.starts_with(prefix_)) continue;
     seal::Epoch epoch = 0;
@@ -27,14 +27,14 @@ KeyFloor::KeyFloor(storage::Disk& disk, const seal::Keyring& keyring)
       keyring.keys.front().epoch, disk.name(), oldest_);
 }
 
-void KeyFloor::follow(const seal::Keyring& keyring) {
+void KeyFloor::follow(const seal::RoleKeys& keyring) {
   if (keyring.keys.front().epoch <= oldest_) return;
   oldest_ = keyring.keys.front().epoch;
   write_ = disk_.submit(
       kLane, {.file = fmt::format("{}{}", prefix_, oldest_), .sync = storage::Sync::kWholeFile});
 }
 
-bool KeyFloor::covers(const seal::Keyring& keyring) const {
+bool KeyFloor::covers(const seal::RoleKeys& keyring) const {
   return keyring.keys.front().epoch <= oldest_ && disk_.finished(kLane) >= write_;
 }
 

@@ -12,10 +12,10 @@ namespace tidelock::server {
 class KeyFloor {
  public:
   // Throws an Error, and changes nothing, if `keyring` has a key that the disk knows to be retired.
-  KeyFloor(storage::Disk& disk, const seal::Keyring& keyring);
+  KeyFloor(storage::Disk& disk, const seal::RoleKeys& keyring);
 
-  void follow(const seal::Keyring& keyring);                      // It writes in the background.
-  [[nodiscard]] bool covers(const seal::Keyring& keyring) const;  // Durably.
+  void follow(const seal::RoleKeys& keyring);                      // It writes in the background.
+  [[nodiscard]] bool covers(const seal::RoleKeys& keyring) const;  // Durably.
 
  private:
   storage::Disk& disk_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/read_messages.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -62,6 +63,22 @@ TEST_F(Requests, TheQueueIsBoundedAndOrdinaryOnesLeaveRoomForUrgentOnes) {
   const Bytes longest = request(kMaxRequestBody);
   while (queue.push(kOrdinary, longest)) ASSERT_LT(queue.bytes(), 64U << 20);
   EXPECT_TRUE(queue.push(kUrgent, longest));
+}
+
+TEST_F(Requests, AProxyMayReadAsTheOperatorButNotWrite) {
+  for (const Priority priority : {kOrdinary, kUrgent}) {
+    for (int tag = 0; tag < 256; ++tag) {
+      const auto takes = [&](Credential credential, OperatorWrites writes) {
+        const Bytes body{static_cast<char>(tag), 0};
+        return queue.push(priority, wire::encode(Request{{{}, credential}, {1}, body}), writes) &&
+               !pop().empty();
+      };
+      EXPECT_EQ(takes(kOperatorCredential, OperatorWrites::kRefused), is_read_tag(tag));
+      EXPECT_TRUE(queue.empty());
+      EXPECT_TRUE(takes(kOperatorCredential, OperatorWrites::kAllowed));
+      EXPECT_TRUE(takes({1}, OperatorWrites::kRefused));
+    }
+  }
 }
 
 }  // namespace

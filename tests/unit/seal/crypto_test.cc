@@ -105,7 +105,8 @@ TEST(Crypto, DerivesAsHmacSha256) {
 TEST(Crypto, AWordsHashIsHalfOfAnAesBlock) {
   EXPECT_EQ(hex(bytes_of(WordHash(Key{})(0))), "dc95c078a2408989");
   EXPECT_NE(WordHash(Key{})(1), WordHash(Key{})(0));
-  EXPECT_NE(Keyring::generate().secret_hash()(0), Keyring::generate().secret_hash()(0));
+  EXPECT_NE(RoleKeys(Keyring::generate()).secret_hash()(0),
+            RoleKeys(Keyring::generate()).secret_hash()(0));
 }
 
 TEST(Crypto, AFailedOpeningDoesNotSpoilTheNext) {

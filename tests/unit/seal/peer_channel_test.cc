@@ -120,7 +120,7 @@ TEST_F(Peers, AnOperatorAsksAtFullSizeAndTakesNoAnswerMeantForAnother) {
   EXPECT_EQ(asked.from, std::nullopt);
 
   Bytes answer;
-  replica.seal_for_operator(asked.run, "fine", answer);
+  replica.seal_for_operator(asked, "fine", answer);
   PeerChannel later_tool(keyring, std::nullopt);
   EXPECT_EQ(heard(tool, answer), "fine");
   EXPECT_EQ(heard(later_tool, answer), "misdirected");

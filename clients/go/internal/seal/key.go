@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"regexp"
 	"strings"
 
 	"golang.org/x/crypto/curve25519"
@@ -26,10 +27,12 @@ type Key struct {
 	secret, sequencers [32]byte
 }
 
+var anyKeyLabel = regexp.MustCompile(`tidelock-[a-z]+-key-[0-9]+:`)
+
 // ReadKey reads a key file, which must be closed to all users but those it was given to.
 func ReadKey(file string) (Key, error) {
 	// A platform can put a secret into a variable as easily as into a file. It must stay out of logs.
-	if strings.Contains(file, keyLabel) || strings.Contains(file, "tidelock-cluster-key-3:") {
+	if anyKeyLabel.MatchString(file) {
 		return Key{}, errors.New("a key was given in place of a key file's name; put the key in a file")
 	}
 	text, status, err := readWithStatus(file)

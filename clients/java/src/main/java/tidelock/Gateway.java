@@ -99,7 +99,8 @@ final class Gateway {
     HttpRequest request = builder.build();
     try {
       HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-      if (response.statusCode() != 200) {
+      if (response.statusCode() != 200
+          && !(response.statusCode() == 202 && request.uri().getPath().endsWith("/adopt"))) {
         throw failure(request, response.body());
       }
       return JSON.fromJson(response.body(), answer);

@@ -19,7 +19,9 @@ public final class Lease implements AutoCloseable {
   // Not the common pool, which the program's own work can fill.
   private static final Executor WORKERS = Executors.newCachedThreadPool(Lease::daemon);
 
-  record Grant(long token, String handle, long ttlMs, long safeForMs) {}
+  /** An adoption that must wait has only the last two. */
+  record Grant(
+      long token, String handle, long ttlMs, long safeForMs, String ticket, long retryAfterMs) {}
 
   private record Renewal(long safeForMs) {}
 
@@ -49,6 +51,11 @@ public final class Lease implements AutoCloseable {
     return token;
   }
 
+  /** A secret. Save it only for a successor's {@link Client#adopt}. */
+  public String handle() {
+    return handle.get("handle");
+  }
+
   /** Whether nobody else can have been given this lease. It reads the clock, and never blocks. */
   public boolean safe() {
     return !safeFor().isZero();
@@ -70,6 +77,25 @@ public final class Lease implements AutoCloseable {
   /** Renews it now. */
   public void renew() throws TidelockException, InterruptedException {
     gateway.retry(Duration.ZERO, () -> renewOnce(gateway.attemptTimeout));
+  }
+
+  /** Replaces its value. Its token and its deadline stay. */
+  public void setValue(String value) throws TidelockException, InterruptedException {
+    write("set-value", Map.of("handle", handle(), "value", value));
+  }
+
+  public void setValue(String value, Condition ifHeld)
+      throws TidelockException, InterruptedException {
+    write("set-value", ifHeld.addTo(Map.of("handle", handle(), "value", value)));
+  }
+
+  /**
+   * Ends it here, even if this fails, and keeps it for one TTL for {@link Client#adopt}. The token
+   * stays and so fences nobody: let your writes finish first.
+   */
+  public void handOff() throws TidelockException, InterruptedException {
+    end();
+    write("hand-off", handle);
   }
 
   /** Gives it up. It is unsafe from now on, even if this fails. */
@@ -175,6 +201,11 @@ public final class Lease implements AutoCloseable {
       }
       throw failure;
     }
+  }
+
+  private void write(String path, Map<String, ?> body)
+      throws TidelockException, InterruptedException {
+    gateway.writeOnce(path, body, Duration.ZERO, Object.class);
   }
 
   private synchronized void extend(Deadline until) {

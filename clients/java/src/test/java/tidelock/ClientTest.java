@@ -17,13 +17,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Test;
+import org.junit.function.ThrowingRunnable;
 
 /** Runs against the cluster, gateways and HAProxy of tests/clients/with_cluster.cc. */
 public final class ClientTest {
@@ -153,11 +153,85 @@ public final class ClientTest {
   @Test
   public void aRevokedLeaseIsInDoubtButSafeToItsDeadline() throws Exception {
     Lease lease = client.acquire("java/revoked", LONG);
-    new Gateway(URL, KEY, http, Duration.ofSeconds(10))
-        .writeOnce("revoke", Map.of("name", "java/revoked"), Duration.ZERO, Object.class);
+    client.revoke("java/revoked");
     assertEquals("revoked", assertThrows(TidelockException.class, lease::renew).code());
     lease.inDoubt().get();
     assertTrue(lease.safe());
+  }
+
+  @Test
+  public void aSuccessorAdoptsAHandedOffLeaseWithItsTokenAndValue() throws Exception {
+    Lease old = client.acquire("java/restart", LONG);
+    old.setValue("draining");
+    client.acquire("java/later", LONG).release();
+    old.handOff();
+    assertFalse(old.safe());
+    try (Lease adopted = client.adopt(old.handle() + "\n")) {
+      assertTrue(adopted.safe());
+      assertEquals(old.token(), adopted.token());
+      assertEquals("draining", client.get("java/restart").holders().get(0).value());
+      assertEquals("gone", codeOf(() -> client.adopt(old.handle())));
+    }
+  }
+
+  @Test
+  public void anAdoptionWithoutAHandOffOutwaitsTheOldHolder() throws Exception {
+    Lease old = client.acquire("java/crash", Terms.ofTtl(Duration.ofSeconds(6)));
+    answersToLose.set(1);
+    try (Lease adopted = relayed.adopt(old.handle())) {
+      assertFalse(old.safe());
+      assertTrue(adopted.safe());
+      assertTrue(adopted.token() > old.token());
+      assertTrue(client.validate("java/crash", adopted.token()));
+    }
+  }
+
+  @Test
+  public void writesOnAConditionStopWithTheTerm() throws Exception {
+    Lease term = client.acquire("java/term", LONG);
+    Condition inTerm = new Condition("java/term", term.token());
+    Client scheduler = client.ifHeld(inTerm);
+    Lease machine = scheduler.acquire("java/machine", LONG);
+    machine.setValue("job 1", inTerm);
+    term.release();
+    assertEquals("condition_failed", codeOf(() -> scheduler.acquire("java/another", LONG)));
+    assertEquals("condition_failed", codeOf(() -> scheduler.preempt("java/machine", LONG)));
+    assertEquals("condition_failed", codeOf(() -> scheduler.adopt(machine.handle())));
+    assertEquals("condition_failed", codeOf(() -> scheduler.revoke("java/machine")));
+    assertEquals("condition_failed", codeOf(() -> scheduler.cordon("java/machine", "")));
+    assertEquals("condition_failed", codeOf(() -> machine.setValue("job 2", inTerm)));
+    assertEquals("job 1", client.get("java/machine").holders().get(0).value());
+    machine.renew();
+    machine.release();
+  }
+
+  @Test(timeout = 60_000)
+  public void aPreemptorIsGrantedTheNameWhenItsVictimReleasesIt() throws Exception {
+    Lease victim = client.acquire("java/taken", LONG);
+    assertEquals("busy", codeOf(() -> client.preempt("java/taken", victim.token() - 1, LONG)));
+    FutureTask<Lease> preemptor =
+        new FutureTask<>(() -> client.preempt("java/taken", victim.token(), LONG));
+    new Thread(preemptor).start();
+    while (!client.get("java/taken").holders().get(0).revoked()) {
+      Thread.sleep(10);
+    }
+    assertFalse(preemptor.isDone());
+    victim.release();
+    assertTrue(preemptor.get().token() > victim.token());
+    preemptor.get().release();
+  }
+
+  @Test
+  public void aCordonedNameGetsNoHolder() throws Exception {
+    client.cordon("java/drained", "bad fan");
+    assertEquals("bad fan", client.get("java/drained").cordon());
+    assertEquals("busy", codeOf(() -> client.acquire("java/drained", LONG)));
+    client.uncordon("java/drained");
+    client.acquire("java/drained", LONG).release();
+  }
+
+  private static String codeOf(ThrowingRunnable call) {
+    return assertThrows(TidelockException.class, call).code();
   }
 
   @Test

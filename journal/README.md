@@ -137,6 +137,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [connections-without-state](connections-without-state.md): keys that a new sequencer can derive.
 - [connection-ids](connection-ids.md): why a connection's id has 128 bits.
 - [hashed-secrets](hashed-secrets.md): keeping handles out of journals and backups.
+- [role-keys](role-keys.md): keys for proxies and monitors that cannot vote, stamp or give an order.
 - [hello-cookies](hello-cookies.md): a second round trip, so that replayed hellos cost honest clients nothing.
 - [behind-a-nat](behind-a-nat.md): a client that each sequencer knows by another address.
 - [where-limits-are-enforced](where-limits-are-enforced.md): rights in the lease machine, rates at the doors.

@@ -57,7 +57,7 @@ ClusterStatus Prober::probe(ClusterStatus status) {
   return status;
 }
 
-// An operator may close the sequencers' client ports if there are proxies. Those ports matter only
+// An operator may close the sequencers' client ports to all but operators. Those ports matter only
 // when no proxy answers, or when the only proxy could not be stopped without them.
 void Prober::read_through_frontends(ClusterStatus& status) {
   read_through_each(kProxy, status);

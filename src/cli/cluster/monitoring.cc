@@ -16,7 +16,7 @@ struct Monitor {
   void declare(CLI::App& app) {
     listen.declare(app);
     app.footer(
-        "Needs the cluster key. Serves the page at /, and /metrics, to those who have a pass (see\n"
+        "Needs monitor.key. Serves the page at /, and /metrics, to those who have a pass (see\n"
         "`tidelock pass`); and /healthz and /readyz to anyone. The cluster runs without it.");
   }
 

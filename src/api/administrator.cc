@@ -10,6 +10,8 @@
 namespace tidelock::api {
 namespace {
 
+static_assert(leases::kOperator == nopaxos::kOperatorCredential);
+
 constexpr std::size_t kPagesAtOnce = 24;  // They fit a client's first batch.
 
 // The pages overlap a little, since principals grow and shrink.

@@ -54,7 +54,7 @@ inline constexpr Serial kSuspended = fresh_serial(0, 0xffff);
 constexpr bool is_suspended(nopaxos::Credential newest) { return serial_of(newest) == kSuspended; }
 
 // Whoever has the cluster key. It may do anything, and it alone manages principals.
-inline constexpr nopaxos::Credential kOperator = nopaxos::kOperatorCredential;
+inline constexpr nopaxos::Credential kOperator{0};
 
 // A new cluster has this one principal, with id 1, the right to hold any name, and kFleetQuota.
 // A cluster that began at version 1 gave it kUsualQuota.

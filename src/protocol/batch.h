@@ -22,11 +22,6 @@ using ConnectionId = Opaque128<struct ConnectionIdTag>;
 using Credential = Ordinal<struct CredentialTag>;  // The principal's key that opened it.
 using CallId = Ordinal<struct CallIdTag>;  // Pairs a reply with a request. A retry repeats it.
 
-inline constexpr Credential kOperatorCredential{0};  // Whoever has the cluster key.
-
-// The high half of the id of a connection that may only read. Its key is bound to its id.
-inline constexpr std::uint64_t kReadOnlyConnection = ~std::uint64_t{0};
-
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;  // For people. No rule reads it.
 
 // Who sent a request, as the sequencer authenticated it.

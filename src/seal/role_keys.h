@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/batch.h"
+#include "protocol/callers.h"
 #include "seal/crypto.h"
 
 namespace tidelock::seal {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/callers.h"
 #include "protocol/read_messages.h"
 #include "wire/codec.h"
 

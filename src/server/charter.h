@@ -21,7 +21,7 @@ using Charter = storage::ClusterId;
 
 // Whose disk a replica may run on. A cluster that is made again from the same configuration has
 // the same charter, so this depends on the keys too.
-[[nodiscard]] storage::Owner owner_of(const config::Config& config, const seal::Keyring& keyring,
+[[nodiscard]] storage::Owner owner_of(const config::Config& config, const seal::RoleKeys& keyring,
                                       std::uint8_t replica);
 
 // Throws Error if the keys were made for a cluster with a predecessor that `config` lacks.

@@ -62,7 +62,7 @@ class ClientPort final : frontend::Outlet {
   net::Outbox outbox_{socket_, intake_.faults()};
   ZoneResolver zones_;
   seal::KeyringFollower keys_;
-  seal::Fingerprint fingerprint_ = keys_.key().fingerprint();
+  seal::Fingerprint fingerprint_ = keys_.key().fingerprint;
   seal::WordHash secret_hash_;
   frontend::Frontend frontend_;
   seal::Gate gate_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/callers.h"
 #include "protocol/read_messages.h"
 #include "wire/codec.h"
 

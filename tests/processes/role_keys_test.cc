@@ -59,13 +59,14 @@ class RoleKeyFiles : public Proxies {
     });
   }
   [[nodiscard]] Ran reissue_client_key() const {
-    return tidelock("rotate-principal default --timeout 60s " + config.client_key.string());
+    return tidelock("rotate-principal default --force --timeout 60s " + config.client_key.string());
   }
 };
 
 TEST_F(RoleKeyFiles, AProxyAndAMonitorNeedNoOtherEvenThroughARotation) {
   start();
   restart_proxy_on_its_key();
+  ASSERT_THAT(tidelock("acquire shown --ttl 30m --timeout 60s"), Exits(0, ""));
   const monitor::Lookout lookout(save(deliver(KeyRole::kMonitor), "monitor.toml"));
   const auto pass_of = [](const seal::PrincipalKey& key) {
     return monitor::sign({.expires = monitor::wall_time() + 1h}, key);
@@ -74,7 +75,7 @@ TEST_F(RoleKeyFiles, AProxyAndAMonitorNeedNoOtherEvenThroughARotation) {
     const auto seen = lookout.latest();
     const std::optional viewer = monitor::identify(pass, *seen, monitor::wall_time());
     if (!viewer || !seen->ready() || !seen->status.healthy()) return false;
-    const auto found = monitor::search("lease/", *viewer, *seen);
+    auto found = monitor::search("shown", *viewer, *seen);
     return found && !found->names.empty();
   };
   const auto expect_both_work = [&] {

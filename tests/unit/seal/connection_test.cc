@@ -130,7 +130,8 @@ TEST_F(Connections, AnotherHolderOfTheSameKeyCanNeitherListenNorPoseAsTheSequenc
 TEST_F(Connections, AClientWhoseIdIsHalfTheSameIsAnotherCallerAndGetsOnlyItsOwnReplies) {
   const nopaxos::Caller adas = caller;
   const nopaxos::Caller twin{{adas.connection.low, ~adas.connection.high}, adas.credential};
-  const Key twins_key = derive(keyring.keys[0].secret, "connection", {bytes_of(twin), "away"});
+  const Key twins_key =
+      derive(keyring.keys[0].share().proxies.value(), "connection", {bytes_of(twin), "away"});
   const auto from_twin = [&](std::uint64_t id_high) {
     const FromClientHeader header{{.kind = Kind::kFromClient, .id = twin.connection.low},
                                   key.epoch,

@@ -202,7 +202,7 @@ TEST_F(LesserKeys, AClientKeepsItsIdentityThroughTheRotationThatBringsRoles) {
   ASSERT_EQ(connection_of(client, proxy), "writes");
   const nopaxos::Caller before = caller;
 
-  keyring.add_key(Roles::kWith);
+  keyring.add_key_with_roles();
   keyring.use_newest_key();
   EXPECT_THAT(to_text(keyring), testing::StartsWith("tidelock-cluster-key-4:"));
   proxy.rekey(RoleKeys(keyring).reduced_to(KeyRole::kProxy));

@@ -118,7 +118,8 @@ TEST(FrontendThreads, EveryFrontendServesOnHoweverOftenItChangesThreads) {
   std::deque<FrontendThread> threads;
   while (threads.size() < kCount) threads.emplace_back(threads.size(), frontends, bells);
 
-  seal::ClientChannel client(setup.keys.key().issue(seal::kFirstCredential));
+  seal::ClientChannel client(
+      seal::read_keyring(setup.config.cluster_key).issue(seal::kFirstCredential));
   const net::UdpSocket socket(any_port);
   net::Poller poller;
   poller.watch(socket.fd());

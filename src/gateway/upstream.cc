@@ -16,6 +16,7 @@ constexpr std::size_t kMaxClientLoad = 2048;
 constexpr Rate kNewKeys{.per_second = 400, .burst = 1000};
 constexpr Duration kPoolLasts = 10min;  // By then the cluster has evicted its clients.
 constexpr Duration kPoolSweepInterval = 1s;
+constexpr Duration kLongestUnread = 250us;
 
 }  // namespace
 
@@ -119,7 +120,7 @@ client::Timer& Upstream::at(Instant when, std::function<void(Instant now)> job) 
 
 void Upstream::receive() {
   const std::span datagrams = inbox_.receive(socket_.socket());
-  const Instant now = net::now();
+  const Instant now = read_at_ = net::now();
   for (const net::Datagram& datagram : datagrams) {
     const std::optional prefix = seal::peek_prefix(datagram.bytes);
     if (!prefix) continue;
@@ -145,7 +146,10 @@ void Upstream::wake() {
   if (!std::exchange(step_is_posted_, true)) loop_.post([this] { step(); });
 }
 
+// To the loop, our socket is one of thousands that are ready. If answers waited for its turn, every
+// connection would have a call open by then, and a handshake would take several such rounds.
 void Upstream::step() {
+  if (net::now() >= read_at_ + kLongestUnread) receive();
   const Instant now = net::now();
   schedule_.run(now);
   step_is_posted_ = false;

@@ -76,6 +76,7 @@ class Upstream {
   client::Schedule schedule_;
   client::Timer sweeper_{schedule_, [this](Instant now) { forget_unused_pools(now); }};
   bool step_is_posted_ = false;
+  Instant read_at_;
   Instant alarm_at_ = kNever;
 
   absl::flat_hash_map<std::string, std::shared_ptr<Pool>> pools_;  // By bearer token.

@@ -6,6 +6,7 @@
 #include "seal/key_file.h"
 #include "seal/peer_channel.h"
 #include "server/operator_codec.h"
+#include "support/admin_right.h"
 #include "support/known_issue.h"
 #include "wire/codec.h"
 
@@ -17,6 +18,8 @@ class Rotation : public Proxies {
   void SetUp() override {
     configure(1);
     start_without_failovers();
+    support::give_admin_right(config);
+    ASSERT_THAT(tidelock("acquire witness --ttl 30m --timeout 60s"), Exits(0, ""));
     config::Config remote = config;
     remote.cluster_key = remote_key;
     copy_to_proxy();
@@ -27,6 +30,13 @@ class Rotation : public Proxies {
 
   [[nodiscard]] seal::Keyring keyring() const { return seal::read_keyring(config.cluster_key); }
   void copy_to_proxy() const { seal::write_key_file(remote_key, to_text(keyring())); }
+
+  // A command with a principal's key from `keys`. An operator's calls would pass no proxy.
+  [[nodiscard]] std::string list_with(const seal::Keyring& keys) const {
+    const config::Path key = folder.path() / fmt::format("default-{}.key", keys.current);
+    seal::write_key_file(key, to_text(keys.issue(seal::kFirstCredential)));
+    return "list --key " + key.string();
+  }
 
   // For a command that stops for the proxy. A busy machine may make it stop a step earlier, so it
   // is repeated while it says that nothing was changed, which must then be true.
@@ -137,10 +147,7 @@ TEST_F(Rotation, ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey) {
 }
 
 TEST_F(Rotation, AProxyThatStartsOnAFileWithBothKeysLetsNoThiefIn) {
-  config::Config stolen = config;
-  stolen.cluster_key = folder.path() / "stolen.key";
-  seal::write_key_file(stolen.cluster_key, to_text(keyring()));
-  const std::string thief = "principals -c " + save(stolen, "stolen.toml").string();
+  const std::string thief = list_with(keyring());
   ASSERT_NO_FATAL_FAILURE(rotate());
   const seal::Keyring both = keyring();
   ASSERT_NO_FATAL_FAILURE(retire());
@@ -151,25 +158,22 @@ TEST_F(Rotation, AProxyThatStartsOnAFileWithBothKeysLetsNoThiefIn) {
   EXPECT_NE(tidelock(thief + " --timeout 3s").exit, 0);
 
   copy_to_proxy();
-  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+  EXPECT_THAT(tidelock(list_with(keyring()) + " --timeout 60s"), Exits(0, "name=witness"));
 }
 
 // As one would be that no configuration lists, and that was silent when the retirement looked.
 TEST_F(Rotation, ARunningProxyThatMissedTheRetirementLetsNoThiefIn) {
-  config::Config stolen = config;
-  stolen.cluster_key = folder.path() / "stolen.key";
-  seal::write_key_file(stolen.cluster_key, to_text(keyring()));
-  const std::string thief = "principals -c " + save(stolen, "stolen.toml").string();
+  const std::string thief = list_with(keyring());
   ASSERT_NO_FATAL_FAILURE(rotate());
   for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
-  ASSERT_THAT(tidelock(thief + " --timeout 60s"), Exits(0, "name=default"));
+  ASSERT_THAT(tidelock(thief + " --timeout 60s"), Exits(0, "name=witness"));
 
   ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
   std::ignore = stats_of(proxy_member(0));
   EXPECT_NE(tidelock(thief + " --timeout 3s").exit, 0);
 
   copy_to_proxy();
-  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+  EXPECT_THAT(tidelock(list_with(keyring()) + " --timeout 60s"), Exits(0, "name=witness"));
 }
 
 // The other servers have the file, while the proxy is silent. When the proxy wakes, it
@@ -178,15 +182,10 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
   const seal::Keyring stolen = keyring();
   ASSERT_NO_FATAL_FAILURE(rotate());
   for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
-  api::Administrator thief(config, stolen, 2s);
-  const auto add = [&](const std::string& name, std::uint32_t number) {
-    const leases::Policy policy{.quota = leases::kUsualQuota};
-    return thief.change({name, leases::Administer::Add{policy, leases::fresh_serial(number, 0)}});
-  };
+  api::Administrator thief(config, stolen.issue(seal::kFirstCredential), 2s);
   std::uint32_t tries = 0;
   ASSERT_TRUE(eventually([&] {
-    ++tries;
-    return static_cast<bool>(add(fmt::format("early{}", tries), tries));
+    return static_cast<bool>(thief.set_cordon(fmt::format("early{}", ++tries), "", {}));
   }));
 
   proxy->signal(SIGSTOP);
@@ -208,12 +207,13 @@ TEST_F(Rotation, AProxyThatWasBrieflyAwayDuringARetirementPassesOnNoCallOfTheOld
         });
       },
       60s);
-  EXPECT_FALSE(add("intruder", ++tries));
+  EXPECT_FALSE(thief.set_cordon("intruder", "", {}));
   proxy->signal(SIGCONT);
   std::this_thread::sleep_for(200ms);
 
   copy_to_proxy();
-  const Ran listed = tidelock("principals --timeout 60s");  // It is behind the thief's call.
+  // It is behind the thief's call.
+  const Ran listed = tidelock(list_with(keyring()) + " --timeout 60s");
   EXPECT_THAT(listed, Exits(0, "name=early"));
   EXPECT_THAT(listed.output, testing::Not(HasSubstr("intruder")));
 }
@@ -245,10 +245,8 @@ TEST_F(Rotation, AProxyTakesNoCallsThatTheSequencerWouldDropForTheirKey) {
   for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
   std::uint32_t tries = 0;
   const auto thief_gets_in = [&] {
-    const leases::Administer::Add add{{.quota = leases::kUsualQuota},
-                                      leases::fresh_serial(++tries, 0)};
-    api::Administrator thief(config, stolen, 1s);
-    return static_cast<bool>(thief.change({fmt::format("thief{}", tries), add}));
+    api::Administrator thief(config, stolen.issue(seal::kFirstCredential), 1s);
+    return static_cast<bool>(thief.set_cordon(fmt::format("thief{}", ++tries), "", {}));
   };
   ASSERT_TRUE(eventually(thief_gets_in));
 
@@ -263,7 +261,7 @@ TEST_F(Rotation, AProxyTakesNoCallsThatTheSequencerWouldDropForTheirKey) {
     const std::uint64_t before = stats_of(proxy_member(0)).calls;
     return !thief_gets_in() && stats_of(proxy_member(0)).calls == before;
   }));
-  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+  EXPECT_THAT(tidelock(list_with(keyring()) + " --timeout 60s"), Exits(0, "name=witness"));
 }
 
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
@@ -280,7 +278,7 @@ TEST_F(Rotation, AProxyThatStartsOnAnOldFileDoesNotAnswerTheThief) {
   copy_to_proxy();
   EXPECT_TRUE(eventually([&] { return proxy_obeys(keyring()); }));
   for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
-  EXPECT_THAT(tidelock("principals --timeout 60s"), Exits(0, "name=default"));
+  EXPECT_THAT(tidelock(list_with(keyring()) + " --timeout 60s"), Exits(0, "name=witness"));
 }
 
 TEST_F(Rotation, AProxyThatStartsOnAnOldFileAndHearsNoServerDoesNotAnswerTheThief) {

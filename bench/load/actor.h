@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "bench/load/endpoint.h"
+#include "bench/load/trailed_client.h"
 #include "client/acquirer.h"
 
 namespace tidelock::bench {
@@ -40,7 +41,6 @@ class Actor {
   struct Held {
     std::shared_ptr<client::Holding> holding;
     Token token;
-    Footprint claim;  // Where the recorder last had it.
     Stub last_renewal;
     std::unique_ptr<client::Timer> release_timer;
     std::unique_ptr<client::Timer> retry_timer;
@@ -71,7 +71,7 @@ class Actor {
 
   Endpoint& endpoint_;
   const Script& script_;
-  client::Client client_;
+  TrailedClient client_;
   nopaxos::CallId last_call_;
   std::uint32_t next_pick_ = 0;  // Drawn ahead of time.
   absl::InlinedVector<Held, kHeldInline> held_;

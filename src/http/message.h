@@ -63,7 +63,7 @@ class Exchange {
   virtual ~Exchange() = default;
 
   [[nodiscard]] virtual const Request& request() const = 0;
-  // The values of a repeated header are joined with commas.
+  // The values of a repeated header are joined with commas. Call it in handle().
   [[nodiscard]] virtual std::optional<std::string> header(std::string_view name) const = 0;
   // Keeps the connection from being closed for a newcomer while its answer takes time. Fails if
   // `party` already has its share of the requests in progress. Call it in handle(), at most once.

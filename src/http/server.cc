@@ -26,6 +26,9 @@ constexpr Duration kSweepInterval = 250ms;
 constexpr Duration kPauseWithoutDescriptors = 100ms;
 constexpr Duration kDrainCheckInterval = 100ms;
 constexpr int kAcceptedAtOnce = 64;
+// In place of a pause. A descriptor that is awaited again comes after every connection that is
+// ready.
+constexpr Duration kStillReady = Duration::min();
 
 using SharedTls = std::shared_ptr<asio::ssl::context>;
 
@@ -113,12 +116,18 @@ class EventLoop final : public Loop {
   };
 
   static void await(Watched& watched) {
-    watched.descriptor.async_wait(asio::posix::descriptor_base::wait_read, [&watched](ErrorCode) {
-      const Duration pause = watched.ready();
-      if (pause == Duration{}) return await(watched);
-      watched.pause.expires_after(pause);
-      watched.pause.async_wait([&watched](ErrorCode) { await(watched); });
-    });
+    watched.descriptor.async_wait(asio::posix::descriptor_base::wait_read,
+                                  [&watched](ErrorCode) { attend(watched); });
+  }
+
+  static void attend(Watched& watched) {
+    const Duration pause = watched.ready();
+    if (pause == Duration{}) return await(watched);
+    if (pause == kStillReady) {
+      return asio::post(watched.pause.get_executor(), [&watched] { attend(watched); });
+    }
+    watched.pause.expires_after(pause);
+    watched.pause.async_wait([&watched](ErrorCode) { await(watched); });
   }
 
   void sweep() {
@@ -174,7 +183,7 @@ struct Server::Parts {
       if (fd < 0) return errno == EMFILE || errno == ENFILE ? kPauseWithoutDescriptors : Duration{};
       loops[accepted++ % loops.size()].adopt(fd, from, current_tls());
     }
-    return {};
+    return kStillReady;
   }
 
   SharedTls current_tls() {

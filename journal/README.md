@@ -60,6 +60,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [replica-cost](replica-cost.md): what an operation costs a replica, and what limits one group.
 - [snapshot-cost](snapshot-cost.md): why a snapshot stalled ten million renewed leases, and how its encoding left the execution thread.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
+- [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
+- [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.
 - [staged-replica](staged-replica.md): execution as a stage of its own, on a thread only when the loop falls behind.
 - [large-states](large-states.md): snapshots, the journal, catch-up and a replica's memory at ten million leases.
@@ -139,6 +141,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [connections-without-state](connections-without-state.md): keys that a new sequencer can derive.
 - [connection-ids](connection-ids.md): why a connection's id has 128 bits.
 - [hashed-secrets](hashed-secrets.md): keeping handles out of journals and backups.
+- [role-keys](role-keys.md): keys for proxies and monitors that cannot vote, stamp or give an order.
 - [hello-cookies](hello-cookies.md): a second round trip, so that replayed hellos cost honest clients nothing.
 - [behind-a-nat](behind-a-nat.md): a client that each sequencer knows by another address.
 - [where-limits-are-enforced](where-limits-are-enforced.md): rights in the lease machine, rates at the doors.

@@ -32,8 +32,8 @@ bool might_answer_a_read(const ClusterStatus& status) {
 
 }  // namespace
 
-Prober::Prober(const config::Config& config, const seal::Keyring& keyring, Duration timeout)
-    : config_(config), key_(keyring.issue(leases::kOperator)), timeout_(timeout) {}
+Prober::Prober(const config::Config& config, const seal::RoleKeys& keyring, Duration timeout)
+    : config_(config), key_(keyring.issue_for_reading(leases::kOperator)), timeout_(timeout) {}
 
 Prober::~Prober() {
   for (const auto& [address, client] : clients_) client->close();
@@ -57,7 +57,7 @@ ClusterStatus Prober::probe(ClusterStatus status) {
   return status;
 }
 
-// An operator may close the sequencers' client ports if there are proxies. Those ports matter only
+// An operator may close the sequencers' client ports to all but operators. Those ports matter only
 // when no proxy answers, or when the only proxy could not be stopped without them.
 void Prober::read_through_frontends(ClusterStatus& status) {
   read_through_each(kProxy, status);

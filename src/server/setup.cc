@@ -27,7 +27,9 @@ Setup::Setup(const Invocation& given)
       advertised(address_of(given.member, config).resolve()),
       address(given.binding.for_peers(advertised)),
       charter(charter_of(config)),
-      keys(config.cluster_key) {
+      keys(config.cluster_key, given.member.role == Member::Role::kProxy
+                                   ? seal::KeyRole::kProxy
+                                   : seal::KeyRole::kCluster) {
   if (self().role == Member::Role::kSequencer || self().role == Member::Role::kProxy) {
     advertised_to_clients = client_address_of(self(), config);
     client_address = given.binding.for_clients(advertised_to_clients);
@@ -59,8 +61,8 @@ Intake Setup::peer_intake() const {
   return {faults(), station_of(self()), 0, locate, net::Inbox::for_trains()};
 }
 
-ProcessReport Setup::report(const Drops& drops, const seal::Keyring& keyring) const {
-  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint(), drops,
+ProcessReport Setup::report(const Drops& drops, const seal::RoleKeys& keyring) const {
+  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint, drops,
           this_build()};
 }
 

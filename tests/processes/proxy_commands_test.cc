@@ -72,6 +72,22 @@ TEST_F(Retirement, WaitsForAUseThatASequencerSaw) {
   expect_no_early_retirement();
 }
 
+TEST_F(Retirement, ASequencerReportsAUseAsSoonAsItHasAnswered) {
+  begin(0);
+  rotate();
+  const auto both_answer = [](const ClusterStatus& now) { return now.frontends().size() == 2; };
+  for (int i = 0; i < 20; ++i) {
+    std::this_thread::sleep_for(30ms);
+    used_at = net::now();
+    Client old({.config_file = file, .retry_for = 60s});
+    ASSERT_TRUE(old.get("x").wait());
+    const ClusterStatus status = cluster->await(both_answer, 60s);
+    const Duration reported = std::min(status.frontends()[0]->old_key_unused_for,
+                                       status.frontends()[1]->old_key_unused_for);
+    ASSERT_LE(reported, net::now() - used_at);
+  }
+}
+
 TEST_F(Retirement, WaitsForAUseThatAProxySaw) {
   begin();
   rotate();

@@ -37,6 +37,7 @@ class ClientPort final : frontend::Outlet {
 
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] FrontendReport report() const;
+  [[nodiscard]] Instant old_key_used_at() const { return old_key_used_at_; }
   [[nodiscard]] seal::Fingerprint keys() const { return fingerprint_; }  // Those in use.
 
  private:

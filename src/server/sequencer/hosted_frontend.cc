@@ -32,6 +32,7 @@ void HostedFrontend::take_turn(Instant now) {
     port_.frontend().from_sequencer(envelope.sequencer, envelope.message, now);
   });
   port_.drain();
+  old_key_used_at_.store(port_.old_key_used_at(), std::memory_order_release);
   const Instant next = port_.advance();
   port_.flush();
   deadline_ = std::min(next, port_.deadline());
@@ -52,6 +53,9 @@ void HostedFrontend::add_to(SequencerReport& report) const {
   const std::scoped_lock lock(published_mutex_);
   report.process.add_part(published_keys_, published_drops_);
   report.frontend += published_report_;
+  const Instant used_at = old_key_used_at_;
+  Duration& unused_for = report.frontend.old_key_unused_for;
+  unused_for = std::min(unused_for, net::now() - used_at);
 }
 
 }  // namespace tidelock::server

@@ -67,6 +67,8 @@ class HostedFrontend {
   Instant deadline_;
   Instant publish_at_;
   std::atomic<Duration> worked_{};
+  // The published report lags, but a retirement must know of each call that has been answered.
+  std::atomic<Instant> old_key_used_at_ = port_.old_key_used_at();
 
   mutable std::mutex published_mutex_;  // Contended only when a report is asked for.
   seal::Fingerprint published_keys_ = port_.keys();

@@ -254,6 +254,10 @@ TEST_F(ChangingMembers, AResizedGroupSurvivesAPowerCutAndThenAnAcceptedLoss) {
   config.limits.max_ttl = 10min;
   start_with(3);
   const Lease lease = await_grant("printer", 10min);
+  ASSERT_TRUE(eventually([&] {  // The grant may not have needed replica 1.
+    const std::optional report = cluster->status().replicas[1];
+    return report && std::min(report->status.executed, report->status.durable).value > 20;
+  }));
   cluster->back_up(1);
   add_voter(3);
   add_voter(4);

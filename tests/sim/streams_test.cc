@@ -99,6 +99,23 @@ TEST(Streams, AWatcherThatLosesItsRightSeesNoLaterChangeAndIsToldWhy) {
   EXPECT_FALSE(leak.sprung());
 }
 
+TEST(Streams, AFrontendThatKnewAWatchersRightPushesNothingOnceItIsLost) {
+  Cluster cluster;
+  ClientHost& admin = cluster.add_client();
+  admin.use_key(leases::kOperator);
+  Parked watcher(cluster, "p");
+  cluster.await(admin.acquire("plotter", {.ttl = 9min}));
+  ASSERT_TRUE(cluster.await(watcher.news)->as<Piece>());
+  watcher.news = watcher.host.next(watcher.range);
+  cluster.run_for(300ms);
+
+  const Trap& leak = cluster.trap(to(watcher.host) && pushes_of("printer"));
+  admin.write(leases::Administer{"default", leases::Administer::Amend{{{{.prefix = "other/"}}}}});
+  cluster.await(admin.acquire("printer"));
+  EXPECT_TRUE(cluster.await(watcher.news)->reply->failed_as(leases::Failed::Reason::kDenied));
+  EXPECT_FALSE(leak.sprung());
+}
+
 TEST(Streams, AWatcherWhoseKeyRunsOutOfGraceSeesNoLaterChange) {
   Cluster cluster;
   ClientHost& admin = cluster.add_client();
@@ -449,6 +466,28 @@ TEST(Mirror, IsExactThoughItLoadsUnderChurnAndLoss) {
   cluster.run_for(1s);
   EXPECT_EQ(holders_in(*bob.mirror()), 1000);
   EXPECT_GT(cluster.probes()["mirror compared"], 5);
+}
+
+TEST(Mirror, IsNotShownWhileItLacksAChangeThatCameDuringItsScan) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
+  hold_many(cluster, ada, "machine/", 1000);
+  Trap& end_of_scan = cluster.trap(to(bob) && pushes_of("machine/999"));
+  Trap& change = cluster.trap(to(bob) && pushes_of("machine/0+"));
+  const CallPtr loaded = bob.start_mirror("machine/");
+  cluster.run_until("the scan is under way", [&] { return end_of_scan.sprung(); });
+  for (const char* name : {"machine/0+", "machine/last"}) {
+    cluster.await(ada.acquire(name, {.ttl = 9min}));
+  }
+  end_of_scan.lift();
+  cluster.run_for(1s);
+  EXPECT_TRUE(change.sprung());
+  EXPECT_FALSE(loaded->ended());
+
+  change.lift();
+  cluster.await(loaded);
+  EXPECT_EQ(holders_in(*bob.mirror()), 1002);
 }
 
 TEST(Mirror, IsRefusedUntilTheUpgradeIsFinalizedWhileWatchesAndListsGoOn) {

@@ -148,7 +148,8 @@ class Namespace:
             for port in service["ports"]:
                 entry = f"element ip kube services {{ {self.names[name]} . {port.get('protocol', 'TCP').lower()} . {port['port']}"
                 shell(f"nft 'delete {entry} }}'; nft 'add {entry} : {pod.ip} }}'")
-            shell(f"conntrack --delete --orig-dst {self.names[name]} 2>&1 | grep 'have been deleted'")
+            # conntrack gives up half way if an entry that it has listed ends by itself.
+            shell(f"until conntrack --delete --orig-dst {self.names[name]} 2>&1 | grep 'have been deleted'; do :; done")
 
     def delete(self, *names, how=signal.SIGTERM):
         pods = [self.pods.pop(name) for name in names]

@@ -45,7 +45,7 @@ spec:
             defaultMode: 288  # 0440
             sources:
               - configMap: {name: tidelock}
-              - secret: {name: tidelock-cluster-key}
+              - secret: {name: tidelock-monitor-key}
               - secret: {name: tidelock-tls}
 ---
 apiVersion: v1

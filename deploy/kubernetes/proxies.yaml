@@ -53,7 +53,7 @@ spec:
             defaultMode: 288  # 0440
             sources:
               - configMap: {name: tidelock}
-              - secret: {name: tidelock-cluster-key}
+              - secret: {name: tidelock-proxy-key}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

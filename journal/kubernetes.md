@@ -20,6 +20,9 @@ Three things followed from starting where the replica used to refuse:
   answer only pre-votes, so it answers that history's sync with one.
 - The running replica has the directory's lock, and a pod has no moment between two runs. So `move-in` became an order too.
 
+The simulator's sweeps make no disk away; only `away_test.cc` does. In one trial with every second power cut changed to do so, 597 of 600 seeds passed. The other three
+swapped in a machine with a marker, which the simulator does not hide, and so failed the replica's check at its start.
+
 ## A Service for each server
 
 A headless Service is the usual choice. With it every new pod is away: a restart of all pods, or of one while a zone is down, needs an operator, and each rejoin waits for DNS caches.
@@ -31,6 +34,11 @@ A Service named like its pod does not work: the kubelet's `/etc/hosts` gives tha
 One StatefulSet for each zone would let the file name the zones. But three sets roll at once, and stop three replicas.
 
 Probes by a command would need the cluster key in every pod, and DNS. A liveness probe that failed with DNS would restart every server, and none could then start. So each server answers for itself, over HTTP.
+
+## The package's test
+
+`make test-deb` failed because `init --first` did not skip the first wait. systemd-nspawn gives its container a boot id of its own, but a unit with `ProtectKernelTunables` sees another,
+so the replicas took `init`'s note for one from an earlier boot. The test now runs `init` with that setting too.
 
 ## Throwaway clusters
 

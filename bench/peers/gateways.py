@@ -47,6 +47,21 @@ def running(command: list[Any], **options: Any) -> Iterator["subprocess.Popen[An
             process.terminate()
 
 
+@contextlib.contextmanager
+def gateway_of_a_cluster(config: Path) -> Iterator[str]:
+    """The gateway inside `tidelock up` has only two threads, so this runs the command."""
+    program, flag = BUILD / "tidelock", f"--config={config}"
+    with running([program, "up", flag, "--json"], stdout=subprocess.PIPE) as up:
+        assert up.stdout
+        up.stdout.readline()
+        command = [program, "gateway", flag, "--listen=127.0.0.1:7482"]
+        with running(command, stderr=subprocess.PIPE) as gateway:
+            assert gateway.stderr
+            first_words = gateway.stderr.readline()
+            assert b"listening" in first_words, first_words
+            yield "http://127.0.0.1:7482/v1/"
+
+
 class Bench:
     def __init__(self, folder: Path, seconds: int, connections: list[int]) -> None:
         self.folder, self.seconds, self.connections = folder, seconds, connections
@@ -71,10 +86,7 @@ class Bench:
     def tidelock(self) -> None:
         native = Tidelock(self.folder, 1, self.seconds).measure(1000)
         print(json.dumps({"call": "tidelock native, 1000 a second", "p50_us": native["p50_us"]}))
-        program = [BUILD / "tidelock", "up", "--config", self.folder / "cluster/tidelock.toml"]
-        with running([*program, "--json"], stdout=subprocess.PIPE) as up:
-            assert up.stdout
-            url = json.loads(up.stdout.readline())["gateway"] + "v1/"
+        with gateway_of_a_cluster(self.folder / "cluster/tidelock.toml") as url:
             key = (self.folder / "cluster/client.key").read_text().strip()
             headers = {"Authorization": f"Bearer {key}"}
             asked = [{"name": f"machine/{i}", "ttl_ms": 600_000} for i in range(LEASES)]

@@ -66,6 +66,8 @@ void OpenOffers::give_up() {
 
 void OpenOffers::file(std::uint32_t index) {
   Entry& entry = entries_[index];
+  // This is still the offer that was opened next. Those of one keep-alive end in that order too.
+  if (entry.next_free < entries_.size()) prefetch_object(entries_[entry.next_free]);
   filed_(entry.offer);
   ++entry.generation;
   entry.next_free = std::exchange(free_, index);

@@ -208,6 +208,10 @@ void Recorder::conclude_keep_alive(Draft& draft, const leases::Result& result, I
   const auto* answer = std::get_if<leases::KeptAlive>(&result);
   if (answer == nullptr && outcome_of(result) != Outcome::kNotExecuted) return;
   beliefs_.keep_alives += draft.records.front().kind == Kind::kRenew;
+  for (const Operation& use : draft.records) {
+    claims_.prefetch(use.token);
+    lapses_.prefetch(use.token);
+  }
   for (std::size_t i = 0; i < draft.seats.size(); ++i) {
     Operation& use = draft.records[i];
     const bool kept = answer != nullptr && leases::has_seat(answer->kept, draft.seats[i]);

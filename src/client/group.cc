@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "client/client.h"
+#include "client/holding.h"
 #include "leases/failures.h"
 
 namespace tidelock::client {
@@ -79,6 +81,8 @@ void Group::set_timer() {
 }
 
 void Group::on_timer(Instant now) {
+  prefetch_object(client_);
+  prefetch_bytes(slots_.data(), slots_.size() * sizeof(Slot));
   if (now >= give_up_at_) give_up_call(now);
   const bool available = all_.available();
   send_due_alone(/*all=*/!available, now);
@@ -107,8 +111,15 @@ void Group::send_alone(Seat seat, Instant now, ReplyHandler tell) {
   slot.occupant->keep_alone(now, std::move(tell));
 }
 
+// Each occupant has left the cache since the last keep-alive. Nearly all are leases.
+void Group::prefetch_occupant(std::size_t seat) const {
+  if (slots_[seat].occupant == nullptr) return;
+  prefetch_bytes(slots_[seat].occupant, sizeof(Holding));
+}
+
 // It names all that cannot wait for the next one. Those that are due get the first joins.
 void Group::send(Instant now) {
+  for (std::size_t seat = 0; seat < slots_.size(); ++seat) prefetch_occupant(seat);
   leases::KeepAlive request = all_.begin(index_);
   if (std::exchange(identity_, request.client) != request.client) {
     for (Slot& slot : slots_) slot.joined = false;
@@ -176,6 +187,7 @@ const leases::KeptAlive* Group::checked(const leases::Result& result) const {
 }
 
 void Group::on_answer(const leases::Result& result, Instant now) {
+  for (const Named& each : named_) prefetch_occupant(each.seat);
   all_.note_answer(result, now);
   const leases::KeptAlive* answer = checked(result);
   if (answer != nullptr) {

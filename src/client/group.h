@@ -49,6 +49,7 @@ class Group {
   void on_timer(Instant now);
   void set_timer();
   void wake_by(Instant time);
+  void prefetch_occupant(std::size_t seat) const;
   void send(Instant now);
   [[nodiscard]] Instant next_keep_alive(Instant now) const;
   void name(leases::Seat seat, leases::KeepAlive& request);

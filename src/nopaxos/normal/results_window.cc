@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMostSpareBuffers = 1024;
-constexpr std::size_t kLargestSpareBuffer = 4 << 10;
+constexpr std::size_t kMostSpareBuffers = 512;
+// A slot of reads of a name with many holders needs that much. Growing it anew took a tenth of the
+// execution thread in `region-hot`.
+constexpr std::size_t kLargestSpareBuffer = 64 << 10;
 
 }  // namespace
 
@@ -36,6 +40,11 @@ void ResultsWindow::send(Slot slot, const View& view, const Session& session) co
   results.parts = static_cast<std::uint16_t>(kept->outputs.parts());
   for (; results.part < results.parts; ++results.part) {
     results.outputs = kept->outputs.part(results.part);
+    // Another core wrote the next part, which comes in while this one is sealed.
+    if (results.part + 1 < results.parts) {
+      const ByteView next = kept->outputs.part(results.part + 1);
+      prefetch_bytes(next.data(), next.size());
+    }
     network_.send(sequencer, results);
   }
 }

@@ -22,6 +22,7 @@ struct Script {
 class Actor {
  public:
   Actor(Endpoint& endpoint, const Script& script);
+  ~Actor() { held_.clear(); }  // No Holding may outlive its client.
 
   void perform(Verb verb, Instant due, Instant now);
   void file_leases();  // It has been killed.
@@ -30,7 +31,10 @@ class Actor {
   void prefetch_next_lease() const;
   // What every operation touches. It reads nothing.
   [[nodiscard]] static Footprint footprint(const auto& actor) {
-    return footprint_of(actor).first(sizeof(Actor) - sizeof(acquirer_));
+    // The client ends with these, which few operations need.
+    constexpr std::size_t kRare =
+        sizeof(client::Timer) + sizeof(client::KeepAlives) + sizeof(Trail);
+    return footprint_of(actor).first(sizeof(Actor) - sizeof(acquirer_) - kRare);
   }
   [[nodiscard]] client::Client& client() { return client_; }
 
@@ -71,10 +75,10 @@ class Actor {
 
   Endpoint& endpoint_;
   const Script& script_;
-  TrailedClient client_;
   nopaxos::CallId last_call_;
   std::uint32_t next_pick_ = 0;  // Drawn ahead of time.
   absl::InlinedVector<Held, kHeldInline> held_;
+  TrailedClient client_;
   client::Acquirer acquirer_;  // Last, since few operations need it.
 };
 

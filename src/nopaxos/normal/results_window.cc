@@ -8,9 +8,9 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMostSpareBuffers = 512;
-// A slot of reads of a name with many holders needs that much. Growing it anew took a tenth of the
-// execution thread in `region-hot`.
+constexpr std::size_t kMostSpareBuffers = 1024;
+// A slot of reads of a name with many holders needs that much. Growing it anew each time would
+// cost the execution thread five copies.
 constexpr std::size_t kLargestSpareBuffer = 64 << 10;
 
 }  // namespace

@@ -43,7 +43,7 @@ That profile is flat. A fifth of it waits for prefetches, and no other function 
 | **A replica has a sending thread,** keeps the buffers of long results, and fetches their next part ahead | at 0.9 of `region-hot` on the shared machine, the leader's loop fell from 82 and 87% of a core to 66%, and p99 from 1,542 and 432 to 23 |
 | **A frontend's mailbox overflows into 16 MB.** It dropped answers after 1 MB, which is 10 ms of long ones, and those ran again | by calculation; we did not count the drops |
 
-The first three rows change only the generator, its client library and where threads run. **So all of this gain is the generator's,** on the quiet machine:
+The first three rows change only the generator, its client library and where threads run. The last two hardly matter to short answers. **So we count all of this gain as the generator's,** on the quiet machine:
 
 | | | p50 | p99 | usual p99 | generator, us | servers, us | the leader's execution |
 |---|---|---|---|---|---|---|---|

@@ -44,7 +44,7 @@ struct Setup {
     return address.with_port(0) == address.any() ? advertised : address;
   }
   [[nodiscard]] Intake peer_intake() const;  // For `address`.
-  [[nodiscard]] ProcessReport report(const Drops& drops, const seal::Keyring& keyring) const;
+  [[nodiscard]] ProcessReport report(const Drops& drops, const seal::RoleKeys& keyring) const;
 
   Invocation invocation;
   config::Config config;

@@ -64,3 +64,28 @@ members, the gateway (two threads) and wrk all shared those cores, without TLS. 
 
 At 10,000 connections that is 4.3 times etcd's `put`, so the target is not shown. Tidelock's p99 there was 3.9 s, against 2.1 s for `put`. The native client's median at 1,000 calls a second
 was 1.5 ms in one run and 1.9 ms in the next, so the time that the gateway adds was lost in the noise.
+
+## A saturated loop
+
+With one thread and 10,000 connections, a quarter to a half of all calls were refused as overloaded. To the event loop, the socket to the cluster was one of 10,000
+that were ready, so answers and the handshakes of new pooled clients waited for a whole round. Three runs of 5 s, each on four otherwise idle cores:
+
+| one thread, each row with those above | good calls a second | failed | p99 |
+|---|---|---|---|
+| before | 20,949; 23,362; 19,952 | 37,252; 43,330; 84,432 | 1.4; 1.3; 2.0 s |
+| answers are read between batches of requests | 33,433; 29,252; 31,271 | 0 | 2.4; 2.8; 2.6 s |
+| response heads are appended directly, and headers freed early | 33,422; 31,414; 28,298 | 0 | 2.4; 2.7; 2.7 s |
+| connections are accepted between batches | 34,311; 31,461; 32,523 | 0 | 2.3; 2.5; 2.5 s |
+
+Only the first change clearly gains. The guess that the p99 was the wait to be accepted was mostly wrong, and its cause is not known. After the first change a call cost about 30 µs:
+44% in the kernel, 18% in libc, mostly `malloc`, and the rest spread over Asio, Beast and the client. On busy shared cores, "before" made 12,387 and 23,225, and the first change 33,053.
+
+`gateways.py --seconds 8` then gave these calls a second, with 10,000 connections on four cores. etcd is now 3.7.5. The script had used the gateway inside `tidelock up`, which has two threads.
+It now runs `tidelock gateway`, which takes four. So part of the later rows' gain is that change of method.
+
+| cores | threads | `renew` | etcd's `put` | ratio | etcd's `keepalive` |
+|---|---|---|---|---|---|
+| idle | 2 | 56,691 | 13,779 | 4.1 | 18,244 |
+| shared with other work | 4 | 53,635 | 8,516 | 6.3 | 12,478 |
+
+In the first of those runs, the median on one connection was 783 µs, and the native client's at 1,000 calls a second 782 µs.

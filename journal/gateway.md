@@ -81,11 +81,16 @@ Only the first change clearly gains. The guess that the p99 was the wait to be a
 44% in the kernel, 18% in libc, mostly `malloc`, and the rest spread over Asio, Beast and the client. On busy shared cores, "before" made 12,387 and 23,225, and the first change 33,053.
 
 `gateways.py --seconds 8` then gave these calls a second, with 10,000 connections on four cores. etcd is now 3.7.5. The script had used the gateway inside `tidelock up`, which has two threads.
-It now runs `tidelock gateway`, which takes four. So part of the later rows' gain is that change of method.
+It now runs `tidelock gateway`, which takes four.
 
 | cores | threads | `renew` | etcd's `put` | ratio | etcd's `keepalive` |
 |---|---|---|---|---|---|
 | idle | 2 | 56,691 | 13,779 | 4.1 | 18,244 |
 | shared with other work | 4 | 53,635 | 8,516 | 6.3 | 12,478 |
+| idle | 4 | 56,184 | 12,084 | 4.6 | 16,325 |
+| idle | 4 | 40,642 | 10,601 | 3.8 | 16,467 |
+
+**So the target of five times is missed.** The run on shared cores shows nothing, since the other work varied. Four threads did no better than two, against the guess.
+How the four cores divide among wrk, the gateway and the servers was not measured.
 
 In the first of those runs, the median on one connection was 783 µs, and the native client's at 1,000 calls a second 782 µs.

@@ -66,9 +66,15 @@ A million leases that expire together were recorded in 1.16 s of lease time by b
 **2.5 million a second allow 400 ns, which the mix now meets, but not during a snapshot.** That program takes its snapshot within 3 million requests, so it overstates the cost.
 The thread is still at two to three times the roofline, so this miss is not the hardware's. We did not run `capacity` at its full rate.
 
+## A crowd's reads
+
+In `region-hot`, a fifth of the leader's thread listed the holders of one name again and again. A batch now keeps up to four such answers, until a write may have changed them.
+In `lease_costs`, where every request of a batch is the same `Get` of 100 holders, one pair of runs gave 687 and 163 ns. A real batch repeats fewer.
+
 ## Surprises
 
-- `memcmp` took 3 to 5% of the thread in a cluster, nearly all at one masked load. `allows_all` compared zero bytes at a null pointer, which we take for the cause. That fix was not timed alone.
+- `memcmp` took 3 to 5% of the thread, nearly all at one masked load. We blamed `allows_all`, which compared zero bytes at a null pointer. That does take 238 ns, against 2, but `memcmp` stayed.
+  Most calls came from comparing a host's four bytes as a `std::array`. Mending that took the replay of `capacity` from 199 to 175 ns, and the expiries from 1,642 to 1,562, in one pair each.
 - `XXH_INLINE_ALL` first tripled the instructions of hashing a result, since GCC inlined none of it. The caller is now flattened.
 - `malloc` and `free` took 17% of a replica's loop, which frees log entries 100,000 slots after it made them. The log now reuses them.
 - `perf report --comm` mixes the threads' samples unless `comm` is also a sort key.

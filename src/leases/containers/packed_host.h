@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <utility>
 
@@ -28,7 +29,8 @@ class PackedHost {
     return *this;
   }
 
-  [[nodiscard]] bool empty() const { return bytes_ == Four{}; }
+  // Comparing the arrays would call memcmp.
+  [[nodiscard]] bool empty() const { return std::bit_cast<std::uint32_t>(bytes_) == 0; }
   [[nodiscard]] ByteView view() const {
     return is_shared() ? shared_view() : ByteView(bytes_.data(), empty() ? 0 : bytes_.size());
   }

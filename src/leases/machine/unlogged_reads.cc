@@ -8,6 +8,7 @@
 #include "leases/machine/lease_machine.h"
 #include "leases/machine/ranges.h"
 #include "leases/machine/reads.h"
+#include "leases/machine/repeated_reads.h"
 #include "leases/machine/state.h"
 #include "protocol/read_messages.h"
 
@@ -66,6 +67,7 @@ ByteView LeaseMachine::answer_read(const Request& request) {
 
 void LeaseMachine::read(std::span<const nopaxos::Request> requests, nopaxos::OutputSink& out) {
   reads_.clear();
+  repeated_->clear();
   for (const nopaxos::Request& request : requests) {
     std::optional<Request>& decoded = reads_.emplace_back(std::in_place);
     if (nopaxos::is_read(request.body) && wire::decode_into(request.body, *decoded)) {
@@ -77,7 +79,7 @@ void LeaseMachine::read(std::span<const nopaxos::Request> requests, nopaxos::Out
   state_->lookahead.fetch_rest(state_->registrar.revision());
   for (std::size_t i = 0; i < requests.size(); ++i) {
     const nopaxos::Request& request = requests[i];
-    out.emit({request.caller.connection, request.call, answer(request.caller, reads_[i])});
+    out.emit({request.caller.connection, request.call, answer_or_repeat(request, reads_[i])});
   }
 }
 

@@ -44,11 +44,12 @@ class TwoPaths : public testing::TestWithParam<int> {
     const Result result = run().back();
     if (is<Registered>(result)) writers.push_back({caller, as<Registered>(result).client});
   }
-  void administer(const Administer& order) {
+  void write_as_operator(const Operation& operation) {
     auto& [caller, id, number] = writers.front();
     ++number;
-    add(caller, Write{id, number, number.previous(), order});
+    add(caller, Write{id, number, number.previous(), operation});
   }
+  void administer(const Administer& order) { write_as_operator(order); }
   Policy narrow_policy() {
     Policy policy{.permits = {{.right = Right::kHold, .prefix = draw.below(2) ? "name/1" : ""}}};
     policy.quota.leases = 1 + draw.below(12);
@@ -119,6 +120,35 @@ TEST_P(TwoPaths, GiveTheSameAnswersAndStateBeforeAndAfterAnUpgrade) {
     EXPECT_GT(seen.at(kind.index()), 200);
   }
   EXPECT_EQ(writers.size(), 8);
+}
+
+TEST_P(TwoPaths, GiveTheSameAnswersToACrowdThatReadsSharedNamesBetweenWrites) {
+  for (LeaseMachine* machine : {&quick, &general}) machine->configure(first_config(kTight));
+  for (int i = 0; i < 5; ++i) enroll(kOperator);
+  administer({"team", Administer::Add{narrow_policy(), fresh_serial(1, 1)}});
+  const nopaxos::Credential team = as<Principal>(run().back()).credential;
+  const auto hot = [&] { return "name/" + std::to_string(draw.below(2)); };
+  int shared = 0;
+  for (int step = 0; step < 300 && !HasFailure(); ++step) {
+    for (int left = 30; left > 0; --left) {
+      std::swap(writers.front(), writers[draw.below(writers.size())]);
+      const Handle recent{{quick.census().revision - draw.below(12)}};
+      const std::uint64_t kind = draw.below(24);
+      const Get get{hot(), kind == 23 ? recent.token : Token{}};
+      if (kind == 0) write_as_operator(Acquire{hot(), {}, {500ms, kShared, Bytes(60, 'v')}});
+      if (kind == 1) write_as_operator(Acquire{draw.name(), {}, {100ms}, 20ms});
+      if (kind == 2) write_as_operator(Renew{recent});
+      if (kind == 3) write_as_operator(Release{recent});
+      if (kind == 4) write_as_operator(SetValue{recent, Bytes(draw.below(99), 'w')});
+      if (kind == 5) administer({"team", Administer::Amend{narrow_policy()}});
+      add({{}, draw.below(4) == 0 ? team : kOperator},
+          kind == 22 ? Request(Inspect{get}) : Request(get));
+    }
+    for (const Result& result : run()) {
+      if (is<Lease>(result) && as<Lease>(result).holder_count > 1) ++shared;
+    }
+  }
+  EXPECT_GT(shared, 2000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoPaths, testing::Range(0, 4));

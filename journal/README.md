@@ -93,6 +93,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [overload-ends-by-itself](overload-ends-by-itself.md): windows for shared connections, shedding at the socket, stale requests, and appointments for hellos.
+- [backlogs](backlogs.md): a backlog stays in its client during an outage, and leaves in steps; what is left of the herd, the burst and the zone.
 - [backpressure](backpressure.md): why the sequencer, and not the replica, slows down for a full journal.
 - [crashing-requests](crashing-requests.md): the first way past a request that crashes every replica.
 - [killed-servers](killed-servers.md): why a dead process's port stays open, and what huge pages do about it.

@@ -62,6 +62,7 @@ struct Findings {
   std::vector<Example> examples;
   std::uint64_t records = 0;
   std::uint64_t live_leases_lost = 0;
+  std::vector<std::vector<Operation>> losses;  // The last operations on some of those leases.
   std::vector<Succession> handovers;
   std::vector<Succession> expiries;
 

@@ -59,6 +59,16 @@ bool outlived_its_holder(const Story& story, const Tenure& tenure, const Progres
   return left > 0ns && tenure.gone.time - progress.next_running(called) >= left / 2;
 }
 
+std::vector<Operation> last_operations(const Story& story, const Tenure& tenure) {
+  constexpr std::ptrdiff_t kMost = 8;
+  std::vector<Operation> operations;
+  for (const Operation* each : story.operations) {
+    if (each->token == tenure.grant->token) operations.push_back(*each);
+  }
+  operations.erase(operations.begin(), operations.end() - std::min(std::ssize(operations), kMost));
+  return operations;
+}
+
 }  // namespace
 
 void check_beliefs(const Story& story, Findings& findings) {
@@ -128,8 +138,13 @@ void count_lost_leases(const Story& story, const ProgressClock& progress, Findin
     const bool renewed_later = tenure->deadline > each->sent + each->ttl;
     if (expired && !renewed_later && !each->interrupted) lost.insert(tenure);
   }
-  findings.live_leases_lost += std::ranges::count_if(
-      lost, [&](const Tenure* tenure) { return !outlived_its_holder(story, *tenure, progress); });
+  for (const Tenure* tenure : lost) {
+    if (outlived_its_holder(story, *tenure, progress)) continue;
+    ++findings.live_leases_lost;
+    if (findings.losses.size() < Findings::kMaxExamples) {
+      findings.losses.push_back(last_operations(story, *tenure));
+    }
+  }
 }
 
 }  // namespace tidelock::bench

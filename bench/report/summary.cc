@@ -39,14 +39,23 @@ std::string describe_footprint(const Json& values) {
   return text;
 }
 
-std::string describe(const Example& violation, const Report& report) {
-  std::string text =
-      fmt::format("VIOLATION   {}\n", kBreachNames[static_cast<int>(violation.breach)]);
-  for (const Operation& operation : violation.operations) {
+std::string describe(const std::vector<Operation>& operations, const Report& report) {
+  std::string text;
+  for (const Operation& operation : operations) {
     text += "            ";
     append_json({&operation, 1}, report.plan.names, report.recording.facts.start, text);
     text += '\n';
   }
+  return text;
+}
+
+std::string describe_examples(const Report& report) {
+  std::string text;
+  for (const Example& violation : report.findings.examples) {
+    text += fmt::format("VIOLATION   {}\n", kBreachNames[static_cast<int>(violation.breach)]);
+    text += describe(violation.operations, report);
+  }
+  for (const auto& loss : report.findings.losses) text += "LOST LEASE\n" + describe(loss, report);
   return text;
 }
 
@@ -170,7 +179,7 @@ std::string Report::summary() const {
   if (findings.violations() > 0) {
     text += fmt::format("VIOLATIONS  {}\n", describe_counts(values["violations_by_kind"]));
   }
-  for (const Example& violation : findings.examples) text += describe(violation, *this);
+  text += describe_examples(*this);
   if (!failures().empty()) text += fmt::format("FAILED      {}\n", fmt::join(failures(), ", "));
   return text;
 }

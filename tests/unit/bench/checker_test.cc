@@ -208,6 +208,7 @@ TEST_F(Checker, CountsALeaseAsLostIfItsRenewalBeganHalfASecondAhead) {
   granted({0, 1}, 1);
   Operation& renewal = found_gone({500, 1500}, 1);
   EXPECT_EQ(check().live_leases_lost, 1);
+  EXPECT_THAT(check().losses, testing::ElementsAre(testing::SizeIs(2)));
   EXPECT_THAT(breaches(), IsEmpty());
   renewal.began = at(501);
   EXPECT_EQ(check().live_leases_lost, 0);

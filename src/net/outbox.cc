@@ -34,7 +34,7 @@ void Outbox::send_trains() {
   if (trains_.stored() == 0) return;
   const bool is_large =
       trains_.datagrams() >= kDatagramsWorthAThread || trains_.count() >= kTrainsWorthAThread;
-  const bool hands_over = thread_ && (is_large || thread_->is_busy());
+  const bool hands_over = thread_ && ((is_large && !thread_rests_) || thread_->is_busy());
   hands_over ? thread_->send(trains_) : trains_.send();
 }
 

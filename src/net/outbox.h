@@ -20,6 +20,8 @@ class Outbox {
   static constexpr std::size_t kCoresForASendingThread = 4;
   // From now on, large batches leave from another thread, and may do so after flush() has returned.
   void start_sending_thread() { thread_.emplace(socket_); }
+  // While that thread rests, it gets a batch only if an earlier one is still with it.
+  void rest_sending_thread(bool rests) { thread_rests_ = rests; }
 
   // These copy the datagram, and flush when full.
   void add(const Address& to, ByteView datagram) { add({&to, 1}, datagram); }
@@ -40,6 +42,7 @@ class Outbox {
   QueueLane lane_;
   Trains trains_{socket_};
   std::optional<SendingThread> thread_;
+  bool thread_rests_ = false;
 };
 
 }  // namespace tidelock::net

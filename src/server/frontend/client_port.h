@@ -8,6 +8,7 @@
 #include "net/outbox.h"
 #include "seal/gate.h"
 #include "seal/key_follower.h"
+#include "server/frontend/send_policy.h"
 #include "server/frontend/zone_resolver.h"
 #include "server/intake.h"
 #include "server/setup.h"
@@ -62,6 +63,7 @@ class ClientPort final : frontend::Outlet {
   Intake intake_;
   net::Impairment way_out_;  // Clients inject no faults, so we do it for both directions.
   net::Outbox outbox_{socket_, intake_.faults()};
+  SendPolicy send_policy_;
   ZoneResolver zones_;
   seal::KeyringFollower keys_;
   seal::Fingerprint fingerprint_ = keys_.key().fingerprint;

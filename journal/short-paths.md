@@ -69,12 +69,13 @@ The thread is still at two to three times the roofline, so this miss is not the 
 ## A crowd's reads
 
 In `region-hot`, a fifth of the leader's thread listed the holders of one name again and again. A batch now keeps up to four such answers, until a write may have changed them.
-In `lease_costs`, where every request of a batch is the same `Get` of 100 holders, one pair of runs gave 687 and 163 ns. A real batch repeats fewer.
+In `lease_costs`, where every request of a batch is the same `Get` of 100 holders, two runs took 687 and 691 ns before all this work, and 163 and 166 after it. A real batch repeats fewer.
 
 ## Surprises
 
 - `memcmp` took 3 to 5% of the thread, nearly all at one masked load. We blamed `allows_all`, which compared zero bytes at a null pointer. That does take 238 ns, against 2, but `memcmp` stayed.
-  Most calls came from comparing a host's four bytes as a `std::array`. Mending that took the replay of `capacity` from 199 to 175 ns, and the expiries from 1,642 to 1,562, in one pair each.
+  Most calls came from comparing a host's four bytes as a `std::array`. With that mended, two pairs of replays of `capacity` went from 199 to 175 ns and from 281 to 303, so its gain there is lost in the noise.
+  The expiries went from 1,642 to 1,562, and from 1,650 to 1,500.
 - `XXH_INLINE_ALL` first tripled the instructions of hashing a result, since GCC inlined none of it. The caller is now flattened.
 - `malloc` and `free` took 17% of a replica's loop, which frees log entries 100,000 slots after it made them. The log now reuses them.
 - `perf report --comm` mixes the threads' samples unless `comm` is also a sort key.

@@ -27,3 +27,21 @@ They also wrote their snapshots together, and a disk that they shared then stall
 - **Snapshots every 5 s** would bound the replay on every replica, but multiply their cost by six. Not built.
 - **Turns by slot number.** Not built: replicas would have to agree on a period, and each knows only its own snapshot's size.
 - **Turns by the sequencer's clock,** which every batch carries. Kept, [for large states](../docs/storage.md#large-states). It needs no message.
+
+## Runs
+
+`tidelock bench bench/workloads/large-blackout.toml` kills all five replicas under a million requests a second. These times are its `catch_up_s`, on 32 virtual cores. No run had a violation.
+
+| | machine | the kill | s until the group is back | calls never completed | MB a replica |
+|---|---|---|---|---|---|
+| 04e52927 | quiet | after 28 s of load, 6 s after the bench ordered snapshots | 9.3 | 19% | 3,565 |
+| 2ff61114: the restore, and [faster execution](short-paths.md) | quiet | the same | 6.3, 8.1 | 11%, 14% | 3,515, 3,719 |
+| with turns too | shared, with 0.7% steal | after 41 and 44 s, before any order | 4.3, 4.8 | 0.5%, 3.2% | 3,785, 3,801 |
+
+The last row's machine and schedule differ, so it does not show the turns' own gain. Two runs do not show that the 5 s always hold.
+In both, the first replica listened 1.1 s after the kill. In the first, it had restored about 1.4 s later, and the slowest follower was still replaying after 10 s.
+The generator fell 0.7 and 0.9 s behind, and by the bench's rule latency was normal again only after 22 and 43 s. Both runs had 20 to 30 view changes before the measured time.
+
+The second of them also took a backup of 10.6 million leases with `--rate 100`, in 20.4 s. It waited 7.5 s for the snapshot, copied 1,043 MiB in 10.7 s, and checked the file in 2 s.
+
+A deposed leader that must undo what it ran rebuilds in the same way. We did not time that.

@@ -28,6 +28,8 @@ Each of those four has an answer too. So a fleet that heard that the crowd had g
 
 The quiet run's p99 was 9 ms in the second second, at 560,000 calls a second. The generator was 276 ms late in the first.
 After an outage of 3 s, two quiet runs were normal in 0.3 s, but for one later window each, and completed every call.
+After one of 40 s, a busy run took **3.3 s,** though its p50 was 5 ms from 0.5 s on. Its p99 was 19 to 50 ms at 500,000 calls a second.
+A busy `blackout` was normal 0.9 s after its replicas had replayed their logs, which took 2.2 s.
 
 **The price:** more calls time out if an outage lasts about all of `retry_for`. A call that has left gets 2.5 s more, and far fewer now leave. They end as not executed.
 

@@ -150,6 +150,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 ## Testing and measuring
 
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
+- [reading-the-manual](reading-the-manual.md): where a model that had only the manual stumbled, in a setup, an upgrade and a zone's loss.
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [flaky-tests](flaky-tests.md): how stalls and stray datagrams exposed the tests that failed by chance, and the bugs behind them.
 - [length-of-ci](length-of-ci.md): one queue for the tests of real servers, and a cache for lint.

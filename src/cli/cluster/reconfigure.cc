@@ -48,7 +48,9 @@ struct Upgrade {
   static Exit show(const Options& options, const server::ClusterStatus& status,
                    const config::Config& config) {
     constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kStages{{
-        {"rolling", "restart each old or silent server on the new release"},
+        {"rolling",
+         "restart each old or silent server on the new release; for a sequencer, restart its "
+         "controller and then send the sequencer SIGTERM"},
         {"ready", "run `tidelock upgrade finalize`; until then any server can go back"},
         {"finalizing", "no server can go back; a replica has yet to write its first new snapshot"},
         {"finalized", "no server can go back"},

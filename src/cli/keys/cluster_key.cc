@@ -79,7 +79,7 @@ class Rollout {
 
   [[nodiscard]] Exit blame_laggards(const Options& options, std::string_view then) const {
     const bool has_proxy_key = !config_.proxies.empty() && keyring.keys.front().has_roles();
-    const char* for_proxies = has_proxy_key ? " (to a proxy's, proxy.key)" : "";
+    const char* for_proxies = has_proxy_key ? " (or proxy.key, where a proxy has only that)" : "";
     return fail(
         options, saved_ ? Exit::kUnknown : Exit::kUnavailable,
         fmt::format("{}; waiting for {}. Start them, or copy {} to their machines{}{}. {}",
@@ -229,7 +229,7 @@ struct Retire : Rollout {
     return conclude(
         options,
         fmt::format("the servers accept only the newest cluster key, number {}{}", keyring.current,
-                    retiring ? "" : ", which was the only one in this file already"));
+                    retiring ? "" : "; an earlier run took the old one out of this file"));
   }
 
   [[nodiscard]] bool old_key_in_use() const {
@@ -252,8 +252,8 @@ struct WriteRoleKeys {
     if (!seal::read_keyring(config.cluster_key).keys.front().has_roles()) {
       return fail(options, Exit::kRefused,
                   "no role key can be made while a cluster key from before `tidelock upgrade "
-                  "finalize` is in force. Finalize, and then rotate the cluster key and retire the "
-                  "old one; see docs/security.md");
+                  "finalize` is in force. Once the upgrade is finalized, rotate the cluster key "
+                  "and retire the old one; see docs/upgrades.md");
     }
     server::write_role_keys(config);
     std::vector<std::string> files;

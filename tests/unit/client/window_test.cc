@@ -257,6 +257,30 @@ TEST_F(SlowService, ALaterRenewalFallsDueOnlyWhenNoUrgentOneOfItsLeaseIsOut) {
   EXPECT_TRUE(*second && *third);
 }
 
+// The first renewal times out in an outage, and the second is asked for just before that is known.
+struct FailedRenewal : SlowService {
+  void expect_the_next_to_fall_due(bool behind_a_batch) {
+    world.ordinary_calls_wait = 0s;
+    lease = ada.hold("scanner", 1min);
+    world.ordinary_calls_wait = 4s;
+    world.run_for(10s);
+    ada.mute = true;
+    const auto first = renew();
+    world.run_for(ada.client.settings().retry_for + 100ms);
+    if (behind_a_batch) send_a_batch();
+    const auto second = renew();
+    ada.mute = false;
+    EXPECT_EQ(world.await(first).outcome, Outcome::kNotExecuted);
+    world.run_for(100ms);
+    EXPECT_TRUE(*second);
+    EXPECT_GT(lease->belief().until, world.now + 55s);
+  }
+};
+
+TEST_F(FailedRenewal, MakesOneThatWaitsInTheClientDue) { expect_the_next_to_fall_due(true); }
+
+TEST_F(FailedRenewal, MakesOneThatWaitsAtTheFrontendDue) { expect_the_next_to_fall_due(false); }
+
 TEST_F(SlowService, ARenewalThatIsDueAlreadyLeavesAsUrgent) {
   world.run_for(1s);
   world.await(renew());

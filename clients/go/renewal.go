@@ -63,3 +63,22 @@ func (s *session) onRenewalDue(t *task) {
 	s.setTimer(t)
 	s.letOut() // Another renewal of the lease may fall due in this same event.
 }
+
+// passOnUrgency is for a task that has ended. If it was an urgent renewal and failed, a later renewal of
+// its lease falls due. That was ordinary only because this one was to keep the lease.
+func (s *session) passOnUrgency(ended *task, r reply) {
+	op, renews := ended.op.(renew)
+	if _, kept := r.result.(renewed); !renews || kept || !ended.urgent {
+		return
+	}
+	later := []*task{s.renewals[op]}
+	if later[0] == nil {
+		later = tasksIn(func(t *task) bool { return t.urgentAt != never }, &s.window.batch)
+	}
+	for _, t := range later {
+		if twin, ok := t.op.(renew); ok && twin.Lease == op.Lease && t.urgentAt != never {
+			t.urgentAt = s.now
+			s.setTimer(t)
+		}
+	}
+}

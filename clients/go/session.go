@@ -278,6 +278,7 @@ func (s *session) abandon(t *task) {
 func (s *session) end(t *task, r reply) {
 	s.withdraw(t, stageIdle)
 	s.count(t, -1)
+	s.passOnUrgency(t, r)
 	s.tell(t, r)
 }
 

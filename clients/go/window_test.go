@@ -208,6 +208,33 @@ func TestALaterRenewalFallsDueOnlyWhenNoUrgentOneOfItsLeaseIsOut(t *testing.T) {
 	}
 }
 
+func TestALaterRenewalFallsDueWhenTheUrgentOneFails(t *testing.T) {
+	for _, behindABatch := range []bool{true, false} {
+		c := answeringByHand(t)
+		lease := c.leaseDueIn(-time.Second)
+		renewLater(lease, 0)
+		equal(t, c.next().urgent, true)
+		c.endRetries()
+		resolving := c.next()
+		var ordinary sentWrite
+		if behindABatch {
+			c.revoke()
+			ordinary = c.next()
+			renewLater(lease, 0)
+			c.awaitQueues(0, 1)
+		} else {
+			renewLater(lease, 0)
+			equal(t, c.next().urgent, false)
+		}
+		c.answer(resolving, notExecuted{})
+		due := c.next()
+		equal(t, due.urgent, true)
+		if c.answer(due, renewed{}); behindABatch {
+			c.answer(ordinary, Revocation{})
+		}
+	}
+}
+
 func TestADueRenewalPromotesTheRequestThatItShares(t *testing.T) {
 	c := answeringByHand(t)
 	c.revoke()

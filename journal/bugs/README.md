@@ -165,6 +165,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Flow control and lease time
 
+- [a-renewal-behind-a-failed-one](a-renewal-behind-a-failed-one.md): after a power cut, a second renewal stayed ordinary although the first had failed, and its lease expired.
 - [dead-keys-filled-the-backlog](dead-keys-filled-the-backlog.md): a revoked or rate-limited key expired the leases of other principals.
 - [junk-used-up-the-rejections](junk-used-up-the-rejections.md): a host with no key expired the leases behind a NAT.
 - [a-flapping-link](a-flapping-link.md): many short outages expired leases that one long outage did not.

@@ -102,10 +102,20 @@ bool Asks::close(std::uint64_t item, std::size_t bytes) {
   return true;
 }
 
+// The cap keeps an outage from passing for a slow repair.
+void Asks::note_repair(std::uint64_t item, Instant now) {
+  const auto ask = open_.find(item);
+  if (ask == open_.end()) return;
+  const Duration cap = std::min(3 * std::max(repair_time_, min_retry_), max_retry_);
+  repair_time_ += (std::min(now - ask->second.first_at, cap) - repair_time_) / 8;
+}
+
 bool Asks::in_vain(std::uint64_t item, unsigned attempts, Instant now) const {
   const auto found = open_.find(item);
   if (found == open_.end()) return false;
   const Ask& ask = found->second;
+  const Duration for_each = std::min(repair_time_ * 3 / 2, max_retry_);
+  if (now - ask.first_at < for_each * static_cast<int>(attempts)) return false;
   return ask.attempts > attempts || (ask.attempts == attempts && now >= ask.again_at);
 }
 

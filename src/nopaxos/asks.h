@@ -43,6 +43,8 @@ class Asks {
   // These return whether it had been asked for. Only the first takes it as a measure of distance.
   bool arrived(std::uint64_t item, std::size_t bytes, Instant now);
   bool close(std::uint64_t item, std::size_t bytes);
+  // Call it first if the item came as an answer, and not because it was on its way already.
+  void note_repair(std::uint64_t item, Instant now);
   // Whether `attempts` requests for it have all had time to be answered.
   [[nodiscard]] bool in_vain(std::uint64_t item, unsigned attempts, Instant now) const;
   [[nodiscard]] bool awaits_answers() const { return !open_.empty(); }
@@ -73,7 +75,8 @@ class Asks {
   Instant review_at_;  // When to look at the items before that again.
   Instant paid_until_;
   std::uint64_t newest_ = 0;
-  Duration round_trip_{};
+  Duration round_trip_{};   // Items that were merely late shorten it, which only costs retries.
+  Duration repair_time_{};  // From the first ask until anyone answers.
   Instant prompt_answer_at_ = Instant::min();
   absl::btree_map<std::uint64_t, Ask> open_;
 };

@@ -69,6 +69,48 @@ Only Abseil is now linked statically, which removes 13 shared libraries. The oth
 With the two changes that were kept, `--version` went from 8.4 and 9.1 ms of CPU to 5.7 and 6.1, and `get` from 13.5 and 13.3 to 11.4 and 11.1. Both miss the target of 4 ms.
 A command that talks to the cluster would miss it even if all were static. What remains is OpenSSL's set-up, a key agreement, three threads and the round trips.
 
+## What limits Python's threads and a command's start
+
+Both still missed their targets at ec2ae0ac, so we timed programs that leave Tidelock's part out. The runs alternated on eight shared cores of a virtual machine, whose load was 80 to 140 on 32 cores.
+
+### Python's threads
+
+| 128 threads | calls a second (µs of CPU each) |
+|---|---|
+| the client | 14,000 (118), 13,200 (125), 12,000 (132); later 14,100 (107), 15,700 (100), 11,700 (133) |
+| with a cheaper test for gevent, one clock reading less, and a cheaper `Lease` (not kept) | 13,600 (121), 12,700 (129), 14,000 (118) |
+| calling `_native` directly, with none of the package's Python code | 21,000 (83), 14,700 (112), 19,100 (90) |
+| no Tidelock: each thread loops on `time.sleep(0.002)` | 41,100 (65), 39,900 (66), 46,000 (54); earlier 33,500 (75), 34,600 (75) |
+| the client, under `taskset` on one core, of which it got about half | 21,800 (25), 19,800 (25), 18,000 (27) |
+
+At a load of about 50, the client made 13,700 (116), and 19,900 (25) on one core. With asyncio it made 45,500 (26), 45,400 (26) and 48,800 (25), which meets the target.
+
+**The cost is in passing the interpreter's lock from core to core.** The same code takes a fifth of the CPU on one core. On eight, `perf` puts 61% of the CPU in the kernel, mostly for futexes, 19% in the interpreter, and 9% in the C++ client.
+The target allows 40 µs for a write, and threads that only sleep wake 22 to 30 µs apart. Moving the whole package into C would still miss, as the third row shows.
+The library does not pin its callers' threads, since their other work and their child processes would be pinned too.
+
+### A command's start
+
+`tidelock get` runs 22.9 million instructions: 9.8 in the dynamic loader, mostly to look up 8,500 symbols, 9.2 in OpenSSL's set-up, and 2.5 for X25519. The parser takes at most 0.4.
+
+| ms of CPU; two medians of 200 | `--version` | `get` |
+|---|---|---|
+| ec2ae0ac | 6.4, 6.3 | 11.3, 10.9 |
+| spdlog is compiled in (kept) | 5.7, 5.8 | 10.8, 9.9 |
+
+| for comparison, in the same runs | ms of CPU |
+|---|---|
+| `/bin/true` | 0.8 to 1.3 |
+| an empty `main` that is linked to the shared libcrypto and libstdc++ | 3.1 to 3.7 |
+| the same, and it fetches X25519, HMAC, SHA-256 and AES-GCM | 5.3 to 5.6 |
+
+**So on this machine no command that uses the system's OpenSSL 3.0 can reach the cluster in 4 ms.**
+
+spdlog's shared library had 1,500 relocations by symbol. A first trial, linked by hand, also saved 0.5 to 0.7 ms. Two builds that both loaded it differed by up to 0.2 ms for `--version`, and 0.5 for `get`.
+The price is that a fix in spdlog now needs a new build. It sees only lines that Tidelock has already formatted and escaped.
+
+We also told OpenSSL to skip its error strings, and then its table of legacy names too. That took `get` from 10.5 ms to 10.5 and 10.1. Neither was kept, because the settings hold for the whole process, and the gateway's TLS is in the same program.
+
 ## Wrong guesses
 
 - The first version made `fork` wait for every engine's mutex. `base/fork_guard.h` already covers OpenSSL's locks, and two such handlers could have deadlocked. Only the handler for `exit` stayed, since Python's `hashlib` may have asked OpenSSL to clean up at exit.

@@ -1,5 +1,9 @@
 #include "server/process/log.h"
 
+// Only this file uses spdlog, and it compiles its own copy. Loading the shared library would add
+// 0.5 ms to every command's start. See journal/one-client-core.md.
+#undef SPDLOG_COMPILED_LIB
+
 #include <absl/strings/ascii.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>

@@ -162,6 +162,24 @@ TEST(Laggard, DoesNotBlameTheDonorForItsOwnSlowPace) {
   EXPECT_EQ(laggard.status().events[Event::kDonorChanged], 0);
 }
 
+TEST(Laggard, KeepsItsDonorThoughItsOwnPausesOutlastItsPatience) {
+  Cluster cluster({.settings = {.idle_after = 1h,
+                                .snapshot_after_bytes = 4096 << 10,
+                                .log_tail_bytes = 0,
+                                .catch_up_bytes_per_second = kSlowPace / 100}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  fill_the_snapshot(cluster);
+  cluster.eventually(
+      "the log is trimmed", [&] { return cluster.leader().status().trimmed > Slot{400}; }, 1min);
+
+  laggard.start();
+  cluster.run_for(3s);
+  EXPECT_EQ(laggard.status().phase, nopaxos::ReplicaStatus::Phase::kCatchingUp);
+  EXPECT_GT(laggard.status().fetched_percent, 0);
+  EXPECT_EQ(laggard.status().events[Event::kDonorChanged], 0);
+}
+
 // At the usual pace the peers have trimmed what follows each snapshot before it has arrived.
 TEST(Laggard, FetchesFasterAfterASnapshotThatCameTooLate) {
   Cluster cluster({.settings = {.tick_interval = 2ms,

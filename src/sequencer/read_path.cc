@@ -32,12 +32,12 @@ ReadPath::ReadPath(const Settings& settings, SessionNumber session, Network& net
 
 // ---- From the frontends
 
-RequestCounts ReadPath::submit(const ByPriority<ByteView>& requests, OperatorWrites operator_writes,
+RequestCounts ReadPath::submit(const ByPriority<ByteView>& requests, Confinement confinement,
                                Events& events) {
   client_called_ |= !requests.urgent.empty();
-  if (!queue_.push(Priority::kUrgent, requests.urgent, operator_writes))
+  if (!queue_.push(Priority::kUrgent, requests.urgent, confinement))
     events.count(Event::kMessageDropped);
-  if (!split(requests.ordinary, operator_writes)) events.count(Event::kMessageDropped);
+  if (!split(requests.ordinary, confinement)) events.count(Event::kMessageDropped);
   const Receipt receipt{queue_.pushed().ordinary, last_batch()};
   if (receipts_.empty() || receipts_.back() != receipt) receipts_.push_back(receipt);
   return {.ordinary = finished_receipts_ + receipts_.size(), .urgent = queue_.pushed().urgent};
@@ -52,22 +52,22 @@ RequestCounts ReadPath::finished() {
   return {.ordinary = finished_receipts_, .urgent = answered.urgent};
 }
 
-bool ReadPath::split(ByteView ordinary, OperatorWrites operator_writes) {
+bool ReadPath::split(ByteView ordinary, Confinement confinement) {
   bool queued = true;
   std::size_t to_log = 0;  // Bytes at the start of `ordinary`.
   for_each_request(ordinary, [&](const Request& request, ByteView encoded) {
     client_called_ |= request.caller.connection != kFrontendsConnection;
     if (!is_read(request.body)) {
       writers_.add(request.caller.connection);
-    } else if (takes(request)) {
+    } else if (takes(request) && confinement.allows(request)) {
       add(encoded);
       if (to_log > 0)
-        queued &= queue_.push(Priority::kOrdinary, ordinary.substr(0, to_log), operator_writes);
+        queued &= queue_.push(Priority::kOrdinary, ordinary.substr(0, to_log), confinement);
       return ordinary.remove_prefix(std::exchange(to_log, 0) + encoded.size());
     }
     to_log += encoded.size();
   });
-  return queue_.push(Priority::kOrdinary, ordinary, operator_writes) && queued;
+  return queue_.push(Priority::kOrdinary, ordinary, confinement) && queued;
 }
 
 // An idle cluster's lease time is up to one long tick old. A logged read brings it up to date.

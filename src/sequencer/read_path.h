@@ -27,7 +27,7 @@ class ReadPath {
            const Relay& relay, RequestQueue& queue, Instant began_at);
 
   // Takes a Forward's requests. They are all answered when finished() has reached what it returns.
-  RequestCounts submit(const ByPriority<ByteView>& requests, OperatorWrites operator_writes,
+  RequestCounts submit(const ByPriority<ByteView>& requests, Confinement confinement,
                        Events& events);
   [[nodiscard]] RequestCounts finished();
 
@@ -76,7 +76,7 @@ class ReadPath {
     friend bool operator==(Receipt, Receipt) = default;
   };
 
-  [[nodiscard]] bool split(ByteView ordinary, OperatorWrites operator_writes);
+  [[nodiscard]] bool split(ByteView ordinary, Confinement confinement);
   [[nodiscard]] bool takes(const Request& request) const;
   void add(ByteView read);
   [[nodiscard]] ReadBatchNumber last_batch() const { return finished_ + batches_.size(); }

@@ -3,24 +3,18 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/callers.h"
-#include "protocol/read_messages.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
 
-bool RequestQueue::push(Priority priority, ByteView requests, OperatorWrites operator_writes) {
+bool RequestQueue::push(Priority priority, ByteView requests, Confinement confinement) {
   Lane& lane = lanes_[priority];
   if (lane.waiting().size() > kMaxLaneBytes) return false;
   std::size_t valid = 0;  // Bytes.
   for (wire::Cursor in(requests); !in.rest().empty(); ++pushed_[priority]) {
     Request request;
     wire::get(in, request);
-    if (!in.ok() || request.body.size() > kMaxRequestBody) break;
-    if (request.caller.credential == kOperatorCredential &&
-        operator_writes == OperatorWrites::kRefused && !is_read(request.body)) {
-      break;
-    }
+    if (!in.ok() || request.body.size() > kMaxRequestBody || !confinement.allows(request)) break;
     const std::size_t end = requests.size() - in.rest().size();
     lane.sizes.push_back(end - std::exchange(valid, end));
   }

@@ -6,13 +6,11 @@
 
 #include "protocol/batch.h"
 #include "protocol/priority.h"
+#include "sequencer/confinement.h"
 
 namespace tidelock::nopaxos {
 
 using RequestCounts = ByPriority<std::uint64_t>;
-
-// A proxy may read in the operator's name, as every frontend must, but not write in it.
-enum class OperatorWrites : bool { kAllowed, kRefused };
 
 // Requests that wait for a stamp. Urgent requests overtake ordinary ones, and each priority is
 // first come, first served. The frontends' windows bound the queue's length.
@@ -25,8 +23,7 @@ class RequestQueue {
 
   // `requests` is a concatenation of Requests. False if it is malformed or refused, or the queue is
   // full; then any or all of them may have been dropped.
-  [[nodiscard]] bool push(Priority priority, ByteView requests,
-                          OperatorWrites operator_writes = OperatorWrites::kAllowed);
+  [[nodiscard]] bool push(Priority priority, ByteView requests, Confinement confinement = {});
   // Appends to `batch` the next requests that fit one datagram, and counts them.
   RequestCounts pop(Bytes& batch);
 

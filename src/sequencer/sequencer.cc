@@ -116,9 +116,10 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, std::o
         // It counts as lost, until our next HeartbeatReply tells the frontend to forget its calls.
         if (forward.key < oldest_key_) return events_.count(Event::kMessageDropped);
         if (!links_->is_new(*frontend, forward)) return;
-        const auto writes = from.role == Role::kProxy ? from_proxies_ : OperatorWrites::kAllowed;
+        const bool confined = confines_proxies_ && from.role == Role::kProxy;
+        const Confinement confinement{confined ? frontend : std::nullopt};
         links_->received(*frontend, forward,
-                         stamper_->reads().submit(forward.requests, writes, events_), via);
+                         stamper_->reads().submit(forward.requests, confinement, events_), via);
       },
       [&](const Fetch& fetch) {
         if (!fetches_) return detour_.pass_on(from, message);

@@ -41,7 +41,7 @@ class Sequencer {
   // No call that came under an earlier cluster key is stamped or passed on from now on.
   void set_oldest_key(KeyEpoch epoch) { oldest_key_ = epoch; }
   // For when proxies need no cluster key, and so operators no longer call through them.
-  void refuse_operator_writes_from_proxies() { from_proxies_ = OperatorWrites::kRefused; }
+  void confine_proxies() { confines_proxies_ = true; }
 
   // For the batches that it stamps from now on.
   void set_date(Date date) { date_ = date; }
@@ -100,7 +100,7 @@ class Sequencer {
   bool retiring_ = false;
   bool allows_wide_window_ = true;
   KeyEpoch oldest_key_ = 0;
-  OperatorWrites from_proxies_ = OperatorWrites::kAllowed;
+  bool confines_proxies_ = false;
   Date date_;
   FrontendDirectory directory_;
   // Whose heartbeats came in this turn. With the route that each knows, if it hears us.

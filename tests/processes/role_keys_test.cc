@@ -156,6 +156,8 @@ class StolenRoleKey : public Attacks {
     return decode_report(reports.at(0)).value();
   }
 
+  void expect_proxies_are_confined();
+
   static constexpr std::array kVictims{nopaxos::replica_node(0), nopaxos::sequencer_node(0)};
 };
 
@@ -189,7 +191,8 @@ TEST_F(StolenRoleKey, OfAProxySendsNoMessageButAFrontends) {
   }
 }
 
-TEST_F(StolenRoleKey, OfAProxyWritesAsAPrincipalButNotAsTheOperator) {
+// Proxy 5 also hears of any call that proxy 6 gets stamped or read in its name.
+void StolenRoleKey::expect_proxies_are_confined() {
   using namespace nopaxos;
   seal::PeerChannel proxy(steal(KeyRole::kProxy), proxy_node(5));
   const Bytes write = wire::encode<leases::Request>(leases::Register{{1}});
@@ -203,8 +206,15 @@ TEST_F(StolenRoleKey, OfAProxyWritesAsAPrincipalButNotAsTheOperator) {
       stranger.send(address(to), from_proxy(proxy, to, both_priorities));
     }
   };
+  seal::PeerChannel impostor(steal(KeyRole::kProxy), proxy_node(6));
+  const Bytes read = wire::encode<leases::Request>(leases::ListPrincipals{});
+  const Bytes anothers = wire::encode(Request{as_operator, through(FrontendId{5}, {1}), read});
   int answered = 0;
   EXPECT_TRUE(eventually([&] {
+    for (const Node to : {sequencer_node(0), sequencer_node(1)}) {
+      const Upstream both_priorities{0, Forward{{7}, ++number, {anothers, anothers}}};
+      stranger.send(address(to), from_proxy(impostor, to, both_priorities));
+    }
     for (const Caller caller : {as_operator, as_default}) forward(caller);
     for (const Bytes& bytes : heard_by(proxy)) {
       wire::Cursor in(ByteView(bytes).substr(sizeof(Charter)));
@@ -220,6 +230,47 @@ TEST_F(StolenRoleKey, OfAProxyWritesAsAPrincipalButNotAsTheOperator) {
     }
     return answered >= 10;
   }));
+}
+
+TEST_F(StolenRoleKey, OfAProxyWritesAsAPrincipalButNotAsTheOperator) {
+  expect_proxies_are_confined();
+}
+
+struct StolenRoleKeyAfterAnUpgrade : StolenRoleKey {
+  void SetUp() override {
+    config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+    init_at_version_1(file, config);
+    StolenRoleKey::SetUp();
+  }
+  bool comes_to_reject(const seal::Keyring& keys, nopaxos::Node server) {
+    seal::PeerChannel tool(keys, std::nullopt);
+    return eventually([&] {
+      Bytes order, plain;
+      seal_order(tool, server, {{}, Inquire{}}, order);
+      stranger.send(address(server), order);
+      return std::ranges::any_of(receive_all(stranger), [&](const Bytes& answer) {
+        return std::holds_alternative<seal::Complaint>(tool.open(answer, net::now(), plain));
+      });
+    });
+  }
+};
+
+TEST_F(StolenRoleKeyAfterAnUpgrade, IsConfinedByASequencerThatStartedOnTheOldFile) {
+  ASSERT_TRUE(eventually([&] { return tidelock("upgrade finalize").exit == 0; }));
+  const seal::Keyring old = seal::read_keyring(config.cluster_key);
+  ASSERT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, ""));
+  ASSERT_THAT(tidelock("rotate-principal default --timeout 60s " + config.client_key.string()),
+              Exits(0, ""));
+  ASSERT_THAT(tidelock("retire-cluster-key --force --timeout 60s"), Exits(0, ""));
+  const seal::Keyring newest = seal::read_keyring(config.cluster_key);
+
+  seal::write_key_file(config.cluster_key, to_text(old));  // The running servers ignore it.
+  for (const std::uint8_t index : {0, 1}) cluster->kill(sequencer_member(index));
+  for (const std::uint8_t index : {0, 1}) {
+    ASSERT_TRUE(comes_to_reject(old, nopaxos::sequencer_node(index)));
+  }
+  seal::write_key_file(config.cluster_key, to_text(newest));
+  expect_proxies_are_confined();
 }
 
 // A server draws a new challenge exactly when it takes an order that can change something.

@@ -69,17 +69,27 @@ TEST_F(Requests, TheQueueIsBoundedAndOrdinaryOnesLeaveRoomForUrgentOnes) {
 TEST_F(Requests, AProxyMayReadAsTheOperatorButNotWrite) {
   for (const Priority priority : {kOrdinary, kUrgent}) {
     for (int tag = 0; tag < 256; ++tag) {
-      const auto takes = [&](Credential credential, OperatorWrites writes) {
+      const auto takes = [&](Credential credential, Confinement from) {
         const Bytes body{static_cast<char>(tag), 0};
-        return queue.push(priority, wire::encode(Request{{{}, credential}, {1}, body}), writes) &&
+        return queue.push(priority, wire::encode(Request{{{}, credential}, {0x105}, body}), from) &&
                !pop().empty();
       };
-      EXPECT_EQ(takes(kOperatorCredential, OperatorWrites::kRefused), is_read_tag(tag));
+      EXPECT_EQ(takes(kOperatorCredential, {FrontendId{5}}), is_read_tag(tag));
       EXPECT_TRUE(queue.empty());
-      EXPECT_TRUE(takes(kOperatorCredential, OperatorWrites::kAllowed));
-      EXPECT_TRUE(takes({1}, OperatorWrites::kRefused));
+      EXPECT_TRUE(takes(kOperatorCredential, {}));
+      EXPECT_TRUE(takes({1}, {FrontendId{5}}));
     }
   }
+}
+
+TEST_F(Requests, AProxyGetsNoAnswerSentToAnotherFrontend) {
+  const auto takes = [&](CallId call) {
+    return queue.push(kUrgent, wire::encode(Request{{{}, {1}}, call, "x"}), {FrontendId{0}});
+  };
+  EXPECT_FALSE(takes(through({1}, {7})));
+  EXPECT_FALSE(takes({})) << "its answer would be a notice, which every frontend gets";
+  EXPECT_TRUE(queue.empty());
+  EXPECT_TRUE(takes(through({0}, {7})));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Disks that run away from their homes. See journal/kubernetes.md.
 #include "sim/accepted_loss.h"
 #include "sim/story.h"
+#include "sim/sweep.h"
 #include "sim/trusting.h"
 
 namespace tidelock::sim {
@@ -128,6 +129,22 @@ TEST_P(Away, OneThatMissedAnAcceptedLossJoinsTheNewHistory) {
   relocate(later);
   cluster.eventually("both vote", [&] { return late.status().voting && later.status().voting; });
   EXPECT_EQ(late.status().standing.origin, attempt.origin());
+}
+
+TEST(Sweep, StormsThatMoveDisksKeepEveryPromise) {
+#ifdef __SANITIZE_ADDRESS__
+  constexpr std::uint64_t kStormsWithMoves = 2;
+#else
+  constexpr std::uint64_t kStormsWithMoves = 6;
+#endif
+  for (const std::string_view trial : {kMovesTrial, kResizingMovesTrial}) {
+    const Sweep result = sweep(1, kStormsWithMoves, 1, 1, std::string(trial));
+    for (const auto& [seed, violation] : result.violations) {
+      ADD_FAILURE() << "tidelock-sim --trial '" << trial << "' --seed " << seed << "\n"
+                    << violation;
+    }
+    EXPECT_GT(result.probes["change of address"], 0U);
+  }
 }
 
 }  // namespace

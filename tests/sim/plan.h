@@ -79,6 +79,7 @@ struct Plan {
   std::string trial;  // If it is set, the seed runs this trial in place of the one that it draws.
   std::set<std::size_t> faults_left_out;  // See matrix/run.h.
   bool clean_stops = false;               // The nemesis also parks disks.
+  bool moves = false;                     // It also starts disks at other addresses.
 
   nopaxos::Settings settings;
   storage::Layout layout{.segment_bytes = 64 << 10,

@@ -56,7 +56,7 @@ spec:
       initContainers:
         - name: init
           image: tidelock
-          args: [init, --replica, $(INDEX), --if-new]
+          args: [init, --replica, $(INDEX), --if-new, /etc/tidelock/first-start]
           env: *env
           securityContext: *confined
           volumeMounts: *mounts
@@ -67,6 +67,7 @@ spec:
             sources:
               - configMap: {name: tidelock}
               - secret: {name: tidelock-cluster-key}
+              - secret: {name: tidelock-first-start, optional: true}  # Only until the cluster has begun.
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

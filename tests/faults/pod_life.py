@@ -74,6 +74,14 @@ def clones():
     expect(copy.passes("livenessProbe"), "a replica that only waits would be killed")
 
 
+def wipe():
+    """A second set of disks would know of no revoked key, and of no longer max_ttl."""
+    other = Namespace(secrets)
+    other.create(*REPLICAS)
+    empty = other.pods[REPLICAS[0]]
+    expect(within(30, lambda: empty.execute("status").stdout.count(" lost ") >= 5), "empty volumes became new disks")
+
+
 def addresses():
     """The names follow the pods, and are still stale when each pod starts."""
     for name in REPLICAS[:3]:
@@ -92,9 +100,11 @@ shell(f"cd {keys} && cp {MANIFESTS}/tidelock.toml . && {BINARY} init --config ti
 shell(f"cd {keys} && openssl req -x509 -newkey ed25519 -nodes -subj /CN=t -keyout tls.key -out tls.crt")
 secrets = {f"tidelock-{role}-key": [keys / f"{role}.key"] for role in ("cluster", "proxy", "monitor")}
 secrets["tidelock-tls"] = [keys / "tls.crt", keys / "tls.key"]
-home = Namespace(secrets, headless=sys.argv[1] == "addresses")
+(keys / "first-start").touch()
+home = Namespace(secrets | {"tidelock-first-start": [keys / "first-start"]}, headless=sys.argv[1] == "addresses")
 home.create(*home.wanted)
 expect(not (unready := home.unready()), f"{unready} did not become ready")
+del home.files["tidelock-first-start"]
 need((run := home.pods[REPLICAS[0]].execute("shorten-wait", "--longest-ttl", "1s")).returncode == 0, run.stderr)
 proxies = ",".join(f"{home.names[f'proxy-{index}']}:7410" for index in range(3))
 with tidelock.Client(tidelock.Config.at(proxies, keys / "client.key")) as client:

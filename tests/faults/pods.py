@@ -77,7 +77,10 @@ class Pod:
             return folder
         (folder / "..data").symlink_to("..1")
         for source in projected["sources"]:
-            for file in namespace.files[next(iter(source.values()))["name"]]:
+            origin, = source.values()
+            if origin.get("optional") and origin["name"] not in namespace.files:
+                continue
+            for file in namespace.files[origin["name"]]:
                 (copy := folder / "..1" / file.name).write_bytes(file.read_bytes())
                 os.chown(copy, 0, group)
                 copy.chmod(projected["defaultMode"])

@@ -231,6 +231,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [review-of-scheduling](review-of-scheduling.md): a preemptor took a member of a granted gang, gangs passed a quota, and the audit named wrong holders.
 - [review-of-clean-stops](review-of-clean-stops.md): one late ping made a clean stop count as a crash, and a spare forgot that it was a replica.
 - [review-of-compression-streams-and-overload](review-of-compression-streams-and-overload.md): a gateway's watch could begin with stale holders, and a page could join two moments.
+- [review-of-away-disks-and-role-keys](review-of-away-disks-and-role-keys.md): empty volumes began a second cluster by themselves, and a proxy's key could do two things too many.
 - [second-review-of-scheduling-and-streams](second-review-of-scheduling-and-streams.md): a saved handle could end a running holder's lease, a scan skipped a name, and a mirror named the wrong principal.
 - [snapshots-after-a-view-change](snapshots-after-a-view-change.md): a leader resigned to fetch a snapshot that it did not need, and a laggard finished one that it could not use.
 - [changes-twice-after-finalize](changes-twice-after-finalize.md): an old read moved a stream on, and its pulls then repeated those changes.

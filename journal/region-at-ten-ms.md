@@ -82,3 +82,25 @@ The backlog then took 170 ms to drain, with every worker full. The other causes 
 No cost in the client grew faster than the job. Its 20 busy sockets fell unevenly on 13 workers, and fall evenly on ten, which then take 5.3 to 7.7 us an operation, as in `region`.
 The limit is the leader. Each read of a hot name fills a datagram, and a slower service has more holders to list, so delay adds work.
 On the quiet machine the leader's execution thread was 93% busy, and 8% of the calls never completed.
+
+## With the faster replica and the new rules for backlogs
+
+These are all the runs of 512a2c2c on the quiet machine, in their order, with the full preload. Its host was busy at first; `steal` is the share of the time that the host took, in percent.
+The last row is 43b9c5e0 on the shared machine. None had a violation or a view change.
+
+| | measured, s | steal | p50 | p99 | p99.9 | generator, us | servers, us | |
+|---|---|---|---|---|---|---|---|---|
+| `region` | 60 | **16.3** | 14,860 | 70,320 | 73,100 | 11.2 | 12.5 | the workers were full, and 18 s late; 1.3% never completed |
+| `region-hot` | 12 | **4.6** | 126 | 15,620 | 16,390 | 8.9 | 16.1 | 10% never completed; the workers were 89% busy, and execution 66% |
+| `region-holders` | 18 | 0.0 | 5.8 | 14.9 | 22.8 | 2.7 | 5.2 | a save took 8.4 at p99 |
+| `capacity` at 1,250,000 | 18 | **8.5** | 10.0 | 64 | 101 | 5.2 | 10.0 | a save took 22 at p99 |
+| `shared-sockets` at 750,000 | 16 | **1.3** | 2.6 | 7.9 | 12.5 | 5.6 | 12.7 | four settings in turn |
+| `capacity` at 2,000,000 | 6 | **7.2** | 159 | 2,508 | 2,630 | 5.6 | 6.6 | all completed; the workers and execution were 91% busy |
+| **`region` at 0.7** | 45 | 0.0 | 5.1 | **9.2** | **13.8** | 6.8 | 15.9 | with a snapshot |
+| `region`, shared machine | 45 | **2.2** | 5.8 | 591 | 1,495 | 5.2 | 12.3 | all completed; usual p99 12.3; one spell of 2 s, which was not traced |
+
+**So `region` met its target once, at 700,000 a second, and never at a million.** No run of these commits at the full rate had a calm host, and rates between the two were not tried.
+`region-hot` still does not drain at its full rate, and we do not know how much of that is the host.
+
+The 12% more CPU at 750,000 a second since 6b045708 is only partly traced. In turns of 2 s, the sequencer took 4.7 cores as it is, and 4.3 without the shorter [spacing of flows](spacing-of-flows.md).
+It took 3.2 with its frontends held on two threads, at no worse a p99. So the rule that spreads them after each hiccup is the next thing to change.

@@ -45,3 +45,9 @@ The generator fell 0.7 and 0.9 s behind, and by the bench's rule latency was nor
 The second of them also took a backup of 10.6 million leases with `--rate 100`, in 20.4 s. It waited 7.5 s for the snapshot, copied 1,043 MiB in 10.7 s, and checked the file in 2 s.
 
 A deposed leader that must undo what it ran rebuilds in the same way. We did not time that.
+
+## Catching up is still a miss
+
+`region-catch-up` ran once at 1769d8b1, on 32 cores with 4.4% steal. The generator was 4.5 s late, and calls took seconds from before the first fault, so this run cannot rank commits.
+The follower that was 60 million requests behind caught up in 11.1 s. **The empty one took 20.6 s, against a target of 15.** It followed 4.3 s after its last spell of catching up began, and voted 5.6 s after that.
+Meanwhile the median window's p99 was 40 to 650 ms, against 15. There was no violation, and the largest replica used 3,984 MB. We did not trace the empty replica's first 10 s.

@@ -80,6 +80,7 @@ class Fleet:
     def restart(self, own, other, name, held, members):
         """The holder hands off, or hangs while it believes. Gives its successor's lease."""
         hands_off = self.dice.random() < 0.6
+        self.trial.expect("savedHandlesOnlyAdopt", not other.release_saved(held), f"{other.label} ended {name} with a saved handle")
         self.believe(own, name, held, members, to_the_end=not hands_off)
         if hands_off:
             self.trial.add("hand_off", name=name, presented=held.token)

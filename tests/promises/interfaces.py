@@ -13,6 +13,7 @@ TTL = 1
 class Held:
     token: int
     handle: str
+    saved: str
     until: int  # When the belief that its grant allows ends.
     lease: object = None
 
@@ -33,7 +34,7 @@ class Library:
 
     @staticmethod
     def held(lease):
-        return lease and Held(lease.token, lease.handle.text(), int(max(lease.safe_until, 0) * 1e9), lease)
+        return lease and Held(lease.token, *[lease.handle.text()] * 2, int(max(lease.safe_until, 0) * 1e9), lease)
 
     def acquire(self, name, wait=0, if_held=None, ttl=TTL):
         return self.held(attempt(self.client.acquire, name, ttl=ttl, wait=wait, if_held=if_held))
@@ -42,7 +43,10 @@ class Library:
         return self.held(attempt(self.client.preempt, name, ttl=ttl, wait=wait))
 
     def adopt(self, held):
-        return self.held(attempt(self.client.adopt, tidelock.Handle.parse(held.handle)))
+        return self.held(attempt(self.client.adopt, tidelock.Handle.parse(held.saved)))
+
+    def release_saved(self, held):
+        return attempt(self.client.release, tidelock.Handle.parse(held.saved))
 
     def hand_off(self, held):
         return attempt(held.lease.hand_off)
@@ -85,7 +89,7 @@ class Http:
         if answer and "ticket" in answer:
             time.sleep(answer["retry_after_ms"] / 1000)
             return self.claim("adopt", ticket=answer["ticket"])
-        return answer and Held(int(answer["token"]), answer["handle"], sent + answer["safe_for_ms"] * 1_000_000)
+        return answer and Held(int(answer["token"]), answer["handle"], answer["saved_handle"], sent + answer["safe_for_ms"] * 1_000_000)
 
     def acquire(self, name, wait=0, if_held=None, ttl=TTL):
         condition = {"if_held_name": if_held[0], "if_held_token": str(if_held[1])} if if_held else {}
@@ -95,7 +99,10 @@ class Http:
         return self.claim("preempt", name=name, ttl_ms=ttl * 1000, wait_ms=wait * 1000)
 
     def adopt(self, held):
-        return self.claim("adopt", handle=held.handle)
+        return self.claim("adopt", handle=held.saved)
+
+    def release_saved(self, held):
+        return self.post("release", handle=held.saved) or self.post("hand-off", handle=held.saved)
 
     def hand_off(self, held):
         return self.post("hand-off", handle=held.handle)

@@ -30,7 +30,8 @@ def configuration(layout, max_ttl):
     text = 'cluster_id = "trial"\ncluster_key = "cluster.key"\nclient_key = "client.key"\n'
     text += "trust_synced_disks = true\n" if layout == "trusting" else ""
     for index in range(5):
-        text += f'[[replicas]]\naddress = "127.0.0.1:{7400 + index}"\ndata = "replica-{index}"\n' + zone("replica", index)
+        host = f"replica-{index}.test" if layout == "named" else "127.0.0.1"
+        text += f'[[replicas]]\naddress = "{host}:{7400 + index}"\ndata = "replica-{index}"\n' + zone("replica", index)
     for index, host in enumerate(hosts):
         text += f'[[sequencers]]\nclient_address = "{host}:{7500 + index}"\npeer_address = "{host}:{7600 + index}"\n'
         text += zone("sequencer", index)
@@ -91,7 +92,11 @@ def cut_off_group():
 class Servers(lab.Cluster):
     def __init__(self, layout, max_ttl, logs):
         self.layout, self.logs, self.processes, self.board = layout, logs, {}, lab.FOLDER / "board"
+        self.own_configs, self.moves = {}, [0] * 5
         self.slow_disk(0, 0)  # This makes the board.
+        if layout == "named":
+            self.move([])
+            lab.shell(f"mount --bind {lab.FOLDER}/hosts /etc/hosts")
         super().__init__(lambda _: configuration(layout, max_ttl))
         self.proxies = [server for server in self.servers if server[0] == "proxy"]
         self.controllers = [server for server in self.servers if server[0] == "controller"]
@@ -117,10 +122,11 @@ class Servers(lab.Cluster):
     def start(self, servers):
         for role, index in servers:
             faults = [f"--faults={self.board}"] if role == "replica" else []
+            env = self.env | {"TIDELOCK_CONFIG": str(own)} if (own := self.own_configs.get((role, index))) else self.env
             with open(self.logs / f"{role}-{index}.log", "a") as log:
                 self.processes[role, index] = subprocess.Popen(
                     [self.program_of((role, index)), role, str(index), *faults],
-                    env=self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                    env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def start_missing(self):
         self.start([server for server, process in self.processes.items() if process.poll() is not None])
@@ -167,6 +173,15 @@ class Servers(lab.Cluster):
 
     def copy_disk(self, replica):
         return shutil.copytree(self.disks[replica], lab.FOLDER / f"disk-{time.monotonic_ns()}")
+
+    def move(self, replicas):
+        """In the layout `named`, gives these replicas' names new IP addresses. The file is never empty meanwhile."""
+        for _, index in replicas:
+            self.moves[index] += 1
+        lines = [f"127.0.{10 + moves}.{1 + index} replica-{index}.test\n" for index, moves in enumerate(self.moves)]
+        (hosts := lab.FOLDER / "hosts").touch()
+        with hosts.open("r+") as file:
+            file.write("127.0.0.1 localhost\n" + "".join(lines))
 
     def roles(self):
         """The leader, the followers, the sequencer that stamps, and the standby."""

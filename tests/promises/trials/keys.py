@@ -50,6 +50,56 @@ def rotations(trial):
         servers.start(servers.servers)
 
 
+def proxies_with_role_keys(trial):
+    """Each proxy's folder has only `proxy.key`, which the operator copies there whenever a step asks for that."""
+    def take_step(first, again):
+        code = lab.within(20, lambda: time.sleep(1) or (run := servers.cli(*first)).returncode != 1 and [run.returncode])
+        trial.expect("rotationsAwaitProxies", code == [4], f"{first[0]} gave {code}, though no proxy had its file")
+        for _ in range(3):
+            for config in servers.own_configs.values():
+                Path(shutil.copy(key, config.with_name("incoming"))).rename(config.with_name(key.name))
+            if (run := servers.cli(*again)).returncode == 0:
+                break
+        trial.expect("rotationsFinish", run.returncode == 0, f"{again[0]} said: {run.stderr}")
+
+    def kill_a_proxy_and(other):
+        with trial.fault(f"a proxy and {other} are killed", "goesOn", outage=True):
+            servers.kill([trial.dice.choice(servers.proxies), other])
+            time.sleep(2)
+            servers.start_missing()
+        trial.expect("becomesHealthy", servers.cli("wait-healthy").returncode == 0, "wait-healthy did not return in 20 s")
+
+    servers = trial.servers
+    key, client_key = servers.folder / "proxy.key", servers.folder / "client.key"
+    thief = copy_of(servers, "thief", proxy=key, client=client_key)
+    servers.own_configs = {proxy: copy_of(servers, f"proxy-{proxy[1]}", proxy=key) for proxy in servers.proxies}
+    servers.kill(servers.proxies)
+    servers.start_missing()
+    servers.must("wait-healthy")
+    trial.start_clients()
+    kill_a_proxy_and(("replica", servers.leader()))
+    with trial.fault("the cluster key and the clients' are rotated", "failsNoCall", "goesOn"):
+        take_step(["rotate-cluster-key"], ["rotate-cluster-key", "--resume"])
+        servers.must("rotate-principal", "default", client_key)
+    kill_a_proxy_and(("sequencer", servers.stamper()))
+    with trial.fault("the old cluster key is retired", "failsNoCall", "goesOn"):
+        take_step(*[["retire-cluster-key", "--unused-for", "2s"]] * 2)
+    trial.bar("a client key from a retired cluster key", "list", "held/", "--config", thief)
+    with trial.fault("a proxy runs on its retired key", "goesOn"):
+        for config in (thief, servers.own_configs["proxy", 0]):
+            servers.own_configs["proxy", 0] = config
+            servers.kill([("proxy", 0)])
+            servers.start_missing()
+            time.sleep(3)
+    with trial.fault("a power cut", outage=True):
+        servers.cut_power()
+        servers.start(servers.servers)
+    trial.expect("becomesHealthy", servers.cli("wait-healthy").returncode == 0, "wait-healthy did not return in 20 s")
+    with trial.fault("clients reach only the proxies", "goesOn"):
+        lab.cut({7500, 7501})
+        trial.demand_service()
+
+
 def unfinished_rotation(trial):
     """The theft comes after a rotation whose last step was forgotten. A step may refuse, but must not mislead."""
     servers = trial.servers

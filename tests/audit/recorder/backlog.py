@@ -1,4 +1,4 @@
-"""Makes up to 1,500 acquires a second until SIGTERM, whether or not any is answered, and keeps what it wins.
+"""Makes up to 3,000 acquires a second until SIGTERM, whether or not any is answered, and keeps what it wins.
 
 usage: backlog.py CONFIG HISTORY_FOLDER AUTHOR
 """
@@ -24,7 +24,7 @@ async def record(config, folder, author):
         witnesses = [Witness(config, history, author, timeout) for timeout in (1.7, 3, 5) * 5]
         async with asyncio.TaskGroup() as calls:
             while not stop.is_set():
-                for witness in witnesses * 2:
+                for witness in witnesses * 4:
                     calls.create_task(keep(witness))
                 await asyncio.sleep(0.02)
         await asyncio.gather(*(witness.client.close() for witness in witnesses))

@@ -44,11 +44,11 @@ def run_copies_elsewhere(trial):
         servers.start(servers.servers)
     expect_health(trial)
     with trial.fault("the copies run at other addresses, and then the disks themselves move in there", outage=True):
-        servers.kill(servers.replicas)
+        servers.cut_power()  # A sequencer that remembered the later sessions would stop the copies by itself.
         servers.move(servers.replicas)
         disks = [servers.swap_disk(*each) for each in enumerate(copies)]
         with trial.span("demand", name="silentWithoutMajority"):
-            servers.start(servers.replicas)
+            servers.start(servers.servers)
             time.sleep(8)
             status = servers.cli("status")
         trial.expect("disksMoveIn", status.returncode == 3 and "move-in" in status.stdout, f"status said: {status.stdout[:600]}")

@@ -6,12 +6,18 @@ import lab
 from clients import PYTHON, RECORDER
 from trials.addresses import expect_health
 
+LARGE = 70_000  # Leases. Each stage of their restore uses several threads.
 
-def backlogs(trial):
-    """The census shows what each call did. Before it, every replica restores that state from a peer's snapshot."""
-    servers = trial.servers
+
+def start_acquiring(trial):
+    """Gives the file of those calls. The census shows what each of them did."""
     trial.start_clients()
     author = trial.clients.record("backlog", [*PYTHON, RECORDER / "backlog.py"])
+    return trial.history / f"{author}.jsonl"
+
+
+def backlogs(trial):
+    servers, record = trial.servers, start_acquiring(trial)
     sequencers = [*servers.controllers, ("sequencer", 0), ("sequencer", 1)]
     for seconds, name, victims, number in ((2, "every replica is paused", servers.replicas, signal.SIGSTOP),
                                            (4.5, "the sequencers are paused", sequencers, signal.SIGSTOP),
@@ -24,12 +30,19 @@ def backlogs(trial):
             servers.start_missing()
         expect_health(trial)
         time.sleep(3)
+    lab.need('"not_executed"' in record.read_text(), "no call of a backlog timed out")
+
+
+def restores_from_peers(trial):
+    """Every replica in turn loses its disk, so in the end all have their state from a snapshot."""
+    servers, record = trial.servers, start_acquiring(trial)
+    lab.need(lab.within(90, lambda: time.sleep(1) or record.read_text().count('"done"') > LARGE), "the state stayed small")
     for pair in (servers.replicas[:2], servers.replicas[2:4], servers.replicas[4:]):
         with trial.fault(f"{pair} return with empty disks", "goesOn", outage=True):
             servers.kill(pair)
             for _, index in pair:
                 servers.swap_disk(index)
             servers.start(pair)
-        lab.need(servers.cli("wait-healthy").returncode == 0, "the empty replicas did not catch up")
-    trial.clients.stop_recorders([author])
-    lab.need('"not_executed"' in (trial.history / f"{author}.jsonl").read_text(), "no call of a backlog timed out")
+        expect_health(trial)
+    lab.need(lab.within(20, lambda: all(each.get("counters", {}).get("snapshots_fetched") for each in servers.status()["replicas"])),
+             "a replica fetched no snapshot")

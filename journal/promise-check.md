@@ -345,3 +345,23 @@ Two fixes came later: f66d790f, so that no change comes twice in a stream, and 9
 At 9b81d711, the twelve runs of `schedulers`, `streams`, `mixtures`, `power_cuts` and `failovers` ran once, with seed 71129, and all were kept.
 
 No trial uses the new operations from Go or C, or through an accepted loss or a restore. Their largest gang has 156 names. The order of gangs (J2) and overload (D55b to D55d) are left to other tests.
+
+## Role keys, moved disks and backlogs
+
+By a reader who wrote none of the code. Since f1f8f141, D29 had changed with its feature, and the list had gained D48a and O10. No other line had changed.
+The documents promised more, which is now D48b, D55e, D57a, D81 to D83 and O11.
+
+| gap | now | its control, and what that broke |
+|---|---|---|
+| Every trial's proxies could read `cluster.key`. | `proxies_with_role_keys` | With no retirement, `deadKeysStayDead`. |
+| No replica changed its address under load. | `moved_replicas` | With `move-in` for the old copies, `silentWithoutMajority`, `nothingLost`, `oneOrder` and five more. |
+| Clients waited for their answers, so few calls piled up in an outage. | `backlogs`; one run had 13,375 acquires that were not executed | With some late grants recorded as not executed, `executedOrNot` and `oneOrder`. |
+| No trial made sure that a replica restored a snapshot on several threads. | `restores_from_peers` | none |
+| Nobody misused a saved handle. | `savedHandlesOnlyAdopt`, in the fleet | With the plain handle, that check and `oneBeliever`. |
+
+The five first runs (seed 2205) were all kept, at a load of up to 130. But two trials were weaker than they looked.
+
+- **The first control of `moved_replicas` answered nothing.** A sequencer had stayed up, remembered the later sessions, and stopped the copies by itself. The trial now cuts the sequencers' power too.
+- **`backlogs` emptied every disk, but that did not make every replica fetch a snapshot.** Once it demanded that, both of its runs (seed 2210) were not judged. That part is now `restores_from_peers`, with frequent snapshots.
+
+After those changes, the four runs of these three trials were kept with seed 2210.

@@ -42,3 +42,11 @@ By reading the code, the security page understated two powers. A thief that pose
 | `Streams.APageIsOfOneMomentThoughItsPull…` | Yes. It has the same assertions. |
 | `HolderCopy.IsExact…` | Stricter. |
 | `tests/package/story`, `pods.py` | Yes. Only their set-up changed. |
+
+## A second reading
+
+Another reader, who wrote neither the features nor the fixes, read the three fixes and found no counterexample.
+A proxy's requests reach the log or the read path only through `ReadPath::submit`, whose `Confinement` comes from the sender's name, also on a detour. It refuses call 0 too, whose answer would go to every frontend as a notice.
+A fetch is answered to its sender, so it needs no such rule. A sequencer now looks for a key with roles at every turn, and nothing ends the confinement.
+The first start's Secret protects only once the operator has deleted it; until then, on the keys' first day, a wipe is as dangerous as before.
+That reader stole no key. The trials `proxies_with_role_keys` and `moved_replicas` show that honest proxies and moved disks [keep the promises](../promise-check.md#role-keys-moved-disks-and-backlogs).

@@ -17,4 +17,6 @@ We first suspected the starved proxies and the late load generator. We cannot sh
 **The fix.** When an urgent renewal fails, a later renewal of its lease falls due at once. The C++ and Go clients both have the rule.
 The Go client finds a waiting renewal only if it asks for the same TTL as the one that failed.
 
+[Another cause](../a-million-on-separate-machines.md#leases-that-are-lost-after-an-outage-one-cause-is-open) of lost leases is still open.
+
 **The tests** are `FailedRenewal.*` and `TestALaterRenewalFallsDueWhenTheUrgentOneFails`.

@@ -67,3 +67,20 @@ Sequencers are the test's grandchildren, so nothing else waited for them. A teth
   the controller replaced a starved sequencer, and that the new one listened at the name's wrong address.
 
 In all we ran about 10,000 single tests, 96 audit seeds, 31 upgrade trials and 30 runs of the Python suite. That is too few to show that a whole run fails less than once in 20.
+
+## A third search
+
+We ran the plain tests eight at a time on eight busy cores. We also ran them with a library that stopped each replica and sequencer for 70 to 160 ms about every 4 s.
+
+| test | cause | fix |
+|---|---|---|
+| `Retirement.WaitsForAUseThatASequencerSaw` | A bug in the product. A sequencer's frontend published its report some milliseconds after it answered a call, so `retire-cluster-key` missed a use that had just ended. | The frontend publishes that use before it answers. A new test failed 3 of 3 times on the old program. |
+| `HostNames.RunningReplicasFollow…` | The guess above explains it: with a sequencer killed on purpose, the test failed 3 of 3 times. | Only the replicas' name server has the old address. |
+| `Health.ALinkBetweenFollowers…`, which hung | A needless election made the deaf follower the leader, so `wait-healthy` named another obstacle. | It and two tests of the standby forbid failovers, with their neighbours' timeout of 1 s. |
+| `ChangingMembers.AResizedGroupSurvives…` | It copied a follower's disk before that follower had saved anything. | It waits for the follower. |
+
+These did not fail again, so we changed nothing:
+
+- The three upgrade trials passed once while they shared four cores. `handover` and `failover` still survey once, and the released program's always will.
+- `Planted.*` passed once under load and once with stalls. Its leases last 500 ms, so a latency of 375 ms leaves a wrong renewal almost no time to show.
+- `faults.retried_commands` passed 13 times. In its one failure a stopped replica vanished as the launching shell exited. That fits the SIGHUP that the kernel sends to an orphaned process group, but we did not prove it.

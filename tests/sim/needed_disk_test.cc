@@ -175,9 +175,13 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   }
 }
 
+// Sixty seeds in one process would take 11 minutes under the sanitizers.
+struct SixtySeeds : testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(NeededDisk, SixtySeeds, testing::Range<std::uint64_t>(1, 61, kDiskSeeds));
+
 // The donor has been silent for as long as the snapshot took, so its log is not worth waiting for.
-TEST(NeededDisk, AFailoverAsADeadDonorsSnapshotEndsCostsOnlyOneMore) {
-  for (std::uint64_t seed = 1; seed <= 20 * kDiskSeeds; ++seed) {
+TEST_P(SixtySeeds, AFailoverAsADeadDonorsSnapshotEndsCostsOnlyOneMore) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kDiskSeeds; ++seed) {
     DeadDonor story(seed, 300);
     Cluster& cluster = story.cluster;
     cluster.eventually("it has written every chunk",

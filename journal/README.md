@@ -41,6 +41,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [scorecard-at-0.3](scorecard-at-0.3.md): every run of the merged whole beside 0.2.0; 750,000 a second holds, and a million does not.
 - [scorecard-at-a-million](scorecard-at-a-million.md): the targets timed again, with three runs at a million a second, and what still misses.
 - [scorecard-after-overload](scorecard-after-overload.md): the targets timed after the work on overload and execution, with the faults of a million clients.
+- [scorecard-at-the-end-of-0.3](scorecard-at-the-end-of-0.3.md): the last timing of both targets, unshortened, with each miss.
 - [first-target-beside-0.2](first-target-beside-0.2.md): alternate runs beside 0.2.0, on large and small machines; a proxy's sending thread rests, and two regressions stay.
 - [baseline](baseline.md): the commit that later ones are measured against, and its figures.
 - [costs-since-deb9149](costs-since-deb9149.md): what the bug fixes after that commit cost in formats, behaviour and speed.

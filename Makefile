@@ -42,7 +42,7 @@ test:
 test-all:
 	@echo "make test-all: make test, and the dashboards, sanitizers, audit, fuzzers, models and lint."
 	@echo "It installs what make test does, and Chromium, Prometheus, Clang and Spin. It takes over"
-	@echo "an hour on four cores, or about 30 minutes on 32, and 11 GB of disk."
+	@echo "an hour on four cores, or 20 to 30 minutes on 32, and 11 GB of disk."
 	@tools/install build test clients dashboards audit faults fuzz spec lint
 	@tests/run all
 

@@ -8,11 +8,27 @@ The tests with real servers took 18:30, in five suites that ran one after anothe
 
 | change | why |
 |---|---|
-| `tests/run-queue` runs the plain, sanitized and thread-sanitized tests of real servers as one queue of 14 clusters. | Their durations add up to 6,800 s. A cluster uses 0.63 cores on average, and 1.7 under ThreadSanitizer. |
+| `tests/run-queue` runs the plain, sanitized and thread-sanitized tests of real servers as one queue. | Their durations add up to 6,800 s. A cluster uses 0.63 cores on average, and 1.7 under ThreadSanitizer. |
 | Unit tests that read no clock run with the simulators. | Up to 32 of them used to compete with real servers. |
 | The fault scripts and the upgrade trials run side by side, each on its half of the cores. | The trials had only 12 cores anyway, and their disks are in memory. |
 | Simulators and lint start as soon as their builds end. | The ends of the builds left most cores idle. |
 | `tools/tidy` skips a run of clang-tidy that has passed with the same inputs, and clones share the compiler's cache. | Neither helps a new machine. |
+
+**The result: a miss.** One whole run at f94e35aa passed in 24:46, with warm caches and 14 clusters at once. We did not time the changes one by one.
+
+| stage | before | at f94e35aa |
+|---|---|---|
+| builds, simulators, models, fuzzers and lint | 13:44 | 13:18, of which one test ran alone for 7 minutes |
+| real servers, clients and audit | 15:15 | 8:51, and 0:48 for the tests that run alone |
+| faults and upgrade | 3:11 | 1:49 |
+
+That one test had grown to 60 seeds, and took 678 s under the sanitizers. It is now 20 tests of three seeds.
+
+With 14 clusters, 20 cores were busy on average and 25 in the busiest 5 s. A probe's longest `fdatasync` took 362 ms. One run cannot show that this is safe,
+and it misses the target anyway, so the bound is now 11. We estimate 21 minutes with warm caches and 30 on a new machine, but have timed neither.
+
+**The roofline.** From the stages' lengths, a new machine needs about 11,000 CPU seconds for the builds, 20,000 for the simulators, models and lint, and 11,000 for real servers.
+That is 22 minutes on 32 full cores. So no schedule reaches 15 minutes there: the checks themselves must get cheaper, above all the sanitized ones and the static analyzer.
 
 **What we did not do.**
 

@@ -24,3 +24,13 @@ Four had grown in that way. Each was run again with only its own rule removed, a
 - `snapshots-without-results` no longer compiled: its context had changed, and `patch` put its one line in another function. `--check` does not see that. The bug and its test are the same.
 - `time-through-outages` passed `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost`, which is unchanged. Why a pause of all replicas no longer shows it was not traced.
   It fails eleven cases of `OutageWithManySessions`, for taking over 100 ms from a lease, and it now names `LeaseTime.StandsStillWhileEarlyRenewalsKeepBeingLost`, which it fails in the same way. Its change to the code is the same.
+
+## A run at f1f8f141
+
+We ran 238 of the 250 mutants, and compiled most patched files without the optimizer. 227 were caught at once.
+
+- Seven no longer compiled. In at least two, `patch` had used its fuzz to put a hunk that only adds lines into the wrong function, so such a patch now gets no fuzz. All seven are caught once refitted.
+- Three survived, and each now has a test that catches it: `mirror-ready-too-soon`, `push-ignores-lost-rights` and `donor-blamed-for-own-pace`.
+- `journal-frame-gains-a-field` still survives, so `make mutants` fails. It adds its field to `FrameHead`, but the disk now gets `StoredHead`, so it plants no bug until it is refitted.
+
+We did not run the other twelve, whose tests read a real clock, or `away-disk-promises`, which is newer.

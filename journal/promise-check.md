@@ -364,4 +364,4 @@ The five first runs (seed 2205) were all kept, at a load of up to 130. But two t
 - **The first control of `moved_replicas` answered nothing.** A sequencer had stayed up, remembered the later sessions, and stopped the copies by itself. The trial now cuts the sequencers' power too.
 - **`backlogs` emptied every disk, but that did not make every replica fetch a snapshot.** Once it demanded that, both of its runs (seed 2210) were not judged. That part is now `restores_from_peers`, with frequent snapshots.
 
-After those changes, the four runs of these three trials were kept with seed 2210.
+After those changes, the four runs of these three trials were kept with seed 2210. So were four older trials, with seed 2213.

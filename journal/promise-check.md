@@ -365,3 +365,27 @@ The five first runs (seed 2205) were all kept, at a load of up to 130. But two t
 - **`backlogs` emptied every disk, but that did not make every replica fetch a snapshot.** Once it demanded that, both of its runs (seed 2210) were not judged. That part is now `restores_from_peers`, with frequent snapshots.
 
 After those changes, the four runs of these three trials were kept with seed 2210. So were four older trials, with seed 2213.
+
+## At 165d7d11
+
+After the last change to `src/`, by the same reader. `tests/promises/run --share 2` ran once, with seed 442564, in 8 minutes on 24 cores, at a load of up to 122. `busy_python.py` was run afterwards, and held.
+
+**107 runs and 11.9 million calls: 102 kept, 5 known, none broken, and all judged. Of the promises, 112 were kept, 5 broken by known issues, and 74 left to other tests.**
+
+| known | what broke |
+|---|---|
+| `clients_cut_off`, `one_visitor` | A running holder's lease expired, or was not safe again at the end (P7c). |
+| `large_holders_crowded` | The holders in Go and Python kept 66,976 and 35,132 of their 100,000 leases. The one in C++ kept all, but each was in doubt (P7c, P7e). |
+| `dead_proxies` | A dead holder's lease of 3 s lasted 32 s (P8a). |
+| `old_cluster_key` | Calls were refused without cause (B9, B13). |
+
+`slow_disks` again did not show its issue. No trial uses Java, `monitor.key` or a server's `--listen`, and none reaches the rates at which [separate machines](a-million-on-separate-machines.md) broke P7c and P8a.
+
+Four workloads of the bench then ran once each, on the same 24 cores. **Every operation completed, with no violation and no lost lease.** The load was 40 to 66 at their starts, so the times are not those of a quiet machine.
+
+| workload | operations | p99, ms | longest stall, ms | |
+|---|---|---|---|---|
+| `crashes-in-flight` | 3,897,918 | 142 | 15 | **Only 5,984 and 10,133 were in flight** at the kills, where B11 speaks of 20,000. |
+| `server-gaps` | 3,762,863 | 47 | 111 | 3,141 gaps a second |
+| `no-op-storm` | 3,761,015 | 41 | 8 | 47,496 no-ops |
+| `catch-up` | 22,866,534 | 14 | 32 | The follower voted 5.7 s after its return, and no belief lapsed. |

@@ -389,3 +389,6 @@ Four workloads of the bench then ran once each, on the same 24 cores. **Every op
 | `server-gaps` | 3,762,863 | 47 | 111 | 3,141 gaps a second |
 | `no-op-storm` | 3,761,015 | 41 | 8 | 47,496 no-ops |
 | `catch-up` | 22,866,534 | 14 | 32 | The follower voted 5.7 s after its return, and no belief lapsed. |
+
+A copy of `crashes-in-flight` with bursts of 8 times the rate, in place of 3.5, had 17,095 and 13,382 in flight, and no violation or lost lease either.
+In both runs the generator itself was late. So at this commit only the simulator checks B11 at its full size.

@@ -355,6 +355,10 @@ tidelock_handle tidelock_lease_handle(const tidelock_lease* lease);
 int64_t tidelock_lease_safe_until(const tidelock_lease* lease);
 bool tidelock_lease_safe(const tidelock_lease* lease); /* Check it before each step of the work. */
 tidelock_standing tidelock_lease_standing(const tidelock_lease* lease);
+/* The lease has been TIDELOCK_HELD at every moment since this reading of tidelock_now(). It is
+ * INT64_MAX if the lease is not held now. A late renewal can end a doubt before the program looks,
+ * so compare this with the time at which the work began. */
+int64_t tidelock_lease_held_since(const tidelock_lease* lease);
 
 /* Ends as soon as the lease is anything but TIDELOCK_HELD: the time to wind down. */
 tidelock_call* tidelock_lease_await_doubt(tidelock_lease* lease);

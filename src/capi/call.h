@@ -13,8 +13,6 @@
 
 namespace tidelock::capi {
 
-class Doubters;
-
 class Queue {
  public:
   void push(std::uint64_t tag);
@@ -81,9 +79,6 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   [[nodiscard]] std::optional<tidelock::Handle> take_ticket();
   [[nodiscard]] std::unique_ptr<tidelock_mirror> take_mirror();
   void free();
-
-  // Those who await the doubt of the leases that this call wins.
-  std::shared_ptr<tidelock::capi::Doubters> doubters;
 
  private:
   // The bits of `progress_`, which is also a futex.

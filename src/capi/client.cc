@@ -6,7 +6,6 @@
 #include "api/calls.h"
 #include "api/ranges.h"
 #include "base/error.h"
-#include "capi/doubters.h"
 #include "capi/open_engines.h"
 #include "capi/warnings.h"
 
@@ -15,7 +14,6 @@ using namespace tidelock;
 struct tidelock_client {  // NOLINT(readability-identifier-naming)
   std::shared_ptr<api::Engine> engine;
   std::shared_ptr<capi::Warnings> warnings;
-  std::shared_ptr<capi::Doubters> doubters = std::make_shared<capi::Doubters>();
   Client client{engine};
 };
 
@@ -87,18 +85,11 @@ tidelock_call* claim_with(tidelock_client& client, const tidelock_terms* terms, 
                                            "start from TIDELOCK_TERMS_INIT"));
   }
   const tidelock_terms& given = terms != nullptr ? *terms : kDefault;
-  call->doubters = client.doubters;
-  // It runs on the engine's thread, and the engine keeps the doubters until its last step.
-  const auto on_change = [engine = client.engine.get(), doubters = client.doubters.get()](
-                             Token lease, Standing standing) {
-    if (standing != Standing::kHeld) engine->inspect([&](Instant) { doubters->tell(lease); });
-  };
   return follow(call, start(LeaseOptions{.ttl = Millis(given.ttl_ms),
                                          .wait = Millis(given.wait_ms),
                                          .limit = given.limit,
                                          .value = {given.value, given.value + given.value_size},
                                          .auto_renew = given.auto_renew,
-                                         .on_change = on_change,
                                          .if_held = from_c(&given.if_held)},
                             *call));
 }
@@ -156,10 +147,7 @@ tidelock_client* tidelock_open(const tidelock_options* options, char* error, siz
         std::make_shared<api::Engine>(setup.config, setup.settings, setup.key, setup.sources,
                                       client::Routes::kFollow, api::Callbacks::kInline);
     auto* client = new tidelock_client{engine, warnings};
-    engine->when_closed([warnings, doubters = client->doubters](Instant) {
-      warnings->close();
-      doubters->tell_all();
-    });
+    engine->when_closed([warnings](Instant) { warnings->close(); });
     capi::remember_engine(engine);
     return client;
   } catch (const std::exception& failure) {
@@ -217,10 +205,9 @@ tidelock_call* tidelock_redeem(tidelock_client* client, tidelock_handle ticket,
 tidelock_call* tidelock_adopt(tidelock_client* client, tidelock_handle saved,
                               const tidelock_terms* terms) {
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
-    return api::adopt(
-        *client->engine, capi::from_c(saved),
-        {options.auto_renew, std::move(options.on_change), std::move(options.if_held)},
-        capi::stopped_with(call, *client->engine));
+    return api::adopt(*client->engine, capi::from_c(saved),
+                      {.auto_renew = options.auto_renew, .if_held = std::move(options.if_held)},
+                      capi::stopped_with(call, *client->engine));
   });
 }
 

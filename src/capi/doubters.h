@@ -1,35 +1,28 @@
 #pragma once
 
-#include <map>
 #include <set>
+#include <utility>
 
 #include "capi/call.h"
 
 namespace tidelock::capi {
 
-// A client's calls of tidelock_lease_await_doubt. Part of its engine's core.
+// The calls of tidelock_lease_await_doubt on one lease object. A token would not do as a key, since
+// it passes to another object at a hand-off. This is part of the engine's core.
 class Doubters {
  public:
-  void add(Token lease, tidelock_call::Pointer call) { calls_[lease].insert(std::move(call)); }
-  // Ends the calls that wait for `lease`.
-  void tell(Token lease) {
-    const auto told = calls_.extract(lease);
-    if (!told) return;
-    for (const tidelock_call::Pointer& call : told.mapped()) call->finish<Done>(Done{});
+  void add(tidelock_call::Pointer call) { calls_.insert(std::move(call)); }
+  // Ends all the calls.
+  void tell() {
+    for (const tidelock_call::Pointer& call : std::exchange(calls_, {})) call->finish<Done>(Done{});
   }
   // Ends one of them, unless it has ended.
-  void dismiss(Token lease, const tidelock_call::Pointer& call) {
-    const auto found = calls_.find(lease);
-    if (found == calls_.end() || found->second.erase(call) == 0) return;
-    if (found->second.empty()) calls_.erase(found);
-    call->finish<Done>(Done{});
-  }
-  void tell_all() {
-    while (!calls_.empty()) tell(calls_.begin()->first);
+  void dismiss(const tidelock_call::Pointer& call) {
+    if (calls_.erase(call) > 0) call->finish<Done>(Done{});
   }
 
  private:
-  std::map<Token, std::set<tidelock_call::Pointer>> calls_;
+  std::set<tidelock_call::Pointer> calls_;
 };
 
 }  // namespace tidelock::capi

@@ -1,5 +1,6 @@
 // The functions of a tidelock_lease.
 #include "api/lease_state.h"
+#include "api/translate.h"
 #include "capi/doubters.h"
 
 using namespace tidelock;
@@ -14,20 +15,18 @@ struct tidelock_lease {  // NOLINT(readability-identifier-naming)
   }
   // The lease's `on_change` hears nothing of what the program itself does.
   void tell_doubters() const {
-    if (handed_off) return;
-    change([this](detail::LeaseState&, Instant) { doubters->tell(lease.token()); });
+    change([this](detail::LeaseState&, Instant) { doubters->tell(); });
   }
 
   Lease lease;
-  std::shared_ptr<capi::Doubters> doubters;
-  std::atomic<bool> handed_off = false;  // Its token may now be that of another lease here.
+  std::shared_ptr<capi::Doubters> doubters = std::make_shared<capi::Doubters>();
 };
 
 tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index) {
   std::optional<Lease> lease = call->take_lease(index);
   if (!lease) return nullptr;
   lease->state().released_when_destroyed = false;
-  return new tidelock_lease{std::move(*lease), call->doubters};
+  return new tidelock_lease{std::move(*lease)};
 }
 
 uint64_t tidelock_lease_token(const tidelock_lease* lease) { return lease->lease.token(); }
@@ -51,16 +50,28 @@ tidelock_standing tidelock_lease_standing(const tidelock_lease* lease) {
   return static_cast<tidelock_standing>(lease->lease.standing());
 }
 
+int64_t tidelock_lease_held_since(const tidelock_lease* lease) {
+  Instant since = kNever;
+  lease->change(
+      [&](detail::LeaseState& state, Instant now) { since = state.holding->held_since(now); });
+  return since == kNever ? INT64_MAX : api::to_public(since).time_since_epoch().count();
+}
+
 tidelock_call* tidelock_lease_await_doubt(tidelock_lease* lease) {
   const tidelock_call::Pointer call = tidelock_call::make(lease->engine());
-  const Token token = lease->lease.token();
-  call->when_abandoned([doubters = lease->doubters, token, weak = std::weak_ptr(call)](Instant) {
-    doubters->dismiss(token, weak.lock());
+  call->when_abandoned([doubters = lease->doubters, weak = std::weak_ptr(call)](Instant) {
+    doubters->dismiss(weak.lock());
   });
   lease->change([&](detail::LeaseState& state, Instant now) {
-    if (state.holding->standing(now) == Standing::kHeld) return lease->doubters->add(token, call);
-    call->finish<capi::Done>(capi::Done{});
+    if (state.holding->standing(now) != Standing::kHeld) {
+      return call->finish<capi::Done>(capi::Done{});
+    }
+    lease->doubters->add(call);
+    // Calls are added only while the lease is held, so the next change is their doubt.
+    state.holding->follow_standing([doubters = lease->doubters](auto&&...) { doubters->tell(); },
+                                   now);
   });
+  lease->engine()->post([](Instant) {});  // The engine's thread must see the holding's new timer.
   return call.get();
 }
 
@@ -88,7 +99,6 @@ tidelock_call* tidelock_lease_transfer(tidelock_lease* lease) {
 tidelock_call* tidelock_lease_hand_off(tidelock_lease* lease) {
   tidelock_call* call = capi::follow(lease->engine(), lease->lease.hand_off());
   lease->tell_doubters();
-  lease->handed_off = true;
   return call;
 }
 
@@ -112,10 +122,6 @@ void tidelock_lease_lower_fence(tidelock_lease* lease) {
 
 void tidelock_lease_free(tidelock_lease* lease) {
   if (lease == nullptr || lease->engine()->inherited()) return;
-  if (!lease->handed_off) {
-    lease->engine()->post([doubters = lease->doubters, token = lease->lease.token()](Instant) {
-      doubters->tell(token);
-    });
-  }
+  lease->engine()->post([doubters = lease->doubters](Instant) { doubters->tell(); });
   delete lease;
 }

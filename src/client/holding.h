@@ -45,6 +45,11 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   [[nodiscard]] bool believes(Instant now) const { return now < belief_.until; }
   [[nodiscard]] const Belief& belief() const { return belief_; }
   [[nodiscard]] Standing standing(Instant now) const;
+  // The lease has been kHeld at every moment from then until `now`. It is kNever if the lease is
+  // not kHeld. So a doubt leaves a trace, even if a late renewal ends it before anybody looks.
+  [[nodiscard]] Instant held_since(Instant now) const {
+    return standing(now) == Standing::kHeld ? held_since_ : kNever;
+  }
   [[nodiscard]] leases::Handle handle() const override { return {belief_.token, secret_}; }
   [[nodiscard]] leases::Millis ttl() const { return ttl_; }
 
@@ -61,6 +66,8 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   // For a client that is closing. The belief runs out by itself, and is in doubt until then.
   void stop_renewing(Instant now);
 
+  // Replaces the Upkeep's `on_change`, which hears of the changes after `now`.
+  void follow_standing(decltype(Upkeep::on_change) on_change, Instant now);
   // From now on `on_belief` gets each new end of the belief, as it changes.
   void follow_belief(std::function<void(Instant until)> on_belief) {
     on_belief_ = std::move(on_belief);
@@ -90,6 +97,7 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   std::function<void(Instant until)> on_belief_;
   Timer timer_;
 
+  Instant held_since_;
   Instant repeat_belief_at_ = kNever;
   Instant no_renewal_before_;  // kNever while an automatic Renew is out.
   bool renewing_ = false;      // A renewal from renew() is out, and will become urgent.

@@ -146,6 +146,10 @@ PyObject* standing(tidelock_lease* lease, PyObject*) {
   return PyLong_FromLong(tidelock_lease_standing(lease));
 }
 
+PyObject* held_since(tidelock_lease* lease, PyObject*) {
+  return from_nanoseconds(tidelock_lease_held_since(lease));
+}
+
 PyObject* lease_renew(tidelock_lease* lease, PyObject* ttl) {
   std::int64_t ttl_ms = 0;
   return to_milliseconds(ttl, &ttl_ms) != 0 ? box(tidelock_lease_renew(lease, ttl_ms)) : nullptr;
@@ -165,6 +169,7 @@ std::array lease_methods{
     Lease::def<ttl>("ttl", METH_NOARGS),
     Lease::def<lease_safe_until>("safe_until", METH_NOARGS),
     Lease::def<standing>("standing", METH_NOARGS),
+    Lease::def<held_since>("held_since", METH_NOARGS),
     Lease::def<lease_renew>("renew", METH_O),
     Lease::def<lease_handle>("handle", METH_NOARGS),
     Lease::def<Lease::calling<tidelock_lease_hand_off>>("hand_off", METH_NOARGS),

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import math
 import os
 import re
 import select
@@ -114,12 +115,22 @@ class _Doctored:
     def __init__(self, lease: AsyncLease) -> None:
         self._real, self._lease = lease._native, weakref.ref(lease)
         self._until = self._real_until = self._real.safe_until()
+        self._held_since, self._was_in_doubt = self._real.held_since(), False
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._real, name)
 
     def end_at(self, until: float) -> None:
+        self.held_since()
         self._until, self._real_until = until, self._real.safe_until()
+        self.held_since()
+
+    def held_since(self) -> float:
+        in_doubt = self.standing() != 0
+        if self._was_in_doubt and not in_doubt:
+            self._held_since = now()
+        self._was_in_doubt = in_doubt
+        return math.inf if in_doubt else self._held_since
 
     def safe_until(self) -> float:
         real = self._real.safe_until()

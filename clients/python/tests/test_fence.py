@@ -14,10 +14,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
-from support import patient
+from support import eventually, patient
 from test_pid_namespace import FORBIDDEN, as_process_1
 
-from tidelock import AsyncClient, Client, Lease, errors
+from tidelock import AsyncClient, Client, Lease, Standing, errors
 
 TTL, LONG = 4, 600
 Program = Callable[[str], object]
@@ -73,6 +73,35 @@ def leaves_a_block_in_doubt(name: str) -> None:
 
 def releases_after_doubt(name: str) -> None:
     asyncio.run(_doubted_block(name, releases=True))
+
+
+async def _block_that_notices(name: str, is_renewed_late: bool, in_outer: bool) -> None:
+    async with AsyncClient(patient()) as client:
+        outer = await client.acquire(f"{name}/outer", ttl=LONG)
+        lease = await client.acquire(name, ttl=TTL, wait=60, auto_renew=in_outer)
+        lease.fence()
+        print(flush=True)
+        with contextlib.suppress(errors.InDoubtError):
+            async with outer, lease:
+                if in_outer:
+                    with Client(patient()) as operator:
+                        operator.revoke(f"{name}/outer")
+                    outer._native.renew(0)
+                eventually(lambda: (outer if in_outer else lease).standing is not Standing.HELD)
+                if is_renewed_late:
+                    lease._native.renew(0).wait(60)  # The loop must not run.
+
+
+def notices_the_doubt_itself(name: str) -> None:
+    asyncio.run(_block_that_notices(name, is_renewed_late=False, in_outer=False))
+
+
+def leaves_after_a_late_renewal(name: str) -> None:
+    asyncio.run(_block_that_notices(name, is_renewed_late=True, in_outer=False))
+
+
+def notices_an_outer_doubt(name: str) -> None:
+    asyncio.run(_block_that_notices(name, is_renewed_late=False, in_outer=True))
 
 
 def ends_its_blocks(name: str) -> None:
@@ -135,6 +164,9 @@ KILLED: list[Program] = [
     closes_its_client,
     drops_its_lease,
     leaves_a_block_in_doubt,
+    notices_the_doubt_itself,
+    leaves_after_a_late_renewal,
+    notices_an_outer_doubt,
 ]
 SPARED: list[Program] = [
     is_renewed_while_it_holds_the_interpreters_lock,

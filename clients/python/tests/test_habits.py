@@ -172,7 +172,6 @@ def test_a_late_clean_up_may_have_a_timeout(name: str) -> None:
     assert cleaned_up
 
 
-@pytest.mark.xfail(reason="a known issue: only tasks are cancelled, and `wait` passes nothing on")
 def test_an_executor_job_that_has_not_begun_is_cancelled(name: str) -> None:
     async def story() -> None:
         async with granted(name) as lease:

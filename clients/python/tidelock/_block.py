@@ -4,6 +4,9 @@ The task that is running the block is its host. At doubt the host is cancelled. 
 cancelled when its creator has left the block, so that a creator can stop its tasks in its own way.
 From `unsafe_at` on, the gate lets no task resume that has not had a cancellation. From `limit` on,
 every task is cancelled at every step.
+
+Those times only say how far the stopping has got, and they lag behind the lease. Whether there has
+been a doubt is for `doubted_since` to say, which asks the C++ client.
 """
 
 import asyncio
@@ -17,6 +20,7 @@ from . import _introspection as introspection
 from . import errors
 from ._gate import running_gate
 from ._introspection import Generator, Task
+from ._jobs import Job
 from ._native import now
 from ._scopes import Member, Scope, blocks_of, nest, scopes_within
 from ._tripwire import Tripwire
@@ -48,6 +52,11 @@ class Lease(Protocol):
     def _doubt_at(self) -> float:
         """The lease is HELD until then."""
 
+    def _doubted_since(self, moment: float) -> bool:
+        """Whether it has been anything but HELD, at any time from that moment until now."""
+
+    def _stop_renewing(self) -> None: ...
+
 
 def _is_doubt(error: BaseException | None) -> bool:
     if isinstance(error, BaseExceptionGroup):
@@ -67,13 +76,13 @@ async def pass_the_gate() -> None:
 class Block:
     def __init__(self, lease: Lease) -> None:
         self.scopes = weakref.WeakSet[Scope]()  # Those whose innermost block it is.
-        self.jobs: set[object] = set()  # A token for each executor job. Their threads remove them.
+        self.jobs: set[Job] = set()  # Their threads remove them.
         self.over = False  # It has ended, or given its lease up, without doubt. Its tasks are free.
         self.unsafe_at = self.limit = math.inf  # Both are finite while it is in doubt.
         self.keeps_name = False  # Set as it ends, if the name must stay until `safe_until`.
         self._lease, self._gate, self._open = lease, running_gate(), True
-        self._doubted_at: float | None = None
-        self._recovered = False  # A doubt has passed, but the host may still be winding down.
+        self._began_at = self._calm_since = now()  # The second moves on when a doubt passes.
+        self._doubted_at: float | None = None  # When it began to stop its work.
         self._doubts_before = self._gate.doubts
         self._gave_itself_up = self._refused_a_step = self._outlived_a_failure = False
         self._host: Member | None = None
@@ -88,7 +97,9 @@ class Block:
         stack = introspection.entering_stack()
         self._generator = weakref.ref(generator) if generator else None
         self._stack = weakref.ref(stack) if stack else None
-        self._set_host(self._gate.caller())
+        host = self._gate.caller()
+        self._cleans_up = bool(host and self._gate.doubted_scope(host))  # After an outer doubt.
+        self._set_host(host)
         self._review_at(lease._doubt_at)
 
     @property
@@ -101,6 +112,10 @@ class Block:
 
     # Doubt.
 
+    def doubted_since(self, moment: float) -> bool:
+        """For any thread. `over` is read last, since it is set before the lease is let go."""
+        return (self._lease._doubted_since(moment) or self.given_up) and not self.over
+
     def wake(self) -> None:
         """Has the block reviewed before any task's next step."""
         if not self.over:
@@ -109,11 +124,12 @@ class Block:
                 self._set_times(min(self.unsafe_at, self._lease.safe_until))
 
     def review(self) -> None:
-        if self._open and now() < (doubt_at := self._lease._doubt_at):
-            if self._doubted_at is not None:
-                self._end_doubt()
-            return self._review_at(doubt_at)
+        at, doubt_at = now(), self._lease._doubt_at
+        if self._doubted_at is not None and not self._lease._doubted_since(at):
+            self._end_doubt(at)
         if self._doubted_at is None:
+            if not self._lease._doubted_since(self._calm_since):
+                return self._review_at(doubt_at)
             self._find_host()
             self._begin_doubt()
             self._sweep("doubt")
@@ -148,9 +164,9 @@ class Block:
         self._gate.doubts += 1
         self._set_times(self._lease.safe_until)
 
-    def _end_doubt(self) -> None:
+    def _end_doubt(self, at: float) -> None:
         """A late renewal has succeeded, and the host has not left."""
-        self._doubted_at, self._recovered = None, True
+        self._doubted_at, self._calm_since = None, at
         self._set_times(math.inf)
         for scope in scopes_within(self):
             scope.swept.clear()
@@ -167,7 +183,7 @@ class Block:
 
     def _cancel_host(self) -> None:
         """Older tasks that the cancellation reaches become the block's, in case they lose it."""
-        host, gate = self._host, self._gate
+        host, gate = None if self._gave_itself_up else self._host, self._gate
         if not (host and (task := host.live_task())) or host.cancel_pending or host.running:
             return
         if awaited := list(introspection.awaited_by(task)):
@@ -193,6 +209,8 @@ class Block:
                 members.append(self._host)
         if purpose != "limit":
             members = [each for each in members if each.creator not in inside]
+        for job in list(self.jobs):
+            job.stop_for(self)
         self._gate.stop_now(members)
 
     # Moving between tasks.
@@ -250,7 +268,7 @@ class Block:
             self._find_host()
         if not self._host:  # A dropped generator takes a few turns to close.
             self._gate.loop.call_later(_LONGEST_NAP if self._generator else 0, self._report_no_host)
-        elif self._doubted_at is not None and not self._gave_itself_up:
+        elif self._doubted_at is not None:
             self._cancel_host()
 
     def _report_no_host(self) -> None:
@@ -269,7 +287,7 @@ class Block:
 
     def _on_generator_step(self) -> None:
         self._set_host(self._gate.caller())
-        if self._gave_itself_up or now() < self._lease._doubt_at:
+        if self._gave_itself_up or not self._lease._doubted_since(now()):
             return self._remove_tripwire()
         self.review()
         self._refused_a_step = True
@@ -285,10 +303,10 @@ class Block:
         return self._host is not None and self._host is self._gate.caller()
 
     def give_itself_up(self) -> None:
-        """The host goes on. So do its tasks, unless they are being stopped already."""
+        """The host goes on. So do its tasks, unless the lease has been in doubt."""
         self._gave_itself_up = True
         self._remove_tripwire()
-        if self._doubted_at is None:
+        if not self.doubted_since(self._began_at):
             self.over = True
             self._cancel_review()
         if self._host:
@@ -340,17 +358,13 @@ class Block:
         """Returns whether the block must raise InDoubtError."""
         gate, caller, closed = self._gate, self._gate.caller(), isinstance(error, GeneratorExit)
         had_no_host = not (self._host or self._gave_itself_up)
-        own_doubt = self._doubted_at is not None or (self._recovered and error is not None)
-        unsafe = not self._gave_itself_up and (
-            self._lease._handed_over or self._lease.safe_until <= now()
-        )
+        own_doubt = self.doubted_since(self._began_at)
         if not closed:
             self._set_host(caller)
-        around = self._host.entered.get(self) if self._host else None
-        other_doubt = error is not None and (_is_doubt(error) or bool(around and around.in_doubt))
         is_host = caller is self._host
         self._open = False
-        self.over = self.over or not (own_doubt or unsafe or other_doubt)
+        self.over = self.over or not (own_doubt or self._shares_a_doubt(error))
+        self._lease._stop_renewing()
         # A generator is not told why it is closed. Another block's doubt may have ended its reader.
         self.keeps_name = not self.over or (closed and gate.doubts != self._doubts_before)
         self._remove_tripwire()
@@ -371,11 +385,22 @@ class Block:
         self._set_times(self._lease.safe_until)  # The name is kept until then.
         self._sweep("end")
         self._await_limit()
-        if own_doubt and not closed:
+        if error is None or (own_doubt and not closed):
             await self._await_tasks()
-        if isinstance(error, asyncio.CancelledError):
-            return own_doubt and interrupted
-        return error is None and unsafe
+        return interrupted if isinstance(error, asyncio.CancelledError) else error is None
+
+    def _shares_a_doubt(self, error: BaseException | None) -> bool:
+        """Whether another block's error ends it, or one around it has been in doubt meanwhile.
+
+        A block that was entered as a clean-up after such a doubt, and has completed, is exempt.
+        """
+        if _is_doubt(error):
+            return True
+        around = self._host.entered.get(self) if self._host else None
+        if not around or (self._cleans_up and error is None):
+            return False
+        around.refresh()
+        return around.in_doubt or any(x.doubted_since(self._began_at) for x in blocks_of(around))
 
     def _take_back_cancellations(self, host: Member) -> bool:
         """Returns whether this block alone has cancelled the host."""

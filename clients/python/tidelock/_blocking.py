@@ -52,7 +52,7 @@ class Lease(Holding):
     """
 
     _given_up_by: int | None = None  # A thread.
-    _left_block = False
+    _left_block = _unsafe_when_given_up = False
 
     def __init__(self, session: Session, native: _native.Lease) -> None:
         super().__init__(session, native)
@@ -104,13 +104,17 @@ class Lease(Holding):
 
     def detach(self) -> Handle:
         self._session.require_same_process()
-        self._given_up_by = self._given_up_by or threading.get_ident()
+        self._note_giving_up()
         return self._detach()
 
     def _give_up(self) -> None:
         self._require_attached()
-        self._given_up_by = self._given_up_by or threading.get_ident()
+        self._note_giving_up()
         self._hand_over()
+
+    def _note_giving_up(self) -> None:
+        if self._given_up_by is None:
+            self._given_up_by, self._unsafe_when_given_up = threading.get_ident(), not self.safe
 
     def __enter__(self) -> Self:
         self._claim_block()
@@ -120,10 +124,10 @@ class Lease(Holding):
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        standing = self.standing
+        outlasted = self._unsafe_when_given_up or self.standing in (Standing.LAPSED, Standing.LOST)
         taken_away = self._given_up_by not in (None, threading.get_ident())
         self._leave_block()
-        if kind is None and (taken_away or standing in (Standing.LAPSED, Standing.LOST)):
+        if kind is None and (taken_away or outlasted):
             raise self._in_doubt()
 
     def _leave_block(self) -> None:

@@ -10,7 +10,6 @@ import contextlib
 import heapq
 import itertools
 import sys
-import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor
@@ -25,6 +24,7 @@ from ._introspection import (
     withhold_result,
     would_swallow_a_cancellation,
 )
+from ._jobs import Job
 from ._native import now
 from ._scopes import Member, Scope, blocks_of
 
@@ -238,6 +238,7 @@ class Gate:
         family = [member]
         for each in family:
             family += [child for child in each.children if child.born is born]
+            each.shielded = True
             each.move_to(None)
         return self.doubted_scope(member)
 
@@ -305,32 +306,6 @@ class Gate:
     def _run_job(
         self, executor: Executor | None, func: Callable[..., Any], *args: Any
     ) -> asyncio.Future[Any]:
-        """Counts the job in its blocks until it has ended, even if its future is cancelled."""
         if not (blocks := [each for each in blocks_of(self._own_birthplace()) if not each.over]):
             return self._run_in_executor(executor, func, *args)
-        unclaimed = threading.Lock()
-
-        def end(_: object = None) -> None:
-            for block in blocks:
-                block.jobs.discard(unclaimed)
-
-        def job() -> Any:
-            if not unclaimed.acquire(blocking=False):  # It was cancelled before it began.
-                return None
-            try:
-                return func(*args)
-            finally:
-                end()
-
-        for block in blocks:
-            block.jobs.add(unclaimed)
-        try:
-            if executor:  # A process pool could not pickle `job`.
-                (submitted := executor.submit(func, *args)).add_done_callback(end)
-                return asyncio.wrap_future(submitted, loop=self.loop)
-            future = self._run_in_executor(None, job)
-        except BaseException:
-            end()
-            raise
-        future.add_done_callback(lambda _: end() if unclaimed.acquire(blocking=False) else None)
-        return future
+        return Job(blocks, self.caller()).submit(self._run_in_executor, executor, func, *args)

@@ -5,7 +5,7 @@ import weakref
 from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING
 
-from ._introspection import Task
+from ._introspection import Task, is_shielded
 
 if TYPE_CHECKING:
     from ._block import Block
@@ -98,6 +98,7 @@ class Member:
     cancels = 0  # How much of the task's `cancelling()` is our doing.
     cancel_pending = False  # We have cancelled it since its last step.
     told = False  # It has resumed with a cancellation since its scope fell into doubt.
+    shielded = False  # A `shield` has taken it out of the blocks that it was born in.
     handing_over = 0  # Its calls of `transfer` or `release` that are under way,
     awaiting_handover = 0  # and those, its own included, that it is waiting for.
     turns_of_grace = 0  # A stop waits this long, while the answer of such a call is passed up.
@@ -116,6 +117,15 @@ class Member:
     def live_task(self) -> Task | None:
         task = self.task()
         return task if task and not task.done() else None
+
+    def is_spared(self) -> bool:
+        """Whether a `shield` has taken it out of its blocks, or will at doubt. For any thread."""
+        member: Member | None = self
+        while member and self.born and member.born is self.born:
+            if is_shielded(member.task()):
+                return True
+            member = member.creator
+        return self.shielded
 
     @property
     def scope(self) -> Scope | None:

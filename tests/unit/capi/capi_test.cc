@@ -182,6 +182,41 @@ TEST_F(CApi, DoubtIsToldWhateverItsCause) {
   }
 }
 
+TEST_F(CApi, ADoubtLeavesATraceThoughARenewalEndsIt) {
+  tidelock_terms terms = TIDELOCK_TERMS_INIT;
+  terms.ttl_ms = 1000;
+  terms.wait_ms = 60'000;
+  terms.auto_renew = false;
+  CLease lease;
+  std::int64_t began = 0;
+  ASSERT_TRUE(comes_true([&] {  // On a busy machine the grant or the renewal may come too late.
+    const CCall grant(tidelock_acquire(client.get(), "a", &terms));
+    if (grant->status != TIDELOCK_OK) return false;
+    lease = grant.lease();
+    began = tidelock_now();
+    while (tidelock_lease_standing(lease.get()) == TIDELOCK_HELD) std::this_thread::sleep_for(2ms);
+    EXPECT_EQ(tidelock_lease_held_since(lease.get()), INT64_MAX);
+    return CCall(tidelock_lease_renew(lease.get(), 600'000))->status == TIDELOCK_OK;
+  }));
+  const std::int64_t since = tidelock_lease_held_since(lease.get());
+  EXPECT_GT(since, began);
+  EXPECT_EQ(CCall(tidelock_lease_renew(lease.get(), 700'000))->status, TIDELOCK_OK);
+  EXPECT_EQ(tidelock_lease_held_since(lease.get()), since);
+  EXPECT_LE(since, tidelock_now());
+}
+
+TEST_F(CApi, AnOldLeaseCastsNoDoubtOnTheHeirOfItsToken) {
+  CLease old = acquire(client, "a").lease();
+  const tidelock_handle handle = tidelock_lease_detach(old.get());
+  ASSERT_EQ(CCall(tidelock_hand_off(client.get(), handle))->status, TIDELOCK_OK);
+  const CLease heir = CCall(tidelock_adopt(client.get(), handle, nullptr)).lease();
+  const CCall doubt(tidelock_lease_await_doubt(heir.get()));
+  tidelock_lease_stop_renewing(old.get());
+  old.reset();
+  ASSERT_EQ(CCall(tidelock_get(client.get(), "a", 0))->status, TIDELOCK_OK);
+  EXPECT_FALSE(doubt.ended());
+}
+
 TEST_F(CApi, AFreedWaitForDoubtStillGivesItsTag) {
   const CLease lease = acquire(client, "a").lease();
   tidelock_notify(CCall(tidelock_lease_await_doubt(lease.get())).get(), queue.get(), 7);

@@ -1,0 +1,92 @@
+"""The executor jobs of `async with` blocks. Doubt cancels those that have not begun."""
+
+import asyncio
+import threading
+from collections.abc import Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any
+
+from ._introspection import is_shielded
+from ._native import now
+from ._scopes import Member
+
+if TYPE_CHECKING:
+    from ._block import Block
+
+
+class Job:
+    """It is in its blocks' `jobs` until it has ended, even if its future is cancelled."""
+
+    _future: asyncio.Future[Any] | None = None
+    _shielded = False
+
+    def __init__(self, blocks: list["Block"], creator: Member | None) -> None:
+        self._blocks, self._creator, self._submitted_at = blocks, creator, now()
+        self._creators_own = set(creator.entered if creator else ())
+        self._cleans_up = any(block.doubted_since(self._submitted_at) for block in blocks)
+        # Whoever claims the job first either runs it or cancels it.
+        unclaimed = threading.Lock()
+        self._claim: Callable[[], bool] = lambda: unclaimed.acquire(blocking=False)
+
+    def submit(
+        self,
+        run_in_executor: Callable[..., asyncio.Future[Any]],
+        executor: Executor | None,
+        func: Callable[..., Any],
+        *args: Any,
+    ) -> asyncio.Future[Any]:
+        for block in self._blocks:
+            block.jobs.add(self)
+        try:
+            if executor is None or type(executor) is ThreadPoolExecutor:
+                self._future = run_in_executor(executor, self._run, func, *args)
+            else:  # Another kind may pickle what it runs.
+                (submitted := executor.submit(func, *args)).add_done_callback(self._end)
+                self._claim = submitted.cancel
+                self._future = asyncio.wrap_future(submitted, loop=self._blocks[0].loop)
+        except BaseException:
+            self._end()
+            raise
+        self._future.add_done_callback(self._on_done)
+        return self._future
+
+    def stop_for(self, block: "Block") -> None:
+        if self._is_stopped_by(block) and self._claim():
+            self._cancel()
+
+    def _is_stopped_by(self, block: "Block") -> bool:
+        """For any thread. A job that is submitted after the doubt has until the block's limit."""
+        # A `shield` leaves no trace once its caller has been cancelled.
+        if is_shielded(self._future):
+            self._shielded = True
+        if self._cleans_up:
+            is_due = self._submitted_at < block.limit <= now()
+        else:
+            is_due = block.doubted_since(self._submitted_at)
+        if self._shielded or not is_due:
+            return False
+        return block in self._creators_own or not (self._creator and self._creator.is_spared())
+
+    def _run(self, func: Callable[..., Any], *args: Any) -> Any:
+        if not self._claim():
+            return None
+        try:
+            if not any(map(self._is_stopped_by, self._blocks)):  # The loop may be stalled.
+                return func(*args)
+            self._blocks[0].loop.call_soon_threadsafe(self._cancel)  # It precedes the result.
+        finally:
+            self._end()
+
+    def _cancel(self) -> None:
+        if self._future:
+            self._future.cancel()
+        self._end()
+
+    def _on_done(self, _: object) -> None:
+        self._future = None
+        if self._claim():
+            self._end()
+
+    def _end(self, _: object = None) -> None:
+        for block in self._blocks:
+            block.jobs.discard(self)

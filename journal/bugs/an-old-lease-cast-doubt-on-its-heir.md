@@ -8,6 +8,6 @@
 
 **Fix.** Each lease object has its own waits, and its holding tells them. The table and the flag are gone.
 
-**Test.** `CApi.AnOldLeaseCastsNoDoubtOnTheHeirOfItsToken`.
+**Test.** `test_an_old_lease_casts_no_doubt_on_the_heir_of_its_token`.
 
 **Cost.** `tidelock_lease_await_doubt` wakes the client's thread.

@@ -274,3 +274,13 @@ def test_doubt_cancels_a_queued_job_unless_it_is_shielded(how: str, shielded: st
         pool.submit(busy.result, 60)
         asyncio.run(story())
     assert bool(began) == (shielded != "nothing")
+
+
+def test_an_old_lease_casts_no_doubt_on_the_heir_of_its_token(judge: Client) -> None:
+    old = judge.acquire("python/endings/heir", ttl=LONG)
+    judge.hand_off(handle := old.detach())
+    heir = judge.adopt(handle)
+    doubt = heir._native.await_doubt()  # As `wait_for_doubt` does on another thread.
+    del old
+    judge.get("python/endings/heir")
+    assert not doubt.wait(0)

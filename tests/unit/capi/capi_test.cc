@@ -205,18 +205,6 @@ TEST_F(CApi, ADoubtLeavesATraceThoughARenewalEndsIt) {
   EXPECT_LE(since, tidelock_now());
 }
 
-TEST_F(CApi, AnOldLeaseCastsNoDoubtOnTheHeirOfItsToken) {
-  CLease old = acquire(client, "a").lease();
-  const tidelock_handle handle = tidelock_lease_detach(old.get());
-  ASSERT_EQ(CCall(tidelock_hand_off(client.get(), handle))->status, TIDELOCK_OK);
-  const CLease heir = CCall(tidelock_adopt(client.get(), handle, nullptr)).lease();
-  const CCall doubt(tidelock_lease_await_doubt(heir.get()));
-  tidelock_lease_stop_renewing(old.get());
-  old.reset();
-  ASSERT_EQ(CCall(tidelock_get(client.get(), "a", 0))->status, TIDELOCK_OK);
-  EXPECT_FALSE(doubt.ended());
-}
-
 TEST_F(CApi, AFreedWaitForDoubtStillGivesItsTag) {
   const CLease lease = acquire(client, "a").lease();
   tidelock_notify(CCall(tidelock_lease_await_doubt(lease.get())).get(), queue.get(), 7);

@@ -146,10 +146,10 @@ tidelock_client* tidelock_open(const tidelock_options* options, char* error, siz
     const auto engine =
         std::make_shared<api::Engine>(setup.config, setup.settings, setup.key, setup.sources,
                                       client::Routes::kFollow, api::Callbacks::kInline);
-    auto* client = new tidelock_client{engine, warnings};
+    std::unique_ptr<tidelock_client> client(new tidelock_client{engine, warnings});
     engine->when_closed([warnings](Instant) { warnings->close(); });
     capi::remember_engine(engine);
-    return client;
+    return client.release();
   } catch (const std::exception& failure) {
     std::ignore = std::snprintf(error, error_size, "%s", failure.what());
     return nullptr;

@@ -10,7 +10,8 @@ static_assert(static_cast<int>(Standing::kGivenUp) == TIDELOCK_GIVEN_UP);
 struct tidelock_lease {  // NOLINT(readability-identifier-naming)
   [[nodiscard]] const std::shared_ptr<api::Engine>& engine() const { return lease.state().engine; }
   // Runs `change` on the lease's part of the core. A forked child must leave that alone.
-  void change(auto change) const {
+  // It aborts if memory runs out, since a change that was cut short could lose the doubt's timer.
+  void change(auto change) const noexcept {
     if (!engine()->inherited()) engine()->inspect([&](Instant now) { change(lease.state(), now); });
   }
   // The lease's `on_change` hears nothing of what the program itself does.

@@ -112,3 +112,21 @@ def test_a_client_whose_loop_has_closed_keeps_no_lease_and_no_place(name: str) -
         eventually(lambda: not other.get(f"{name}/held").holder_count)
         assert not lease.safe and not wait.done()
         asyncio.run(client.close())
+
+
+# It is not strict, since on a busy machine the waiter may miss its turn.
+@pytest.mark.xfail(
+    raises=errors.BusyError, strict=False, reason="a known issue: it looks like a busy loop"
+)
+def test_a_stopped_loop_wins_no_lease(name: str) -> None:
+    async def story() -> tuple[AsyncClient, asyncio.Task[AsyncLease]]:
+        client = AsyncClient(patient())
+        wait = asyncio.create_task(client.acquire(f"{name}/line", ttl=LONG, wait=LONG))
+        while not (await client.get(f"{name}/line")).waiter_count:  # noqa: ASYNC110
+            await asyncio.sleep(0.005)
+        return client, wait
+
+    with Client(patient()) as other, asyncio.Runner() as runner:
+        with other.acquire(f"{name}/line", ttl=LONG):
+            _kept = runner.run(story())
+        other.acquire(f"{name}/line", wait=3)

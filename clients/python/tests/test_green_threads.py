@@ -53,3 +53,39 @@ def test_a_call_blocks_only_its_greenlet(library: str) -> None:
     command = [sys.executable, "-Wignore", "-c", PATCHES[library] + PROGRAM, f"python/{library}"]
     run = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert (run.returncode, run.stderr) == (0, "")  # A greenlet that fails only prints its error.
+
+
+SUBCLASS = "; import socket; socket.socket = type('Proxied', (socket.socket,), {})"
+ODD_PATCHES = {
+    **{f"{library}-subclass": patch + SUBCLASS for library, patch in PATCHES.items()},
+    "gevent-threads": PATCHES["gevent"].replace("()", "(socket=False)"),
+    "gevent-sockets": PATCHES["gevent"].replace("()", "(thread=False)"),
+    "eventlet-threads": PATCHES["eventlet"].replace("()", "(thread=True, time=True)"),
+    "eventlet-sockets": PATCHES["eventlet"].replace("()", "(socket=True, time=True)"),
+}
+WATCHDOG = """
+import resource, sys, time, tidelock
+
+with tidelock.Client() as client:
+    lease, doubts = client.acquire(sys.argv[1], ttl=600, wait=60), []
+    time.sleep(0.01)
+    if sys.argv[1].endswith("none"):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+    spawn(lambda: doubts.append(lease.wait_for_doubt()))
+    time.sleep(0.05)
+    assert not doubts
+    lease.detach()
+    limit = time.monotonic() + 20
+    while doubts != [True]:
+        assert time.monotonic() < limit
+        time.sleep(0.01)
+"""
+
+
+@pytest.mark.parametrize("descriptors", ["some", "none"])
+@pytest.mark.parametrize("patch", ODD_PATCHES)
+def test_a_greenlet_hears_of_doubt_whatever_was_patched(patch: str, descriptors: str) -> None:
+    name = f"python/{patch}/{descriptors}"
+    command = [sys.executable, "-Wignore", "-c", ODD_PATCHES[patch] + WATCHDOG, name]
+    run = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert (run.returncode, run.stderr) == (0, "")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
-import sys
+import socket
 import threading
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
@@ -155,7 +155,6 @@ def test_a_task_that_is_started_after_safe_until_never_begins(name: str) -> None
     asyncio.run(story())
 
 
-@pytest.mark.xfail(sys.version_info < (3, 12), reason="a known issue: its `wait_for` starts a task")
 def test_a_late_clean_up_may_have_a_timeout(name: str) -> None:
     async def story() -> None:
         async with granted(name) as lease:
@@ -208,3 +207,35 @@ def test_a_generator_is_released_at_once_after_an_unrelated_doubt(name: str) -> 
             assert lease._disposed_of
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("opened", ["before-the-client", "before-the-block", "in-the-block"])
+def test_a_connection_joins_no_block_that_merely_resumes_it(name: str, opened: str) -> None:
+    async def story() -> None:
+        class Server(asyncio.Protocol):
+            def data_received(self, _: bytes) -> None:
+                handler.set_result(asyncio.create_task(asyncio.sleep(0.01)))
+
+        async def connect_if(moment: str) -> None:
+            if moment == opened:
+                transports.append((await loop.create_connection(Server, sock=ours))[0])
+
+        loop, transports = asyncio.get_running_loop(), list[asyncio.Transport]()
+        handler: asyncio.Future[asyncio.Task[None]] = loop.create_future()
+        await connect_if("before-the-client")
+        async with granted(name) as lease:
+            await connect_if("before-the-block")
+            with pytest.raises(errors.InDoubtError):
+                async with lease:
+                    await connect_if("in-the-block")
+                    transports[0].pause_reading()
+                    transports[0].resume_reading()
+                    await doubt(lease)
+            theirs.send(b"request")
+            await asyncio.wait([task := await handler])
+            transports[0].close()
+            assert task.cancelled() == (opened == "in-the-block")
+
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        asyncio.run(story())

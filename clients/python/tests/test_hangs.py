@@ -4,6 +4,7 @@ import faulthandler
 import gc
 import itertools
 import logging
+import os
 import shutil
 import signal
 import subprocess
@@ -109,7 +110,7 @@ def a_finalizer_closes_the_client_at_any_line_of_a_helper_threads_nap() -> None:
         lines, made, closed = itertools.count(), threading.Event(), threading.Event()
 
         def trace(frame: FrameType, event: str, _: object) -> Any:
-            if event == "line" and frame.f_code.co_name == "wait" and next(lines) == line:
+            if event == "line" and frame.f_code.co_name in waiting and next(lines) == line:
                 made.wait()
                 client.close()
                 closed.set()
@@ -120,7 +121,8 @@ def a_finalizer_closes_the_client_at_any_line_of_a_helper_threads_nap() -> None:
         made.set()
         closed.wait()
 
-    for line in range(4):  # The fourth is the nap.
+    waiting = "wait", "_way_to_nap"
+    for line in range(7):  # The seventh is the nap.
         attempt(line)
 
 
@@ -180,6 +182,25 @@ def a_watch_is_between_its_reads_at_close() -> None:
         time.sleep(0.2)
 
 
+def another_thread_takes_its_signal() -> None:
+    def take_signal() -> None:
+        time.sleep(0.3)
+        signal.pthread_kill(threading.get_ident(), signal.SIGTERM)
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with Client(patient()) as client, pytest.raises(KeyboardInterrupt):
+        lease = client.acquire("python/hangs/other-thread", ttl=LONG)
+        threading.Thread(target=take_signal).start()
+        lease.wait_for_doubt()
+
+
+def it_waits_for_a_signal_that_the_clients_thread_could_take() -> None:
+    with Client(patient()):
+        assert signal.SIGTERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+        signal.sigwait([signal.SIGTERM])
+
+
 def a_lease_is_passed_for_a_handle() -> None:
     with Client(patient()) as client:
         lease: Any = client.acquire("python/hangs/mistake", ttl=LONG)
@@ -201,6 +222,8 @@ def a_lease_is_passed_for_a_handle() -> None:
         a_block_is_still_open_at_exit,
         threads_are_still_calling_at_exit,
         a_watch_is_between_its_reads_at_close,
+        another_thread_takes_its_signal,
+        it_waits_for_a_signal_that_the_clients_thread_could_take,
         a_lease_is_passed_for_a_handle,
     ],
 )

@@ -24,6 +24,7 @@ from ._jobs import Job
 from ._native import now
 from ._scopes import Member, Scope, blocks_of, nest, scopes_within
 from ._tripwire import Tripwire
+from ._vital import vital
 
 # asyncio's timers are slewed by NTP and stand still in a suspension, so a block reads `now` often.
 _LONGEST_NAP = 0.1
@@ -79,7 +80,7 @@ class Block:
         self.jobs: set[Job] = set()  # Their threads remove them.
         self.over = False  # It has ended, or given its lease up, without doubt. Its tasks are free.
         self.unsafe_at = self.limit = math.inf  # Both are finite while it is in doubt.
-        self.keeps_name = False  # Set as it ends, if the name must stay until `safe_until`.
+        self.keeps_name = True  # The name stays until `safe_until`, unless its end clears this.
         self._lease, self._gate, self._open = lease, running_gate(), True
         self._began_at = self._calm_since = now()  # The second moves on when a doubt passes.
         self._doubted_at: float | None = None  # When it began to stop its work.
@@ -116,6 +117,7 @@ class Block:
         """For any thread. `over` is read last, since it is set before the lease is let go."""
         return (self._lease._doubted_since(moment) or self.given_up) and not self.over
 
+    @vital
     def wake(self) -> None:
         """Has the block reviewed before any task's next step."""
         if not self.over:
@@ -123,6 +125,7 @@ class Block:
             if not self._open:
                 self._set_times(min(self.unsafe_at, self._lease.safe_until))
 
+    @vital
     def review(self) -> None:
         at, doubt_at = now(), self._lease._doubt_at
         if self._doubted_at is not None and not self._lease._doubted_since(at):

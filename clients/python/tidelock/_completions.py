@@ -11,6 +11,7 @@ from . import _native, _results
 from ._config import Config
 from ._native import Call
 from ._session import Session
+from ._vital import vital
 
 T = TypeVar("T")
 
@@ -75,6 +76,7 @@ class AsyncSession(Session):
             pass
         del self._queue  # No call can begin any more.
 
+    @vital
     def _deliver(self) -> bool:
         self.require_same_process()
         for tag in (tags := self._queue.take()):

@@ -13,13 +13,14 @@ import sys
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor
-from contextvars import Context, ContextVar
+from contextvars import Context, ContextVar, copy_context
 from typing import TYPE_CHECKING, Any
 
 from ._introspection import (
     Task,
     closes_a_generator,
     generators_and_stacks,
+    inside_wait_for,
     is_shielded,
     withhold_result,
     would_swallow_a_cancellation,
@@ -27,6 +28,7 @@ from ._introspection import (
 from ._jobs import Job
 from ._native import now
 from ._scopes import Member, Scope, blocks_of
+from ._vital import vital
 
 if TYPE_CHECKING:
     from ._block import Block
@@ -90,6 +92,12 @@ class Gate:
         hooks.update(_tidelock_gate=self, call_soon=self._schedule, run_in_executor=self._run_job)
         if sys.version_info >= (3, 12):
             hooks.update(create_task=self._start_task, create_future=self._new_future)
+        if isinstance(loop, asyncio.SelectorEventLoop):  # uvloop keeps a transport's context.
+            private: Any = loop
+            self._add_reader, hooks["_add_reader"] = private._add_reader, self._start_reading
+            self._transports = weakref.WeakKeyDictionary[object, Scope | None](
+                dict.fromkeys(private._transports.values())
+            )
         for task in asyncio.all_tasks(loop):
             self._meet_late(task, None, None)
         self.publish_scope()
@@ -144,6 +152,13 @@ class Gate:
         self.caller()  # Notes a task that was constructed eager, before it begins a long wait.
         return self._create_future()
 
+    def _start_reading(self, descriptor: int, callback: Callable[..., object], *args: Any) -> Any:
+        """A transport stays in the blocks where it first read, whoever resumes its reading."""
+        context = copy_context()
+        if isinstance(owner := getattr(callback, "__self__", None), asyncio.BaseTransport):
+            context.run(_birthplace.set, self._transports.setdefault(owner, _birthplace.get()))
+        return context.run(self._add_reader, descriptor, callback, *args)
+
     def _schedule(
         self, callback: Callable[..., object], *args: Any, context: Context | None = None
     ) -> asyncio.Handle:
@@ -179,7 +194,7 @@ class Gate:
                 args = (self._create_future(),)
                 args[0].cancel()
         else:
-            member.told = False
+            member.told = member.born_in_clean_up = False
         if _birthplace.get() is not (birthplace := member.scope_for_children):
             _birthplace.set(birthplace)
         if member.indexed:
@@ -196,6 +211,7 @@ class Gate:
                 self.loop.call_later(_RECANCEL_AFTER, self.stop, [member])
             del task, callback, args  # The traceback of the task's error may keep this frame.
 
+    @vital
     def _admit(self, task: Task, member: Member, scope: Scope, is_cancelled: bool) -> None:
         """Turns the coming step into a cancellation, unless the task is still safe or winding down.
 
@@ -205,6 +221,11 @@ class Gate:
         at = now()
         if member.handing_over and all(x.given_up or at < x.unsafe_at for x in blocks_of(scope)):
             return
+        # Python 3.11's `wait_for` starts a task for what later versions run in their caller.
+        creator = member.creator.task() if member.creator and member.born_in_clean_up else None
+        member.born_in_clean_up = False
+        if creator and inside_wait_for(creator) is task:
+            member.told = True
         if at >= scope.limit or (not member.told and (is_cancelled or at >= scope.unsafe_at)):
             self.cancel(member)
             if would_swallow_a_cancellation(task):
@@ -247,6 +268,7 @@ class Gate:
             member.cancels += task.cancel()
             member.cancel_pending = True
 
+    @vital
     def stop(self, members: Iterable[Member]) -> None:
         """Cancels those in doubt soon. One that is being cancelled has until its scope's limit."""
         was_idle = not self._to_stop
@@ -260,12 +282,14 @@ class Gate:
             self._stop_one(member)
         self.stop(members[_CANCELS_PER_TURN:])
 
+    @vital
     def _stop_some(self) -> None:
         for _ in range(min(len(self._to_stop), _CANCELS_PER_TURN)):
             self._stop_one(self._to_stop.popleft())
         if self._to_stop:
             self._call_soon(self._stop_some)
 
+    @vital
     def _stop_one(self, member: Member) -> None:
         task, scope = member.live_task(), self.doubted_scope(member)
         if not (task and scope) or member.awaiting_handover or member.running:
@@ -287,6 +311,7 @@ class Gate:
         if len(self._review_times) > 2 * len(self._reviews):
             self._review_times = sorted(x for x in self._review_times if x[1] in self._reviews)
 
+    @vital
     def _review_due_blocks(self) -> None:
         while self._review_times and self._review_times[0][0] <= now():
             if block := self._reviews.pop(heapq.heappop(self._review_times)[1], None):

@@ -64,7 +64,7 @@ def _coroutines(task: Task) -> Iterator[Any]:
             step = getattr(step, "cr_await", None) or getattr(step, "ag_await", None)
 
 
-def _inside_wait_for(task: Task) -> asyncio.Future[Any] | None:
+def inside_wait_for(task: Task) -> asyncio.Future[Any] | None:
     """The future that a task is in Python 3.11's `wait_for` for. Later versions just await it."""
     for step in _coroutines(task) if sys.version_info < (3, 12) else ():
         if getattr(step, "cr_code", None) is _WAIT_FOR:
@@ -74,7 +74,7 @@ def _inside_wait_for(task: Task) -> asyncio.Future[Any] | None:
 
 def would_swallow_a_cancellation(task: Task) -> bool:
     """Python 3.11's `wait_for` answers a cancellation with its future's result, if there is one."""
-    future = _inside_wait_for(task)
+    future = inside_wait_for(task)
     return future is not None and future.done() and not future.cancelled()
 
 
@@ -89,7 +89,7 @@ def withhold_result(task: Task) -> None:
         restore()
         raise asyncio.CancelledError
 
-    future: Any = _inside_wait_for(task)
+    future: Any = inside_wait_for(task)
     future.result = result
     task.get_loop().call_soon(restore)  # In case `wait_for` does not ask.
 
@@ -104,7 +104,7 @@ def awaited_by(task: Task) -> Iterator[Task]:
         seen.add(future)
         todo += getattr(future, "_children", ())
         if isinstance(future, asyncio.Task) and not future.done():
-            todo += getattr(future, "_fut_waiter", None), _inside_wait_for(future)
+            todo += getattr(future, "_fut_waiter", None), inside_wait_for(future)
             if future is not task:
                 yield future
 

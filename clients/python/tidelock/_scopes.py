@@ -109,6 +109,7 @@ class Member:
         self.children: set[Member] = set()  # Those that were born in a block, and have not ended.
         self.entered: dict[Block, Scope] = {}  # The blocks that it is the host of, outermost first.
         self._scope, self._has_gap = born, False
+        self.born_in_clean_up = bool(creator and creator.told)  # Its first step clears this.
         if born:
             born.members.add(self)
             if creator:

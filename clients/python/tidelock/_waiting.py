@@ -7,7 +7,8 @@ lock.
 import importlib
 import itertools
 import math
-import socket
+import signal
+import sys
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -16,17 +17,51 @@ from . import _native
 from ._fork import ForkDetector
 from ._native import Call, now
 
+# Another thread may take a signal. That wakes nobody, and only the main thread runs the handler.
+_MAIN_THREADS_NAP = 0.1
+_NAP_WITHOUT_A_QUEUE = 0.01
+
+
+def _patcher_of(gevents_name: str, eventlets_name: str) -> str | None:
+    """The library that has made that standard module green, if any."""
+    for module, question, name in (
+        ("gevent.monkey", "is_module_patched", gevents_name),
+        ("eventlet.patcher", "is_monkey_patched", eventlets_name),
+    ):
+        if (is_patched := getattr(sys.modules.get(module), question, None)) and is_patched(name):
+            return module.partition(".")[0]
+    return None
+
 
 def wait(call: Call, timeout: float = math.inf) -> bool:
     """False if the time ran out first."""
-    library = socket.socket.__module__.partition(".")[0]
-    if library in ("gevent", "eventlet") and (hub := _Hub.of_this_thread(library)).can_switch():
-        return hub.wait(call, timeout)
+    nap = _way_to_nap()
     until = now() + timeout
-    while not call.wait(timeout):  # A signal cuts it short, and its handler then runs here.
+    while not nap(call, timeout):  # A signal's handler runs between two naps.
         if (timeout := until - now()) <= 0:
             return False
     return True
+
+
+def _way_to_nap() -> Callable[[Call, float], bool]:
+    library = _patcher_of("threading", "thread") or _patcher_of("socket", "socket")
+    if library and (hub := _Hub.of_this_thread(library)).can_switch():
+        return hub.wait
+    if threading.get_ident() == threading.main_thread().ident:
+        return lambda call, timeout: call.wait(min(timeout, _MAIN_THREADS_NAP))
+    return Call.wait
+
+
+def start_without_signals(thread: threading.Thread) -> None:
+    """A signal that the library's thread took would interrupt no system call of the program's."""
+    if _patcher_of("threading", "thread"):  # A greenlet has no mask of its own.
+        return thread.start()
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        thread.start()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
 
 
 class _Hub:
@@ -38,6 +73,7 @@ class _Hub:
             return getattr(importlib.import_module(module), name)
 
         self._spawn, self._current = find(".spawn"), find(".getcurrent")
+        self._sleep = find(".sleep")
         self._await_readable: Callable[[int], None]
         if library == "gevent":
             self._new_event, self._scheduler = find(".event.Event"), find(".get_hub")()
@@ -47,7 +83,7 @@ class _Hub:
             self._scheduler = find(".hubs.get_hub")().greenlet
             trampoline = find(".hubs.trampoline")
             self._await_readable = lambda descriptor: trampoline(descriptor, read=True)
-        self._queue, self._fork = _native.new_queue(), ForkDetector()
+        self._fork = ForkDetector()
         self._events: dict[int, Any] = {}
         self._tags = itertools.count()
         self._poller: object = None
@@ -62,6 +98,12 @@ class _Hub:
         return self._current() not in (self._scheduler, self._poller)
 
     def wait(self, call: Call, timeout: float) -> bool:
+        if self._poller is None:
+            try:
+                self._queue = _native.new_queue()
+            except OSError:  # No descriptor is left, and a wait for doubt must still end.
+                self._sleep(min(timeout, _NAP_WITHOUT_A_QUEUE))
+                return call.wait(0)
         event = self._events[tag := next(self._tags)] = self._new_event()
         call.notify(self._queue, tag)
         if self._poller is None:  # Under eventlet, a greenlet is false until it has started.

@@ -80,7 +80,7 @@ async def _meets_a_memory_error(name: str, at_call: int) -> None:
         sys.settrace(trace)
         try:
             await asyncio.sleep(20)
-        except asyncio.CancelledError:
+        except (asyncio.CancelledError, MemoryError):  # Either would end the block.
             os._exit(next(calls) <= at_call)
         os._exit(2)
 

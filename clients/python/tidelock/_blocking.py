@@ -56,7 +56,8 @@ class Lease(Holding):
 
     def __init__(self, session: Session, native: _native.Lease) -> None:
         super().__init__(session, native)
-        self._transfers = set[object]()  # A token for each under way. No release may overtake them.
+        # A token for each release, transfer or hand-off under way. A block's end overtakes none.
+        self._disposals = set[object]()
 
     def wait_for_doubt(self, timeout: float | None = None) -> bool:
         """True as soon as it is anything but HELD, or its client is closed; False at `timeout`."""
@@ -72,27 +73,26 @@ class Lease(Holding):
         _finish(self._session.start(self._native.renew, ttl), _results.nothing)
 
     def release(self) -> None:
-        self._give_up()
-        call = self._session.start(self._native.release)
-        self._disposed_of = True
-        _finish(call, _results.nothing)
+        self._dispose(self._start_release, _results.nothing)
 
     def transfer(self) -> Handle:
-        token = object()
-        try:
-            self._transfers.add(token)
-            self._give_up()
-            ticket = _finish(self._session.start(self._native.transfer), _results.ticket)
-            self._disposed_of = True
-            return ticket
-        finally:
-            self._transfers.discard(token)
-            if self._left_block and self._needs_release() and not self._transfers:
-                self._give_back()
+        return self._dispose(self._start_transfer, _results.ticket)
 
     def hand_off(self) -> None:
-        self._give_up()
-        _finish(self._start_hand_off(), _results.nothing)
+        self._dispose(self._start_hand_off, _results.nothing)
+
+    def _dispose(self, start: Callable[[], Call], read: Callable[[Call], T]) -> T:
+        token = object()
+        try:
+            self._disposals.add(token)
+            self._give_up()
+            result = _finish(start(), read)
+            self._disposed_of = True
+            return result
+        finally:
+            self._disposals.discard(token)
+            if self._left_block and self._needs_release() and not self._disposals:
+                self._give_back()
 
     def set_value(self, value: bytes, *, if_held: Condition | None = None) -> None:
         _finish(self._start_set_value(value, if_held), _results.nothing)
@@ -132,7 +132,7 @@ class Lease(Holding):
 
     def _leave_block(self) -> None:
         self._in_block, self._left_block = False, True
-        if self._needs_release() and not self._transfers:
+        if not self._disposals and self._needs_release():
             with contextlib.suppress(errors.Error):  # Then it goes on, or the lease expires.
                 self.release()
 

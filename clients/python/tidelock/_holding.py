@@ -127,6 +127,14 @@ class Holding:
         self._hand_over()
         return Handle(*self._native.detach())
 
+    def _start_release(self) -> _native.Call:
+        call = self._session.start(self._native.release)
+        self._disposed_of = True
+        return call
+
+    def _start_transfer(self) -> _native.Call:
+        return self._session.start(self._native.transfer)
+
     def _start_hand_off(self) -> _native.Call:
         self._disposed_of = True  # Even if it fails, a successor can still adopt the lease.
         return self._session.start(self._native.hand_off)

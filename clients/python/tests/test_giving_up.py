@@ -1,0 +1,52 @@
+"""A release, a transfer or a hand-off that another thread or task begins is not lost."""
+
+import asyncio
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import pytest
+from support import eventually, patient
+
+from tidelock import AsyncClient, Client, errors
+
+LONG = 600
+WAYS = ["release", "transfer", "hand_off"]
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_the_end_of_a_blocking_block_overtakes_no_other_threads_call(
+    way: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def give_up_and_lose_the_core() -> None:
+        monkeypatch.undo()
+        give_up()
+        block_ended.result(60)
+
+    name, block_ended = f"python/giving-up/thread/{way}", Future[None]()
+    with Client(patient()) as client, ThreadPoolExecutor(1) as another_thread:
+        give_up = (lease := client.acquire(name, ttl=LONG))._give_up
+        monkeypatch.setattr(lease, "_give_up", give_up_and_lose_the_core)
+        with pytest.raises(errors.InDoubtError), lease:
+            call = another_thread.submit(getattr(lease, way))
+            eventually(lambda: not lease.safe)
+        block_ended.set_result(None)
+        call.result()
+        assert client.get(name).holder_count == (way != "release")
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_task_may_give_up_all_its_blocks_leases_together(way: str) -> None:
+    async def story() -> None:
+        async def shut_down() -> None:
+            await asyncio.gather(*(getattr(lease, way)() for lease in leases))
+
+        async with AsyncClient(patient()) as client:
+            names = [f"python/giving-up/together/{way}/{i}" for i in range(3)]
+            leases = await client.acquire_all(names, ttl=LONG)
+            with pytest.raises(errors.InDoubtError):
+                async with leases[0], leases[1], leases[2]:
+                    task = asyncio.create_task(shut_down())
+                    await asyncio.sleep(60)
+            await asyncio.wait([task])
+            assert not (task.cancelled() or task.exception())
+
+    asyncio.run(story())

@@ -11,11 +11,31 @@
 #include "storage/posix/marker_file.h"
 #include "storage/storage.h"
 #include "support/simulated_disk.h"
+#ifdef GOLDEN_VERSION_2
+#include "golden/version_2/samples.h"
+#endif
 
 namespace tidelock::storage {
 namespace {
 
+#ifdef GOLDEN_VERSION_2
+constexpr Owner kGoldenOwner{.cluster = {0xB1B2B3}, .replica = 2, .identity = {0xC1C2C3}};
+
+Bytes snapshot_head() {
+  Bytes head;
+  nopaxos::put_snapshot_config(head, golden::sample_config());
+  return head;
+}
+nopaxos::Entry second_entry() { return golden::sample_config(); }
+void park(nopaxos::Journal& journal) { journal.set_vouchers(golden::kReached); }
+#else
 constexpr Owner kGoldenOwner{.cluster = {0xC1C2C3}, .replica = 2};
+
+Bytes snapshot_head() { return {'\0'}; }
+nopaxos::Entry second_entry() { return nopaxos::NoOp{}; }
+void park(nopaxos::Journal& /*journal*/) {}  // Format 11 cannot say that a disk is parked.
+#endif
+
 constexpr Layout kSmallFiles{.segment_bytes = 3 * kPage,
                              .spare_segments = 1,
                              .usual_segments = 2,
@@ -33,12 +53,12 @@ Entropy same_dice() {
   return [dice = std::make_shared<std::mt19937_64>(1)] { return (*dice)(); };
 }
 
-// Like a lease machine's snapshot, it begins with a zero. It takes two pieces.
-Bytes sample_snapshot() { return '\0' + Bytes(5000, 's'); }
+// It begins as a lease machine's snapshot does, and takes two pieces.
+Bytes sample_snapshot() { return snapshot_head() + Bytes(5000, 's'); }
 
 // Every kind of entry, and enough bytes for several segments.
 std::vector<nopaxos::LoggedEntry> sample_log() {
-  std::vector<nopaxos::Entry> entries{golden::kSession, nopaxos::NoOp{}};
+  std::vector<nopaxos::Entry> entries{golden::kSession, second_entry()};
   for (char fill = 'a'; fill < 'm'; ++fill)
     entries.emplace_back(nopaxos::Stamped{Bytes(1300, fill)});
   entries.insert(entries.end(), {nopaxos::NoOp{}, nopaxos::Session{.number = {12}}});
@@ -48,16 +68,16 @@ std::vector<nopaxos::LoggedEntry> sample_log() {
   return log;
 }
 
-Bytes write_sample_disk() {
+Bytes write_disk(const Layout& layout) {
   SimulatedDisk disk(1);
   const Entropy dice = same_dice();
   format(disk, kGoldenOwner, dice);
-  Storage storage(disk, kGoldenOwner, dice, kSmallFiles);
+  Storage storage(disk, kGoldenOwner, dice, layout);
   const auto settle = [&] {
     do {
       disk.finish_all();
       storage.poll();
-    } while (!disk.busy_lanes().empty());
+    } while (!disk.busy_lanes().empty() || storage.snapshots().publishing());
   };
   const std::vector log = sample_log();
   const auto write = [&](std::size_t keep, std::size_t end) {
@@ -73,6 +93,7 @@ Bytes write_sample_disk() {
   storage.snapshots().publish();
   settle();
   storage.journal().trim(kSnapshotSlot);
+  park(storage.journal());
   write(4, log.size());
 
   std::vector<NamedFile> files;
@@ -80,13 +101,10 @@ Bytes write_sample_disk() {
   return wire::encode(files);
 }
 
-TEST(Golden, TheSameJournalAndSnapshotAreWritten) {
-  EXPECT_TRUE(write_sample_disk() == golden::recorded("disk.bin", write_sample_disk));
-}
+Bytes write_sample_disk() { return write_disk(kSmallFiles); }
 
-TEST(Golden, TheJournalAndSnapshotAreRecoveredWhole) {
-  const auto files =
-      wire::decode<std::vector<NamedFile>>(golden::recorded("disk.bin", write_sample_disk));
+void expect_recovered_whole(const Bytes& recorded_disk) {
+  const auto files = wire::decode<std::vector<NamedFile>>(recorded_disk);
   SimulatedDisk::Image image;
   for (const auto& [name, contents] : files.value()) image[name] = contents;
   SimulatedDisk disk(1);
@@ -97,6 +115,10 @@ TEST(Golden, TheJournalAndSnapshotAreRecoveredWhole) {
   nopaxos::Standing expected = golden::kStanding;
   expected.trust = nopaxos::Trust::kUnproven;  // There is no marker.
   EXPECT_TRUE(recovered.standing == expected) << storage.doubt();
+#ifdef GOLDEN_VERSION_2
+  EXPECT_EQ(recovered.vouchers, golden::kReached);
+  EXPECT_EQ(recovered.disk_version, nopaxos::kVersion2);
+#endif
   const std::vector log = sample_log();
   ASSERT_GE(recovered.entries.size(), log.size() - kSnapshotSlot.value);
   EXPECT_EQ(recovered.entries.back().prefix.mark, log.back().prefix.mark);
@@ -108,6 +130,25 @@ TEST(Golden, TheJournalAndSnapshotAreRecoveredWhole) {
   EXPECT_TRUE(snapshot->prefix() == log[kSnapshotSlot.value - 1].prefix);
   EXPECT_EQ(snapshot->read(0, snapshot->size()), sample_snapshot());
 }
+
+TEST(Golden, TheSameJournalAndSnapshotAreWritten) {
+  EXPECT_TRUE(write_sample_disk() == golden::recorded("disk.bin", write_sample_disk));
+}
+
+TEST(Golden, TheJournalAndSnapshotAreRecoveredWhole) {
+  expect_recovered_whole(golden::recorded("disk.bin", write_sample_disk));
+}
+
+#ifdef GOLDEN_VERSION_2
+// Another version of LZ4 may compress to other bytes. So this disk is read, and not compared.
+TEST(Golden, ACompressedJournalAndSnapshotAreRecoveredWhole) {
+  expect_recovered_whole(golden::recorded("disk-compressed.bin", [] {
+    Layout large_state = kSmallFiles;
+    large_state.usual_snapshot_bytes = 3000;
+    return write_disk(large_state);
+  }));
+}
+#endif
 
 // The file is a struct's memory, with its padding. So it is read, and not compared.
 TEST(Golden, TheMarkerIsRead) {

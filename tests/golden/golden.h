@@ -1,4 +1,4 @@
-// Access to the files that the previous release wrote. See README.md.
+// Access to the files that a release wrote. See README.md.
 //
 // `record` compiles this folder against that release too, with GOLDEN_RECORDS defined. Only that
 // build can write a golden file.
@@ -24,7 +24,7 @@ inline Bytes contents_of(const std::filesystem::path& path) {
   return (std::ostringstream() << in.rdbuf()).str();
 }
 
-// What `make` returned in the previous release.
+// What `make` returned in that release.
 inline Bytes recorded(const std::string& file,
                       [[maybe_unused]] const std::function<Bytes()>& make) {
   const std::filesystem::path path = std::filesystem::path(GOLDEN_FILES) / file;
@@ -44,8 +44,8 @@ inline void expect_as_recorded(const std::string& file, const std::string& text)
     std::string released, now;
     std::getline(theirs, released);
     std::getline(ours, now);
-    ASSERT_EQ(released, now) << file << ":" << number
-                             << ": the previous release would disagree; see docs/formats.md";
+    ASSERT_EQ(released, now) << GOLDEN_FILES "/" << file << ":" << number
+                             << ": that release would disagree; see docs/formats.md";
   }
 }
 

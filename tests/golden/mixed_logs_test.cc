@@ -379,9 +379,9 @@ TEST_P(GoldenLog, MalformedRequestsAndUnknownTags) {
     const Bytes resolve = Transcript::next_write(admin, Resolve{}).body;
     return resolve.substr(0, resolve.size() - 1);
   };
-  try_tags(9, [] { return Bytes(); });
-  try_tags(12, write_header);
-  try_tags(5, [&] { return write_header() + "\x09\7default"; });
+  try_tags(golden::kRequests, [] { return Bytes(); });
+  try_tags(golden::kOperations, write_header);
+  try_tags(golden::kPrincipalChanges, [&] { return write_header() + "\x09\7default"; });
   log.checkpoint("unknown requests, operations and changes of principals");
 
   for (const Operation& operation : std::initializer_list<Operation>{

@@ -1,8 +1,13 @@
-"""A cluster that the previous release's program left at a power cut, and that program's backup of it."""
+"""A cluster that a release's program left at a power cut, and that program's backup of it.
 
+usage: stored_cluster.py RELEASE
+"""
+
+import errno
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -12,11 +17,15 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "operators"))
 from running import Configured, eventually  # noqa: E402
 
-ARCHIVE = Path(__file__).resolve().with_name("0.2.0") / "cluster.tar.xz"
+HERE = Path(__file__).resolve().parent
 TIMELY = {"remaining_ms", "old_key_ms", "clients", "results"}  # These change by themselves.
 
 
 class StoredCluster(Configured):
+    archive = HERE / "0.2.0/cluster.tar.xz"
+    backup_holds = "55 leases, 2 principals"
+    not_stored: tuple[str, ...] = ("*.log", "*.toml")
+
     def start(self):
         servers = [("replica", index) for index in range(5)] + [("sequencer", 0), ("sequencer", 1)]
         processes = [self.spawn(role, str(index)) for role, index in servers]
@@ -40,32 +49,36 @@ class StoredCluster(Configured):
         self.ask("revoke-principal", "leaked")
         return [lease["handle"] for lease in leases]
 
+    def observe(self) -> dict[str, object]:
+        return {"list": self.ask("list"), "principals": self.ask("principals")}
+
     def record(self):
         tuning = "tuning = { snapshot_after_bytes = 20000, usual_segments = 2, spare_segments = 1, tick_interval = '100ms',"
         self.config.write_text(self.config.read_text().replace("tuning = {", tuning).replace("controllers =", "#"))
         servers = self.start()
         facts = {"handles": self.fill(), "ticket": self.ask("transfer", self.acquire("moving")["handle"])[0]["ticket"]}
         self.must("rotate-cluster-key")
-        facts |= {"list": self.ask("list"), "principals": self.ask("principals")}
+        facts |= self.observe()
         stored = self.folder / "stored"
         time.sleep(0.5)
         for process in servers:
             process.kill()
             process.wait()
-        shutil.copytree(self.folder, stored, ignore=shutil.ignore_patterns("*.log", "*.toml"))
+        shutil.copytree(self.folder, stored, ignore=shutil.ignore_patterns(*self.not_stored))
         self.start()
         self.must("backup", stored / "backup")
         (stored / "facts.json").write_text(json.dumps(facts))
-        subprocess.run(["tar", "-cJf", ARCHIVE, "-C", stored, "--exclude=home-*", *sorted(os.listdir(stored))], check=True)
+        subprocess.run(["tar", "-cJf", self.archive, "-C", stored, "--exclude=home-*", *sorted(os.listdir(stored))], check=True)
         self.doCleanups()
 
     def setUp(self):
-        if os.environ.get("GOLDEN_RECORDS") and not ARCHIVE.exists():
+        if os.environ.get("GOLDEN_RECORDS") and not self.archive.exists():
             super().setUp()
             self.record()
         super().setUp()
         self.remove_disks()
-        subprocess.run(["tar", "-xf", ARCHIVE, "--no-same-owner", "-C", self.folder], check=True)
+        self.new_clusters_file = self.config.read_text()
+        subprocess.run(["tar", "-xf", self.archive, "--no-same-owner", "-C", self.folder], check=True)
         self.facts = json.loads((self.folder / "facts.json").read_text())
         self.last_token = max(holder["token"] for name in self.facts["list"] for holder in name["holders"])
 
@@ -84,9 +97,12 @@ class StoredCluster(Configured):
         else:
             self.assertEqual(now, then)
 
-    def test_it_starts_with_every_lease_token_handle_and_key(self):
+    def move_in(self) -> None:
         for index in range(5):
             self.must("move-in", str(index))
+
+    def test_it_starts_with_every_lease_token_handle_and_key(self):
+        self.move_in()
         self.start()
         for command in ("list", "principals"):
             self.assert_includes(self.ask(command), self.facts[command])
@@ -98,14 +114,93 @@ class StoredCluster(Configured):
         self.assertGreater(self.ask("redeem", self.facts["ticket"])[0]["token"], self.last_token)
 
     def test_its_backup_is_restored(self):
-        self.assertIn("55 leases, 2 principals", self.must("check-backup", "backup"))
+        self.assertIn(self.backup_holds, self.must("check-backup", "backup"))
         self.remove_disks()
         for key in self.folder.glob("*.key"):
             key.unlink()
+        self.config.write_text(self.new_clusters_file)
         self.must("restore", "backup")
         self.start()
         self.assert_includes(self.ask("principals"), self.facts["principals"], TIMELY | {"leases"})
 
 
+class StoredClusterOfVersion2(StoredCluster):
+    """It also has logged limits and members, role keys, a trail, and the file that its commands saved."""
+
+    archive = HERE / "0.3.0/cluster.tar.xz"
+    backup_holds = "98 leases, 2 principals"
+    not_stored = ("*.log", "*.toml.*")
+    logged_host = "127.0.3.1"
+    questions = [("gang", "gang"), ("get", "gang"), ("get", "machine/0"),
+                 ("audit", "trail", "--name", "gang"), ("audit", "trail", "--name", "revoked")]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        """The cluster's log names its addresses, so runs that share a network must take turns."""
+        turn = cls.enterClassContext(socket.socket(socket.AF_UNIX))
+        while not turn.getsockname():
+            try:
+                turn.bind("\0tidelock-stored-cluster")
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+                time.sleep(0.1)
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.config.write_text(self.config.read_text().replace(self.facts["markers"], str(self.markers)))
+
+    def record(self) -> None:
+        self.config.write_text(self.config.read_text().replace(self.host, self.logged_host))
+        self.move_in()
+        super().record()
+
+    def trail(self) -> str:
+        return "".join(file.read_text() for file in sorted(self.folder.glob("trail/*.jsonl")))
+
+    def fill(self) -> list[str]:
+        self.recorder = self.spawn("audit", "trail")
+        eventually(lambda: "listing_ends" in self.trail())
+        job = self.acquire("gang")["handle"]
+        self.ask("acquire-gang", job, *(f"machine/{number}" for number in range(40)))
+        self.ask("cordon", "machine/0", "--reason", "bad fan")
+        self.must("set-limit", "max_leases", "12345")
+        self.must("add-proxy", f"{self.logged_host}:7410", f"{self.logged_host}:7411")
+        self.spawn("proxy", "0")
+        handles = super().fill()
+        self.ask("set-value", job, "--value", "running")
+        return [*handles, job]
+
+    def observe(self) -> dict[str, object]:
+        handed_off = self.acquire("handed-off")
+        self.ask("hand-off", handed_off["handle"])
+        eventually(lambda: "handed-off" in self.trail())
+        self.recorder.terminate()
+        self.recorder.wait()
+        return super().observe() | {"markers": str(self.markers), "handed_off": handed_off,
+                                    "answers": [self.ask(*question) for question in self.questions]}
+
+    def test_it_keeps_what_version_2_adds(self) -> None:
+        self.move_in()
+        self.start()
+        self.assert_includes([self.ask(*question) for question in self.questions], self.facts["answers"])
+        eventually(lambda: "12345" in self.tidelock("limits").stdout)
+        handed_off = self.facts["handed_off"]
+        self.assertEqual(self.ask("adopt", handed_off["handle"])[0]["token"], handed_off["token"])
+
+        self.acquire("later")
+        self.spawn("audit", "trail")
+        eventually(lambda: '"later"' in self.trail())
+        self.assertNotIn("gap_in", self.trail())
+
+        elsewhere = self.folder / "proxy"
+        elsewhere.mkdir()
+        for file in ("tidelock.toml", "proxy.key"):
+            shutil.copy(self.folder / file, elsewhere)
+        self.spawn("proxy", "0", "--config", elsewhere / "tidelock.toml")
+        eventually(lambda: "in-service" in json.dumps(self.status()["proxies"]))
+
+
 if __name__ == "__main__":
-    unittest.main()
+    cases = {"0.2.0": StoredCluster, "0.3.0": StoredClusterOfVersion2}
+    unittest.main(defaultTest=cases[sys.argv.pop(1)].__name__)

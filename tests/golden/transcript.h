@@ -8,8 +8,21 @@
 #include "golden/golden.h"
 #include "leases/machine/lease_machine.h"
 #include "storage/checksum.h"
+#ifdef GOLDEN_VERSION_2
+#include "golden/version_2/version_notes.h"
+#endif
 
 namespace tidelock::leases {
+
+#ifndef GOLDEN_VERSION_2
+// Cluster version 1 has no logged configuration, dates or fingerprints.
+struct VersionNotes {
+  void found(LeaseMachine& /*machine*/, const Limits& /*limits*/) {}
+  void before_slot(LeaseMachine& /*machine*/, Duration /*clock*/) {}
+  void after_slot(LeaseMachine& /*machine*/) {}
+  void checkpoint(LeaseMachine& /*machine*/, std::string& /*text*/) {}
+};
+#endif
 
 class Transcript {
  public:
@@ -31,7 +44,7 @@ class Transcript {
   };
 
   Transcript(const Limits& limits, Machine mode) : limits_(limits), mode_(mode) {
-    machine_.emplace(limits);
+    notes_.found(machine_.emplace(limits), limits);
   }
 
   Duration between_requests = 10us;
@@ -39,6 +52,7 @@ class Transcript {
   // Standard distributions differ between libraries, and the raw generator does not.
   std::uint64_t below(std::uint64_t bound) { return dice_() % bound; }
   LeaseMachine& machine() { return *machine_; }
+  VersionNotes& notes() { return notes_; }
 
   // Executes one slot, `step` after the last. Returns the calls' results.
   std::vector<Result> slot(Duration step, const std::vector<Call>& calls = {}) {
@@ -49,7 +63,9 @@ class Transcript {
       note(log_, "request", golden::hex(wire::encode(requests.back())));
     }
     Outputs outputs;
+    notes_.before_slot(*machine_, clock_);
     machine_->execute(clock_, requests, outputs);
+    notes_.after_slot(*machine_);
 
     std::vector<Result> results;
     for (auto& [connection, call, body] : outputs.all) {
@@ -116,8 +132,12 @@ class Transcript {
     text_ += fmt::format("\n  {}\n  log={:016x} answers={:016x} pacing={:016x} snapshot={:016x}\n",
                          census(), log_, answers_, pacing_,
                          storage::checksum(wire::encode(histogram), 0));
+    notes_.checkpoint(*machine_, text_);
     if (mode_ == Machine::kReloaded) restore(state);
   }
+
+  // Adds an answer that the machine gave outside the log.
+  void note_unlogged(ByteView answer) { note(answers_, "unlogged", golden::hex(answer)); }
 
   [[nodiscard]] const std::string& text() const { return text_; }
 
@@ -145,6 +165,7 @@ class Transcript {
   Limits limits_;
   Machine mode_;
   std::optional<LeaseMachine> machine_;
+  VersionNotes notes_;
   // Prints all that the digests cover, which is tens of megabytes. Turn it on in both releases to
   // find the first slot at which they differ. See journal/golden-files.md.
   bool traces_ = std::getenv("GOLDEN_TRACE") != nullptr;

@@ -1,0 +1,484 @@
+// Logs that lead the lease machine of cluster version 2 down its rarer paths. Some of these answers
+// are bugs. They are pinned like the others, since only a new cluster version may mend them.
+#include "golden/samples.h"
+#include "golden/transcript.h"
+#include "leases/gang_names.h"
+#include "leases/streams.h"
+
+namespace tidelock::leases {
+namespace {
+
+constexpr Secret kStorySecret{7}, kHeirsSecret{8};
+
+// An operator, and two clients of one principal. Each has a host of its own.
+class Story : public Transcript {
+ public:
+  explicit Story(Machine mode, const Limits& limits = with_short_history())
+      : Transcript(limits, mode) {
+    between_requests = 0s;  // So a slot does only two steps of the gangs' work.
+  }
+
+  static Limits with_short_history() {
+    Limits limits = golden::kLimits;
+    limits.max_changes = 300;
+    limits.client_idle = 1h;
+    return limits;
+  }
+
+  // The handle of the lease or place that the operation wins, or one with no token.
+  Handle win(Client& client, const Operation& operation) {
+    Result result = write(client, operation);
+    if (const auto* recorded = std::get_if<Recorded>(&result)) {
+      result = wire::decode<Result>(recorded->result).value();
+    }
+    const auto token_in = [](const auto& won) {
+      if constexpr (requires { won.token; }) return won.token;
+      if constexpr (requires { won.place; }) return won.place;
+      if constexpr (requires { won.ticket; }) return won.ticket;
+      return Token{};
+    };
+    return {std::visit(token_in, result), kStorySecret};
+  }
+  Handle acquire(Client& client, const Bytes& name, Millis ttl, std::uint16_t limit = kExclusive) {
+    return win(client, Acquire{name, kStorySecret, {ttl, limit}, 20s});
+  }
+
+  // Reads all that there is to know of the name, and the changes and actions since the last look.
+  void look(const Bytes& name) {
+    std::vector<Call> calls;
+    for (const Request& read : std::initializer_list<Request>{
+             ListActions{last_action_}, Get{name}, Inspect{{name}}, ReadGang{name},
+             Watch{"", seen_}, ReadRange{Subject::kChanges, "", position_of(seen_)},
+             ReadRange{Subject::kHolders, name}, ReadRange{Subject::kNames, name}}) {
+      calls.push_back({admin.caller, wire::encode(read)});
+    }
+    const auto page = std::get<Actions>(slot(0s, calls).at(0));
+    seen_ = page.revision;
+    if (!page.actions.empty()) last_action_ = page.actions.back().number;
+  }
+
+  Client connect_from(nopaxos::Credential key, char host) {
+    Client client{.caller = {{std::uint64_t(host), 3}, key}};
+    client.id = std::get<Registered>(ask(client, RegisterFrom{{1}, {}, Bytes(4, host)})).client;
+    return client;
+  }
+
+  Client admin = connect_from(kOperator, 'o');
+  Client owner = connect_from(kDefaultKey, 'a');
+  Client rival = connect_from(kDefaultKey, 'b');
+
+ private:
+  Revision seen_;
+  std::uint64_t last_action_ = 0;
+};
+
+// One caller's gang, whose members are numbered from `first`.
+struct StoryGang {
+  StoryGang(Story& story, Transcript::Client& client, Bytes job, int first, int size,
+            const Bytes& stem = "m/")
+      : story(story),
+        client(client),
+        job(std::move(job)),
+        lease(story.acquire(client, this->job, 4s)) {
+    std::vector<Bytes> names;
+    for (int i = first; i < first + size; ++i) names.push_back(fmt::format("{}{:04}", stem, i));
+    last = names.back();
+    EXPECT_FALSE(plan_gang(names, plan));
+  }
+
+  [[nodiscard]] GangStep step(const decltype(GangStep::step)& step) const {
+    return {lease, plan.digest, step};
+  }
+  void begin(Millis wait) { story.write(client, step(GangStep::Begin{plan.size, wait})); }
+  void fill() {
+    for (const GangStep::Add& part : plan.parts) story.write(client, step(part));
+  }
+  // Confirms until the gang is past `stage`, or is refused, or has had its share of slots.
+  void confirm_beyond(GangStage stage) {
+    for (std::uint32_t i = 0; i <= plan.size; ++i) {
+      const Result result = story.write(client, step(GangStep::Confirm{}));
+      const auto* state = std::get_if<GangState>(&result);
+      if (state == nullptr || state->stage > stage) return;
+    }
+  }
+
+  Story& story;
+  Transcript::Client& client;
+  Bytes job;
+  Handle lease;
+  Bytes last;
+  GangPlan plan;
+};
+
+void bring_to(GangStage stage, Story& story, StoryGang& gang) {
+  using enum GangStage;
+  if (stage == kWaiting) story.acquire(story.rival, "m/0001", 1s);
+  gang.begin(2s);
+  if (stage >= kJoining) gang.fill();
+  if (stage >= kWaiting) gang.confirm_beyond(kJoining);
+  if (stage >= kHeld) gang.confirm_beyond(kGranting);
+  if (stage == kEnding) story.write(story.owner, Release{gang.lease});
+}
+
+using GangEvent = std::pair<std::string_view, std::function<void(Story&, StoryGang&)>>;
+
+void adopt_gang(Story& story, Transcript::Client& heir, StoryGang& gang, Secret secret) {
+  gang.lease = {story.win(heir, Adopt{gang.lease, secret}).token, secret};
+}
+
+std::vector<GangEvent> events_from_holders() {
+  return {{"silence", [](Story& story, StoryGang&) { story.ticks(31, 100ms); }},
+          {"the wait ends", [](Story& story, StoryGang&) { story.ticks(20, 100ms); }},
+          {"the lease expires", [](Story& story, StoryGang&) { story.ticks(40, 100ms); }},
+          {"a release by another host",
+           [](Story& story, StoryGang& gang) { story.write(story.rival, Release{gang.lease}); }},
+          {"another call cancels",
+           [](Story& story, StoryGang& gang) {
+             story.write(story.rival, gang.step(GangStep::Cancel{}));
+           }},
+          {"a retry with no wait", [](Story&, StoryGang& gang) { gang.begin(0s); }},
+          {"a retry with a longer wait",
+           [](Story& story, StoryGang& gang) {
+             gang.begin(20s);
+             story.acquire(story.admin, "m/0002", 3s);
+             story.ticks(21, 100ms);
+           }},
+          {"a hand-off",
+           [](Story& story, StoryGang& gang) {
+             story.write(story.owner, HandOff{gang.lease});
+             story.write(story.owner, gang.step(GangStep::Cancel{}));
+           }},
+          {"two adoptions after hand-offs",
+           [](Story& story, StoryGang& gang) {
+             story.write(story.owner, HandOff{gang.lease});
+             adopt_gang(story, story.admin, gang, kHeirsSecret);
+             story.ticks(5, 0s);
+             story.write(story.admin, HandOff{gang.lease});
+             adopt_gang(story, story.rival, gang, kStorySecret);
+           }},
+          {"an adoption from a live holder",
+           [](Story& story, StoryGang& gang) {
+             for (int tries = 0; tries < 3; ++tries) {
+               story.ticks(tries > 0 ? 20 : 0, 100ms);
+               adopt_gang(story, story.rival, gang, kHeirsSecret);
+             }
+           }},
+          {"a transfer to another principal", [](Story& story, StoryGang& gang) {
+             const Handle ticket = story.win(story.owner, Transfer{gang.lease, kStorySecret});
+             story.look(gang.last);
+             gang.lease = story.win(story.admin, Redeem{ticket, kStorySecret, 2s});
+           }}};
+}
+
+std::vector<GangEvent> events_from_others() {
+  const auto on_both_ends = [](auto operation) {
+    return [=](Story& story, StoryGang& gang) {
+      for (const Bytes& name : {gang.last, Bytes("m/0000")})
+        story.write(story.admin, operation(name));
+    };
+  };
+  return {{"the lease is revoked",
+           [](Story& story, StoryGang& gang) { story.write(story.admin, Revoke{gang.job}); }},
+          {"members are revoked", on_both_ends([](const Bytes& name) { return Revoke{name}; })},
+          {"lines are cleared", on_both_ends([](const Bytes& name) { return ClearLine{name}; })},
+          {"members are cordoned", on_both_ends([](const Bytes& name) { return Cordon{name}; })},
+          {"members are preempted", on_both_ends([](const Bytes& name) {
+             return Preempt{{name, kStorySecret, {1s}, 5s}};
+           })},
+          {"later waiters", on_both_ends([](const Bytes& name) {
+             return Acquire{name, kStorySecret, {1s}, 5s};
+           })},
+          {"later callers that do not wait", on_both_ends([](const Bytes& name) {
+             return Acquire{name, kStorySecret, {1s}};
+           })},
+          {"later gangs of another principal", [](Story& story, StoryGang&) {
+             for (const auto& [first, wait] : {std::pair(0, 0s), {1, 5s}, {900, 0s}}) {
+               StoryGang later(story, story.admin, fmt::format("later/{}", first), first, 2);
+               later.begin(wait);
+               later.fill();
+               later.confirm_beyond(GangStage::kEnding);
+             }
+           }}};
+}
+
+TEST_P(GoldenLog, EveryEventMeetsAGangInEveryStage) {
+  std::vector events = events_from_holders();
+  std::ranges::move(events_from_others(), std::back_inserter(events));
+  Story story(GetParam());
+  story.notes().hash_state_every(10);
+  for (const auto& [title, happen] : events) {
+    // A gang of up to 32 is moved by its own requests, and a larger one in the background.
+    for (const int size : {3, 32, 33, 70}) {
+      for (int stage = 0; stage <= int(GangStage::kEnding); ++stage) {
+        StoryGang gang(story, story.owner, "job", 0, size);
+        bring_to(GangStage(stage), story, gang);
+        happen(story, gang);
+        for (const Bytes& name : {gang.last, gang.job}) story.look(name);
+        gang.fill();
+        for (const Duration pause : {0ms, 2ms, 2ms, 2ms}) {
+          story.slot(pause);
+          story.write(story.owner, gang.step(GangStep::Confirm{}));
+          for (const Bytes& name : {gang.last, gang.job}) story.look(name);
+        }
+        for (const Bytes& name : {gang.last, Bytes("m/0000")})
+          story.write(story.admin, Uncordon{name});
+        story.ticks(60, 100ms);
+        story.look(gang.last);
+      }
+    }
+    story.checkpoint(title);
+  }
+  golden::expect_as_recorded("log-gang-events.txt", story.text());
+}
+
+TEST_P(GoldenLog, LargeGangsShareOneQueueOfWork) {
+  Story story(GetParam());
+  StoryGang large(story, story.owner, "large", 0, 3000);
+  StoryGang wordy(story, story.rival, "wordy", 0, 200, Bytes(200, 'w'));
+  StoryGang small(story, story.admin, "small", 2999, 2);
+  // The gang that begins first is the last to have all its names.
+  for (StoryGang* gang : {&small, &wordy, &large}) gang->begin(10s);
+  std::ranges::reverse(wordy.plan.parts);
+  for (StoryGang* gang : {&large, &wordy, &small}) gang->fill();
+  for (int round = 0; round < 4; ++round) {
+    if (round == 2) story.write(story.owner, Release{large.lease});
+    for (const Duration pause : {0us, 3us, 9us, 700us, 5000us, 9000us}) {
+      story.slot(pause);
+      for (const StoryGang* gang : {&small, &wordy, &large}) {
+        story.write(gang->client, gang->step(GangStep::Confirm{}));
+        story.look(gang->job);
+        story.look(gang->last);
+      }
+    }
+    story.checkpoint("three gangs at work");
+  }
+  golden::expect_as_recorded("log-gang-queue.txt", story.text());
+}
+
+Relay keyed(std::uint64_t key, const LeaseOperation& operation, std::uint64_t salt = 1) {
+  return {operation,
+          IdempotencyKey{{{key}, {1}}, {1'000'000'000 + key * key}, {key}, {salt}},
+          {},
+          "user"};
+}
+
+TEST_P(GoldenLog, ReceiptsOfWaitsPreemptionsAndAdoptions) {
+  Story story(GetParam());
+  story.notes().hash_state_every(1);
+  std::uint64_t key = 0;
+  Transcript::Client gateway = story.connect_from(kOperator, 'g');
+  const Acquire acquire{"name", kStorySecret, {1s}, 5s};
+  for (const LeaseOperation& first : {LeaseOperation(acquire), LeaseOperation(Preempt{acquire})}) {
+    for (const std::string_view ending : {"granted", "given up", "cleared", "lapsed", "unmet"}) {
+      const Handle held = story.acquire(story.owner, "name", 1s);
+      const Handle place = story.win(story.admin, keyed(++key, first));
+      // The retry comes through another gateway, while the notices go to the first.
+      story.write(gateway, keyed(key, first, 2));
+      story.write(gateway, keyed(key, Confirm{place}, 2));
+      if (ending == "given up") story.write(story.admin, keyed(key, Release{place}));
+      if (ending == "cleared") story.write(story.admin, ClearLine{"name"});
+      story.ticks(ending == "lapsed" ? 60 : 11, 100ms);
+      Relay confirm = keyed(key, Confirm{place}, 2);
+      if (ending == "unmet") confirm.condition = {"name", held.token};
+      for (const Relay& relay : {confirm, keyed(key, Release{place}), keyed(key, first, 3)}) {
+        story.write(gateway, relay);
+      }
+      story.look("name");
+      story.ticks(20, 100ms);
+    }
+    story.checkpoint("a keyed wait, and each way in which it ends");
+  }
+
+  const Adopt adopt{story.acquire(story.owner, "name", 1s), kHeirsSecret};
+  const Handle ticket{story.win(story.admin, keyed(++key, adopt)).token, kHeirsSecret};
+  for (int tries = 0; tries < 3; ++tries) {
+    story.ticks(5, 100ms);
+    story.write(gateway, keyed(key, Adopt{ticket, kHeirsSecret}, 2));
+    story.write(gateway, Relay{Adopt{ticket, kHeirsSecret}});
+    story.write(gateway, keyed(key, adopt, 2));
+  }
+  story.checkpoint("a keyed adoption");
+
+  story.notes().hash_state_every(100);
+  for (std::uint64_t odd = 101; odd < 200; odd += 2) story.write(story.owner, keyed(odd, acquire));
+  story.ticks(2999, 100ms);
+  for (int tick = 0; tick < 3; ++tick) {
+    story.write(story.owner, keyed(101, acquire));
+    story.slot(100ms);
+  }
+  for (std::uint64_t any = 90; any < 210; ++any) story.write(story.owner, keyed(any, acquire));
+  story.checkpoint("receipts are forgotten");
+  golden::expect_as_recorded("log-receipts.txt", story.text());
+}
+
+TEST_P(GoldenLog, AKeyedWaitOutlastsThePauseOfANewCluster) {
+  Limits limits = Story::with_short_history();
+  limits.max_ttl = 1s;
+  Story story(GetParam(), limits);
+  story.machine().wait_out_predecessor(1000);
+  for (std::uint64_t salt = 1; salt <= 4; ++salt) {
+    story.write(story.owner, keyed(1, Acquire{"patient", {salt}, {1s}, 5s}, salt));
+    story.write(story.owner, keyed(2, Acquire{"impatient", {salt}, {1s}}, salt));
+    story.write(story.admin, keyed(3, Preempt{{"preempted", {salt}, {1s}, 5s}}, salt));
+    story.ticks(6, 100ms);
+  }
+  story.checkpoint("each attempt has a salt and a secret of its own");
+  golden::expect_as_recorded("log-receipts-in-pause.txt", story.text());
+}
+
+TEST_P(GoldenLog, OperatorsActOnCrowdedNames) {
+  Story story(GetParam());
+  story.notes().hash_state_every(20);
+  const Preempt preempt{{"name", kStorySecret, {1s}, 10s}};
+  for (const Operation& action :
+       std::initializer_list<Operation>{Revoke{"name"}, preempt, Relay{preempt, {}, {}, "user"},
+                                        ClearLine{"name"}, Cordon{"name"}}) {
+    for (const int crowd : {1, 2, 32, 33, 300}) {
+      for (int i = 0; i < 2 * crowd; ++i) {
+        const Terms terms{3s, i < crowd ? kShared : kExclusive};
+        story.write(story.owner, Relay{Acquire{"name", kStorySecret, terms, 4s}, {}, {}, "user"});
+      }
+      for (int times = 0; times < 2; ++times) {
+        const Handle place = story.win(story.admin, action);
+        story.look("name");
+        story.ticks(16, 100ms);
+        story.write(story.rival, Confirm{place});
+        story.look("name");
+      }
+      story.write(story.admin, Uncordon{"name"});
+      story.ticks(120, 100ms);
+    }
+    story.checkpoint("one action on 1 to 300 holders, and as many waiters");
+  }
+  golden::expect_as_recorded("log-crowded-names.txt", story.text());
+}
+
+TEST_P(GoldenLog, ReservationsOutliveTheirKeyAndItsTerms) {
+  Story story(GetParam());
+  story.notes().hash_state_every(10);
+  const Administer::Edit shorter{.quotas_set = 1 << 6, .quota = {.ttl = 1s}};
+  const Administer::Edit demoted{.dropped = {""}, .added = {{Right::kHold, ""}}, .force = true};
+  Serial serial = 0;
+  for (const auto& change : std::initializer_list<decltype(Administer::change)>{
+           Administer::Remove{}, Administer::Rotate{0s, true, 100}, shorter, demoted}) {
+    const Administer add{"p", Administer::Add{{{{Right::kAdmin, ""}}}, ++serial}};
+    Transcript::Client scheduler =
+        story.connect(std::get<Principal>(story.write(story.admin, add)).credential);
+    story.acquire(story.owner, "name", 1s);
+    const Handle waiter = story.acquire(story.rival, "name", 1s);
+    const Handle reserved = story.win(scheduler, Preempt{{"name", kStorySecret, {40s}, 1min}});
+    story.write(story.admin, Administer{"p", change});
+    for (int second = 0; second < 90; ++second) {
+      story.ticks(10, 100ms);
+      if (second == 5) story.write(scheduler, Confirm{reserved});
+      story.write(story.rival, Confirm{waiter});
+      story.write(story.owner, Acquire{"name", kStorySecret, {100ms}});
+      story.look("name");
+    }
+    story.write(story.admin, Administer{"p", Administer::Remove{}});
+    story.ticks(2, 100ms);
+    story.checkpoint("a preemptor's principal is changed");
+  }
+  golden::expect_as_recorded("log-reservations.txt", story.text());
+}
+
+TEST_P(GoldenLog, TheLogOfActionsCutsAndForgets) {
+  Story story(GetParam());
+  Policy wide{.quota = kUsualQuota};
+  for (char letter = 'a'; letter < 'q'; ++letter)
+    wide.permits.push_back({Right::kHold, Bytes(43, letter)});
+  story.write(story.admin, Administer{"wide", Administer::Add{wide, 1}});
+  story.look("name");
+  story.checkpoint("a long detail");
+  for (std::uint32_t rate = 1; rate <= 4200; ++rate) {
+    story.write(story.admin, Administer{"wide", Administer::Edit{.quotas_set = 1 << 3,
+                                                                 .quota = {.rate = rate}}});
+  }
+  for (const std::uint64_t after : {0, 100, 110, 4200, 5000})
+    story.ask(story.admin, ListActions{after});
+  story.checkpoint("more actions than are kept");
+  golden::expect_as_recorded("log-actions.txt", story.text());
+}
+
+TEST_P(GoldenLog, NewRequestsAtAndBeyondEachBound) {
+  Story story(GetParam());
+  const Handle lease = story.acquire(story.admin, "job", 1min);
+  const auto step = [&](const decltype(GangStep::step)& step) {
+    story.write(story.admin, GangStep{lease, {1}, step});
+  };
+  for (const std::uint32_t over : {0, 1}) {
+    const Bytes name(255 + over, 'n');
+    for (const Operation& operation : std::initializer_list<Operation>{
+             SetValue{lease, Bytes(256 + over, 'v')}, Cordon{"c", Bytes(128 + over, 'r')},
+             Cordon{name}, Uncordon{name}, Preempt{{"p", {1}, {1s}, Millis(1 - over)}},
+             Conditional{{name, {1}}, Renew{lease}},
+             Relay{Renew{lease}, {}, {}, Bytes(16 + over, 'h')}}) {
+      story.write(story.admin, operation);
+    }
+    const auto beat = [&](std::uint64_t number, std::size_t joins, std::size_t leases,
+                          std::size_t places) {
+      return KeepAlive{
+          story.admin.id,       {number}, {}, 0, {joins, {255, lease}}, Bytes(leases, '\xff'),
+          Bytes(places, '\xff')};
+    };
+    for (const Request& request : std::initializer_list<Request>{
+             beat(1 - over, 0, 0, 0), beat(2, 48 + over, 0, 0), beat(3, 0, 32 + over, 0),
+             beat(4, 0, 0, 32 + over), Inspect{{name}}, ReadGang{name},
+             RegisterFrom{{2}, {}, Bytes(4 + over, 'h')}, ReadRange{Subject::kChanges, name},
+             ReadRange{Subject::kChanges, "", Bytes(8 + over, '\0')},
+             ReadRange{Subject::kNames, "", name},
+             ReadRange{Subject::kHolders, "", "", Bytes(264 + over, 'n')}}) {
+      story.ask(story.admin, request);
+    }
+    step(GangStep::Begin{16'384 + over, 1s});
+    GangStep::Add part;
+    for (std::uint32_t i = 0; i < 64 + over; ++i)
+      pack_name(part.names, "", fmt::format("{:02}", i));
+    step(part);
+  }
+  step(GangStep::Begin{0, 1s});
+  step(GangStep::Begin{1, Millis::max()});
+  for (const char* member : {"job", "bad name", "00"}) {
+    GangStep::Add part{.first = 100};
+    pack_name(part.names, "", member);
+    step(part);
+  }
+  AcquireAll largest{.terms = {1s, 1, Bytes(256, 'v')}};
+  for (char letter = 'a'; letter < 'q'; ++letter)
+    largest.members.push_back({Bytes(42, letter), {1}});
+  for (std::size_t size = 1; size < 60; ++size)
+    story.write(story.admin, Conditional{{Bytes(size, 'c'), {1}}, largest});
+  story.checkpoint("bounds");
+  golden::expect_as_recorded("log-new-bounds.txt", story.text());
+}
+
+TEST_P(GoldenLog, KeepAlivesOfManySeatsAndALongLine) {
+  Story story(GetParam());
+  std::vector<KeepAlive> groups;
+  for (std::uint32_t group = 0; group < 40; ++group) {
+    KeepAlive& request = groups.emplace_back(KeepAlive{.client = story.owner.id, .group = group});
+    for (Seat seat = 0; seat < (group < 38 ? 48 : 1); ++seat) {
+      const bool waits = group % 2 == 1;
+      const Bytes name = waits ? "0/0" : fmt::format("{}/{}", group, seat);
+      request.joins.push_back(
+          {seat, story.win(story.owner, Relay{Acquire{name, kStorySecret, {1s}, 1min}})});
+      add_seat(waits ? request.places : request.leases, seat);
+    }
+  }
+  for (std::size_t round = 0; round < 40; ++round) {
+    for (KeepAlive& request : std::span(groups).subspan(round)) {
+      ++request.beat;
+      story.slot(7ms, {{story.owner.caller, wire::encode<Request>(request)}});
+      request.joins.clear();
+    }
+    story.ticks(2, 100ms);
+    if (round % 20 == 9) story.checkpoint("one group after another falls silent");
+  }
+  story.ticks(700, 100ms);
+  story.ask(story.owner, groups.back());
+  story.checkpoint("the groups are forgotten");
+  golden::expect_as_recorded("log-keep-alives.txt", story.text());
+}
+
+}  // namespace
+}  // namespace tidelock::leases

@@ -113,6 +113,8 @@ TEST(Golden, Results) {
                                        .names = "names",
                                        .tokens = {{7}, {8}}});
   out.add<Result>("ConditionFailed", Failed{Failed::Reason::kConditionFailed});
+  static_assert(Failed::Reason::kLast == Failed::Reason::kConditionFailed,
+                "a released client cannot decode a new reason");
   out.add<Notice>("RenewNow", RenewNow{.lease = {1}});
   using enum GangStage;
   out.add_values("GangStage", {kFilling, kJoining, kWaiting, kGranting, kHeld, kEnding, kEnded});

@@ -255,6 +255,46 @@ TEST_P(GoldenLog, LargeGangsShareOneQueueOfWork) {
   golden::expect_as_recorded("log-gang-queue.txt", story.text());
 }
 
+TEST_P(GoldenLog, GangsMeetQuotasAndRights) {
+  Story story(GetParam());
+  const Policy policy{{{Right::kHold, "job"}, {Right::kHold, "m/"}}, {.leases = 8, .waiters = 3}};
+  const Result added = story.write(story.admin, Administer{"p", Administer::Add{policy, 1}});
+  Transcript::Client bounded = story.connect(std::get<Principal>(added).credential);
+  for (const int size : {3, 4, 7, 8}) {
+    for (const Millis wait : {0s, 1s}) {
+      StoryGang gang(story, bounded, "job", 0, size);
+      gang.begin(wait);
+      gang.fill();
+      gang.confirm_beyond(GangStage::kGranting);
+      story.ticks(50, 100ms);
+    }
+  }
+  StoryGang hidden(story, story.admin, "job", 0, 2, "hidden/");
+  bring_to(GangStage::kHeld, story, hidden);
+  story.ask(bounded, ReadGang{"job"});
+  story.write(bounded, Renew{hidden.lease});
+  story.checkpoint("gangs at and beyond a principal's quotas and rights");
+  golden::expect_as_recorded("log-gang-quotas.txt", story.text());
+}
+
+// Each change of a gang's holder makes a change for every member.
+TEST_P(GoldenLog, AHistoryOfOverAMillionChangesShrinksByAge) {
+  Story story(GetParam(), {.max_changes = 2'000'000});
+  StoryGang gang(story, story.owner, "job", 0, 10'000);
+  gang.begin(0s);
+  gang.fill();
+  story.ticks(3, 100ms);
+  gang.confirm_beyond(GangStage::kWaiting);
+  for (int turn = 0; turn < 54; ++turn) {
+    const Handle ticket = story.win(story.owner, Transfer{gang.lease, kStorySecret});
+    gang.lease = story.win(story.owner, Redeem{ticket, kStorySecret, 1min});
+    story.ticks(turn < 50 ? 3 : 70, 100ms);
+    story.ask(story.owner, Watch{"", Revision{}});
+  }
+  story.checkpoint("1,080,000 changes");
+  golden::expect_as_recorded("log-long-history.txt", story.text());
+}
+
 Relay keyed(std::uint64_t key, const LeaseOperation& operation, std::uint64_t salt = 1) {
   return {operation,
           IdempotencyKey{{{key}, {1}}, {1'000'000'000 + key * key}, {key}, {salt}},

@@ -1,20 +1,36 @@
-"""D26: after a power cut, two empty disks wait for `trust-disks`, though one replica still runs the previous release."""
+"""D26: after a power cut, two empty disks wait for `trust-disks`, though some replicas still run release 0.2.0.
+
+The arguments name the replicas that run this code. With DEAF=1, those cannot hear the empty replica 3.
+"""
 import lab
 from lab import *
 
 OLD, NEW = ROOT / "build-released/build/tidelock", BINARY
 if not OLD.exists():
     finish(77, "skipped: run tests/released/build tidelock")
+upgraded = range(5) if CONTROL else [*map(int, sys.argv[1:])]
 lab.BINARY = Cluster.program = OLD
 cluster = Cluster()
-cluster.must("acquire", "printer", "--timeout", "15s")
+lease = json.loads(cluster.must("acquire", "printer", "--ttl", "10m", "--timeout", "15s", "--json"))
+ports = [cluster.ports(*replica) for replica in cluster.replicas]
 kill_all()
 forget_memory()
 for disk in cluster.disks[3:]:
     shell(f"find {disk} -mindepth 1 -delete")
-lab.BINARY = NEW if CONTROL else OLD
-cluster.start(cluster.servers[:1])
-lab.BINARY = Cluster.program = NEW
-cluster.start(cluster.servers[1:])
-resumed = cluster.cli("get", "printer", "--timeout", "5s").returncode == 0
-verdict(not resumed, f"the group resumed without the order: {resumed}")
+if os.environ.get("DEAF"):
+    drop(ports[3], set().union(*(ports[index] for index in upgraded)))
+for server in cluster.servers:
+    lab.BINARY = OLD if server in cluster.replicas and server[1] not in upgraded else NEW
+    cluster.start([server])
+Cluster.program = NEW
+if cluster.cli("get", "printer", "--timeout", "5s").returncode == 0:
+    verdict(False, "the group resumed without the order")
+
+
+def give_the_order() -> bool:
+    code = re.search(r"--confirm (\w+)", cluster.cli("trust-disks").stderr)
+    return code is not None and cluster.cli("trust-disks", "--confirm", code[1]).returncode == 0
+
+
+kept = within(40, give_the_order) and cluster.cli("validate", "printer", lease["token"], "--timeout", "15s").returncode == 0
+verdict(kept, f"the group waited, and had the lease after the order: {kept}")

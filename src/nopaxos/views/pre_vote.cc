@@ -15,7 +15,7 @@ bool is_ready(const Suspicion& suspicion) {
 }  // namespace
 
 void PreVote::record(ReplicaIndex from, const Suspicion& suspicion) {
-  heard_[from] = {suspicion, context_.now()};
+  heard_[from] = {suspicion, context_.now(), /*since_last_view=*/true};
 }
 
 std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay) {
@@ -68,6 +68,25 @@ Slot PreVote::saved_by_two() const {
 void PreVote::withdraw() {
   stand_at_.reset();
   announce_at_ = {};
+}
+
+void PreVote::forget_trust() {
+  for (Heard& heard : heard_) heard.since_last_view = false;
+}
+
+// A peer falls silent while it answers a candidate, so its last word counts, however old.
+bool PreVote::shows_need_of_order(Trust own) const {
+  const Membership& group = context_.newest_group();
+  TrustCount tally;
+  const auto count = [&](ReplicaIndex place, Trust trust, Incarnation process) {
+    if (group.voters[place]) tally.add(trust, context_.trusted_disk(place).incarnation == process);
+  };
+  count(context_.self, own, context_.incarnation);
+  context_.for_each_peer([&](ReplicaIndex peer) {
+    const Heard& heard = heard_[peer];
+    if (heard.since_last_view) count(peer, heard.suspicion.trust, heard.suspicion.incarnation);
+  });
+  return tally.needs_order(group);
 }
 
 std::vector<ReplicaIndex> PreVote::absent() const {

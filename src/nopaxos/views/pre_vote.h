@@ -20,6 +20,12 @@ class PreVote {
   [[nodiscard]] std::optional<ViewNumber> advance(const Suspicion& own, Duration delay);
   // This replica has a leader, or a candidate, again.
   void withdraw();
+  // This replica has installed a view, which may have verified any disk.
+  void forget_trust();
+
+  // Whether so many disks have said that they are lost that no view may start without
+  // `trust-disks`. `own` is this replica's trust.
+  [[nodiscard]] bool shows_need_of_order(Trust own) const;
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
   [[nodiscard]] Slot saved_by_two() const;  // The second sync point of peers that could lead.
@@ -28,6 +34,7 @@ class PreVote {
   struct Heard {
     Suspicion suspicion;
     Instant at;
+    bool since_last_view = false;
   };
 
   [[nodiscard]] const Suspicion* recent(ReplicaIndex peer) const;

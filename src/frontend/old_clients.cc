@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <concepts>
 
-#include "leases/operations.h"
+#include "leases/events.h"
 #include "wire/codec.h"
 
 namespace tidelock::frontend {
@@ -45,6 +45,14 @@ void OldClients::add_to(Stats& stats, Instant now) const {
     ++stats.old_clients;
     rank(stats.old_client_hosts, {client.principal, client.host, 1});
   }
+}
+
+Bytes result_for_old_client(ByteView result) {
+  std::optional decoded = wire::decode<leases::Result>(result);
+  auto* page = decoded ? std::get_if<leases::Changes>(&*decoded) : nullptr;
+  if (page == nullptr) return Bytes(result);
+  for (leases::Change& change : page->changes) change.replaces = leases::replaced_by(change);
+  return wire::encode(*decoded);
 }
 
 }  // namespace tidelock::frontend

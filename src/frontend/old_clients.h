@@ -38,4 +38,9 @@ class OldClients {
   Instant forget_at_ = Instant::min();
 };
 
+// The encoded Result as such a client must get it. Release 0.2.0 never gave a change that replaces
+// its own token, and a watcher that adds the one token and then drops the other would lose a
+// holder.
+[[nodiscard]] Bytes result_for_old_client(ByteView result);
+
 }  // namespace tidelock::frontend

@@ -6,6 +6,7 @@
 #include <functional>
 #include <utility>
 
+#include "frontend/old_clients.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -47,7 +48,11 @@ void Replies::certify(const Certificate& certificate) {
 
 Reply Replies::answer(const Call& call, ByteView result) {
   encoded_.clear();
-  wire::put(encoded_, ToClient(Answer{call.key.id, result}));
+  if (call.latest.old_client) {
+    wire::put(encoded_, ToClient(Answer{call.key.id, result_for_old_client(result)}));
+  } else {
+    wire::put(encoded_, ToClient(Answer{call.key.id, result}));
+  }
   const Reply reply{certificates_, call.latest.old_client ? certified() : proof_, encoded_};
   repeat_answer(call.key.connection, call.latest, reply);
   return reply;

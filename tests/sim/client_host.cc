@@ -322,7 +322,7 @@ void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, I
 void ClientHost::on_answer(nopaxos::CallId call, const leases::Result& result,
                            const nopaxos::Certificate& certificate, Instant) {
   world_.trace("accepted", address(), call, result);
-  world_.invariants.on_answer(running_->id, call, result, certificate.slot);
+  world_.invariants.on_answer(running_->id, call, result, certificate.slot, old_client_);
 }
 
 void ClientHost::on_belief(const client::Belief& belief, Instant now) {

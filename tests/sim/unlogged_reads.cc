@@ -35,9 +35,11 @@ void UnloggedReads::on_results(const nopaxos::ReadResults& results) {
 }
 
 bool UnloggedReads::gave(nopaxos::ConnectionId connection, nopaxos::CallId call, nopaxos::Slot slot,
-                         const Bytes& result) const {
+                         absl::FunctionRef<bool(const Bytes&)> is_it) const {
   const auto found = results_.find({connection, call});
-  return found != results_.end() && std::ranges::count(found->second, std::pair(slot, result)) > 0;
+  return found != results_.end() && std::ranges::any_of(found->second, [&](const auto& given) {
+           return given.first == slot && is_it(given.second);
+         });
 }
 
 UnloggedReads::Replay& UnloggedReads::replay_to(nopaxos::Slot slot) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
@@ -23,7 +25,7 @@ class UnloggedReads {
   void on_results(const nopaxos::ReadResults& results);
   // Whether the saved state at `slot` has given this call that result.
   [[nodiscard]] bool gave(nopaxos::ConnectionId connection, nopaxos::CallId call,
-                          nopaxos::Slot slot, const Bytes& result) const;
+                          nopaxos::Slot slot, absl::FunctionRef<bool(const Bytes&)> is_it) const;
 
  private:
   struct Replay {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "admin/reconfiguration.h"
 #include "leases/logged_limits.h"
@@ -13,13 +14,20 @@ namespace {
 constexpr Duration kRollCallPatience = 2s;
 constexpr Duration kFirstSnapshotPatience = 2min;
 
+// Two releases may have the same cluster version, so that alone does not show who is left to
+// restart.
+bool is_earlier_release(const BuildInfo& build) {
+  return ::strverscmp(build.release.c_str(), this_build().release.c_str()) < 0;
+}
+
 std::optional<std::string> obstacle_to_upgrade(Member member, const ProcessReport* process,
                                                const config::Config& config) {
   if (process == nullptr) return fmt::format("{} is silent", member.name());
   if (process->build.cluster_version == 0) {
     return fmt::format("{} reports only through old sequencers", member.name());
   }
-  if (process->build.cluster_version < nopaxos::kLatestVersion) {
+  if (process->build.cluster_version < nopaxos::kLatestVersion ||
+      is_earlier_release(process->build)) {
     return fmt::format("{} runs the old release {}", member.name(), process->build.release);
   }
   if (agrees_with(process->charter, config)) return std::nullopt;
@@ -41,14 +49,20 @@ std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
     all_changed_over = all_changed_over && replica->process.charter == identity_of(config);
   }
   if (!upgrade) return std::nullopt;
+  bool an_old_one_serves = false;
   for (const Member member : members_of(config)) {
-    const auto obstacle = obstacle_to_upgrade(member, status.process(member), config);
+    const ProcessReport* process = status.process(member);
+    const auto obstacle = obstacle_to_upgrade(member, process, config);
     if (obstacle) upgrade->obstacles.push_back(*obstacle);
+    if (process == nullptr || process->build.cluster_version < upgrade->version) continue;
+    an_old_one_serves = an_old_one_serves || is_earlier_release(process->build);
   }
-  if (upgrade->version >= nopaxos::kLatestVersion) {
-    upgrade->stage = all_changed_over ? kFinalized : kFinalizing;
-  } else {
+  if (upgrade->version < nopaxos::kLatestVersion) {
     upgrade->stage = upgrade->obstacles.empty() ? kReady : kRolling;
+  } else if (!all_changed_over) {
+    upgrade->stage = kFinalizing;
+  } else {
+    upgrade->stage = an_old_one_serves ? kRolling : kFinalized;
   }
   return upgrade;
 }
@@ -57,7 +71,7 @@ bool finalize_upgrade(Operator& admin, const config::Config& config) {
   using enum UpgradeStatus::Stage;
   const auto may_go_on = [&](const ClusterStatus& status) {
     const std::optional<UpgradeStatus> now = upgrade_status(status, config);
-    return now && now->stage != kRolling;
+    return now && now->obstacles.empty();
   };
   const std::optional<UpgradeStatus> upgrade =
       upgrade_status(admin.await(may_go_on, kRollCallPatience), config);

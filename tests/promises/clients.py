@@ -11,7 +11,6 @@ import time
 
 import lab
 from lab import tidelock
-from releases import RELEASED
 from servers import AUDIT
 
 RECORDER = lab.ROOT / "tests/audit/recorder"
@@ -32,14 +31,13 @@ class Clients:
         self.trial, self.config, self.recorders = trial, trial.servers.config, {}
         self.stopping = threading.Event()
         self.dice = random.Random(trial.dice.random())  # Threads that rolled the trial's dice would change a seed's faults.
-        self.add_recorders("", lab.ROOT, lab.BINARY.parent)
+        self.add_recorders("", lab.ROOT, lab.BINARY.parent, lab.PACKAGES)
         self.threads = [trial.repeat(turn, self.stopping) for turn in (self.take_duty, self.take_duty, self.script)]
         self.mirror = Mirror(trial)
 
-    def add_recorders(self, prefix, source, build):
-        """Of the release whose source and programs are in these folders. Gives their authors."""
+    def add_recorders(self, prefix, source, build, packages):
+        """Of the release whose source, programs and Python package are in these folders. Gives their authors."""
         seed, audit, recorder = self.trial.dice.randrange(1 << 30), build / AUDIT.name, source / "tests/audit/recorder"
-        packages = RELEASED / "clients/python" if source == RELEASED else lab.PACKAGES
         python = ["env", f"PYTHONPATH={packages}", *PYTHON]
         return [self.record(f"{prefix}cc", [audit, "record"], "--seed", seed),
                 self.record(f"{prefix}cc-probe", [audit, "probe"]),
@@ -51,7 +49,8 @@ class Clients:
                 self.hold(f"{prefix}python-holder", 50, [*python, recorder / "holder.py"], 50)]
 
     def add_released(self):
-        return self.add_recorders("old-", RELEASED, RELEASED / "build")
+        source, packages = self.trial.servers.release
+        return self.add_recorders("old-", source, source / "build", source / packages)
 
     def add_keepers(self):
         seed = self.trial.dice.randrange(1 << 30)

@@ -11,7 +11,6 @@ import lab
 from clients import NUMBERS, now
 from interfaces import TTL, Http, Library, attempt
 from onlookers import PREFIX, Onlookers
-from releases import OLD
 from servers import AUDIT
 
 MACHINES = [f"{PREFIX}machine/{number:02}" for number in range(40)]
@@ -147,7 +146,7 @@ class Fleet:
     def run_an_old_script(self):
         """With the previous release's command."""
         name, sent = self.dice.choice(MACHINES), now()
-        run = self.trial.servers.cli("acquire", name, "--ttl", f"{TTL}s", "--json", program=OLD)
+        run = self.trial.servers.cli("acquire", name, "--ttl", f"{TTL}s", "--json", program=self.trial.servers.old)
         if run.returncode == 0:
             token, until = json.loads(run.stdout)["token"], sent + TTL * 980_000_000
             self.feats["old", "acquire"] += 1

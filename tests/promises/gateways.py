@@ -29,14 +29,15 @@ def gist(answer):
 
 
 class Gateways:
-    def __init__(self, trial):
+    def __init__(self, trial, programs=(lab.BINARY, lab.BINARY)):
+        self.programs = dict(zip(PORTS, programs))
         self.trial, self.processes, self.dice = trial, {}, random.Random(trial.dice.random())
         self.answered, self.replays, self.may_forget = [], 0, False
         for port in PORTS:
             self.start(port)
 
     def start(self, port):
-        self.processes[port] = self.trial.clients.spawn([lab.BINARY, "gateway", "--listen", f"127.0.0.1:{port}"])
+        self.processes[port] = self.trial.clients.spawn([self.programs[port], "gateway", "--listen", f"127.0.0.1:{port}"])
 
     def restart(self, port, number=signal.SIGKILL):
         self.processes[port].send_signal(number)

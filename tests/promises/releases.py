@@ -1,12 +1,26 @@
-"""A cluster that the previous release made, in which each server can run either release."""
+"""A cluster that an earlier release made, in which each server can run that release or this code."""
 import json
+import re
 import signal
+from pathlib import Path
+from typing import NamedTuple
 
 import lab
 from servers import Servers
 
-RELEASED = lab.ROOT / "build-released"  # See ../released/build.
-OLD, NEW = RELEASED / "build/tidelock", lab.BINARY
+
+class Release(NamedTuple):
+    source: Path  # See ../released/build.
+    python_packages: str  # This folder is within the source.
+
+    @property
+    def program(self) -> Path:
+        return self.source / "build/tidelock"
+
+
+RELEASE_OF_LAYOUT = {"released": Release(lab.ROOT / "build-released", "clients/python"),
+                     "previous": Release(lab.ROOT / "build-released-0.3.0", "build/python")}
+NEW = lab.BINARY
 
 
 def label(server):
@@ -14,20 +28,24 @@ def label(server):
 
 
 class MixedServers(Servers):
-    program = OLD
-
-    def __init__(self, *arguments):
-        lab.need(OLD.exists(), f"{OLD} is missing: run tests/released/build tidelock tidelock-audit")
+    def __init__(self, layout, *arguments):
+        self.release = RELEASE_OF_LAYOUT[layout]
+        self.program = self.old = self.release.program
+        lab.need(self.old.exists(), f"{self.old} is missing: see tests/released/build")
         self.installed = {}
-        super().__init__(*arguments)
-        self.release_of = {program: lab.shell(f"{program} --version").split()[0] for program in (OLD, NEW)}
-        lab.need(self.release_of[OLD] != self.release_of[NEW], "both programs are of one release")
+        super().__init__(layout, *arguments)
+        builds = {program: lab.shell(f"{program} --version") for program in (self.old, NEW)}
+        self.release_of = {program: build.split()[0] for program, build in builds.items()}
+        lab.need(self.release_of[self.old] != self.release_of[NEW], "both programs are of one release")
+        # Release 0.2.0 names no cluster version.
+        old_version, new_version = (re.findall(r"cluster version \d+", build) for build in builds.values())
+        self.needs_finalize = old_version != new_version
         self.sequencers, self.program = [("sequencer", 0), ("sequencer", 1)], NEW
 
     def program_of(self, server):
         """A controller starts its sequencer with its own program."""
         role, index = server
-        return self.installed.get(("controller" if role == "sequencer" else role, index), OLD)
+        return self.installed.get(("controller" if role == "sequencer" else role, index), self.old)
 
     def runs(self, server, program):
         """Whether its process is of that program now, as the kernel tells it."""

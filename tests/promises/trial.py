@@ -10,7 +10,7 @@ from pathlib import Path
 
 import lab
 from clients import NUMBERS, Clients, list_all, now
-from releases import MixedServers
+from releases import RELEASE_OF_LAYOUT, MixedServers
 from servers import Servers
 
 RECOVERY = 5.5  # After an outage, holders have 5 s to be safe again.
@@ -24,7 +24,7 @@ class Trial:
         self.over, self.settled_at, self.clients = threading.Event(), 0, None
         self.add("trial", ttl_ms=max_ttl * 1000)
         lab.shell(f"mount -t tmpfs trial {lab.FOLDER}")  # So that other work on the real disk is no fault.
-        self.servers = (MixedServers if layout == "released" else Servers)(layout, max_ttl, folder)
+        self.servers = (MixedServers if layout in RELEASE_OF_LAYOUT else Servers)(layout, max_ttl, folder)
         self.waited, self.pids = {}, {}
         self.threads = [self.repeat(self.note_starvation, self.over), self.repeat(self.try_dead_keys, self.over)]
 

@@ -1,13 +1,23 @@
-"""A cluster of the previous release is upgraded, while clients of both releases use it."""
+"""A cluster of an earlier release is upgraded, while clients of both releases use it."""
 import contextlib
 import json
 import shutil
 import signal
+import subprocess
 import threading
 import time
 
 import lab
-from releases import NEW, OLD, label
+from fleet import Fleet
+from gateways import Gateways
+from releases import NEW, label
+from trial import Trial
+
+
+def met_an_election(command: str, run: subprocess.CompletedProcess[str]) -> bool:
+    """A released `handover` or `failover` looks at the cluster once, and does nothing if a role is changing just then."""
+    refusals = ((3, "not serving"), (1, "no standby"))
+    return command in ("handover", "failover") and any(run.returncode == code and words in run.stderr for code, words in refusals)
 
 
 class Upgrade:
@@ -15,6 +25,7 @@ class Upgrade:
 
     def __init__(self, trial, kills=False):
         self.trial, self.servers, self.dice, self.kills = trial, trial.servers, trial.dice, kills
+        self.old = self.servers.old
         self.first_config = shutil.copy(self.servers.config, self.servers.folder / "first.toml")
         trial.start_clients()
         self.old_clients = trial.clients.add_released()
@@ -25,14 +36,27 @@ class Upgrade:
 
     def succeeds(self, *words, program=NEW, unless=lambda: False):
         """If a server was killed meanwhile, the operator may have to repeat the command, `unless` it has taken effect."""
-        end = time.monotonic() + (30 if self.kills else 0)
+        end = time.monotonic() + 30
         while (run := self.servers.cli(*words, program=program, seconds=60)).returncode and time.monotonic() < end:
+            if not self.kills and not (program == self.old and met_an_election(words[0], run)):
+                break
             if unless():
                 return None
             time.sleep(0.2)
         if not self.trial.expect("upgradeGoesThrough", run.returncode == 0, f"{program} {words}: {run.stdout} {run.stderr}"):
             self.trial.abandon()
         return run.stdout
+
+    def expect_stage(self, stage: str) -> None:
+        """One look can miss a server that is slow to answer."""
+        def look() -> str:
+            return self.servers.cli("upgrade", "status", "--json").stdout
+        shown = lab.within(10, lambda: json.loads(look() or "{}").get("stage") == stage)
+        self.trial.expect("upgradeGoesThrough", shown, f"the stage is not {stage}: {look()}")
+
+    def expect_equal_fingerprints(self) -> None:
+        differing = [log.stem for log in self.servers.logs.glob("replica-*.log") if "fingerprints=differ" in log.read_text()]
+        self.trial.expect("releasesAgree", not differing, f"these saw another fingerprint than their own: {differing}")
 
     def is_refused(self, words, mentioning):
         run = self.servers.cli(*words)
@@ -67,29 +91,30 @@ class Upgrade:
         print("rolling", *map(label, order), "with a loss at", label(unlucky) if self.kills else "none", flush=True)
         for done, server in enumerate(order):
             # A sequencer that died after its controller's turn has the new program before its own.
-            old = [each for each in order[done:] if self.servers.runs(each, OLD)] if program == NEW else []
-            lab.need(old or done > 0 or program == OLD, "no server is seen to run the old program")
+            old = [each for each in order[done:] if self.servers.runs(each, self.old)] if program == NEW else []
+            lab.need(old or done > 0 or program == self.old, "no server is seen to run the old program")
             if old and (done == 0 or len(old) == 1):
+                self.expect_stage("rolling")
                 self.is_refused(("upgrade", "finalize"), label(old[-1]))
             with self.losing_a_server(sparing=server) if server == unlucky else contextlib.nullcontext():
                 self.trial.expect("upgradeGoesThrough", self.servers.restart(server, program), f"{label(server)} does not run {program}")
-            self.succeeds("wait-healthy", program=(OLD, NEW)[done % 2])
+            self.succeeds("wait-healthy", program=(self.old, NEW)[done % 2])
             if server == [each for each in order if each[0] == "replica"][2]:
                 self.operate_mixed_cluster()
 
     def operate_mixed_cluster(self):
-        for program in (OLD, NEW):
+        for program in (self.old, NEW):
             backup = lab.FOLDER / f"backup-{time.monotonic_ns()}"
             for words in (("handover",), ("wait-healthy",), ("failover",), ("wait-healthy",), ("backup", backup)):
                 self.succeeds(*words, program=program)
-            self.succeeds("check-backup", backup, program=NEW if program == OLD else OLD)
+            self.succeeds("check-backup", backup, program=NEW if program == self.old else self.old)
 
     def forward_back_and_forward(self):
-        for name, program in (("forward", NEW), ("back", OLD), ("forward again", NEW)):
+        for name, program in (("forward", NEW), ("back", self.old), ("forward again", NEW)):
             with self.stage(f"every server is rolled {name}"):
                 self.roll(program)
 
-    def finalize(self):
+    def try_to_finalize_too_early(self) -> None:
         with self.stage("finalize is refused while a server is silent"):
             silent = self.dice.choice(self.servers.servers)
             self.servers.kill([silent], signal.SIGTERM)
@@ -98,6 +123,11 @@ class Upgrade:
             self.servers.start([silent])
             self.succeeds("wait-healthy")
             self.is_refused(("set-limit", "max_ttl", "48h"), "upgrade finalize")
+
+    def finalize(self):
+        self.expect_stage("ready" if self.servers.needs_finalize else "finalized")
+        if self.servers.needs_finalize:
+            self.try_to_finalize_too_early()
         with self.stage("the upgrade is finalized"), self.losing_a_server():
             self.succeeds("upgrade", "finalize")
 
@@ -107,7 +137,7 @@ class Upgrade:
         self.trial.expect("prematureStepIsRefused", self.servers.cli(*acquire).returncode == 2, "max_ttl was too high already")
         with self.stage("a limit is raised"), self.losing_a_server():
             self.succeeds("set-limit", "max_ttl", "48h")
-        for program in (OLD, NEW):
+        for program in (self.old, NEW):
             self.succeeds(*acquire, program=program)
 
     def retire_old_clients(self):
@@ -152,7 +182,7 @@ class Upgrade:
             self.remove_replica(("replica", self.servers.leader()))
             while len(self.servers.replicas) > 3:
                 self.remove_replica(self.dice.choice(self.servers.replicas))
-        run = self.servers.cli("get", "anything", "--config", self.first_config, program=OLD)
+        run = self.servers.cli("get", "anything", "--config", self.first_config, program=self.old)
         self.trial.expect("oldClientIsTold", run.returncode == 2 and "version" in run.stderr, f"it exited {run.returncode}: {run.stderr}")
 
     def all_the_way(self):
@@ -171,12 +201,23 @@ def upgrade_with_kills(trial):
     Upgrade(trial, kills=True).all_the_way()
 
 
+def upgrade_under_schedulers(trial: Trial) -> None:
+    """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
+    upgrade = Upgrade(trial)
+    gateways = Gateways(trial, (upgrade.old, NEW))
+    fleet = Fleet(trial, gateways)
+    upgrade.forward_back_and_forward()
+    upgrade.finalize()
+    fleet.stop()
+    upgrade.expect_equal_fingerprints()
+
+
 def upgrade_in_a_power_cut(trial):
     """Every server comes back with the new program. The holders' leases and the census show that nothing was lost."""
     upgrade, servers = Upgrade(trial), trial.servers
     key = ("--key", servers.folder / "scripts.key")
-    upgrade.succeeds("add-principal", "scripts", key[1], "--hold", "scripts/", program=OLD)
-    lease = json.loads(upgrade.succeeds("acquire", "scripts/one", "--ttl", "10m", "--json", *key, program=OLD))
+    upgrade.succeeds("add-principal", "scripts", key[1], "--hold", "scripts/", program=servers.old)
+    lease = json.loads(upgrade.succeeds("acquire", "scripts/one", "--ttl", "10m", "--json", *key, program=servers.old))
 
     def cut_power(name):
         with trial.fault(name, outage=True):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "client/keep_alives.h"
 #include "wire/codec.h"
@@ -76,8 +77,7 @@ void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Ins
   pending.trail = present_trail;
   pending.own_steps = present_trail.size();
   present_trail.keep_first(1);  // The actor.
-  if (!pending.draft) return;
-  pending.token = pending.draft->records.front().token;
+  if (pending.draft) pending.token = pending.draft->records.front().token;
   pending_.add(call) = std::move(pending);
 }
 
@@ -233,7 +233,8 @@ Recorder::Draft::~Draft() {
 }
 
 void Recorder::on_cancel(nopaxos::CallId call) {
-  if (const auto cancelled = pending_.take(call)) postpone(*cancelled);
+  const std::optional cancelled = pending_.take(call);
+  if (cancelled && cancelled->draft) postpone(*cancelled);
 }
 
 void Recorder::postpone(const Pending& pending) {
@@ -245,9 +246,11 @@ void Recorder::postpone(const Pending& pending) {
 void Recorder::on_answer(nopaxos::CallId call, const leases::Result& result,
                          const nopaxos::Certificate& /*proof*/, Instant now) {
   const std::optional found = pending_.take(call);
-  if (!found) return;
+  // A dropped answer would go unchecked, and its call would be recorded as unknown.
+  check(found.has_value(), "each answer matches a call that the recorder has seen");
   prefetch_next_answer();
   const Pending& pending = *found;
+  if (!pending.draft) return;
   present_trail.keep_first(0);
   present_trail.append(pending.trail, pending.own_steps);
   if (!pending.draft->seats.empty()) return conclude_keep_alive(*pending.draft, result, now);
@@ -359,6 +362,7 @@ bool Recorder::expect_automatic_renewal(Token lease, Instant due, Instant now) {
 
 bool Recorder::awaits_keep_alive_from_before(Instant time) {
   for (const auto& [call, pending] : pending_) {
+    if (!pending.draft) continue;
     if (pending.draft->records.front().sent >= time) break;
     if (!pending.draft->seats.empty()) return true;
   }
@@ -393,6 +397,7 @@ void Recorder::interrupt() {
     claim.in_doubt = false;
   });
   for (auto& [call, pending] : pending_) {
+    if (!pending.draft) continue;
     for (Operation& record : pending.draft->records) record.interrupted = true;
   }
   for (auto& [write, pending] : postponed_) pending.draft->records.front().interrupted = true;

@@ -64,7 +64,7 @@ class Recorder final : public client::Observer {
     std::vector<leases::Seat> seats;  // Only for a keep-alive: one for each record.
   };
   struct Pending {
-    std::shared_ptr<Draft> draft;
+    std::shared_ptr<Draft> draft;  // Null for a call that leaves no record.
     leases::RequestNumber number;
     Token token;  // These three are for prefetching.
     Trail trail;

@@ -102,11 +102,11 @@ class CallTable {
   static constexpr std::size_t kSpareHoles = 32;
 
   // Finds the calls that were open when the holes were last closed. A search among thousands would
-  // miss the cache at each step.
+  // miss the cache at each step. The last bucket has no end, since later calls may fall into it.
   struct Index {
     std::uint64_t first_id = 0;
     unsigned shift = 0;                 // From an id's distance to its bucket.
-    std::vector<std::uint32_t> starts;  // The first slot of each bucket, and the end of the last.
+    std::vector<std::uint32_t> starts;  // The first slot of each bucket.
 
     [[nodiscard]] std::uint64_t bucket_of(nopaxos::CallId id) const {
       return (id.value - first_id) >> shift;
@@ -148,7 +148,6 @@ class CallTable {
     for (std::uint32_t i = 0; i < slots_.size(); ++i) {
       while (starts.size() <= index_->bucket_of(slots_[i].row.id)) starts.push_back(i);
     }
-    starts.push_back(slots_.size());
   }
 
   absl::InlinedVector<Slot, 1> slots_;

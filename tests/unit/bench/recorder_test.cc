@@ -229,5 +229,12 @@ TEST_F(Recorded, ALeaseThatKeepAlivesTakeAlongIsOfferedAsOftenAsItWouldBeDue) {
   EXPECT_TRUE(is_offered(32'050ms, 32'050ms));  // A Renew of its own always is.
 }
 
+TEST_F(Recorded, AnAnswerThatMatchesNoCallIsAnError) {
+  const nopaxos::CallId unrecorded = send(kRenew, 0ms);  // The recorder knows no such lease.
+  answer(unrecorded, kGone, 1ms);
+  EXPECT_TRUE(filed().empty());
+  EXPECT_DEATH(answer(unrecorded, kGone, 2ms), "each answer matches a call");
+}
+
 }  // namespace
 }  // namespace tidelock::bench

@@ -42,6 +42,19 @@ TEST(CallTable, AgreesWithAMapThroughBacklogsAndStragglers) {
   }
 }
 
+TEST(CallTable, FindsRowsThatAreAddedAfterItsHolesWereClosedThoughIdsHaveGaps) {
+  for (std::uint64_t stragglers = 40; stragglers < 60; ++stragglers) {
+    CallTable<std::uint64_t> table;
+    std::uint64_t last = 0;
+    for (std::uint64_t i = 0; i < stragglers; ++i) table.add({last += 10'000});
+    for (int i = 0; i < 300; ++i) {
+      const std::uint64_t first = last + 1;
+      for (const std::uint64_t id : {first, first + 1, last = first + 9}) table.add({id}) = id;
+      for (const std::uint64_t id : {first + 1, first, last}) ASSERT_EQ(table.take({id}), id);
+    }
+  }
+}
+
 TEST(Schedule, FiresOnlyTheLastSettingEarliestFirstAndTiesInOrder) {
   std::mt19937_64 random(2);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Schedule schedule;

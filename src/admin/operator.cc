@@ -116,6 +116,13 @@ ClusterStatus Operator::await(const Wanted& wanted, Duration patience) {
   }
 }
 
+ClusterStatus Operator::await_service(const Wanted& wanted) {
+  constexpr Duration kForAnyAnswer = 1s;
+  constexpr Duration kForAnElection = 10s;
+  ClusterStatus first = survey(kForAnyAnswer);
+  return first.silent() || wanted(first) ? first : await(wanted, kForAnElection);
+}
+
 // Servers tell each other at once, so the first few answers are as good as all.
 std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names) {
   std::optional<nopaxos::MemberNews> latest;

@@ -27,6 +27,9 @@ class Operator {
   [[nodiscard]] Duration survey_patience() const;
   // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
   ClusterStatus await(const Wanted& wanted, Duration patience);
+  // For a command that needs a serving cluster: as await(), with time for an election or a failover
+  // to end. It does not wait for a cluster in which no server answers.
+  ClusterStatus await_service(const Wanted& wanted = &ClusterStatus::serving);
   // Sends it once. It takes effect only if that server has just answered a survey.
   void order(nopaxos::Node to, const Order& order) { port_.send(to, {number_, order}); }
   // As await(), repeating an order meanwhile.

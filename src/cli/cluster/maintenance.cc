@@ -49,15 +49,21 @@ struct Handover {
   static Exit run(const Options& options) {
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    const ClusterStatus before = admin.survey(kSurveyPatience);
+    const ClusterStatus before = admin.await_service();
     if (!before.serving()) return fail_unserved(options, before, config);
 
     const nopaxos::View old = view_of(before);
     const auto succeeded = [&](const ClusterStatus& status) {
       return status.serving() && status.leader() != old.leader;
     };
-    const ClusterStatus after = admin.insist(nopaxos::replica_node(old.leader),
-                                             server::HandOver{old}, succeeded, kOrderPatience);
+    // An order names one view, and the same replica may come to lead a later one.
+    const auto order_until_done = [&](const ClusterStatus& status) {
+      if (status.serving() && !succeeded(status)) {
+        admin.order(nopaxos::replica_node(old.leader), server::HandOver{view_of(status)});
+      }
+      return succeeded(status);
+    };
+    const ClusterStatus after = admin.await(order_until_done, kOrderPatience);
     if (!succeeded(after)) {
       return fail(options, Exit::kUnknown, "no other replica leads yet; see `tidelock status`");
     }

@@ -54,17 +54,19 @@ struct Failover {
   static Exit run(const Options& options) {
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    const ClusterStatus before = admin.survey(kSurveyPatience);
+    const ClusterStatus before = admin.await_service([](const ClusterStatus& status) {
+      const bool is_alone = status.indexes(server::Member::Role::kSequencer).size() == 1;
+      return status.serving() && (is_alone || standby_in(status));
+    });
     if (!before.serving()) return fail_unserved(options, before, config);
-    std::uint8_t standby = 0;
-    while (standby < before.sequencers.size() && !before.could_take_over(standby)) ++standby;
-    if (standby == before.sequencers.size()) {
+    const std::optional<std::uint8_t> standby = standby_in(before);
+    if (!standby) {
       return fail(options, Exit::kRefused,
                   "no standby sequencer could take over; see `tidelock status`");
     }
 
     const nopaxos::SessionNumber old = session_of(before).number;
-    const nopaxos::Node heir = nopaxos::sequencer_node(standby);
+    const nopaxos::Node heir = nopaxos::sequencer_node(*standby);
     const auto replaced = [&](const ClusterStatus& status) {
       return status.serving() && session_of(status).number > old;
     };
@@ -77,6 +79,13 @@ struct Failover {
                   {{"session", session.number.value}, {"sequencer", session.sequencer_index}},
                   fmt::format("sequencer {} has taken over, with session {}",
                               session.sequencer_index, session.number.value));
+  }
+
+  static std::optional<std::uint8_t> standby_in(const ClusterStatus& status) {
+    for (const std::uint8_t index : status.indexes(server::Member::Role::kSequencer)) {
+      if (status.could_take_over(index)) return index;
+    }
+    return std::nullopt;
   }
 
   static const nopaxos::Session& session_of(const ClusterStatus& serving) {

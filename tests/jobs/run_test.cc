@@ -207,6 +207,19 @@ TEST_P(Job, IsWarnedAndThenKilledWhenTheNetworkIsCut) {
   EXPECT_EQ(exit_code, kLeaseEnding);
 }
 
+TEST_P(Job, IsWarnedAgainAtALaterDoubt) {
+  Shell wrapper = run("--ttl 16s", kStubborn);
+  wrapper.line();
+  wire->set_down(true);
+  ASSERT_EQ(wrapper.line(), "warned");
+  wire->set_down(false);
+  std::this_thread::sleep_for(2500ms);  // Without a renewal, the command is killed after 2 s.
+  EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));
+  EXPECT_EQ(wrapper.line(), "warned");
+  std::ofstream(home.path() / "enough").close();
+  EXPECT_EQ(wrapper.exit_code(), kLeaseEnding);
+}
+
 TEST_P(Job, DiesWhenItsLeaseIsRevoked) {
   const auto revoke = [&](Shell&) {
     EXPECT_THAT(tidelock("revoke job --timeout 60s"), Exits(0, "revoked=1"));

@@ -50,7 +50,8 @@ Clock::time_point fuse_time(Clock::time_point safe_until, Duration ttl) {
 int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doorbell,
               Stderr& log) {
   bool started = false;
-  bool in_doubt = false;
+  bool was_held = true;
+  bool was_told_to_stop = false;
   while (!tree.gone()) {
     const Clock::time_point safe_until = lease.safe_until();
     const Duration left = safe_until - ttl / 8 - Clock::now();
@@ -66,7 +67,9 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
     tree.set_fuse(fuse_time(safe_until, ttl));
     if (!std::exchange(started, true)) tree.start(lease.token());
 
-    if (lease.standing() != Standing::kHeld && !std::exchange(in_doubt, true)) {
+    const bool is_held = lease.standing() == Standing::kHeld;
+    if (std::exchange(was_held, is_held) && !is_held) {
+      was_told_to_stop = true;
       tree.signal(SIGTERM);
       log.say("tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
     }
@@ -75,7 +78,7 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
     tree.follow_sigstop();
   }
   const int code = tree.finish();
-  return in_doubt ? EX_TEMPFAIL : code;
+  return was_told_to_stop ? EX_TEMPFAIL : code;
 }
 
 // A lease that arrives in doubt would have the command stopped as it starts, so it is given back.

@@ -9,4 +9,6 @@ The holder does not release, since the reader's workers may rely on the last `sa
 
 Dying with the parent was not built. It would end `nohup tidelock campaign NAME &`, and the kernel sends that signal when the parent's *thread* exits, as a thread pool's do.
 
-**Test.** `test_a_holder_and_a_waiter_end_when_their_reader_is_killed`.
+That fix gave a lease two workers, and [a later one](a-holder-behind-head.md) replaced it for holders.
+
+**Test.** `test_a_holder_and_a_waiter_end_when_the_program_that_reads_them_is_killed`.

@@ -1,5 +1,7 @@
 """What the lease commands tell a script is still true when the script can act on it."""
 
+import functools
+import itertools
 import json
 import os
 import select
@@ -41,41 +43,99 @@ class Holders(Running):
         holder.terminate()
         self.assertIn(holder.wait(30), (1, 4))
 
-    def test_a_holder_and_a_waiter_end_when_their_reader_is_killed(self):
+    def script(self, text):
+        """In `text`, $0 is the program. The script and all that it starts end with the test."""
+        script = self.spawn("bash", "-c", text, PROGRAM, program="setsid", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.addCleanup(subprocess.run, f"kill -9 -{script.pid}", shell=True, capture_output=True)
+        return script
+
+    def remaining_ms(self, name):
+        holders = json.loads(self.must("get", name, "--json", "--timeout", "60s"))["holders"]
+        return holders[0]["remaining_ms"] if holders else 0
+
+    def test_a_script_that_reads_only_the_first_line_keeps_its_lease(self):
+        ways = ['read -r line < <(exec %s)', 'read -r line < <(timeout 1h %s; true)',
+                'line=$(head -1 < <(%s))', 'line=$(read -r first < <(%s); echo "$first")',
+                'line=$(sed 1q <(%s))', 'mkfifo out; %s >out & line=$(head -1 out)']
+        verbs = itertools.cycle(["acquire {} --hold", "campaign {}", "acquire-all {0} {0}/more --hold"])
+        names = [f"job/{index}" for index in range(len(ways))]
+        for way, verb, name in zip(ways, verbs, names):
+            command = f'"$0" {verb.format(name)} --ttl 6s --timeout 60s'
+            self.assertIn(b"token=", self.script(way % command + '; echo "$line"; read').stdout.readline())
+        script = self.script('exec 3<&0; (read -r line < <("$0" campaign job/last --ttl 6s --timeout 60s);'
+                             ' echo "$line"; read <&3) & wait')
+        self.assertIn(b"token=", script.stdout.readline())
+        script.kill()  # Its subshell works on.
+        names.append("job/last")
+        time.sleep(8)
+        self.assertEqual([name for name in names if self.remaining_ms(name) > 0], names)
+
+    def test_a_holder_with_no_reader_outlives_its_next_line(self):
+        holder = self.spawn("acquire", "printer", "--hold", "--ttl", "8s", "--timeout", "60s", stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        self.assertIn(b"token=", holder.stdout.readline())
+        holder.stdout.close()
+        self.must("revoke", "printer", "--timeout", "60s")  # The holder prints that it is in doubt.
+        self.assertEqual(holder.wait(60), 1)
+
+    def test_a_holder_and_a_waiter_end_when_the_program_that_reads_them_is_killed(self):
         def start(*words):
-            command = self.spawn(*words, "--ttl", "10m", "--timeout", "60s", stdout=subprocess.PIPE)
-            reader = self.spawn("-u", program="cat", stdin=command.stdout, stdout=subprocess.PIPE)
-            command.stdout.close()
-            return command, reader
+            """The subshell and `timeout` outlive the script, and the subshell tells the exit code."""
+            exit_file = self.folder / f"{words[0]}.exit"
+            command = f'timeout 1h "$0" {" ".join(words)} --ttl 10m --timeout 60s; echo $? >{exit_file}'
+            reader = self.script(f'while read -r line; do echo "$line"; done < <({command})')
+            return lambda: exit_file.exists() and exit_file.read_text(), reader
 
         def shows(text):
             return text in self.must("get", "printer", "--timeout", "60s")
 
-        holder, holders_reader = start("acquire", "printer", "--hold")
+        holders_exit, holders_reader = start("acquire", "printer", "--hold")
         self.assertIn(b"token=", holders_reader.stdout.readline())
-        waiter, waiters_reader = start("campaign", "printer")
+        waiters_exit, waiters_reader = start("campaign", "printer")
         eventually(lambda: shows("waiter_count=1"))
-        self.assertEqual([holder.poll(), waiter.poll()], [None, None])
+        self.assertEqual([holders_exit(), waiters_exit()], [False, False])
 
         waiters_reader.kill()
-        self.assertEqual(waiter.wait(30), 4)
+        self.assertEqual(eventually(waiters_exit), "4\n")
         eventually(lambda: shows("waiter_count=0"))
         holders_reader.kill()
-        self.assertEqual(holder.wait(30), 4)
+        self.assertEqual(eventually(holders_exit), "4\n")
         self.assertTrue(shows("holder_count=1"), "the safe_for_ms that it printed must stay true")
 
     def test_a_holder_releases_though_its_reader_closes_before_it_interrupts(self):
         holder = self.spawn("acquire", "printer", "--hold", "--ttl", "10m", "--timeout", "60s",
                             stdout=subprocess.PIPE)
         self.assertIn(b"token=", holder.stdout.readline())
-        closed_at = time.monotonic()
         holder.stdout.close()
-        time.sleep(0.1)
+        time.sleep(1.5)
         holder.terminate()
-        if time.monotonic() - closed_at > 0.9:
-            self.skipTest("this machine was too busy to send the signal within a second")
-        holder.wait(90)
+        self.assertEqual(holder.wait(90), 0)
         self.assertIn("holder_count=0", self.must("get", "printer", "--timeout", "60s"))
+
+    def test_an_interrupt_sends_every_release_though_none_is_answered(self):
+        """A failover can lose a release, which a deaf client cannot repeat. So one success is the proof."""
+        self.assertTrue(any(self.releases_unheard([f"job/{attempt}/{part}" for part in "abc"]) for attempt in range(6)))
+
+    def releases_unheard(self, names):
+        relay, config = self.relay()
+        holder = self.spawn("acquire-all", *names, "--hold", "--ttl", "10m", "--timeout", "10m", "--config", config,
+                            stdout=subprocess.PIPE)
+        self.addCleanup(holder.kill)
+        frontend, interrupted_at = (self.host, 7405), None
+        while not interrupted_at or any(map(self.remaining_ms, names)):
+            if interrupted_at and time.monotonic() > interrupted_at + 5:
+                return False
+            if not interrupted_at and select.select([holder.stdout], [], [], 0)[0]:
+                holder.terminate()
+                interrupted_at = time.monotonic()
+            while select.select([relay], [], [], 0.01)[0]:
+                datagram, source = relay.recvfrom(2000)
+                if source != frontend:
+                    asker = source
+                    relay.sendto(datagram, frontend)
+                elif not interrupted_at:
+                    relay.sendto(datagram, asker)
+        return b"token=" in holder.stdout.readline()
 
     def test_a_holder_reads_a_key_that_it_was_given_as_an_open_file(self):
         with open(self.folder / "client.key") as key:
@@ -148,10 +208,7 @@ class Holders(Running):
         ttl = 100
         longest_belief_ms = ttl * 990
 
-        def remaining_ms():
-            holders = json.loads(self.must("get", "printer", "--json", "--timeout", "60s"))["holders"]
-            return holders[0]["remaining_ms"] if holders else 0
-
+        remaining_ms = functools.partial(self.remaining_ms, "printer")
         lease, closing_ms = self.behind_a_failing_relay(
             remaining_ms, "acquire", "printer", "--ttl", f"{ttl}s")
         self.assertLessEqual(lease["safe_for_ms"], longest_belief_ms - closing_ms)
@@ -159,12 +216,8 @@ class Holders(Running):
             lambda: remaining_ms() > ttl * 1000, "renew", lease["handle"], "--ttl", f"{2 * ttl}s")
         self.assertLessEqual(lease["safe_for_ms"], 2 * longest_belief_ms - closing_ms)
 
-    def behind_a_failing_relay(self, took_effect, *words):
-        """Loses all that the command sends once it has taken effect.
-
-        Returns its output, and for how many milliseconds after that moment it went on sending.
-        """
-        frontend = (self.host, 7405)
+    def relay(self):
+        """A socket, and a configuration file that names it as the only frontend."""
         relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         relay.bind((self.host, 0))
         relay.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -174,6 +227,15 @@ class Holders(Running):
             replicas = 5
             proxies = [{{ client_address = "{self.host}:{relay.getsockname()[1]}" }}]
             """)
+        return relay, config
+
+    def behind_a_failing_relay(self, took_effect, *words):
+        """Loses all that the command sends once it has taken effect.
+
+        Returns its output, and for how many milliseconds after that moment it went on sending.
+        """
+        frontend = (self.host, 7405)
+        relay, config = self.relay()
         command = self.spawn(*words, "--json", "--timeout", "60s", "--config", config,
                              stdout=subprocess.PIPE)
         failed_at = last_sent = looked_at = 0

@@ -11,6 +11,7 @@
 #include "cli/leases/doorbell.h"
 #include "cli/leases/reader.h"
 #include "cli/leases/scribes.h"
+#include "cli/leases/starters.h"
 #include "cli/output.h"
 #include "net/clock.h"
 
@@ -60,12 +61,11 @@ class Keeper {
     exit_now(scribes_, Exit::kRefused);
   }
 
-  // Reports each change of standing, until it is interrupted or abandoned, or a lease is no longer
-  // safe.
+  // Reports each change of standing, until it is interrupted, a lease is no longer safe, or nobody
+  // is left to rely on the leases: the output has no reader, and its starters have exited.
   Exit keep(std::vector<Lease>& leases) {
     std::vector<Standing> known(leases.size(), Standing::kHeld);
-    Instant give_up_at = kNever;
-    bool is_overdue = false;  // As of before the last look for a signal.
+    bool is_orphan = false;  // As of before the last look for a signal, which asks for a release.
     do {
       for (std::size_t i = 0; i < leases.size(); ++i) {
         const Standing standing = leases[i].standing();
@@ -76,17 +76,13 @@ class Keeper {
       }
       scribes_.check();
       if (output_is_lost()) exit_now(scribes_, Exit::kUnknown);
-      if (is_overdue) {
-        // It does not release, since the reader's workers may rely on the last safe_for_ms.
-        warn("tidelock: nobody reads the output any more, so the lease is left to expire\n");
+      if (is_orphan) {
+        // It does not release, since a starter's workers may rely on the last safe_for_ms.
+        warn("tidelock: the program that started this has gone, so the lease is left to expire\n");
         exit_now(scribes_, Exit::kUnknown);
       }
-      if (give_up_at == kNever && abandoned()) {
-        doorbell_.forget(scribes_.abandoned_fd());
-        give_up_at = net::now() + kTimeToInterrupt;
-      }
-      is_overdue = net::now() >= give_up_at;
-    } while (!doorbell_.wait(give_up_at));
+      is_orphan = abandoned() && !awaits_a_starter();
+    } while (!doorbell_.wait());
     return release(leases);
   }
 
@@ -95,8 +91,17 @@ class Keeper {
 
  private:
   static constexpr Duration kLastLines = 100ms;
-  // A reader that is done closes its pipe and sends a signal, in either order, and wants a release.
-  static constexpr Duration kTimeToInterrupt = 1s;
+
+  // Has the doorbell ring at the exit of a starter that still runs. Starters that cannot be watched
+  // count as running.
+  bool awaits_a_starter() {
+    const auto running = std::ranges::find_if(starters_, &server::Process::running);
+    if (running == starters_.end() && !starters_.empty()) return false;
+    if (awaited_fd_ >= 0) doorbell_.forget(awaited_fd_);
+    awaited_fd_ = starters_.empty() ? -1 : running->fd();
+    if (awaited_fd_ >= 0) doorbell_.ring_when_readable(awaited_fd_);
+    return true;
+  }
 
   Exit release(std::vector<Lease>& leases) {
     const Lease& first_to_end = *std::ranges::min_element(leases, {}, &Lease::safe_until);
@@ -106,10 +111,15 @@ class Keeper {
     } catch (const std::system_error&) {  // The client still releases them as it closes.
       return fail(options_, Exit::kUnknown, "no thread could be started to await the release");
     }
+    // A lease that was still kept while we awaited another's release could lapse, and exit 1 would
+    // then say that nothing was released.
+    std::vector<Pending<Released>> releases;
+    releases.reserve(leases.size());
+    for (Lease& lease : leases) releases.push_back(lease.release());
     Exit exit = Exit::kDone;
-    for (Lease& lease : leases) {
-      exit = std::max(exit, conclude(options_, lease.release(), [&](Released) {
-                        return Json{{"token", lease.token()}, {"released", true}};
+    for (std::size_t i = 0; i < leases.size(); ++i) {
+      exit = std::max(exit, conclude(options_, std::move(releases[i]), [&](Released) {
+                        return Json{{"token", leases[i].token()}, {"released", true}};
                       }));
     }
     return exit;
@@ -117,7 +127,9 @@ class Keeper {
 
   const Options& options_;
   Doorbell& doorbell_;
+  std::vector<server::Process> starters_ = find_starters();
   Scribes scribes_;
+  int awaited_fd_ = scribes_.abandoned_fd();
   std::mutex exiting_;
   bool interrupted_ = false;
   std::jthread deadline_;  // For a release that gets no answer.

@@ -70,12 +70,14 @@ bool closes_before_next_text(int stream, int socket) {
   const auto tell = [&] { ::send(socket, &error, sizeof error, MSG_NOSIGNAL); };
   std::array<char, 4096> text{};
   const bool watches = abandoned >= 0 && is_pipe_or_socket(stream);
-  for (;;) {
+  for (bool is_first_text = true;; is_first_text = false) {
     if (watches && closes_before_next_text(stream, socket)) ::eventfd_write(abandoned, 1);
     const ssize_t size = ::read(socket, text.data(), text.size());
     if (size <= 0) break;
     if (error != 0) continue;
     error = write_whole(stream, {text.data(), static_cast<std::size_t>(size)});
+    // A reader may leave once it has the grant. Only one that left before has lost anything.
+    if (!is_first_text && (error == EPIPE || error == ECONNRESET)) error = 0;
     if (error != 0) tell();
   }
   if (::close(stream) != 0 && error == 0) error = errno;

@@ -30,11 +30,12 @@ std::shared_ptr<client::GangCall> gang_call_for(Upstream& upstream, const Caller
       .read = std::bind_front(&PooledClient::read, client),
       .at = std::bind_front(&Upstream::at, &upstream),
       .is_unwanted = [caller] { return caller.exchange->hung_up(); },
-      .on_list =
-          [caller](client::GangList list) {
-            caller.exchange->respond(response_for(api::to_public(std::move(list))));
-          },
-      .on_failure = on_failure});
+      .on_list = http::contained(caller.exchange,
+                                 [caller](client::GangList list) {
+                                   caller.exchange->respond(
+                                       response_for(api::to_public(std::move(list))));
+                                 }),
+      .on_failure = http::contained(caller.exchange, on_failure)});
 }
 
 }  // namespace

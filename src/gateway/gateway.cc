@@ -49,7 +49,7 @@ class Router final : public http::Handler {
 
   // An earlier attempt with the same idempotency key need not have been too slow, or one too many.
   [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override {
-    if (status == http::Status::kRequestTimeout || status == http::Status::kUnavailable) {
+    if (status == http::Status::kRequestTimeout || status >= http::Status::kInternalError) {
       return response_for(
           Refusal{{kUnavailable.name, status}, std::string(why), Outcome::kUnknown});
     }

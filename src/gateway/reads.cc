@@ -36,9 +36,9 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
         .until = has_begun_ ? now + kProgressInterval : now,
         .ends_with_read = !has_begun_,
         .not_before = holders_ ? leases::revision_at(changes_.after) : leases::Revision{}};
-    client_.next(
-        has_begun_ ? holders_.value_or(changes_) : changes_, patience, now,
-        [self = shared_from_this()](const client::Reply& reply) { self->on_reply(reply); });
+    client_.next(has_begun_ ? holders_.value_or(changes_) : changes_, patience, now,
+                 http::contained(caller_.exchange,
+                                 std::bind_front(&WatchStream::on_reply, shared_from_this())));
   }
 
  private:
@@ -89,9 +89,10 @@ void serve_read(Upstream& upstream, const Caller& caller, const leases::Request&
   const Instant now = net::now();
   PooledClient* client = upstream.client_for(*caller.pool, now);
   if (client == nullptr) return caller.exchange->respond(response_for(overloaded()));
-  const auto respond = [caller, client](const client::Reply& reply) {
-    caller.exchange->respond(response_to_read(*client, reply));
-  };
+  const auto respond =
+      http::contained(caller.exchange, [caller, client](const client::Reply& reply) {
+        caller.exchange->respond(response_to_read(*client, reply));
+      });
   const auto* list = std::get_if<leases::List>(&request);
   list != nullptr ? client->list(*list, now, respond) : client->read(request, now, respond);
 }

@@ -57,6 +57,12 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
  private:
   [[nodiscard]] Duration wait() const { return leases::wait_of(operation_); }
 
+  // Makes a later step into a callback that keeps this call alive.
+  [[nodiscard]] auto later(auto step) {
+    return http::contained(caller_.exchange,
+                           [self = shared_from_this(), step](const auto& event) { step(event); });
+  }
+
   // A Relay names the caller's host, and makes each acquire a contender of its own. But the client
   // has rules for a bare renewal or release, so those get one only for a key or a condition.
   void send(const leases::LeaseOperation& operation, Instant now) {
@@ -66,9 +72,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     const std::optional key = idempotency_ ? std::optional(idempotency_->key()) : std::nullopt;
     client->write(
         is_relayed ? leases::Relay{operation, key, condition_, host_} : leases::widen(operation),
-        now, [self = shared_from_this(), client](const client::Reply& reply) {
-          self->on_reply(*client, reply);
-        });
+        now, later([this, client](const client::Reply& reply) { on_reply(*client, reply); }));
   }
 
   void on_reply(PooledClient& client, const client::Reply& reply) {
@@ -130,11 +134,11 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   void sit_out(const leases::Failed& quarantine) {
     sat_out_ = true;
     upstream_.at(std::min(net::now() + kQuarantinePollGap, arrived_at_ + wait()),
-                 [this, self = shared_from_this(), quarantine](Instant now) {
+                 later([this, quarantine](Instant now) {
                    if (caller_.exchange->hung_up()) return;
                    if (now < arrived_at_ + wait()) return send(operation_, now);
                    refuse(gateway::refusal_for(quarantine));
-                 });
+                 }));
   }
 
   // Whether the result has a new token for a lease.
@@ -172,9 +176,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   }
 
   void poll_after(Duration gap) {
-    client::Timer& timer =
-        upstream_.at(std::min(net::now() + gap, arrived_at_ + wait()),
-                     [self = shared_from_this()](Instant now) { self->poll(now); });
+    client::Timer& timer = upstream_.at(std::min(net::now() + gap, arrived_at_ + wait()),
+                                        later([this](Instant now) { poll(now); }));
     notified_->connection().await_turn(place_->token, timer);
   }
 

@@ -1,33 +1,23 @@
 #include "http/connection.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/chunk_encode.hpp>
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
-#include <boost/url/parse.hpp>
+#include <boost/beast/http/status.hpp>
 
+#include "http/request_reader.h"
 #include "net/clock.h"
 
 namespace tidelock::http {
 namespace {
 
 namespace beast = boost::beast;
-using Field = beast::http::field;
 
 constexpr std::size_t kReadBytes = 2 << 10;
 constexpr std::size_t kMaxDrainedBytes = 1 << 20;
 constexpr Duration kDrainTime = 1s;
-
-std::string bearer_in(const std::string& authorization) {
-  constexpr absl::string_view kScheme = "bearer ";
-  if (!absl::StartsWithIgnoreCase(authorization, kScheme)) return {};
-  return std::string(absl::StripAsciiWhitespace(authorization.substr(kScheme.size())));
-}
 
 // It lives for as long as an operation on its transport, or the handler, holds it.
 class Connection final : public Exchange,
@@ -54,14 +44,18 @@ class Connection final : public Exchange,
                            });
   }
 
-  const Request& request() const override { return request_; }
+  const Request& request() const override { return reader_->request(); }
 
   std::optional<std::string> header(std::string_view name) const override {
-    std::optional<std::string> joined;
-    for (auto [field, end] = parser_->get().equal_range(name); field != end; ++field) {
-      (joined ? joined->append(", ") : joined.emplace()).append(field->value());
-    }
-    return joined;
+    return reader_->header(name);
+  }
+
+  void contain(absl::FunctionRef<void()> work) override try {
+    work();
+  } catch (const std::exception& error) {
+    fail(error.what());
+  } catch (...) {
+    fail("an unknown exception");
   }
 
   bool reserve(std::shared_ptr<Party> party) override {
@@ -75,11 +69,13 @@ class Connection final : public Exchange,
   }
 
   void respond(Response response) override {
+    if (stage_ != Stage::kHandling) return;  // The request has failed meanwhile.
     around_.roster.mark_served(*this);
-    send_whole(response, parser_->keep_alive() && !around_.roster.is_draining());
+    send_whole(response, reader_->wants_keep_alive() && !around_.roster.is_draining());
   }
 
   void begin_stream(Response start, Sent sent) override {
+    if (stage_ != Stage::kHandling) return;
     const char* framing = is_chunked() ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n";
     send(head_of(start, /*keep_alive=*/false) + framing + framed(start.body), std::move(sent));
   }
@@ -93,6 +89,8 @@ class Connection final : public Exchange,
   }
 
  private:
+  enum class Stage : std::uint8_t { kNew, kIdle, kReading, kHandling, kAnswering };
+
   void allow(Duration time) { set_deadline(net::now() + time); }
 
   void close() override {
@@ -101,43 +99,21 @@ class Connection final : public Exchange,
   }
 
   void time_out() override {
-    if (!mid_request_) return close();
+    if (stage_ != Stage::kReading) return close();
     too_slow_ = true;
     ErrorCode ignored;
     transport_.socket().cancel(ignored);
   }
 
-  [[nodiscard]] std::size_t max_request_bytes() const {
-    return around_.settings.max_header_bytes + max_body_bytes();
-  }
-  [[nodiscard]] std::size_t max_body_bytes() const {
-    return large_body_ ? around_.settings.max_large_body_bytes : around_.settings.max_body_bytes;
-  }
-
-  // Beast applies its limit as soon as it has the headers, so this looks at the bytes before it
-  // does.
-  void allow_large_body_if_due() {
-    const std::string_view path = around_.settings.large_post;
-    const std::string_view line(static_cast<const char*>(unparsed_.data().data()),
-                                unparsed_.size());
-    constexpr std::string_view kPost = "POST ";
-    if (large_body_ || path.empty() || !line.starts_with(kPost) ||
-        !line.substr(kPost.size()).starts_with(path))
-      return;
-    large_body_ = around_.roster.admit_large_body();
-    lacks_room_ = large_body_ == nullptr;
-    parser_->body_limit(max_body_bytes());
-    transport_.allow_tls_bytes(max_request_bytes() * 4 / 3);
+  void fail(std::string_view why) {
+    if (stage_ == Stage::kAnswering) return close();
+    refuse(Status::kInternalError, fmt::format("the server failed on this request: {}", why));
   }
 
   void begin_request() {
-    parser_.emplace();
-    parser_->header_limit(around_.settings.max_header_bytes);
-    parser_->body_limit(around_.settings.max_body_bytes);
-    large_body_.reset();
-    lacks_room_ = false;
-    parsed_ = 0;
-    transport_.allow_tls_bytes(max_request_bytes() * 4 / 3);
+    reader_.emplace(around_.settings.max_header_bytes, around_.settings.max_body_bytes);
+    reader_->request().peer = peer_;
+    transport_.allow_tls_bytes(reader_->max_bytes() * 4 / 3);
     parse();
   }
 
@@ -151,27 +127,36 @@ class Connection final : public Exchange,
   }
 
   void parse() {
-    if (unparsed_.size() > 0) {
-      mid_request_ = true;
-      if (std::exchange(idle_, false)) allow(around_.settings.io_timeout);
-    }
-    if (parsed_ == 0) allow_large_body_if_due();
-    ErrorCode error;
-    while (!error && !parser_->is_done() && unparsed_.size() > 0) {
-      // Beast's limits miss headers that come a line at a time, and the framing of chunks.
-      const bool in_body = parser_->is_header_done();
-      const std::size_t used = parser_->put(unparsed_.data(), error);
-      unparsed_.consume(used);
-      parsed_ += used;
-      const std::size_t size = parsed_ + (error ? unparsed_.size() : 0);
-      if (in_body && size > max_request_bytes()) error = beast::http::error::body_limit;
-      if (!in_body && size > around_.settings.max_header_bytes) {
-        error = beast::http::error::header_limit;
+    contain([this] {
+      if (const std::optional fault = reader_->read(unparsed_)) {
+        return refuse(fault->status, fault->why);
       }
+      if (reader_->has_begun() && std::exchange(stage_, Stage::kReading) == Stage::kIdle) {
+        allow(around_.settings.io_timeout);
+      }
+      if (reader_->is_body_too_large()) return seek_room();
+      if (reader_->is_done()) return dispatch();
+      reader_->take_expectation() ? invite_body() : read();
+    });
+  }
+
+  void seek_room() {
+    if (large_body_ || request().method != "POST" || around_.settings.large_post.empty() ||
+        request().path != around_.settings.large_post) {
+      return refuse(Status::kContentTooLarge,
+                    fmt::format("the body may have at most {} bytes", reader_->max_body_bytes()));
     }
-    if (error && error != beast::http::error::need_more) return refuse_for(error);
-    if (parser_->is_done()) return dispatch();
-    if (!parser_->is_header_done() || parser_->get().erase(Field::expect) == 0) return read();
+    large_body_ = around_.roster.admit_large_body();
+    if (!large_body_) {
+      return refuse(Status::kUnavailable,
+                    "too many large bodies are arriving; try again in a moment");
+    }
+    reader_->set_max_body_bytes(around_.settings.max_large_body_bytes);
+    transport_.allow_tls_bytes(reader_->max_bytes() * 4 / 3);
+    parse();
+  }
+
+  void invite_body() {
     constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
     transport_.write(asio::buffer(kContinue),
                      [self = shared_from_this()](ErrorCode failed, std::size_t) {
@@ -180,33 +165,12 @@ class Connection final : public Exchange,
   }
 
   void dispatch() {
-    auto& message = parser_->get();
-    // Beast ignores a coding that it does not know, and would read the body as the next request.
-    if (!absl::EqualsIgnoreCase(header("Transfer-Encoding").value_or("chunked"), "chunked")) {
-      return refuse(Status::kBadRequest, "Transfer-Encoding may only be chunked");
-    }
-    const auto url = message.target().starts_with('/')
-                         ? boost::urls::parse_origin_form(message.target())
-                         : boost::urls::parse_absolute_uri(message.target());
-    if (!url) {
-      return refuse(Status::kBadRequest, "the URL is malformed; percent-encode its parameters");
-    }
-    request_ = {.method = message.method_string(),
-                .path = url->path(),
-                .bearer = bearer_in(header("Authorization").value_or("")),
-                .body = std::move(message.body()),
-                .peer = peer_};
-    for (const auto& parameter : url->encoded_params()) {
-      if (!parameter.key.empty()) {
-        request_.query.emplace(parameter.key.decode(), parameter.value.decode());
-      }
-    }
-    mid_request_ = false;
+    stage_ = Stage::kHandling;
     set_deadline(kNever);
     const std::shared_ptr<void> large_body = std::move(large_body_);
     around_.handler.handle(shared_from_this());
-    message.clear();  // The next request gets the headers' memory while it is still in the cache.
-    if (large_body) std::string().swap(request_.body);  // Its answer may take hours.
+    reader_->free_headers();  // The answer may take hours.
+    if (large_body) std::string().swap(reader_->request().body);
   }
 
   void refuse_as_slow() {
@@ -214,26 +178,11 @@ class Connection final : public Exchange,
            fmt::format("the request did not arrive within {} s", around_.settings.io_timeout / 1s));
   }
 
-  void refuse_for(ErrorCode error) {
-    if (error == beast::http::error::header_limit) {
-      refuse(Status::kHeadersTooLarge, fmt::format("the URL and headers may have at most {} bytes",
-                                                   around_.settings.max_header_bytes));
-    } else if (error == beast::http::error::body_limit && lacks_room_) {
-      refuse(Status::kUnavailable, "too many large bodies are arriving; try again in a moment");
-    } else if (error == beast::http::error::body_limit) {
-      refuse(Status::kContentTooLarge,
-             fmt::format("the body may have at most {} bytes", max_body_bytes()));
-    } else {
-      refuse(Status::kBadRequest, "this is not an HTTP/1.1 request: " + error.message());
-    }
-  }
-
   void refuse(Status status, std::string_view why) {
-    mid_request_ = false;
     send_whole(around_.handler.refusal(status, why), /*keep_alive=*/false);
   }
 
-  [[nodiscard]] bool is_chunked() const { return parser_->get().version() > 10; }
+  [[nodiscard]] bool is_chunked() const { return !reader_->is_http_1_0(); }
 
   [[nodiscard]] std::string framed(std::string_view piece) const {
     if (!is_chunked() || piece.empty()) return std::string(piece);
@@ -248,7 +197,7 @@ class Connection final : public Exchange,
     const auto add = [&](std::string_view name, std::string_view value) {
       head.append(name).append(": ").append(value).append("\r\n");
     };
-    const bool is_old = parser_->get().version() <= 10;
+    const bool is_old = reader_->is_http_1_0();
     head.append(is_old ? "HTTP/1.0 " : "HTTP/1.1 ")
         .append(std::to_string(static_cast<unsigned>(response.status)))
         .append(" ")
@@ -267,22 +216,23 @@ class Connection final : public Exchange,
   void send_whole(const Response& response, bool keep_alive) {
     std::string text = head_of(response, keep_alive);
     text.append("Content-Length: ").append(std::to_string(response.body.size())).append("\r\n\r\n");
-    if (parser_->get().method() != beast::http::verb::head) text += response.body;
+    if (request().method != "HEAD") text += response.body;
     send(std::move(text), [this, keep_alive] {
       if (!keep_alive) return finish();
-      idle_ = true;
+      stage_ = Stage::kIdle;
       allow(around_.settings.idle_timeout);
       begin_request();
     });
   }
 
   void send(std::string text, Sent sent) {
+    stage_ = Stage::kAnswering;
     unsent_ = std::move(text);
     allow(around_.settings.io_timeout);
     transport_.write(asio::buffer(unsent_), [self = shared_from_this(), sent = std::move(sent)](
                                                 ErrorCode error, std::size_t) {
       self->set_deadline(kNever);
-      error ? self->close() : sent();
+      error ? self->close() : self->contain(sent);
     });
   }
 
@@ -305,15 +255,11 @@ class Connection final : public Exchange,
   Surroundings around_;
   Transport transport_;
   beast::flat_buffer unparsed_;
-  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
-  std::size_t parsed_ = 0;  // Bytes of this request.
-  bool idle_ = false;       // Between two requests.
-  bool mid_request_ = false;
+  std::optional<RequestReader> reader_;
+  Stage stage_ = Stage::kNew;
   bool too_slow_ = false;
   std::shared_ptr<void> large_body_;
-  bool lacks_room_ = false;  // For a large body.
   std::string peer_;
-  Request request_;
   std::string unsent_;
 };
 

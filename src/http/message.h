@@ -1,6 +1,8 @@
 // A request and its response, as the users of the HTTP server see them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -72,6 +74,10 @@ class Exchange {
   // also true while the server drains, so that requests with no end of their own stop.
   [[nodiscard]] virtual bool hung_up() = 0;
 
+  // Runs `work` for this request. If it throws, this connection ends, with a 500 unless a response
+  // has begun, and the server goes on. The server calls handle() in this way.
+  virtual void contain(absl::FunctionRef<void()> work) = 0;
+
   virtual void respond(Response response) = 0;
 
   // A response of unknown length. Call the next of these only once `sent` has been called.
@@ -79,5 +85,12 @@ class Exchange {
   virtual void stream(std::string_view piece, Sent sent) = 0;
   virtual void end_stream(std::string_view last) = 0;
 };
+
+// Wraps a callback that works on `exchange` after handle() has returned. See Exchange::contain().
+[[nodiscard]] auto contained(std::shared_ptr<Exchange> exchange, auto callback) {
+  return [exchange = std::move(exchange), callback = std::move(callback)](auto&&... arguments) {
+    exchange->contain([&] { callback(std::forward<decltype(arguments)>(arguments)...); });
+  };
+}
 
 }  // namespace tidelock::http

@@ -1,6 +1,7 @@
 """Malformed, oversized and slow requests get a clear refusal, and hold up nobody else."""
 
 import http.client
+import re
 import select
 import socket
 
@@ -18,6 +19,10 @@ class Refusals(WithGateway):
         response = http.client.HTTPResponse(connection)
         response.begin()
         return Answer(response)
+
+    def statuses_for(self, text: bytes) -> list[int]:
+        with self.connect(text).makefile("rb") as answers:
+            return [int(status) for status in re.findall(rb"HTTP/1.1 (\d+)", answers.read())]
 
     def request(self, line, body=b"", headers=None):
         headers = f"Content-Length: {len(body)}" if headers is None else headers
@@ -83,6 +88,29 @@ class Refusals(WithGateway):
             with self.connect(text).makefile("rb") as answers:
                 self.assertTrue(answers.read().endswith(b'may only be chunked"}\n'))
         self.assertEqual(self.call.must("list")["names"], [])
+
+    def test_a_long_trailer_ends_only_its_own_connection(self):
+        body = b"2\r\n{}\r\n0\r\nChecksum: " + b"a" * 70_000 + b"\r\n\r\n"
+        text = self.request("POST /v1/acquire-gang", body, "Transfer-Encoding: chunked")
+        answer = self.answer_on(self.connect(text))
+        self.assertEqual(answer.verdict, (413, "invalid", "not_executed"))
+        self.call.must("acquire", name="a")
+
+    def test_trailers_supply_no_headers(self):
+        body = b'd\r\n{"name": "a"}\r\n0\r\n%s\r\n\r\n'
+        head = b"POST /v1/acquire HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+        text = head + body % f"Authorization: Bearer {self.call.bearer}".encode()
+        self.assertEqual(self.answer_on(self.connect(text)).status, 401)
+        body %= b"Idempotency-Key: malformed\r\nConnection: close"
+        text = self.request("POST /v1/acquire", body, "Transfer-Encoding: chunked")
+        text += self.request("GET /v1/get?name=a", headers="Connection: close")
+        self.assertEqual(self.statuses_for(text), [200, 200])
+
+    def test_a_spare_line_ending_after_a_body_is_ignored(self):
+        first = self.request("POST /v1/acquire", b'{"name": "a"}')
+        second = self.request("GET /v1/get?name=a", headers="Connection: close")
+        self.assertEqual(self.statuses_for(first + b"\r\n" + second), [200, 200])
+        self.assertEqual(self.statuses_for(b"\r\n" * 10_000), [431])
 
     def test_slow_requests_time_out_and_displace_only_each_other(self):
         _, call = self.start_gateway("--threads", "1", "--max-connections", "16")

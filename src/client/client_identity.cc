@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "client/client.h"
+#include "leases/traits.h"
 
 namespace tidelock::client {
 namespace {
@@ -19,17 +20,6 @@ Duration ttl_in(const leases::Result& result) {
         return {};
       },
       result);
-}
-
-std::optional<leases::Handle> handle_used_by(const leases::Operation& operation) {
-  if (const auto* renew = std::get_if<leases::Renew>(&operation)) return renew->lease;
-  if (const auto* release = std::get_if<leases::Release>(&operation)) return release->handle;
-  if (const auto* transfer = std::get_if<leases::Transfer>(&operation)) return transfer->lease;
-  if (const auto* redeem = std::get_if<leases::Redeem>(&operation)) return redeem->ticket;
-  if (const auto* hand_off = std::get_if<leases::HandOff>(&operation)) return hand_off->lease;
-  if (const auto* adopt = std::get_if<leases::Adopt>(&operation)) return adopt->handle;
-  if (const auto* set = std::get_if<leases::SetValue>(&operation)) return set->lease;
-  return std::nullopt;
 }
 
 }  // namespace
@@ -50,8 +40,8 @@ void Client::send_registration(std::vector<leases::Handle> handles, Instant now)
       [this, now, handles = std::move(handles)](leases::Result&& result, Instant at) {
         const auto* failed = std::get_if<leases::Failed>(&result);
         if (failed != nullptr && failed->reason == leases::Failed::Reason::kFull) {
-          std::vector next =
-              handles.empty() ? queued_handles() : std::vector(handles.begin(), handles.end() - 1);
+          std::vector next = handles.size() <= 1 ? next_handles_to_show()
+                                                 : std::vector(handles.begin(), handles.end() - 1);
           if (!next.empty()) return send_registration(std::move(next), at);
         }
         on_registered(std::move(result), now, at);
@@ -59,13 +49,15 @@ void Client::send_registration(std::vector<leases::Handle> handles, Instant now)
       queued_.urgent.empty() ? Priority::kOrdinary : Priority::kUrgent);
 }
 
-// The newest, since the release of a lease that has ended stays queued while there is no room.
-std::vector<leases::Handle> Client::queued_handles() const {
+// The handles of the writes that were queued since this registration last looked. It takes the
+// newest, since the release of a lease that has ended stays queued while there is no room.
+std::vector<leases::Handle> Client::next_handles_to_show() {
   std::vector<leases::Handle> handles;
-  for (const Tasks* queue : {&queued_.urgent, &queued_.ordinary}) {
+  for (Tasks* queue : {&queued_.urgent, &queued_.ordinary}) {
     for (auto task = queue->rbegin(); task != queue->rend(); ++task) {
       const auto* write = std::get_if<Write>(&task->request);
-      const std::optional handle = write ? handle_used_by(write->operation) : std::nullopt;
+      if (write == nullptr || std::exchange(task->shown, true)) continue;
+      const std::optional handle = leases::traits_of(write->operation).handle;
       if (handle && handles.size() < leases::kMaxInFlight) handles.push_back(*handle);
     }
   }
@@ -87,6 +79,7 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
   for (auto next = refused.begin(); next != refused.end();) {
     const auto task = next++;
     tasks.push_back(&*task);
+    task->shown = false;
     // A queued release is always ordinary.
     if (task->persistent) queued_.ordinary.splice(queued_.ordinary.end(), refused, task);
   }

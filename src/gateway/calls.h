@@ -11,9 +11,17 @@
 namespace tidelock::gateway {
 
 struct Caller {
+  // Ask this only of a request that is waiting for others. Any other is finished and answered.
+  [[nodiscard]] bool must_stop_waiting() const {
+    return exchange->is_draining() || exchange->hung_up();
+  }
+
   std::shared_ptr<http::Exchange> exchange;
   std::shared_ptr<Pool> pool;
 };
+
+// Has the server read a large body, once a frontend has accepted the caller's key.
+void admit_large_body(Upstream& upstream, const Caller& caller);
 
 void serve_read(Upstream& upstream, const Caller& caller, const leases::Request& request);
 void serve_gang(Upstream& upstream, const Caller& caller, client::GangRequest request);

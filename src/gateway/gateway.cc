@@ -6,6 +6,7 @@
 #include "gateway/calls.h"
 #include "gateway/requests.h"
 #include "gateway/responses.h"
+#include "leases/traits.h"
 #include "net/clock.h"
 
 namespace tidelock::gateway {
@@ -19,8 +20,9 @@ constexpr Duration kReadinessPatience = 500ms;
 
 class Router final : public http::Handler {
  public:
-  Router(const config::Config& config, const client::Settings& settings, http::Loop& loop)
-      : upstream_(config, settings, loop) {}
+  Router(const config::Config& config, const client::Settings& settings, TokenFloor& floor,
+         http::Loop& loop)
+      : upstream_(config, settings, floor, loop) {}
 
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
@@ -47,6 +49,16 @@ class Router final : public http::Handler {
     }
   }
 
+  bool consider_large_body(const std::shared_ptr<http::Exchange>& exchange) override {
+    if (exchange->request().path != kAcquireGangPath) return false;
+    try {
+      admit_large_body(upstream_, {exchange, upstream_.admit(*exchange, http::Work::kNew)});
+    } catch (const Refusal& refused) {
+      exchange->respond(response_for(refused));
+    }
+    return true;
+  }
+
   // An earlier attempt with the same idempotency key need not have been too slow, or one too many.
   [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override {
     if (status == http::Status::kRequestTimeout || status >= http::Status::kInternalError) {
@@ -69,7 +81,7 @@ class Router final : public http::Handler {
 
   void read(const std::shared_ptr<http::Exchange>& exchange) {
     leases::Request request = parse_read(*exchange);
-    Caller caller{exchange, upstream_.admit(*exchange)};
+    Caller caller{exchange, upstream_.admit(*exchange, http::Work::kNew)};
     if (auto* watch = std::get_if<leases::ReadRange>(&request)) {
       return serve_watch(upstream_, std::move(caller), std::move(*watch));
     }
@@ -87,7 +99,8 @@ class Router final : public http::Handler {
     }
     Caller caller{exchange};
     try {
-      caller.pool = upstream_.admit(*exchange);
+      const bool is_upkeep = leases::traits_of(operation.operation).is_upkeep();
+      caller.pool = upstream_.admit(*exchange, is_upkeep ? http::Work::kUpkeep : http::Work::kNew);
     } catch (Refusal& refused) {
       if (idempotency) refused.outcome = Outcome::kUnknown;
       throw;
@@ -101,7 +114,7 @@ class Router final : public http::Handler {
           kInvalid,
           "this operation takes no Idempotency-Key; to retry it, send the same names again"};
     }
-    const Caller caller{exchange, upstream_.admit(*exchange)};
+    const Caller caller{exchange, upstream_.admit(*exchange, http::Work::kNew)};
     serve_gang(upstream_, caller, parse_gang(exchange->request()));
   }
 
@@ -131,10 +144,10 @@ Gateway::Gateway(const config::Config& config, const http::Listen& listen, const
     : max_connections_(make_room_for_connections(options)),
       server_(listen, {.threads = options.threads,
                        .max_connections = max_connections_,
-                       .max_header_bytes = 16 << 10,
-                       .large_post = kAcquireGangPath}) {
-  server_.start(
-      [&](http::Loop& loop) { return std::make_unique<Router>(config, options.client, loop); });
+                       .max_header_bytes = 16 << 10}) {
+  server_.start([&](http::Loop& loop) {
+    return std::make_unique<Router>(config, options.client, floor_, loop);
+  });
 }
 
 }  // namespace tidelock::gateway

@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "config/config.h"
+#include "gateway/token_floor.h"
 #include "http/server.h"
 
 namespace tidelock::gateway {
@@ -33,6 +34,7 @@ class Gateway {
 
  private:
   std::size_t max_connections_;
+  TokenFloor floor_;
   http::Server server_;
 };
 

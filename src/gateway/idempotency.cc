@@ -76,8 +76,12 @@ Idempotency::Idempotency(std::string_view header, const leases::Relay& write,
       .date = date_in(header, now),
       .request = {seal::derive(root_, "request",
                                {wire::encode(write.operation) + wire::encode(write.condition)})[0]
-                      .value},
-      .salt = {seal::random_word()}};
+                      .value}};
+}
+
+void Idempotency::derive_salt(const seal::Key& principal_secret) {
+  key_.salt = {
+      seal::derive(principal_secret, "idempotency salt", {seal::bytes_of(root_)})[0].value};
 }
 
 void Idempotency::derive_secrets(leases::LeaseOperation& operation, leases::Nonce salt) const {

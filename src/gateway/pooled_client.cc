@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kIdsKept = 16;  // Each hello has another.
 constexpr std::size_t kLargestBatch = 64;
 constexpr std::size_t kOverRatePenalty = leases::kMaxInFlight;
+constexpr std::size_t kMaxOrphans = 2048;
 constexpr Duration kEnrolInterval = 1s;
 // Anyone can forge a rejection, so a real frontend gets this long to contradict it.
 constexpr Duration kRejectionStandsAfter = 300ms;
@@ -32,12 +33,10 @@ PooledClient::~PooledClient() {
 }
 
 void PooledClient::write(leases::Operation operation, Instant now, client::ReplyHandler on_reply) {
-  const auto* relay = std::get_if<leases::Relay>(&operation);
-  if (relay != nullptr && (std::holds_alternative<leases::Renew>(relay->operation) ||
-                           std::holds_alternative<leases::Confirm>(relay->operation))) {
-    return client_.ask(std::move(operation), nopaxos::Priority::kUrgent, {}, now,
-                       counted(now, std::move(on_reply)));
-  }
+  // The client keeps a bare release until it has an answer, however many pile up. It gives up a
+  // relayed one in time, as it does any other write.
+  const auto* release = std::get_if<leases::Release>(&operation);
+  if (release != nullptr && orphans_ >= kMaxOrphans) operation = leases::Relay{*release};
   client_.write(std::move(operation), now, counted(now, std::move(on_reply)));
 }
 
@@ -76,9 +75,10 @@ void PooledClient::enrol(Instant now) {
 }
 
 std::size_t PooledClient::rank(Instant now) const {
-  if (sealed_.connection().is_over_rate(now)) return kOverRatePenalty + load();
-  const bool has_open_batch = unsent_ > 0 && unsent_ == load() && unsent_ < kLargestBatch;
-  return has_open_batch ? 0 : kIdleRank + load();
+  const std::size_t calls = awaited_ + orphans_;
+  if (sealed_.connection().is_over_rate(now)) return kOverRatePenalty + calls;
+  const bool has_open_batch = unsent_ > 0 && unsent_ == calls && unsent_ < kLargestBatch;
+  return has_open_batch ? 0 : kIdleRank + calls;
 }
 
 void PooledClient::receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now) {

@@ -45,9 +45,10 @@ class PooledClient final : private client::Link {
 
   // The lower, the sooner a new call would leave.
   [[nodiscard]] std::size_t rank(Instant now) const;
-  [[nodiscard]] std::size_t load() const { return awaited_ + orphans_; }
+  [[nodiscard]] std::size_t load() const { return awaited_; }
   [[nodiscard]] bool is_connected() const { return sealed_.channel().connected(); }
-  [[nodiscard]] bool is_registered() const { return client_.identity() != leases::ClientId{}; }
+  [[nodiscard]] leases::ClientId identity() const { return client_.identity(); }
+  [[nodiscard]] bool is_registered() const { return identity() != leases::ClientId{}; }
   [[nodiscard]] client::Connection& connection() { return sealed_.connection(); }
 
  private:

@@ -52,7 +52,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     }
     const auto go_on = [self = shared_from_this()] {
       self->upstream_.at(net::now(), [self](Instant now) {
-        if (!self->caller_.exchange->hung_up()) self->read(now);
+        if (!self->caller_.must_stop_waiting()) self->read(now);
       });
     };
     std::string events = take_in(*piece);
@@ -85,23 +85,37 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
 }  // namespace
 
+// Anybody can make up a key, and a large body costs memory and time. Any read begins the handshake.
+void admit_large_body(Upstream& upstream, const Caller& caller) {
+  const auto read_body = [caller] {
+    if (caller.exchange->read_large_body(caller.pool->party)) return;
+    caller.exchange->respond(response_for(
+        Refusal{kUnavailable, "too many large bodies are arriving; try again in a moment"}));
+  };
+  if (!caller.pool->party->is_in_group()) return read_body();
+  const Instant now = net::now();
+  PooledClient& client = upstream.client_for(*caller.pool, now);
+  const auto on_reply = [caller, &client, read_body](const client::Reply& reply) {
+    client.is_connected() ? read_body() : caller.exchange->respond(response_to_read(client, reply));
+  };
+  client.read(leases::Validate{"any", {}}, now, http::contained(caller.exchange, on_reply));
+}
+
 void serve_read(Upstream& upstream, const Caller& caller, const leases::Request& request) {
   const Instant now = net::now();
-  PooledClient* client = upstream.client_for(*caller.pool, now);
-  if (client == nullptr) return caller.exchange->respond(response_for(overloaded()));
+  PooledClient& client = upstream.client_for(*caller.pool, now);
   const auto respond =
-      http::contained(caller.exchange, [caller, client](const client::Reply& reply) {
-        caller.exchange->respond(response_to_read(*client, reply));
+      http::contained(caller.exchange, [caller, &client](const client::Reply& reply) {
+        caller.exchange->respond(response_to_read(client, reply));
       });
   const auto* list = std::get_if<leases::List>(&request);
-  list != nullptr ? client->list(*list, now, respond) : client->read(request, now, respond);
+  list != nullptr ? client.list(*list, now, respond) : client.read(request, now, respond);
 }
 
 void serve_watch(Upstream& upstream, Caller caller, leases::ReadRange range) {
   const Instant now = net::now();
-  PooledClient* client = upstream.client_for(*caller.pool, now);
-  if (client == nullptr) return caller.exchange->respond(response_for(overloaded()));
-  std::make_shared<WatchStream>(upstream, std::move(caller), *client, std::move(range))->read(now);
+  PooledClient& client = upstream.client_for(*caller.pool, now);
+  std::make_shared<WatchStream>(upstream, std::move(caller), client, std::move(range))->read(now);
 }
 
 }  // namespace tidelock::gateway

@@ -41,4 +41,11 @@ struct Refusal {
   return {kUnavailable, "the cluster gave an unexpected answer", Outcome::kUnknown};
 }
 
+[[nodiscard]] inline Refusal stale_grant() {
+  return {kStaleGrant,
+          "the cluster has issued a token that is not above an earlier one, so it has lost saved "
+          "writes; tell an operator",
+          Outcome::kUnknown};
+}
+
 }  // namespace tidelock::gateway

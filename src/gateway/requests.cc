@@ -30,7 +30,7 @@ std::uint64_t parse_decimal(std::string_view name, std::string_view text) {
 }
 
 // The members of a body, or the parameters of a URL. Reading one removes it, so that a misspelt one
-// is left over. Null means absent.
+// is left over. Null means absent, except where that would widen a write.
 class Fields {
  public:
   explicit Fields(nlohmann::json object) : object_(std::move(object)) {}
@@ -105,7 +105,15 @@ class Fields {
     return members;
   }
 
+  // Without a token, a revocation is of every holder.
+  std::optional<leases::Token> victim() {
+    refuse_null("token");
+    return ordinal<leases::Token>("token");
+  }
+
   std::optional<leases::Condition> condition() {
+    refuse_null("if_held_name");
+    refuse_null("if_held_token");
     std::optional name = optional_text("if_held_name");
     const std::optional token = ordinal<leases::Token>("if_held_token");
     if (name.has_value() != token.has_value())
@@ -116,7 +124,7 @@ class Fields {
 
   // A ticket keeps its secret, so that a lost answer does not lose the ticket.
   leases::Adopt adoption() {
-    if (object_.value("ticket", nlohmann::json()).is_null()) {
+    if (object_["ticket"].is_null()) {
       object_.erase("ticket");
       return {handle("handle", /*may_be_saved=*/true)};
     }
@@ -131,6 +139,12 @@ class Fields {
   }
 
  private:
+  // A script's look-up gives null when it finds nothing, as when the holder that it meant has left.
+  void refuse_null(const char* name) const {
+    const auto found = object_.find(name);
+    if (found != object_.end() && found->is_null()) invalid("{} must be a string, not null", name);
+  }
+
   nlohmann::json take(const char* name) {
     const auto found = object_.find(name);
     if (found == object_.end()) return {};
@@ -170,7 +184,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
      }},
     {"/v1/revoke",
      [](Fields& in) -> Posted {
-       return leases::Revoke{in.text("name"), in.ordinal<leases::Token>("token")};
+       return leases::Revoke{in.text("name"), in.victim()};
      }},
     {"/v1/revoke-waiters", [](Fields& in) -> Posted { return leases::ClearLine{in.text("name")}; }},
     {"/v1/hand-off", [](Fields& in) -> Posted { return leases::HandOff{in.handle("handle")}; }},
@@ -188,7 +202,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
      [](Fields& in) -> Posted {
        return leases::Preempt{
            {in.text("name"), {}, in.terms(), in.millis("wait_ms", leases::Limits{}.max_wait)},
-           in.ordinal<leases::Token>("token")};
+           in.victim()};
      }},
 });
 

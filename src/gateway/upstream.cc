@@ -11,17 +11,21 @@ namespace tidelock::gateway {
 namespace {
 
 constexpr std::size_t kMaxClientsInPool = 32;
+// Only new work meets this limit. Upkeep is bounded by the connections that await it.
 constexpr std::size_t kMaxClientLoad = 2048;
 // A new key costs four X25519 operations, so forged ones can take a tenth of a thread at most.
 constexpr Rate kNewKeys{.per_second = 400, .burst = 1000};
 constexpr Duration kPoolLasts = 10min;  // By then the cluster has evicted its clients.
 constexpr Duration kPoolSweepInterval = 1s;
 constexpr Duration kLongestUnread = 250us;
+constexpr Duration kLossCheckInterval = 200ms;
 
 }  // namespace
 
-Upstream::Upstream(const config::Config& config, const client::Settings& settings, http::Loop& loop)
+Upstream::Upstream(const config::Config& config, const client::Settings& settings,
+                   TokenFloor& floor, http::Loop& loop)
     : loop_(loop),
+      floor_(floor),
       group_(config.protocol.group),
       settings_(settings),
       socket_(config, {}, poller_, waker_) {
@@ -37,10 +41,13 @@ Upstream::~Upstream() {
 
 // Keys that no frontend has welcomed cost nothing to make, so together they have one share. A good
 // key that finds that share used up still gets its handshake, and its own share when it retries.
-std::shared_ptr<Pool> Upstream::admit(http::Exchange& exchange) {
+std::shared_ptr<Pool> Upstream::admit(http::Exchange& exchange, http::Work work) {
   std::shared_ptr<Pool> pool = pool_for(exchange.request().bearer);
+  if (work == http::Work::kNew && client_for(*pool, net::now()).load() >= kMaxClientLoad) {
+    throw Refusal{kUnavailable, "too many of this key's requests are waiting for the cluster"};
+  }
   PooledClient& first = pool->clients.front();
-  if (exchange.reserve(pool->party)) return pool;
+  if (exchange.reserve(pool->party, work)) return pool;
   if (first.is_connected()) {
     throw Refusal{kUnavailable, "this key has too many requests in progress at this gateway"};
   }
@@ -77,16 +84,35 @@ std::shared_ptr<Pool> Upstream::pool_for(const std::string& bearer) {
 
 // A client has one batch out at a time, and spaces its datagrams. So a call leaves at once only
 // from an idle client, or with a batch that this turn of the loop has begun.
-PooledClient* Upstream::client_for(Pool& pool, Instant now) {
+PooledClient& Upstream::client_for(Pool& pool, Instant now) {
   pool.used_at = now;
   wake();
-  if (pool.loss) return pool.loss->client->load() < kMaxClientLoad ? pool.loss->client : nullptr;
   PooledClient* best = &pool.clients.front();
   for (PooledClient& client : pool.clients) {
     if (client.is_registered() && client.rank(now) < best->rank(now)) best = &client;
   }
   if (best->is_registered() && best->rank(now) > PooledClient::kIdleRank) grow(pool, now);
-  return best->load() < kMaxClientLoad ? best : nullptr;
+  return *best;
+}
+
+void Upstream::note_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
+                         leases::ClientId identity) {
+  if (floor_.begin_loss()) await_end_of_loss(pool, witness, identity);
+}
+
+// Other threads and keys wait for this news, so it cannot be left to the witness's next caller.
+// Resolving a number that no write has used changes nothing. An identity also ends with its key.
+void Upstream::await_end_of_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
+                                 leases::ClientId identity) {
+  const auto on_reply = [this, pool, &witness, identity](const client::Reply& reply) {
+    if (witness.identity() != identity ||
+        witness.explain(reply).code.name == kUnauthenticated.name) {
+      return floor_.end_loss();
+    }
+    await_end_of_loss(pool, witness, identity);
+  };
+  at(net::now() + kLossCheckInterval,
+     [&witness, on_reply](Instant now) { witness.write(leases::Resolve{}, now, on_reply); });
 }
 
 // No call waits for the new client, or fails if the principal's quota has no room for it.

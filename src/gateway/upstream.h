@@ -14,6 +14,7 @@
 #include "base/rate_limit.h"
 #include "gateway/pooled_client.h"
 #include "gateway/reachability.h"
+#include "gateway/token_floor.h"
 #include "http/server.h"
 #include "net/inbox.h"
 
@@ -21,32 +22,30 @@ namespace tidelock::gateway {
 
 // The clients that all callers with one key share.
 struct Pool {
-  // A grant showed that the cluster has lost saved writes. Asking again drives the tokens past
-  // `highest_token`, so no grant counts until that identity ends, as all do at `accept-loss`.
-  struct Loss {
-    PooledClient* client = nullptr;  // It makes every call meanwhile.
-    leases::ClientId identity;
-  };
-
   seal::PrincipalKey key;
   std::shared_ptr<http::Party> party;
   std::list<PooledClient> clients;  // It only grows.
   Instant used_at;
-  leases::Token highest_token;  // That any of its callers was issued.
-  std::optional<Loss> loss;
 };
 
 class Upstream {
  public:
-  Upstream(const config::Config& config, const client::Settings& settings, http::Loop& loop);
+  Upstream(const config::Config& config, const client::Settings& settings, TokenFloor& floor,
+           http::Loop& loop);
   ~Upstream();
 
   // The pool for the request's key, which only the cluster can verify. Throws Refusal if the
-  // request has no key at all, or if that key has its share of the requests in progress.
-  [[nodiscard]] std::shared_ptr<Pool> admit(http::Exchange& exchange);
-  // The client for one call, which must be made at once. It lives as long as its pool. Null if all
-  // are too far behind.
-  [[nodiscard]] PooledClient* client_for(Pool& pool, Instant now);
+  // request has no key at all, or if that key has no room for more such work. This is the only
+  // limit that a request meets: none of its later steps is refused.
+  [[nodiscard]] std::shared_ptr<Pool> admit(http::Exchange& exchange, http::Work work);
+  // The client for one call, which must be made at once. It lives as long as its pool.
+  [[nodiscard]] PooledClient& client_for(Pool& pool, Instant now);
+
+  [[nodiscard]] TokenFloor& floor() { return floor_; }
+  // `witness`, of `pool`, got a stale grant under `identity`. The loss lasts until that identity
+  // ends, as all do at `accept-loss` and `restore`.
+  void note_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
+                 leases::ClientId identity);
 
   // If not, this probes, and may be true a moment later.
   [[nodiscard]] bool reaches_cluster(Instant now);
@@ -56,6 +55,8 @@ class Upstream {
 
  private:
   [[nodiscard]] std::shared_ptr<Pool> pool_for(const std::string& bearer);
+  void await_end_of_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
+                         leases::ClientId identity);
   void receive();
   void wake();
   void step();
@@ -64,6 +65,7 @@ class Upstream {
   PooledClient& add_client(Pool& pool);
 
   http::Loop& loop_;
+  TokenFloor& floor_;
   nopaxos::Group group_;
   client::Settings settings_;
   net::Inbox inbox_;
@@ -84,9 +86,5 @@ class Upstream {
   std::shared_ptr<http::Party> unchecked_keys_ = std::make_shared<http::Party>();
   std::list<std::optional<client::Timer>> jobs_;
 };
-
-[[nodiscard]] inline Refusal overloaded() {
-  return {kUnavailable, "too many of this key's requests are waiting for the cluster"};
-}
 
 }  // namespace tidelock::gateway

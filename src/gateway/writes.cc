@@ -5,6 +5,7 @@
 #include "gateway/responses.h"
 #include "leases/failures.h"
 #include "leases/relay.h"
+#include "leases/traits.h"
 #include "net/clock.h"
 #include "wire/codec.h"
 
@@ -27,13 +28,6 @@ Refusal refusal_for(leases::KeyRefused refused) {
           Outcome::kUnknown};
 }
 
-bool keeps_or_gives_up(const leases::LeaseOperation& operation) {
-  return std::holds_alternative<leases::Renew>(operation) ||
-         std::holds_alternative<leases::Release>(operation) ||
-         std::holds_alternative<leases::Transfer>(operation) ||
-         std::holds_alternative<leases::HandOff>(operation);
-}
-
 // One write or, for an acquire that waits, the writes that join the line, poll and leave it. Only
 // one of those is out at a time. Nothing is sent after the answer, so no lease is ever renewed but
 // at its holder's request.
@@ -49,6 +43,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
         idempotency_(idempotency) {}
 
   void start() {
+    if (idempotency_) idempotency_->derive_salt(caller_.pool->key.secret);
     idempotency_ ? idempotency_->derive_secrets(operation_, idempotency_->key().salt)
                  : draw_secrets(operation_);
     send(operation_, arrived_at_);
@@ -66,9 +61,11 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   // A Relay names the caller's host, and makes each acquire a contender of its own. But the client
   // has rules for a bare renewal or release, so those get one only for a key or a condition.
   void send(const leases::LeaseOperation& operation, Instant now) {
-    PooledClient* client = upstream_.client_for(*caller_.pool, now);
-    if (client == nullptr) return refuse(overloaded());
-    const bool is_relayed = idempotency_ || condition_ || !keeps_or_gives_up(operation);
+    PooledClient* client = &upstream_.client_for(*caller_.pool, now);
+    const bool may_be_bare =
+        std::holds_alternative<leases::Renew>(operation) ||
+        leases::traits_of(operation).purpose == leases::Traits::Purpose::kGivesUp;
+    const bool is_relayed = idempotency_ || condition_ || !may_be_bare;
     const std::optional key = idempotency_ ? std::optional(idempotency_->key()) : std::nullopt;
     client->write(
         is_relayed ? leases::Relay{operation, key, condition_, host_} : leases::widen(operation),
@@ -89,8 +86,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     const auto* recorded = reply.as<leases::Recorded>();
     const auto result = recorded ? wire::decode<leases::Result>(recorded->result) : std::nullopt;
     if (!result) return refuse(unexpected_answer());
-    idempotency_->derive_secrets(operation_, recorded->salt);
     replayed_ = recorded->replayed;
+    if (replayed_) idempotency_->derive_secrets(operation_, recorded->salt);
     // Another attempt may have been granted the lease at any time since the caller's first send.
     on_result(client, *result, replayed_ ? Duration{} : waited);
   }
@@ -120,11 +117,9 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (is_grant(result) && !won.empty() && is_stale(client, won.front().token)) {
       return refuse_stale(won);
     }
-    if (!won.empty()) {
-      caller_.pool->highest_token = std::max(caller_.pool->highest_token, won.back().token);
-    }
+    if (!won.empty()) upstream_.floor().raise(won.back().token);
     // Without a key, nobody can ask for these handles again.
-    if (!idempotency_ && !won.empty() && wait() > 0s && caller_.exchange->hung_up()) {
+    if (!idempotency_ && !won.empty() && (place_ || sat_out_) && caller_.exchange->hung_up()) {
       return give_back(won.front());
     }
     answer(response_for(result, won, waited));
@@ -135,7 +130,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     sat_out_ = true;
     upstream_.at(std::min(net::now() + kQuarantinePollGap, arrived_at_ + wait()),
                  later([this, quarantine](Instant now) {
-                   if (caller_.exchange->hung_up()) return;
+                   if (caller_.must_stop_waiting()) return;
                    if (now < arrived_at_ + wait()) return send(operation_, now);
                    refuse(gateway::refusal_for(quarantine));
                  }));
@@ -151,10 +146,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   }
 
   bool is_stale(PooledClient& client, leases::Token granted) {
-    std::optional<Pool::Loss>& loss = caller_.pool->loss;
-    if (loss && loss->client == &client && loss->identity != identity_) loss.reset();
-    if (!loss && !replayed_ && granted <= token_floor_) loss = {&client, identity_};
-    return loss.has_value();
+    if (!replayed_ && granted <= token_floor_) upstream_.note_loss(caller_.pool, client, identity_);
+    return upstream_.floor().has_loss();
   }
 
   // A grant with a key is left to expire. If it were given back, a retry through another gateway
@@ -163,10 +156,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     for (const leases::Handle handle : won) {
       if (!idempotency_) give_back(handle);
     }
-    answer(response_for(Refusal{kStaleGrant,
-                                "the cluster has issued a token that is not above an earlier one, "
-                                "so it has lost saved writes; tell an operator",
-                                Outcome::kUnknown}));
+    answer(response_for(stale_grant()));
   }
 
   static bool ends_a_wait(const leases::Result& result) {
@@ -185,7 +175,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   // line skips.
   void poll(Instant now) {
     notified_->connection().forget_turn(place_->token);
-    if (caller_.exchange->hung_up()) return idempotency_ ? void() : give_back(*place_);
+    if (caller_.must_stop_waiting()) return idempotency_ ? void() : give_back(*place_);
     if (now < arrived_at_ + wait()) return send(leases::Confirm{*place_}, now);
     condition_.reset();
     send(leases::Release{*place_}, now);
@@ -193,9 +183,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
 
   void give_back(leases::Handle handle) {
     const Instant now = net::now();
-    if (PooledClient* client = upstream_.client_for(*caller_.pool, now)) {
-      client->write(leases::Release{handle}, now, [](const client::Reply&) {});
-    }
+    upstream_.client_for(*caller_.pool, now)
+        .write(leases::Release{handle}, now, [](const client::Reply&) {});
   }
 
   // Unless it has the key's recorded result, the gateway cannot speak for the other attempts.
@@ -220,7 +209,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   Bytes host_;
   std::optional<Idempotency> idempotency_;
   Instant arrived_at_ = net::now();
-  leases::Token token_floor_ = caller_.pool->highest_token;
+  leases::Token token_floor_ = upstream_.floor().highest();
   leases::ClientId identity_;            // That the latest result was given to.
   bool replayed_ = false;                // The latest result is that of another attempt.
   bool sat_out_ = false;                 // An earlier write met the quarantine.

@@ -58,20 +58,30 @@ class Connection final : public Exchange,
     fail("an unknown exception");
   }
 
-  bool reserve(std::shared_ptr<Party> party) override {
-    return around_.roster.reserve(*this, std::move(party));
+  bool reserve(std::shared_ptr<Party> party, Work work) override {
+    return around_.roster.reserve(*this, std::move(party), work);
   }
 
+  bool read_large_body(std::shared_ptr<Party> party) override {
+    if (!around_.roster.large_bodies().has_room_for(*party)) return false;
+    large_body_.emplace(around_.roster.large_bodies(), std::move(party));
+    reader_->set_max_body_bytes(around_.settings.max_large_body_bytes);
+    transport_.allow_tls_bytes(reader_->max_bytes() * 4 / 3);
+    allow(around_.settings.io_timeout);
+    parse();
+    return true;
+  }
+
+  bool is_draining() const override { return around_.roster.is_draining(); }
+
   bool hung_up() override {
-    if (around_.roster.is_draining()) return true;
     pollfd asked{transport_.socket().native_handle(), POLLRDHUP, 0};
     return !transport_.socket().is_open() || ::poll(&asked, 1, 0) > 0;
   }
 
   void respond(Response response) override {
     if (stage_ != Stage::kHandling) return;  // The request has failed meanwhile.
-    around_.roster.mark_served(*this);
-    send_whole(response, reader_->wants_keep_alive() && !around_.roster.is_draining());
+    send_whole(response, reader_->is_done() && reader_->wants_keep_alive() && !is_draining());
   }
 
   void begin_stream(Response start, Sent sent) override {
@@ -89,7 +99,7 @@ class Connection final : public Exchange,
   }
 
  private:
-  enum class Stage : std::uint8_t { kNew, kIdle, kReading, kHandling, kAnswering };
+  enum class Stage : std::uint8_t { kNew, kIdle, kReading, kHandling, kAnswering, kClosing };
 
   void allow(Duration time) { set_deadline(net::now() + time); }
 
@@ -99,6 +109,11 @@ class Connection final : public Exchange,
   }
 
   void time_out() override {
+    // A write can take long though its reader never pauses, since Linux wakes a writer only once a
+    // third of the socket's buffer is free.
+    if (stage_ == Stage::kAnswering &&
+        transport_.time_since_progress() < around_.settings.io_timeout)
+      return;
     if (stage_ != Stage::kReading) return close();
     too_slow_ = true;
     ErrorCode ignored;
@@ -106,7 +121,7 @@ class Connection final : public Exchange,
   }
 
   void fail(std::string_view why) {
-    if (stage_ == Stage::kAnswering) return close();
+    if (stage_ >= Stage::kAnswering) return close();
     refuse(Status::kInternalError, fmt::format("the server failed on this request: {}", why));
   }
 
@@ -141,19 +156,11 @@ class Connection final : public Exchange,
   }
 
   void seek_room() {
-    if (large_body_ || request().method != "POST" || around_.settings.large_post.empty() ||
-        request().path != around_.settings.large_post) {
-      return refuse(Status::kContentTooLarge,
-                    fmt::format("the body may have at most {} bytes", reader_->max_body_bytes()));
-    }
-    large_body_ = around_.roster.admit_large_body();
-    if (!large_body_) {
-      return refuse(Status::kUnavailable,
-                    "too many large bodies are arriving; try again in a moment");
-    }
-    reader_->set_max_body_bytes(around_.settings.max_large_body_bytes);
-    transport_.allow_tls_bytes(reader_->max_bytes() * 4 / 3);
-    parse();
+    stage_ = Stage::kHandling;
+    set_deadline(kNever);
+    if (!large_body_ && around_.handler.consider_large_body(shared_from_this())) return;
+    refuse(Status::kContentTooLarge,
+           fmt::format("the body may have at most {} bytes", reader_->max_body_bytes()));
   }
 
   void invite_body() {
@@ -167,7 +174,8 @@ class Connection final : public Exchange,
   void dispatch() {
     stage_ = Stage::kHandling;
     set_deadline(kNever);
-    const std::shared_ptr<void> large_body = std::move(large_body_);
+    const bool large_body = large_body_.has_value();
+    large_body_.reset();
     around_.handler.handle(shared_from_this());
     reader_->free_headers();  // The answer may take hours.
     if (large_body) std::string().swap(reader_->request().body);
@@ -217,7 +225,9 @@ class Connection final : public Exchange,
     std::string text = head_of(response, keep_alive);
     text.append("Content-Length: ").append(std::to_string(response.body.size())).append("\r\n\r\n");
     if (request().method != "HEAD") text += response.body;
+    around_.roster.mark_answering(*this);
     send(std::move(text), [this, keep_alive] {
+      around_.roster.mark_served(*this);
       if (!keep_alive) return finish();
       stage_ = Stage::kIdle;
       allow(around_.settings.idle_timeout);
@@ -238,6 +248,7 @@ class Connection final : public Exchange,
 
   // Closing a socket with unread input resets the connection, which could destroy the response.
   void finish() {
+    stage_ = Stage::kClosing;
     ErrorCode ignored;
     transport_.socket().shutdown(Socket::shutdown_send, ignored);
     allow(kDrainTime);
@@ -258,7 +269,7 @@ class Connection final : public Exchange,
   std::optional<RequestReader> reader_;
   Stage stage_ = Stage::kNew;
   bool too_slow_ = false;
-  std::shared_ptr<void> large_body_;
+  std::optional<Budget::Place> large_body_;
   std::string peer_;
   std::string unsent_;
 };

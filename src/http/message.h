@@ -56,6 +56,9 @@ struct Response {
   Headers headers;
 };
 
+// Upkeep keeps or ends what earlier requests began. Some connections are kept for it.
+enum class Work : std::uint8_t { kNew, kUpkeep };
+
 // One whole request that awaits its response. Use it only on its event loop, and not after
 // respond() or end_stream(). Dropping it unanswered closes the connection.
 class Exchange {
@@ -68,11 +71,16 @@ class Exchange {
   // The values of a repeated header are joined with commas. Call it in handle().
   [[nodiscard]] virtual std::optional<std::string> header(std::string_view name) const = 0;
   // Keeps the connection from being closed for a newcomer while its answer takes time. Fails if
-  // `party` already has its share of the requests in progress. Call it in handle(), at most once.
-  [[nodiscard]] virtual bool reserve(std::shared_ptr<Party> party) = 0;
-  // Whether the client has closed its side, or its host no longer answers. Asks the kernel. It is
-  // also true while the server drains, so that requests with no end of their own stop.
+  // `party` already has its share of the requests in progress.
+  [[nodiscard]] virtual bool reserve(std::shared_ptr<Party> party, Work work) = 0;
+  // See Handler::consider_large_body(). Fails if `party` already has its share of large bodies.
+  [[nodiscard]] virtual bool read_large_body(std::shared_ptr<Party> party) = 0;
+
+  // Whether the client has closed its side, or its host no longer answers. Asks the kernel. A
+  // client that has closed only its sending side looks the same, and may still read a response.
   [[nodiscard]] virtual bool hung_up() = 0;
+  // Whether the server is about to stop. Requests with no end of their own should then end.
+  [[nodiscard]] virtual bool is_draining() const = 0;
 
   // Runs `work` for this request. If it throws, this connection ends, with a 500 unless a response
   // has begun, and the server goes on. The server calls handle() in this way.

@@ -1,41 +1,58 @@
 #include "http/roster.h"
 
 namespace tidelock::http {
+namespace {
+
+constexpr std::size_t kMostLargeBodies = 32;
+
+std::size_t kept_for_upkeep(std::size_t capacity) { return (capacity + 15) / 16; }
+
+}  // namespace
+
+Roster::Roster(std::size_t capacity)
+    : any_requests_(Room::kAnyRequest, capacity - kept_for_upkeep(capacity)),
+      upkeep_only_(Room::kUpkeepOnly, kept_for_upkeep(capacity)),
+      large_bodies_(Room::kLargeBody, kMostLargeBodies),
+      capacity_(capacity) {}
+
+std::size_t Roster::Host::size() const {
+  std::size_t size = 0;
+  for (const Seats& seats : by_rank) size += seats.size();
+  return size;
+}
 
 void Roster::add(Seat& seat) {
   if (size_ >= capacity_) displace_one();
   Host& host = hosts_[seat.host_];
   by_size_.erase({host.size(), &host});
-  host.fresh.push_back(seat);
+  host.of(Rank::kNew).push_back(seat);
   by_size_.emplace(host.size(), &host);
   ++size_;
 }
 
-// A party may have seven eighths of the seats that the other parties have left. So one alone can
-// use most of the server, and there is still room for the next.
-bool Roster::reserve(Seat& seat, std::shared_ptr<Party> party) {
-  constexpr std::size_t kBusyPerFreeSeat = 7;
+bool Roster::reserve(Seat& seat, std::shared_ptr<Party> party, Work work) {
   if (!seat.is_linked()) return false;
-  if (party->share_used() >= kBusyPerFreeSeat * (capacity_ - busy_)) return false;
+  if (seat.rank_ == Rank::kBusy) return true;
+  Budget& budget =
+      work == Work::kUpkeep && !any_requests_.has_room_for(*party) ? upkeep_only_ : any_requests_;
+  if (!budget.has_room_for(*party)) return false;
   move(seat, Rank::kBusy);
-  seat.party_ = std::move(party);
-  seat.party_->add_request();
-  ++busy_;
+  seat.place_.emplace(budget, std::move(party));
   return true;
 }
 
-void Roster::end_reservation(const Seat& seat) {
-  if (seat.rank_ != Rank::kBusy) return;
-  seat.party_->remove_request();
-  --busy_;
+// A draining thread reads the count, so it must not dip between two unfinished ranks.
+void Roster::set_rank(Seat& seat, Rank rank) {
+  seat.place_.reset();
+  if (rank >= Rank::kAnswering) ++unfinished_;
+  if (std::exchange(seat.rank_, rank) >= Rank::kAnswering) --unfinished_;
 }
 
 void Roster::move(Seat& seat, Rank rank) {
   if (!seat.is_linked()) return;
   Host& host = hosts_.at(seat.host_);
   host.of(rank).splice(host.of(rank).end(), host.of(seat.rank_), Seats::s_iterator_to(seat));
-  end_reservation(seat);
-  seat.rank_ = rank;
+  set_rank(seat, rank);
 }
 
 void Roster::remove(Seat& seat) {
@@ -44,7 +61,7 @@ void Roster::remove(Seat& seat) {
   by_size_.erase({host.size(), &host});
   host.of(seat.rank_).erase(Seats::s_iterator_to(seat));
   --size_;
-  end_reservation(seat);
+  set_rank(seat, Rank::kNew);
   if (host.size() > 0) {
     by_size_.emplace(host.size(), &host);
   } else {
@@ -56,18 +73,19 @@ void Roster::remove(Seat& seat) {
 // balancer all share a host, so those that have yet to finish a request go first.
 void Roster::displace_one() {
   for (const auto& [size, host] : by_size_) {
-    Seats& seats = host->fresh.empty() ? host->served : host->fresh;
-    if (seats.empty()) continue;
-    Seat& oldest = seats.front();
-    remove(oldest);
-    return oldest.close();
+    for (const Rank rank : {Rank::kNew, Rank::kServed, Rank::kAnswering}) {
+      if (host->of(rank).empty()) continue;
+      Seat& oldest = host->of(rank).front();
+      remove(oldest);
+      return oldest.close();
+    }
   }
 }
 
 void Roster::time_out(Instant now) {
   for (auto& [address, host] : hosts_) {
-    for (Seats* seats : {&host.fresh, &host.served, &host.busy}) {
-      for (Seat& seat : *seats) {
+    for (Seats& seats : host.by_rank) {
+      for (Seat& seat : seats) {
         if (seat.deadline_ <= now) seat.time_out();
       }
     }

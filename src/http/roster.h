@@ -2,17 +2,19 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "http/party.h"
+#include "http/message.h"
 
 namespace tidelock::http {
 
@@ -20,7 +22,7 @@ namespace tidelock::http {
 class Roster {
  public:
   // In the order in which they are displaced. A busy connection never is.
-  enum class Rank : std::uint8_t { kNew, kServed, kBusy };
+  enum class Rank : std::uint8_t { kNew, kServed, kAnswering, kBusy };
 
   class Seat : public boost::intrusive::list_base_hook<> {
    public:
@@ -38,49 +40,47 @@ class Roster {
 
     Bytes host_;
     Rank rank_ = Rank::kNew;
-    std::shared_ptr<Party> party_;  // While it is busy.
+    std::optional<Budget::Place> place_;  // While it is busy.
     Instant deadline_ = kNever;
   };
 
-  explicit Roster(std::size_t capacity) : capacity_(capacity) {}
+  explicit Roster(std::size_t capacity);
 
   void add(Seat& seat);
-  [[nodiscard]] bool reserve(Seat& seat, std::shared_ptr<Party> party);  // Makes it busy.
+  [[nodiscard]] bool reserve(Seat& seat, std::shared_ptr<Party> party,
+                             Work work);  // Makes it busy.
+  // A response that is being written takes nothing from a share, but a drain waits for it.
+  void mark_answering(Seat& seat) { move(seat, Rank::kAnswering); }
   void mark_served(Seat& seat) { move(seat, Rank::kServed); }
   void remove(Seat& seat);  // Unless it has been displaced.
   void time_out(Instant now);
 
-  // Lets one request have a large body, for as long as the result lives. Null if too many have.
-  [[nodiscard]] std::shared_ptr<void> admit_large_body() {
-    return large_bodies_.use_count() <= kMostLargeBodies ? large_bodies_ : nullptr;
-  }
+  [[nodiscard]] Budget& large_bodies() { return large_bodies_; }
 
   // Any thread may call these three.
   void drain() { draining_ = true; }
   [[nodiscard]] bool is_draining() const { return draining_; }
-  [[nodiscard]] bool is_idle() const { return busy_ == 0; }
+  [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }
 
  private:
   using Seats = boost::intrusive::list<Seat>;
   struct Host {
-    Seats fresh, served, busy;  // Each has its oldest first.
+    std::array<Seats, 4> by_rank;  // Each has its oldest first.
 
-    Seats& of(Rank rank) {
-      return rank == Rank::kNew ? fresh : rank == Rank::kBusy ? busy : served;
-    }
-    [[nodiscard]] std::size_t size() const { return fresh.size() + served.size() + busy.size(); }
+    Seats& of(Rank rank) { return by_rank[static_cast<std::size_t>(rank)]; }
+    [[nodiscard]] std::size_t size() const;
   };
 
   void move(Seat& seat, Rank rank);
-  void end_reservation(const Seat& seat);
+  void set_rank(Seat& seat, Rank rank);
   void displace_one();
 
-  static constexpr long kMostLargeBodies = 32;
-
-  std::shared_ptr<void> large_bodies_ = std::make_shared<char>();  // Its copies count them.
+  Budget any_requests_;
+  Budget upkeep_only_;
+  Budget large_bodies_;
   std::size_t capacity_;
   std::size_t size_ = 0;
-  std::atomic<std::size_t> busy_ = 0;
+  std::atomic<std::size_t> unfinished_ = 0;  // Seats that are busy or answering.
   std::atomic<bool> draining_ = false;
   std::map<Bytes, Host> hosts_;
   std::set<std::pair<std::size_t, Host*>, std::greater<>> by_size_;

@@ -31,6 +31,12 @@ class Handler {
   virtual ~Handler() = default;
 
   virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
+  // The server calls this with the head of a request whose body is over `max_body_bytes`. False
+  // refuses the body as too large. Otherwise the handler, now or later, either responds or calls
+  // read_large_body(), which leads to handle().
+  [[nodiscard]] virtual bool consider_large_body(const std::shared_ptr<Exchange>& /*exchange*/) {
+    return false;
+  }
   // Words the server's own refusal of a request that is malformed, too large, too slow or one too
   // many.
   [[nodiscard]] virtual Response refusal(Status status, std::string_view why) const = 0;
@@ -54,11 +60,9 @@ struct Settings {
   std::size_t max_connections = 256;
   std::size_t max_header_bytes = 32 << 10;
   std::size_t max_body_bytes = 16 << 10;
-  // A few requests at a time to this path may have a larger body. Any others get the usual limit.
-  std::string_view large_post{};
   std::size_t max_large_body_bytes = 1 << 20;
   // For a handshake and its first request, for each later request from its first byte, and for the
-  // client to read a response.
+  // client to take any more of a response.
   Duration io_timeout = 5s;
   Duration idle_timeout =
       2min;         // Between requests. Load balancers usually close theirs after 60 s.

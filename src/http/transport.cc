@@ -1,5 +1,6 @@
 #include "http/transport.h"
 
+#include <netinet/tcp.h>
 #include <unistd.h>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
@@ -102,6 +103,15 @@ void Transport::read_some(asio::mutable_buffer into, Done done) {
 void Transport::write(asio::const_buffer all, Done done) {
   if (tls_) return asio::async_write(*tls_, all, std::move(done));
   asio::async_write(socket(), all, std::move(done));
+}
+
+Duration Transport::time_since_progress() {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) < 0) {
+    return Duration::max();  // The socket is closed.
+  }
+  return std::chrono::milliseconds(info.tcpi_last_data_sent);
 }
 
 }  // namespace tidelock::http

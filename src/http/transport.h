@@ -53,6 +53,8 @@ class Transport {
 
   void read_some(asio::mutable_buffer into, Done done);
   void write(asio::const_buffer all, Done done);
+  // How long ago the kernel last sent data, which it does only as the peer makes room.
+  [[nodiscard]] Duration time_since_progress();
 
   [[nodiscard]] Socket& socket() { return socket_; }
 

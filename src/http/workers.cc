@@ -16,7 +16,7 @@ class Workers final : public Handler {
 
   // The exchange moves back to the loop, since only that thread may destroy it.
   void handle(std::shared_ptr<Exchange> exchange) override {
-    if (!exchange->reserve(everyone_)) {
+    if (!exchange->reserve(everyone_, Work::kNew)) {
       return exchange->respond(
           refusal(Status::kUnavailable, "this server has too many requests in progress"));
     }

@@ -6,6 +6,7 @@ import json
 import os
 import re
 import signal
+import socket
 import time
 import urllib.parse
 import uuid
@@ -47,6 +48,11 @@ def schema_of(part):
 
 def new_key():
     return f"{int(time.time())}-{uuid.uuid4()}"
+
+
+def refuses_connections(address):
+    with socket.socket() as probe:
+        return probe.connect_ex(address) != 0
 
 
 def has_stopped(pid):

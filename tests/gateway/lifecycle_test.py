@@ -2,18 +2,12 @@
 
 import os
 import shutil
-import socket
 import ssl
 import subprocess
 from unittest import mock
 
-from calling import LONG, Answer, WithGateway, new_key
+from calling import LONG, Answer, Caller, WithGateway, new_key, refuses_connections
 from running import eventually, get
-
-
-def refuses_connections(address):
-    with socket.socket() as probe:
-        return probe.connect_ex(address) != 0
 
 
 def roll_back(folder, copy):
@@ -111,3 +105,25 @@ class RolledBack(WithGateway):
             self.acquire(name)
         self.drive_tokens_past(lost["token"])
         eventually(lambda: call("acquire", name="lost").status == 200)
+
+    def test_the_floor_and_the_loss_are_those_of_every_thread_and_key(self) -> None:
+        self.caller_for("other", "--hold", "")
+        self.put_tokens_ahead_of_the_date()
+        self.restart_cluster(shutil.copytree, "early")
+        _, call = self.start_gateway("--threads", "4", "--timeout", "50s")
+        other = Caller(call.url, self.folder / "other.key")
+        for _ in range(20):
+            lost = call.must("acquire", name="lost", ttl_ms=LONG, limit=1000)
+        self.restart_cluster(roll_back, "early")
+
+        key, terms = new_key(), {"name": "lost", "ttl_ms": LONG, "limit": 1000}
+        for caller in [other] * 8 + [call] * 8:  # The threads take connections in turn.
+            # Each thread gives a 503 when it finds that the roll-back has taken its identity.
+            answers = (caller("acquire", key, **terms) for _ in range(100))
+            answer = next(each for each in answers if each.status != 503)
+            self.assertEqual(answer.verdict, (409, "stale_grant", "unknown"))
+
+        # The loss ends with the identity that saw it, though that key makes no more calls.
+        self.restart_cluster(roll_back, "early")
+        self.drive_tokens_past(lost["token"])
+        eventually(lambda: call("acquire", name="again", limit=1000).status == 200)

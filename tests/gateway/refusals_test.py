@@ -79,6 +79,17 @@ class Refusals(WithGateway):
                 self.assertIn(words, answer["error"])
         self.assertEqual(self.call.must("list")["names"], [])
 
+    def test_null_is_refused_where_an_absent_field_would_widen_a_write(self) -> None:
+        admin = self.caller_for("admin", "--admin", "")
+        held = admin.must("acquire", name="a", ttl_ms=LONG)
+        for answer in (
+            admin("revoke", name="a", token=None),
+            admin("preempt", name="a", token=None, wait_ms=1),
+            admin("release", handle=held["handle"], if_held_name=None, if_held_token=None),
+        ):
+            self.assertEqual(answer.verdict, (400, "invalid", "not_executed"))
+        admin.must("renew", handle=held["handle"])
+
     def test_a_body_in_an_unknown_coding_is_not_run_as_the_next_request(self):
         body = self.request(
             "POST /v1/acquire", b'{"name": "a"}', "Content-Length: 13\r\nConnection: close"
@@ -89,14 +100,14 @@ class Refusals(WithGateway):
                 self.assertTrue(answers.read().endswith(b'may only be chunked"}\n'))
         self.assertEqual(self.call.must("list")["names"], [])
 
-    def test_a_long_trailer_ends_only_its_own_connection(self):
+    def test_a_long_trailer_ends_only_its_own_connection(self) -> None:
         body = b"2\r\n{}\r\n0\r\nChecksum: " + b"a" * 70_000 + b"\r\n\r\n"
         text = self.request("POST /v1/acquire-gang", body, "Transfer-Encoding: chunked")
         answer = self.answer_on(self.connect(text))
         self.assertEqual(answer.verdict, (413, "invalid", "not_executed"))
         self.call.must("acquire", name="a")
 
-    def test_trailers_supply_no_headers(self):
+    def test_trailers_supply_no_headers(self) -> None:
         body = b'd\r\n{"name": "a"}\r\n0\r\n%s\r\n\r\n'
         head = b"POST /v1/acquire HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
         text = head + body % f"Authorization: Bearer {self.call.bearer}".encode()
@@ -106,7 +117,7 @@ class Refusals(WithGateway):
         text += self.request("GET /v1/get?name=a", headers="Connection: close")
         self.assertEqual(self.statuses_for(text), [200, 200])
 
-    def test_a_spare_line_ending_after_a_body_is_ignored(self):
+    def test_a_spare_line_ending_after_a_body_is_ignored(self) -> None:
         first = self.request("POST /v1/acquire", b'{"name": "a"}')
         second = self.request("GET /v1/get?name=a", headers="Connection: close")
         self.assertEqual(self.statuses_for(first + b"\r\n" + second), [200, 200])

@@ -1,10 +1,14 @@
 """Idempotency keys, and what the gateway says when it cannot know."""
 
+import json
+import re
 import struct
+import subprocess
 import time
+import unittest
 
 from calling import LONG, Caller, WithGateway, new_key
-from running import eventually
+from running import ROOT, eventually
 
 
 class Keys(WithGateway):
@@ -119,3 +123,51 @@ class Keys(WithGateway):
         eventually(lambda: unused("acquire", key, name="keyed", ttl_ms=LONG).status == 200)
         self.assertEqual(self.call.must("get", name="unsent")["holders"], [])
         eventually(lambda: self.call("acquire", name="sent").status == 200)  # It was given back.
+
+    def test_the_manuals_example_prints_one_grant_though_its_first_attempts_fail(self) -> None:
+        process, down = self.start_gateway()
+        process.terminate()
+        process.wait(60)
+        blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/gateway.md").read_text(), re.S)
+        script = blocks[0].partition("lease=")[0] + next(b for b in blocks if "Idempotency" in b)
+        script = script.replace("http://127.0.0.1:7481/", down.url)
+        script = script.replace("local/client.key", "notepad.key")
+        (self.folder / "notepad.key").write_bytes(f"{down.bearer}\r\n".encode("utf-8-sig"))
+        example = self.spawn("-ec", script, program="bash", stdout=subprocess.PIPE)
+        eventually(lambda: "connect" in (self.folder / "-ec.log").read_text())
+        with self.paused("replicas"):
+            self.spawn("gateway", "--listen", "{}:{}".format(*down.address), "--timeout", "500ms")
+            eventually(lambda: (self.folder / "lease.json").exists())
+        self.call.must("release", handle=json.loads(example.stdout.read())["handle"])
+
+
+class NewCluster(WithGateway):
+    """The cluster grants nothing until the test ends its pause."""
+
+    def must(self, *words: str) -> str:
+        return super().must(*(word for word in words if word != "--first"))
+
+    def await_answer(self, path: str, status: int, bearer: str | None = None) -> None:
+        eventually(lambda: "is new" in self.tidelock("acquire", "probe").stderr)
+
+    def test_a_wait_that_is_retried_after_the_pause_gets_a_handle_that_works(self) -> None:
+        key, terms = new_key(), {"name": "a", "ttl_ms": LONG, "wait_ms": 1}
+        self.assertIn("is new", self.call("acquire", key, **terms)["error"])
+        self.must("shorten-wait", "--longest-ttl", "100ms")
+        eventually(lambda: self.call("acquire", name="probe").status == 200)
+        lease, replay = (self.call.must("acquire", key, **terms) for _ in range(2))
+        self.assertEqual(lease["handle"], replay["handle"])
+        self.call.must("renew", handle=lease["handle"])
+
+
+class RefusedPreemption(WithGateway):
+    def setUp(self) -> None:
+        super().setUp()
+        admin, key = self.caller_for("admin", "--admin", ""), new_key()
+        terms = {"name": "a", "if_held_name": "scheduler", "if_held_token": "5"}
+        self.first, self.retry = (admin("preempt", key, **terms) for _ in range(2))
+        self.assertEqual(self.first.verdict, (412, "condition_failed", "not_executed"))
+
+    @unittest.expectedFailure  # A known issue: a receipt does not say whether anybody was revoked.
+    def test_the_retry_of_a_refused_preemption_gets_the_first_outcome(self) -> None:
+        self.assertEqual(self.retry.verdict, self.first.verdict)

@@ -65,6 +65,32 @@ TEST_F(Relayed, AKeyedWaitGoesOnThroughThePauseOfANewCluster) {
   EXPECT_EQ(recorded_as<Failed>(user.write(tries)).reason, Reason::kFull);
 }
 
+// Two attempts have different salts only if their principal's key was rotated between them.
+TEST_F(Relayed, AReceiptHasTheSaltOfTheAttemptThatRan) {
+  Service paused({.grants_from = 1s});
+  paused.machine.configure(first_config(support::with_long_leases({})));
+  User user(paused);
+  Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
+  ASSERT_EQ(recorded_as<Failed>(user.write(waits)).reason, Reason::kFull);
+  paused.pass(1s);
+  waits.key->salt = {99};
+  ASSERT_EQ(recorded_as<Granted>(user.write(waits)).ttl, 10s);
+  const bool replay_has_its_salt = as<Recorded>(user.write(waits)).salt == waits.key->salt;
+  KNOWN_ISSUE(replay_has_its_salt);
+}
+
+TEST_F(Relayed, AWaitThatMovesToAnotherGatewayIsToldOfItsTurn) {
+  const Handle held = cat.hold("a", {1min});
+  const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
+  const Token place = recorded_as<Queued>(ada.write(waits)).place;
+  ASSERT_EQ(recorded_as<Queued>(bob.write(waits)).place, place);
+  ASSERT_EQ(recorded_as<Queued>(bob.write(Relay{Confirm{{place, {1}}}, waits.key})).place, place);
+  cat.release(held);
+  ASSERT_THAT(service.take_called(), ElementsAre(place));
+  const bool is_told = service.outputs.called_connections.back() == bob.caller.connection;
+  KNOWN_ISSUE(is_told);
+}
+
 TEST_F(Relayed, AKeyRunsOnceWhicheverClientSendsIt) {
   IdempotencyKey key = key_numbered(1);
   const auto first = as<Recorded>(share(ada, key));

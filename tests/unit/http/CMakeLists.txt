@@ -1,0 +1,1 @@
+tidelock_test(http tidelock_http)

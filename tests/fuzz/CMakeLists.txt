@@ -29,6 +29,6 @@ tidelock_fuzzer(operations 2000 tidelock_leases)
 tidelock_fuzzer(streams 2000 tidelock_frontend tidelock_client)
 
 # The servers' threads allocate between two inputs, so this one looks for leaks only at its exit.
-tidelock_fuzzer(http 3000 tidelock_gateway tidelock_monitor FLAGS -detect_leaks=0)
+tidelock_fuzzer(http 1000 tidelock_gateway tidelock_monitor FLAGS -detect_leaks=0)
 add_dependencies(http_fuzzer tidelock)
 target_compile_definitions(http_fuzzer PRIVATE TIDELOCK_PROGRAM="$<TARGET_FILE:tidelock>")

@@ -75,16 +75,17 @@ inline bool one_in(int count, Input& input) {
   return input.ConsumeIntegralInRange(1, count) == count;
 }
 
-// Each of the servers' limits, and of Beast's, is a power of two, up to 1 MiB.
+// These are the servers' limits and Beast's. A size may also lie well between two of them.
 inline std::size_t size_near_a_limit(Input& input) {
-  const int power = 1 << input.ConsumeIntegralInRange(0, 20);
-  return std::max(0, power + input.ConsumeIntegralInRange(-400, 100));
+  const int limit = input.PickValueInArray(
+      {0, 256, 2 << 10, 4 << 10, 16 << 10, 32 << 10, 64 << 10, 80 << 10, 100 << 10, 1 << 20});
+  return std::max(0, limit + input.ConsumeIntegralInRange(-400, 100));
 }
 
 inline Bytes repeated(ByteView run, std::size_t size) {
-  Bytes text;
-  while (!run.empty() && text.size() < size) text += run;
-  return text;
+  Bytes text(run);
+  while (!text.empty() && text.size() < size) text += text;
+  return text.substr(0, size);
 }
 
 inline Bytes mangled(Bytes text, Input& input) {
@@ -116,7 +117,7 @@ inline Bytes make_body(const Sample& sample, const Site& site, Input& input) {
 // Lines for the head or the trailers, which leave the framing alone.
 inline Bytes make_fields(Input& input) {
   Bytes lines;
-  while (one_in(3, input) && lines.size() < (1 << 20)) {
+  while (input.ConsumeBool() && lines.size() < (1 << 20)) {
     switch (input.ConsumeIntegralInRange(0, 4)) {
       case 0:
         lines += fmt::format("Long: {}\r\n", Bytes(size_near_a_limit(input), 'v'));
@@ -159,6 +160,8 @@ inline HttpRequest make_request(const Site& site, Input& input) {
   // The gateway's first sample is its only path for large bodies, so that comes up most often.
   const std::size_t last = one_in(4, input) ? 0 : site.samples.size() - 1;
   const Sample& sample = site.samples[input.ConsumeIntegralInRange<std::size_t>(0, last)];
+  const bool is_chunked = input.ConsumeBool();
+  const Bytes trailers = is_chunked ? make_fields(input) : "";
   const Bytes body = sample.fields.empty() ? "" : make_body(sample, site, input);
   const Bytes authorization = fmt::format("Authorization: Bearer {}\r\n", site.bearer);
   const bool has_key = !one_in(4, input);
@@ -173,10 +176,10 @@ inline HttpRequest make_request(const Site& site, Input& input) {
   text += maybe_mangled(Bytes(sample.target));
   text += one_in(16, input) ? " HTTP/1.0\r\n" : " HTTP/1.1\r\n";
   if (has_key) text += maybe_mangled(authorization);
-  text += maybe_mangled(make_fields(input));
-  if (input.ConsumeBool()) {
+  text += maybe_mangled(input.ConsumeBool() ? make_fields(input) : "");
+  if (is_chunked) {
     text += "Transfer-Encoding: chunked\r\n\r\n" + maybe_mangled(in_chunks(body, input));
-    text += make_fields(input) + (has_key ? "" : authorization) + "\r\n";
+    text += trailers + (has_key ? "" : authorization) + "\r\n";
   } else {
     text += fmt::format("Content-Length: {}\r\n\r\n{}", body.size(), body);
   }

@@ -84,3 +84,11 @@ These did not fail again, so we changed nothing:
 - The three upgrade trials passed once while they shared four cores. `handover` and `failover` still survey once, and the released program's always will.
 - `Planted.*` passed once under load and once with stalls. Its leases last 500 ms, so a latency of 375 ms leaves a wrong renewal almost no time to show.
 - `faults.retried_commands` passed 13 times. In its one failure a stopped replica vanished as the launching shell exited. That fits the SIGHUP that the kernel sends to an orphaned process group, but we did not prove it.
+
+## The three that were left
+
+| test | cause | fix |
+|---|---|---|
+| `rolling_upgrade` | A bug in the product: [`handover` and `failover` surveyed once](bugs/commands-in-an-election.md). | They wait for the election. |
+| `Planted.*` | The guess above was wrong. With `delay_ms` at 50 or 95 the wrong renewal showed as well as ever. But at 50 four other tests failed, among them the extra hour: the bench excuses a late expiry while no answer comes within 250 ms. | Their workloads and checks are unchanged. They run in the last stage, with eight cores each, and no longer among ten other clusters. |
+| `faults.retried_commands` | The lab's servers shared the launcher's process group. A paused process there did get SIGHUP when we made the launching shell exit. | Each server has a process group of its own. |

@@ -70,14 +70,19 @@ FileWriter::FileWriter(Path directory) : directory_(std::move(directory)) {
   net::require(locked, "lock " + directory_.string());
 }
 
-void FileWriter::begin_file() {
+void FileWriter::begin_file(std::string_view first_line) {
   if (file_.get() >= 0) sync();
   const std::vector numbers = file_numbers(directory_);
   number_ = std::max(number_, numbers.empty() ? 0 : numbers.back()) + 1;
   size_ = 0;
+  const Path draft = directory_ / ".audit-draft";
+  ::unlink(draft.c_str());
+  file_ = {::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640),
+           "make " + draft.string()};
+  append(first_line);
+  sync();
   const Path path = file_path(directory_, number_);
-  file_ = {::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640),
-           "make " + path.string()};
+  net::require(::rename(draft.c_str(), path.c_str()), "make " + path.string());
   net::require(::fsync(locked_.get()), "sync " + directory_.string());
 }
 

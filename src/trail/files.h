@@ -27,7 +27,9 @@ class FileWriter {
  public:
   explicit FileWriter(Path directory);
 
-  void begin_file();  // Numbered after all others.
+  // Numbered after all others. It gets its name only once `first_line` is on the disk, so that the
+  // newest file always says where the trail stands.
+  void begin_file(std::string_view first_line);
   void append(std::string_view lines);
   void sync();
   // Deletes the oldest files until the rest fit in `bytes`, but none from `first_kept` on.

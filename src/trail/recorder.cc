@@ -167,9 +167,8 @@ void Recorder::mark(std::string_view kind, WallTime gap_from) {
 }
 
 void Recorder::begin_file() {
-  files_.begin_file();
   mark(kFileBegins);
-  flush();
+  files_.begin_file(std::exchange(lines_, {}));
   // With no whole listing, as after a gap, any earlier file may go.
   const std::uint64_t unfinished = listing_ ? listing_->first_file : files_.number();
   files_.trim(retention_.total_bytes,

@@ -39,3 +39,15 @@ class Audit(Running):
         for sample in ('lease_revocations_total{cluster_id="fleet"} 1', 'lease_grants_total{cluster_id="fleet"} 2',
                        'quota_used{cluster_id="fleet",principal="runners",quota="leases"} 1'):
             eventually(lambda sample=sample: sample in self.await_answer("metrics", 200, self.operator))
+
+    def test_the_recorder_sits_out_a_refusal_of_its_key(self):
+        self.must("add-principal", "auditor", "auditor.key", "--read", "", "--timeout", "60s")
+        audit = self.spawn("audit", "trail", "--key", "auditor.key", stdout=subprocess.PIPE)
+        self.assertIn(b"recording", audit.stdout.readline())
+        self.must("rotate-principal", "auditor", "next.key", "--grace", "0s", "--timeout", "60s")
+        eventually((self.folder / "audit.log").read_text)
+        self.acquire("machine/7")
+        (self.folder / "next.key").rename(self.folder / "auditor.key")
+        file = self.folder / "trail" / "audit-00000001.jsonl"
+        eventually(lambda: audit.poll() is not None or "machine/7" in file.read_text())
+        self.assertIsNone(audit.poll())

@@ -100,16 +100,18 @@ struct Audit {
     trail::Recorder recorder(source, directory, prefix,
                              {std::min(trail::Retention{}.file_bytes, keep / 16), keep});
     bool is_announced = false;
-    for (bool in_outage = false; !doorbell.wait(net::now());) {
+    for (bool in_outage = false; !doorbell.wait(net::now() + (in_outage ? 200ms : 0ms));) {
       const std::uint64_t gaps = recorder.gaps();
       const std::optional<Failure> failure = recorder.step();
       if (recorder.gaps() > gaps)
         warn("tidelock: the cluster no longer has what came next; the gap is marked\n");
-      if (failure && failure->code != Failure::Code::kNotExecuted) {
+      // A refusal at the start is a mistake. A later one can pass, as when `accept-loss` has
+      // suspended the key, and an exit would leave the rest unrecorded.
+      if (failure && !is_announced && failure->code != Failure::Code::kNotExecuted) {
         recorder.finish();
         return report(options, *failure);
       }
-      if (failure && !in_outage) warn("tidelock: the cluster is not answering; still trying\n");
+      if (failure && !in_outage) warn("tidelock: {}; still trying\n", failure->message);
       in_outage = failure.has_value();
       if (recorder.caught_up() && !std::exchange(is_announced, true)) {
         print(options, {{"revision", recorder.progress().revision}, {"recording", directory}});

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <random>
@@ -274,6 +276,27 @@ TEST_F(Trail, HasEachActionOnceAndMarksThoseThatItMissed) {
   act(4);  // Another cluster's.
   EXPECT_EQ(lines_with("gap_in_actions").size(), 2);
   EXPECT_EQ(lines_with("set-limit").size(), 4);
+}
+
+TEST_F(Trail, GoesOnFromItsNewestFileThoughAStartFoundTheDiskFull) {
+  restart();
+  catch_up();
+  restart();
+  const auto step_on_a_full_disk = [&] {
+    const rlimit no_bytes{};
+    ::setrlimit(RLIMIT_FSIZE, &no_bytes);
+    std::signal(SIGXFSZ, [](int) { std::_Exit(ENOSPC); });
+    std::ignore = recorder->step();
+  };
+  EXPECT_EXIT(step_on_a_full_disk(), testing::ExitedWithCode(ENOSPC), "");
+  cluster.flip("m");
+  cluster.flip("m");
+  while (file_numbers(directory).size() > 1)
+    remove(file_path(directory, file_numbers(directory)[0]));
+
+  restart();
+  catch_up();
+  EXPECT_EQ(lines_with(R"("change":)").size(), 2);
 }
 
 TEST_F(Trail, KeepsAnyNameAndValueAsText) {

@@ -1,6 +1,8 @@
 // A request and its response, as the users of the HTTP server see them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -54,6 +56,9 @@ struct Response {
   Headers headers;
 };
 
+// Upkeep keeps or ends what earlier requests began. Some connections are kept for it.
+enum class Work : std::uint8_t { kNew, kUpkeep };
+
 // One whole request that awaits its response. Use it only on its event loop, and not after
 // respond() or end_stream(). Dropping it unanswered closes the connection.
 class Exchange {
@@ -66,11 +71,20 @@ class Exchange {
   // The values of a repeated header are joined with commas. Call it in handle().
   [[nodiscard]] virtual std::optional<std::string> header(std::string_view name) const = 0;
   // Keeps the connection from being closed for a newcomer while its answer takes time. Fails if
-  // `party` already has its share of the requests in progress. Call it in handle(), at most once.
-  [[nodiscard]] virtual bool reserve(std::shared_ptr<Party> party) = 0;
-  // Whether the client has closed its side, or its host no longer answers. Asks the kernel. It is
-  // also true while the server drains, so that requests with no end of their own stop.
+  // `party` already has its share of the requests in progress.
+  [[nodiscard]] virtual bool reserve(std::shared_ptr<Party> party, Work work) = 0;
+  // See Handler::consider_large_body(). Fails if `party` already has its share of large bodies.
+  [[nodiscard]] virtual bool read_large_body(std::shared_ptr<Party> party) = 0;
+
+  // Whether the client has closed its side, or its host no longer answers. Asks the kernel. A
+  // client that has closed only its sending side looks the same, and may still read a response.
   [[nodiscard]] virtual bool hung_up() = 0;
+  // Whether the server is about to stop. Requests with no end of their own should then end.
+  [[nodiscard]] virtual bool is_draining() const = 0;
+
+  // Runs `work` for this request. If it throws, this connection ends, with a 500 unless a response
+  // has begun, and the server goes on. The server calls handle() in this way.
+  virtual void contain(absl::FunctionRef<void()> work) = 0;
 
   virtual void respond(Response response) = 0;
 
@@ -79,5 +93,12 @@ class Exchange {
   virtual void stream(std::string_view piece, Sent sent) = 0;
   virtual void end_stream(std::string_view last) = 0;
 };
+
+// Wraps a callback that works on `exchange` after handle() has returned. See Exchange::contain().
+[[nodiscard]] auto contained(std::shared_ptr<Exchange> exchange, auto callback) {
+  return [exchange = std::move(exchange), callback = std::move(callback)](auto&&... arguments) {
+    exchange->contain([&] { callback(std::forward<decltype(arguments)>(arguments)...); });
+  };
+}
 
 }  // namespace tidelock::http

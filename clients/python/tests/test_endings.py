@@ -6,6 +6,7 @@ The doubts are real. The cases mostly sleep, so they run together, each with a l
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -40,12 +41,17 @@ class FenceSpy:
     """A real fence would kill the tests. test_fence.py has those."""
 
     def __init__(self, lease: AsyncLease | Lease) -> None:
-        self._real, self.up = lease._native, True
+        self._real, self.lowered_at = lease._native, math.inf
         lease._native = self  # type: ignore[assignment]
 
     def __getattr__(self, name: str) -> Any:
-        self.up = self.up and name != "lower_fence"
+        if name == "lower_fence":
+            self.lowered_at = min(self.lowered_at, now())
         return getattr(self._real, name)
+
+    @property
+    def up(self) -> bool:
+        return self.lowered_at == math.inf
 
 
 def stall_until_doubt(lease: AsyncLease | Lease, cause: str) -> None:
@@ -133,7 +139,8 @@ async def play(case: Case, name: str, judge: Client) -> bool:
             is_closed = case.ending == "close-a-generator" and case.doubted != "outer"
             assert raised is (None if is_closed else own_error or errors.InDoubtError)
             if case.ending not in GIVING_UP:
-                assert fence.up or (case.cause == "is-taken-away" and lease is doubted)
+                fence_fires = fence.lowered_at >= lease._until
+                assert fence_fires or (case.cause == "is-taken-away" and lease is doubted)
                 assert not lease._disposed_of
                 assert holders or now() >= lease._until
         task = asyncio.current_task()
@@ -153,9 +160,10 @@ def judge() -> Iterator[Client]:
 
 
 @pytest.fixture(scope="module")
-def outcomes(judge: Client) -> Iterator[dict[tuple[str, ...], Future[None]]]:
+def outcomes(judge: Client) -> dict[tuple[str, ...], Future[None]]:
+    """All end before the first test, since pytest changes the environment that they read."""
     with ThreadPoolExecutor(40) as pool:
-        yield {
+        return {
             **{case: pool.submit(run_blocking, *case, judge) for case in BLOCKING_CASES},
             **{case: pool.submit(run, case, judge) for case in CASES},
         }

@@ -10,7 +10,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
@@ -201,10 +201,13 @@ def _exit_code(program: Program) -> int | None:
 
 
 @pytest.fixture(scope="module")
-def exits() -> Iterator[Exits]:
-    """The programs mostly sleep, so they run together."""
+def exits() -> Exits:
+    """The programs mostly sleep, so they run together.
+
+    All end before the first test, since pytest changes the environment that `exec` reads.
+    """
     with ThreadPoolExecutor(7) as pool:
-        yield {program: pool.submit(_exit_code, program) for program in KILLED + SPARED}
+        return {program: pool.submit(_exit_code, program) for program in KILLED + SPARED}
 
 
 @pytest.mark.parametrize("program", KILLED)

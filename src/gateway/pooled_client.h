@@ -50,6 +50,9 @@ class PooledClient final : private client::Link {
   [[nodiscard]] leases::ClientId identity() const { return client_.identity(); }
   [[nodiscard]] bool is_registered() const { return identity() != leases::ClientId{}; }
   [[nodiscard]] client::Connection& connection() { return sealed_.connection(); }
+  // For keep-alives. Call wake() after anything that sets one of the client's timers.
+  [[nodiscard]] client::Client& client() { return client_; }
+  void wake(Instant now) { due_.set(now); }
 
  private:
   void send(const nopaxos::Endpoint& to, ByteView datagram) override;

@@ -254,10 +254,17 @@ nlohmann::json parse_body(const std::string& body) try {
   // The parser keeps only the last of two like fields. With a callback, it takes quadratic time for
   // an array of objects.
   using Event = nlohmann::json::parse_event_t;
+  // No valid body is near these limits, which keep a large one from holding up its thread.
+  constexpr std::size_t kMostFields = 64;
+  constexpr std::size_t kMostEvents = 2 * leases::kMaxGang;
   std::size_t members = 0;
+  std::size_t events = 0;
   const auto count_members = [&](int depth, Event event, auto&) {
     if (event == Event::object_start && depth > 0) invalid("no field may hold a JSON object");
-    if (event == Event::key) ++members;
+    if (event == Event::key && ++members > kMostFields) invalid("the body has too many fields");
+    if (++events > kMostEvents) {
+      invalid("the body has too many values; a gang may have at most {} names", leases::kMaxGang);
+    }
     return true;
   };
   nlohmann::json json = nlohmann::json::parse(body, count_members);

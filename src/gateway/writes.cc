@@ -2,6 +2,7 @@
 
 #include "client/handles.h"
 #include "gateway/calls.h"
+#include "gateway/place.h"
 #include "gateway/responses.h"
 #include "leases/failures.h"
 #include "leases/relay.h"
@@ -12,9 +13,8 @@
 namespace tidelock::gateway {
 namespace {
 
-// As "Waiting" in docs/protocol.md says.
-constexpr Duration kShortestPollGap = 200ms;
-constexpr Duration kPollGapPerWaiterAhead = 2ms;
+// Only a Confirm checks a wait's condition, and keeps its idempotency key on record.
+constexpr Duration kConfirmInterval = 10s;
 constexpr Duration kQuarantinePollGap = 1s;
 
 Refusal refusal_for(leases::KeyRefused refused) {
@@ -75,7 +75,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   void on_reply(PooledClient& client, const client::Reply& reply) {
     if (reply.outcome != client::Outcome::kDone) return refuse(client.explain(reply));
     identity_ = reply.client;
-    const Duration waited = place_ || sat_out_ ? reply.first_sent - arrived_at_ : Duration{};
+    asked_at_ = reply.first_sent;
+    const Duration waited = has_waited_ ? reply.first_sent - arrived_at_ : Duration{};
     if (!idempotency_) return on_result(client, *reply.result, waited);
 
     if (const auto* refused = reply.as<leases::KeyRefused>()) {
@@ -95,10 +96,11 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   void on_result(PooledClient& client, const leases::Result& result, Duration waited) {
     const client::Handles won = client::handles_won(leases::widen(operation_), result);
     if (const auto* queued = std::get_if<leases::Queued>(&result); queued && !won.empty()) {
-      if (!std::exchange(place_, won.front())) notified_ = &client;
-      return poll_after(replayed_
-                            ? Duration{}
-                            : std::max(kShortestPollGap, queued->ahead * kPollGapPerWaiterAhead));
+      if (!place_) place_.emplace(upstream_, caller_, won.front(), replayed_ ? nullptr : &client);
+      has_waited_ = true;
+      const Instant confirm_at = net::now() + (replayed_ ? 0s : kConfirmInterval);
+      return place_->sleep(queued->ahead, asked_at_, std::min(confirm_at, arrived_at_ + wait()),
+                           later([this, place = won.front()](Instant now) { poll(place, now); }));
     }
     if (const auto* failed = std::get_if<leases::Failed>(&result);
         failed != nullptr && wait() > 0s && leases::is_quarantined(*failed)) {
@@ -108,6 +110,10 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     const bool half_done =
         std::holds_alternative<leases::Preempt>(operation_) && (place_ || replayed_);
     if (wait() > 0s && ends_a_wait(result)) {
+      if (may_join_again()) {
+        place_.reset();
+        return send(operation_, net::now());
+      }
       return answer(response_for(Refusal{kBusy, "the wait ended before the name was free",
                                          half_done ? Outcome::kUnknown : Outcome::kNotExecuted}));
     }
@@ -119,7 +125,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     }
     if (!won.empty()) upstream_.floor().raise(won.back().token);
     // Without a key, nobody can ask for these handles again.
-    if (!idempotency_ && !won.empty() && (place_ || sat_out_) && caller_.exchange->hung_up()) {
+    if (!idempotency_ && !won.empty() && has_waited_ && caller_.exchange->hung_up()) {
       return give_back(won.front());
     }
     answer(response_for(result, won, waited));
@@ -127,7 +133,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
 
   // The cluster is new, and will begin to grant by itself.
   void sit_out(const leases::Failed& quarantine) {
-    sat_out_ = true;
+    has_waited_ = true;
     upstream_.at(std::min(net::now() + kQuarantinePollGap, arrived_at_ + wait()),
                  later([this, quarantine](Instant now) {
                    if (caller_.must_stop_waiting()) return;
@@ -165,20 +171,21 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
            (failed != nullptr && failed->reason == leases::Failed::Reason::kGone);
   }
 
-  void poll_after(Duration gap) {
-    client::Timer& timer = upstream_.at(std::min(net::now() + gap, arrived_at_ + wait()),
-                                        later([this](Instant now) { poll(now); }));
-    notified_->connection().await_turn(place_->token, timer);
+  // A place that lapsed because the cluster did not hear from us has not ended the caller's wait.
+  // But a key's recorded result is final, and a second preemption would revoke the next holder too.
+  [[nodiscard]] bool may_join_again() const {
+    const Instant now = net::now();
+    return !idempotency_ && std::holds_alternative<leases::Acquire>(operation_) && place_ &&
+           place_->may_have_lapsed(now) && now < arrived_at_ + wait();
   }
 
   // A caller with a key may come back for its place. Until then it is a silent waiter, whom the
   // line skips.
-  void poll(Instant now) {
-    notified_->connection().forget_turn(place_->token);
-    if (caller_.must_stop_waiting()) return idempotency_ ? void() : give_back(*place_);
-    if (now < arrived_at_ + wait()) return send(leases::Confirm{*place_}, now);
+  void poll(leases::Handle place, Instant now) {
+    if (caller_.must_stop_waiting()) return idempotency_ ? void() : give_back(place);
+    if (now < arrived_at_ + wait()) return send(leases::Confirm{place}, now);
     condition_.reset();
-    send(leases::Release{*place_}, now);
+    send(leases::Release{place}, now);
   }
 
   void give_back(leases::Handle handle) {
@@ -192,7 +199,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (idempotency_ || (place_ && std::holds_alternative<leases::Preempt>(operation_))) {
       refusal.outcome = Outcome::kUnknown;
     }
-    if (!idempotency_ && place_) give_back(*place_);
+    if (!idempotency_ && place_) give_back(place_->handle());
     replayed_ = false;
     answer(response_for(refusal));
   }
@@ -210,11 +217,11 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   std::optional<Idempotency> idempotency_;
   Instant arrived_at_ = net::now();
   leases::Token token_floor_ = upstream_.floor().highest();
-  leases::ClientId identity_;            // That the latest result was given to.
-  bool replayed_ = false;                // The latest result is that of another attempt.
-  bool sat_out_ = false;                 // An earlier write met the quarantine.
-  std::optional<leases::Handle> place_;  // In line.
-  PooledClient* notified_ = nullptr;     // Of its turn.
+  leases::ClientId identity_;  // That the latest result was given to.
+  Instant asked_at_;           // When the write with the latest result was first sent.
+  bool replayed_ = false;      // The latest result is that of another attempt.
+  bool has_waited_ = false;    // In line, or for the end of the quarantine.
+  std::optional<Place> place_;
 };
 
 }  // namespace

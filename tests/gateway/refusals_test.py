@@ -79,6 +79,16 @@ class Refusals(WithGateway):
                 self.assertIn(words, answer["error"])
         self.assertEqual(self.call.must("list")["names"], [])
 
+    def test_a_large_body_is_parsed_no_further_than_a_valid_one_could_go(self) -> None:
+        bodies = {  # Each would turn out not to be JSON, at its end.
+            b"{" + b"".join(b'"%d":0,' % n for n in range(90_000)): "too many fields",
+            b'{"names": [' + b"[]," * 300_000: "too many values",
+            b"[" * 1_000_000: "too many values",
+        }
+        for body, words in bodies.items():
+            answer = self.answer_on(self.connect(self.request("POST /v1/acquire-gang", body)))
+            self.assertIn(words, answer["error"])
+
     def test_null_is_refused_where_an_absent_field_would_widen_a_write(self) -> None:
         admin = self.caller_for("admin", "--admin", "")
         held = admin.must("acquire", name="a", ttl_ms=LONG)

@@ -79,16 +79,17 @@ TEST_F(Relayed, AReceiptHasTheSaltOfTheAttemptThatRan) {
   KNOWN_ISSUE(replay_has_its_salt);
 }
 
-TEST_F(Relayed, AWaitThatMovesToAnotherGatewayIsToldOfItsTurn) {
+TEST_F(Relayed, AKeyedWaitWhosePlaceLapsedInSilenceJoinsAgain) {
   const Handle held = cat.hold("a", {1min});
-  const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
+  const Relay waits{Acquire{"a", {1}, {10s}, 10min}, key_numbered(1)};
   const Token place = recorded_as<Queued>(ada.write(waits)).place;
-  ASSERT_EQ(recorded_as<Queued>(bob.write(waits)).place, place);
-  ASSERT_EQ(recorded_as<Queued>(bob.write(Relay{Confirm{{place, {1}}}, waits.key})).place, place);
   cat.release(held);
-  ASSERT_THAT(service.take_called(), ElementsAre(place));
-  const bool is_told = service.outputs.called_connections.back() == bob.caller.connection;
-  KNOWN_ISSUE(is_told);
+  service.pass(40s);
+  ASSERT_EQ(service.get("a").waiter_count, 0);
+  bob.write(Relay{Confirm{{place, {1}}}, waits.key});
+  bob.write(waits);
+  const bool is_granted = service.get("a").holder_count == 1;
+  KNOWN_ISSUE(is_granted);
 }
 
 TEST_F(Relayed, AKeyRunsOnceWhicheverClientSendsIt) {

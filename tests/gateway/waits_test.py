@@ -1,0 +1,65 @@
+"""A wait keeps its turn when it moves or its gateway pauses, and costs its principal little."""
+
+import re
+import signal
+import time
+
+from calling import LONG, Answer, Caller, WithGateway, new_key
+from running import eventually
+
+
+class Waits(WithGateway):
+    def total_of(self, counter: str) -> float:
+        metrics = self.await_answer("metrics", 200, self.operator)
+        return sum(map(float, re.findall(rf"(?m)^tidelock_{counter}\S* (\S+)", metrics)))
+
+    def test_idle_waits_leave_most_of_their_principals_rate(self) -> None:
+        self.caller_for("fleet", "--hold", "", "--rate", "500")
+        _, own = self.start_gateway("--threads", "1")
+        call = Caller(own.url, self.folder / "fleet.key")
+        for number in range(150):
+            self.call.must("acquire", name=f"{number}", ttl_ms=LONG)
+            self.addCleanup(call.send("acquire", new_key(), name=f"{number}", wait_ms=LONG).close)
+        self.call.await_waiters("149", 1)
+
+        def is_within_rate() -> bool:
+            before = self.total_of("calls_total"), self.total_of("calls_over_rate_total")
+            time.sleep(2)
+            after = self.total_of("calls_total"), self.total_of("calls_over_rate_total")
+            return after[0] > before[0] and after[1] == before[1]
+
+        eventually(is_within_rate)
+        call.must("acquire", name="free")
+        self.assertEqual(call.must("get", name="0")["waiter_count"], 1)
+
+    def test_a_wait_that_has_moved_keeps_its_turn_when_a_long_line_vanishes(self) -> None:
+        """The semaphore has room for the crowd and one more. So far back, a waiter that counts on
+        notices asks once a second, which is longer than a turn."""
+        self.must("set-limit", "confirm_within", "800ms")
+        process, first = self.start_gateway()
+        key, terms = new_key(), {"name": "a", "ttl_ms": LONG, "wait_ms": LONG, "limit": 501}
+        held = self.call.must("acquire", name="a", ttl_ms=LONG)
+        _, crowd = self.start_gateway()
+        for _ in range(500):
+            self.addCleanup(crowd.send("acquire", **terms).close)
+        self.call.await_waiters("a", 500)
+        self.addCleanup(first.send("acquire", key, **terms).close)
+        self.call.await_waiters("a", 501)
+        self.addCleanup(self.call.send("acquire", **terms).close)
+        self.addCleanup((moved := self.call.send("acquire", key, **terms)).close)
+        process.kill()
+        time.sleep(0.05)  # So the retry finds the whole crowd ahead of it.
+        self.call.must("release", handle=held["handle"])
+        self.assertEqual(Answer(moved.getresponse()).status, 200)
+
+    def test_a_wait_whose_place_lapsed_while_its_gateway_was_paused_joins_again(self) -> None:
+        process, call = self.start_gateway()
+        held = call.must("acquire", name="a", ttl_ms=LONG)
+        self.addCleanup((wait := call.send("acquire", name="a", wait_ms=LONG)).close)
+        self.call.await_waiters("a", 1)
+        process.send_signal(signal.SIGSTOP)
+        self.addCleanup(process.send_signal, signal.SIGCONT)
+        self.call.must("release", handle=held["handle"])
+        self.call.await_waiters("a", 0)
+        process.send_signal(signal.SIGCONT)
+        self.assertEqual(Answer(wait.getresponse()).status, 200)

@@ -130,6 +130,8 @@ func handleUsedBy(op operation) (Handle, bool) {
 		return op.Lease, true
 	case redeem:
 		return op.Ticket, true
+	case gangStep:
+		return op.Lease, true
 	}
 	return Handle{}, false
 }

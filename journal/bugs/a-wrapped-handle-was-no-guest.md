@@ -6,8 +6,8 @@
 
 **Cause.** The client did not look for a handle inside a `Relay`, a `Conditional` or a step of a gang. Four partial classifiers disagreed about wrapped operations.
 
-**Fix.** `leases::traits_of` unwraps first, and does not compile unless it names every operation. It replaces all four.
+**Fix.** `leases::traits_of` unwraps first, and does not compile unless it names every operation. It replaces all four. Go lacked only the step of a gang.
 
-**Test.** `Guests.AHandleCountsHoweverItsOperationIsWrapped`, and `test_a_keyed_renewal…` in `upkeep_test.py`.
+**Test.** `Guests.AHandleCountsHoweverItsOperationIsWrapped`, `TestAGangIsGrantedToAGuest` in Go, and `test_a_keyed_renewal…` in `upkeep_test.py`.
 
 **Cost.** None.

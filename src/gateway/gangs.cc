@@ -61,7 +61,7 @@ class GangCarrier : public std::enable_shared_from_this<GangCarrier> {
   }
 
   void answer(client::GangList list) {
-    if (job_ != Job::kList && upstream_.floor().has_loss()) {
+    if (job_ != Job::kList && caller_.pool->floor->has_loss()) {
       return caller_.exchange->respond(response_for(stale_grant()));
     }
     caller_.exchange->respond(response_for(api::to_public(std::move(list))));

@@ -20,9 +20,9 @@ constexpr Duration kReadinessPatience = 500ms;
 
 class Router final : public http::Handler {
  public:
-  Router(const config::Config& config, const client::Settings& settings, TokenFloor& floor,
+  Router(const config::Config& config, const client::Settings& settings, TokenFloors& floors,
          http::Loop& loop)
-      : upstream_(config, settings, floor, loop) {}
+      : upstream_(config, settings, floors, loop) {}
 
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
@@ -146,7 +146,7 @@ Gateway::Gateway(const config::Config& config, const http::Listen& listen, const
                        .max_connections = max_connections_,
                        .max_header_bytes = 16 << 10}) {
   server_.start([&](http::Loop& loop) {
-    return std::make_unique<Router>(config, options.client, floor_, loop);
+    return std::make_unique<Router>(config, options.client, floors_, loop);
   });
 }
 

@@ -34,7 +34,7 @@ class Gateway {
 
  private:
   std::size_t max_connections_;
-  TokenFloor floor_;
+  TokenFloors floors_;
   http::Server server_;
 };
 

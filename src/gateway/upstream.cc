@@ -23,9 +23,9 @@ constexpr Duration kLossCheckInterval = 200ms;
 }  // namespace
 
 Upstream::Upstream(const config::Config& config, const client::Settings& settings,
-                   TokenFloor& floor, http::Loop& loop)
+                   TokenFloors& floors, http::Loop& loop)
     : loop_(loop),
-      floor_(floor),
+      floors_(floors),
       group_(config.protocol.group),
       settings_(settings),
       socket_(config, {}, poller_, waker_) {
@@ -78,6 +78,7 @@ std::shared_ptr<Pool> Upstream::pool_for(const std::string& bearer) {
     throw Refusal{kUnauthenticated, "the key has stray characters; send it exactly as in its file"};
   }
   pool->party = std::make_shared<http::Party>(unchecked_keys_);
+  pool->floor = floors_.floor_for(pool->key);
   add_client(*pool);
   return pools_[bearer] = pool;
 }
@@ -97,7 +98,7 @@ PooledClient& Upstream::client_for(Pool& pool, Instant now) {
 
 void Upstream::note_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
                          leases::ClientId identity) {
-  if (floor_.begin_loss()) await_end_of_loss(pool, witness, identity);
+  if (pool->floor->begin_loss()) await_end_of_loss(pool, witness, identity);
 }
 
 // Other threads and keys wait for this news, so it cannot be left to the witness's next caller.
@@ -107,7 +108,7 @@ void Upstream::await_end_of_loss(const std::shared_ptr<Pool>& pool, PooledClient
   const auto on_reply = [this, pool, &witness, identity](const client::Reply& reply) {
     if (witness.identity() != identity ||
         witness.explain(reply).code.name == kUnauthenticated.name) {
-      return floor_.end_loss();
+      return pool->floor->end_loss();
     }
     await_end_of_loss(pool, witness, identity);
   };

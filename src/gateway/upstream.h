@@ -24,13 +24,14 @@ namespace tidelock::gateway {
 struct Pool {
   seal::PrincipalKey key;
   std::shared_ptr<http::Party> party;
+  std::shared_ptr<TokenFloor> floor;
   std::list<PooledClient> clients;  // It only grows.
   Instant used_at;
 };
 
 class Upstream {
  public:
-  Upstream(const config::Config& config, const client::Settings& settings, TokenFloor& floor,
+  Upstream(const config::Config& config, const client::Settings& settings, TokenFloors& floors,
            http::Loop& loop);
   ~Upstream();
 
@@ -41,7 +42,6 @@ class Upstream {
   // The client for one call, which must be made at once. It lives as long as its pool.
   [[nodiscard]] PooledClient& client_for(Pool& pool, Instant now);
 
-  [[nodiscard]] TokenFloor& floor() { return floor_; }
   // `witness`, of `pool`, got a stale grant under `identity`. The loss lasts until that identity
   // ends, as all do at `accept-loss` and `restore`.
   void note_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
@@ -65,7 +65,7 @@ class Upstream {
   PooledClient& add_client(Pool& pool);
 
   http::Loop& loop_;
-  TokenFloor& floor_;
+  TokenFloors& floors_;
   nopaxos::Group group_;
   client::Settings settings_;
   net::Inbox inbox_;

@@ -123,7 +123,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (is_grant(result) && !won.empty() && is_stale(client, won.front().token)) {
       return refuse_stale(won);
     }
-    if (!won.empty()) upstream_.floor().raise(won.back().token);
+    if (!won.empty()) caller_.pool->floor->raise(won.back().token);
     // Without a key, nobody can ask for these handles again.
     if (!idempotency_ && !won.empty() && has_waited_ && caller_.exchange->hung_up()) {
       return give_back(won.front());
@@ -153,7 +153,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
 
   bool is_stale(PooledClient& client, leases::Token granted) {
     if (!replayed_ && granted <= token_floor_) upstream_.note_loss(caller_.pool, client, identity_);
-    return upstream_.floor().has_loss();
+    return caller_.pool->floor->has_loss();
   }
 
   // A grant with a key is left to expire. If it were given back, a retry through another gateway
@@ -216,7 +216,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   Bytes host_;
   std::optional<Idempotency> idempotency_;
   Instant arrived_at_ = net::now();
-  leases::Token token_floor_ = upstream_.floor().highest();
+  leases::Token token_floor_ = caller_.pool->floor->highest();
   leases::ClientId identity_;  // That the latest result was given to.
   Instant asked_at_;           // When the write with the latest result was first sent.
   bool replayed_ = false;      // The latest result is that of another attempt.

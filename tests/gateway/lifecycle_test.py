@@ -127,3 +127,18 @@ class RolledBack(WithGateway):
         self.restart_cluster(roll_back, "early")
         self.drive_tokens_past(lost["token"])
         eventually(lambda: call("acquire", name="again", limit=1000).status == 200)
+
+    def test_a_new_cluster_with_new_keys_may_have_lower_tokens(self) -> None:
+        self.put_tokens_ahead_of_the_date()
+        _, call = self.start_gateway("--timeout", "50s")
+        old = call.must("acquire", name="a")
+        self.up.terminate()
+        self.assertEqual(self.up.wait(60), 0)
+        for path in [*self.markers.iterdir(), *self.folder.glob("*.key*")]:
+            path.unlink()
+        for folder in self.folder.glob("replica-?"):
+            shutil.rmtree(folder)
+        self.must("init", "--first")
+        self.spawn("up")
+        new = Caller(call.url, self.folder / "client.key").must("acquire", name="a")
+        self.assertLess(int(new["token"]), int(old["token"]))

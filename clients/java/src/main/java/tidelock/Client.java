@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Holds leases through `tidelock gateway`. Any thread may use it, and each acquire contends alone.
@@ -23,7 +22,7 @@ public final class Client {
   private record Page(List<NameInfo> names, String after) {}
 
   private final Gateway gateway;
-  private final AtomicLong highestToken;
+  private final TokenOrder tokens;
   private final Condition condition; // Null if there is none.
 
   /** With the key file that TIDELOCK_KEY names. */
@@ -39,16 +38,19 @@ public final class Client {
     this(url, keyFile, HttpClient.newBuilder(), Duration.ofSeconds(10));
   }
 
-  /** With HTTP settings, such as an SSLContext, and a time to go on retrying each call. */
+  /**
+   * With HTTP settings, such as an SSLContext, and a time to go on retrying each call. The client
+   * sets the builder's version and executor.
+   */
   public Client(URI url, Path keyFile, HttpClient.Builder http, Duration retryFor)
       throws IOException {
-    this(new Gateway(url, keyFile, http.version(HttpClient.Version.HTTP_1_1).build(), retryFor),
-        new AtomicLong(), null);
+    this(new Gateway(url, keyFile, http, retryFor), new TokenOrder(), null);
+    Doubt.startThreads();
   }
 
-  private Client(Gateway gateway, AtomicLong highestToken, Condition condition) {
+  private Client(Gateway gateway, TokenOrder tokens, Condition condition) {
     this.gateway = gateway;
-    this.highestToken = highestToken;
+    this.tokens = tokens;
     this.condition = condition;
   }
 
@@ -57,7 +59,7 @@ public final class Client {
    * outlast the condition.
    */
   public Client ifHeld(Condition held) {
-    return new Client(gateway, highestToken, Objects.requireNonNull(held));
+    return new Client(gateway, tokens, Objects.requireNonNull(held));
   }
 
   /** Fails with the code "busy" if others have the name until the wait ends. */
@@ -95,16 +97,16 @@ public final class Client {
 
   /** Stops the name's holders from renewing. They may believe until their deadlines. */
   public void revoke(String name) throws TidelockException, InterruptedException {
-    write("revoke", Map.of("name", name), Duration.ZERO, Object.class);
+    write("revoke", Map.of("name", name));
   }
 
   /** The name gets no new holder until {@link #uncordon}. */
   public void cordon(String name, String reason) throws TidelockException, InterruptedException {
-    write("cordon", Map.of("name", name, "reason", reason), Duration.ZERO, Object.class);
+    write("cordon", Map.of("name", name, "reason", reason));
   }
 
   public void uncordon(String name) throws TidelockException, InterruptedException {
-    write("uncordon", Map.of("name", name), Duration.ZERO, Object.class);
+    write("uncordon", Map.of("name", name));
   }
 
   public NameInfo get(String name) throws TidelockException, InterruptedException {
@@ -152,18 +154,13 @@ public final class Client {
     return hold("preempt", body, patient);
   }
 
-  /** The old holder has lost its lease by now, so no failure means that nothing was done. */
-  private Lease.Grant adoptTicket(String ticket) throws TidelockException, InterruptedException {
-    try {
-      return write("adopt", Map.of("ticket", ticket), Duration.ZERO, Lease.Grant.class);
-    } catch (TidelockException failure) {
-      throw new TidelockException(failure.code(), true, failure.getMessage());
-    }
+  private void write(String path, Map<String, ?> body)
+      throws TidelockException, InterruptedException {
+    new Call(gateway).writeOnce(path, withCondition(body), Object.class);
   }
 
-  private <T> T write(String path, Map<String, ?> body, Duration wait, Class<T> answer)
-      throws TidelockException, InterruptedException {
-    return gateway.writeOnce(path, condition == null ? body : condition.addTo(body), wait, answer);
+  private Map<String, ?> withCondition(Map<String, ?> body) {
+    return condition == null ? body : condition.addTo(body);
   }
 
   private Lease hold(String path, Map<String, ?> body, Terms terms)
@@ -173,23 +170,35 @@ public final class Client {
 
   private Lease hold(String path, Map<String, ?> body, Duration wait, boolean autoRenew)
       throws TidelockException, InterruptedException {
-    long floor = highestToken.get();
-    Deadline firstSent = Deadline.now();
-    Lease.Grant grant = write(path, body, wait, Lease.Grant.class);
-    while (grant.ticket() != null) {
-      Thread.sleep(grant.retryAfterMs());
-      firstSent = Deadline.now();
-      grant = adoptTicket(grant.ticket());
+    Call call = new Call(gateway, wait);
+    try {
+      long floor = tokens.floor();
+      Deadline firstSent = Deadline.now();
+      Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
+      while (grant.ticket() != null) {
+        Thread.sleep(grant.retryAfterMs());
+        firstSent = Deadline.now();
+        grant = call.writeOnce(
+            "adopt", withCondition(Map.of("ticket", grant.ticket())), Lease.Grant.class);
+      }
+      Lease lease = new Lease(gateway, grant, firstSent);
+      boolean wasHandedOff =
+          body.get("handle") instanceof String old && old.startsWith(grant.token() + "-");
+      if (!tokens.admit(grant.token(), wasHandedOff ? 0 : floor)) {
+        lease.close();
+        throw TokenOrder.refusal();
+      }
+      if (lease.start(autoRenew)) {
+        return lease;
+      }
+      if (Call.isReversible(path)) {
+        gateway.begin(gateway.post("release", Map.of("handle", grant.handle())))
+            .closeAfter(gateway.retryFor);
+      }
+      throw new TidelockException("too_late", true, "the grant came too late to be safe");
+    } catch (TidelockException failure) {
+      tokens.note(failure);
+      throw call.exit(failure);
     }
-    Lease lease = new Lease(gateway, grant, firstSent, autoRenew);
-    boolean wasHandedOff =
-        body.get("handle") instanceof String old && old.startsWith(grant.token() + "-");
-    if (grant.token() <= floor && !wasHandedOff) {
-      lease.close();
-      throw new TidelockException("stale_grant", true,
-          "the grant's token is not above " + floor + ", so the cluster has lost saved writes");
-    }
-    highestToken.accumulateAndGet(grant.token(), Math::max);
-    return lease.start();
   }
 }

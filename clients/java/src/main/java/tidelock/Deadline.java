@@ -1,5 +1,7 @@
 package tidelock;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.time.Instant;
 
@@ -18,8 +20,12 @@ record Deadline(long nanos, Instant date) {
 
   /** Negative once it has passed. */
   Duration left() {
-    Duration byNanos = Duration.ofNanos(nanos - System.nanoTime());
-    Duration byDate = Duration.between(Instant.now(), date);
-    return byNanos.compareTo(byDate) < 0 ? byNanos : byDate;
+    return Duration.ofNanos(nanosLeft());
+  }
+
+  /** The same, with no allocation. The date is then known only to a millisecond, so round it up. */
+  long nanosLeft() {
+    long byDate = MILLISECONDS.toNanos(date.toEpochMilli() - System.currentTimeMillis() - 1);
+    return Math.min(nanos - System.nanoTime(), byDate);
   }
 }

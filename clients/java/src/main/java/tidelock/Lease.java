@@ -3,46 +3,37 @@ package tidelock;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A lease. Do its work only while {@link #safe}, and pass its {@link #token} to what it protects.
  */
 public final class Lease implements AutoCloseable {
-  private static final ScheduledExecutorService TIMER =
-      Executors.newSingleThreadScheduledExecutor(Lease::daemon);
-  // Not the common pool, which the program's own work can fill.
-  private static final Executor WORKERS = Executors.newCachedThreadPool(Lease::daemon);
-
   /** An adoption that must wait has only the last two. */
-  record Grant(
-      long token, String handle, long ttlMs, long safeForMs, String ticket, long retryAfterMs) {}
-
-  private record Renewal(long safeForMs) {}
+  record Grant(long token, String handle, String savedHandle, long ttlMs, long safeForMs,
+      String ticket, long retryAfterMs) {}
 
   private record Transferred(String ticket) {}
 
   private final Gateway gateway;
   private final long token;
   private final Map<String, String> handle;
+  private final String savedHandle;
   private final Duration ttl;
-  private final Semaphore roomForRenewals = new Semaphore(3);
-  private final CompletableFuture<Void> doubt = new CompletableFuture<>();
-  private volatile boolean autoRenew;
+  private final Doubt doubt;
+  private final Renewals renewals;
+  private final AtomicReference<String> givenUpBy = new AtomicReference<>();
   private volatile boolean ended;
   private volatile Deadline safeUntil;
 
-  Lease(Gateway gateway, Grant grant, Deadline firstSent, boolean autoRenew) {
+  Lease(Gateway gateway, Grant grant, Deadline firstSent) {
     this.gateway = gateway;
     this.token = grant.token();
     this.handle = Map.of("handle", grant.handle());
+    this.savedHandle = grant.savedHandle();
     this.ttl = Duration.ofMillis(grant.ttlMs());
-    this.autoRenew = autoRenew;
+    this.doubt = new Doubt(ttl.dividedBy(8));
+    this.renewals = new Renewals(gateway, this, handle, ttl);
     this.safeUntil = safeUntil(firstSent, grant.safeForMs());
   }
 
@@ -51,9 +42,9 @@ public final class Lease implements AutoCloseable {
     return token;
   }
 
-  /** A secret. Save it only for a successor's {@link Client#adopt}. */
+  /** A secret for a successor's {@link Client#adopt}. It cannot renew or give up the lease. */
   public String handle() {
-    return handle.get("handle");
+    return savedHandle;
   }
 
   /** Whether nobody else can have been given this lease. It reads the clock, and never blocks. */
@@ -69,24 +60,25 @@ public final class Lease implements AutoCloseable {
 
   /**
    * Completes once only a quarter of the TTL is left, or the lease is revoked, lost or given up.
+   * A callback that blocks keeps a thread for that long.
    */
   public CompletableFuture<Void> inDoubt() {
-    return doubt.copy();
+    return doubt.future();
   }
 
   /** Renews it now. */
   public void renew() throws TidelockException, InterruptedException {
-    gateway.retry(Duration.ZERO, () -> renewOnce(gateway.attemptTimeout));
+    renewals.renewNow();
   }
 
   /** Replaces its value. Its token and its deadline stay. */
   public void setValue(String value) throws TidelockException, InterruptedException {
-    write("set-value", Map.of("handle", handle(), "value", value));
+    write("set-value", Map.of("handle", handle.get("handle"), "value", value));
   }
 
   public void setValue(String value, Condition ifHeld)
       throws TidelockException, InterruptedException {
-    write("set-value", ifHeld.addTo(Map.of("handle", handle(), "value", value)));
+    write("set-value", ifHeld.addTo(Map.of("handle", handle.get("handle"), "value", value)));
   }
 
   /**
@@ -94,31 +86,34 @@ public final class Lease implements AutoCloseable {
    * stays and so fences nobody: let your writes finish first.
    */
   public void handOff() throws TidelockException, InterruptedException {
-    end();
+    giveUp("hand-off");
     write("hand-off", handle);
   }
 
-  /** Gives it up. It is unsafe from now on, even if this fails. */
+  /**
+   * Gives it up. It is unsafe from now on, even if this fails. After {@link #handOff} or {@link
+   * #transfer} the lease is a successor's, so this does nothing.
+   */
   public void release() throws TidelockException, InterruptedException {
-    end();
-    AtomicBoolean mayHaveWorked = new AtomicBoolean();
-    gateway.retry(Duration.ZERO, () -> {
-      try {
-        return gateway.send(gateway.post("release", handle), Object.class);
-      } catch (TidelockException failure) {
-        if (failure.is("gone") && mayHaveWorked.get()) {
-          return null;
-        }
-        mayHaveWorked.compareAndSet(false, failure.outcomeUnknown());
-        throw new TidelockException(failure.code(), mayHaveWorked.get(), failure.getMessage());
+    if (!tryToGiveUp("release")) {
+      return;
+    }
+    try {
+      new Call(gateway).retry(()
+                                  -> gateway.send(gateway.post("release", handle),
+                                      gateway.attemptTimeout, Object.class));
+    } catch (TidelockException failure) {
+      boolean anEarlierAttemptMayHaveWorked = failure.is("gone") && failure.outcomeUnknown();
+      if (!anEarlierAttemptMayHaveWorked) {
+        throw failure;
       }
-    });
+    }
   }
 
   /** Ends it, even if this fails, and returns a secret ticket for {@link Client#redeem}. */
   public String transfer() throws TidelockException, InterruptedException {
-    end();
-    return gateway.writeOnce("transfer", handle, Duration.ZERO, Transferred.class).ticket();
+    giveUp("transfer");
+    return new Call(gateway).writeOnce("transfer", handle, Transferred.class).ticket();
   }
 
   /** Releases it, unless it has ended. If that fails, the lease expires. */
@@ -139,8 +134,11 @@ public final class Lease implements AutoCloseable {
     }
   }
 
-  /** A grant that took long, as after a wait or a retry, is renewed before the program sees it. */
-  Lease start() throws TidelockException, InterruptedException {
+  /**
+   * A grant that took long, as after a wait or a retry, is renewed before the program sees it.
+   * Returns false if the lease is still not safe.
+   */
+  boolean start(boolean autoRenew) throws InterruptedException {
     try {
       if (safeFor().compareTo(ttl.dividedBy(2)) < 0) {
         renew();
@@ -149,81 +147,62 @@ public final class Lease implements AutoCloseable {
       log(failure);
     }
     if (!safe()) {
-      WORKERS.execute(this::close);
-      throw new TidelockException("too_late", true, "the grant came too late to be safe");
+      return false;
     }
-    tick();
-    return this;
+    doubt.start(doubtDue());
+    if (autoRenew) {
+      renewals.start();
+    }
+    return true;
   }
 
-  /** A renewal does not wait for the one before, whose gateway may have hung. */
-  private void tick() {
-    Duration untilDoubt = safeFor().minus(ttl.dividedBy(4));
-    if (untilDoubt.isNegative()) {
-      raiseDoubt();
-    }
-    if (ended || !autoRenew && untilDoubt.isNegative()) {
-      return;
-    }
-    boolean due = safeFor().compareTo(ttl.multipliedBy(2).dividedBy(3)) < 0;
-    if (autoRenew && due && roomForRenewals.tryAcquire()) {
-      WORKERS.execute(this::renewInBackground);
-    }
-    long pause = ttl.toNanos() / 8;
-    TIMER.schedule(this::tick,
-        untilDoubt.isNegative() ? pause : Math.min(pause, untilDoubt.toNanos()),
-        TimeUnit.NANOSECONDS);
-  }
-
-  private void renewInBackground() {
-    try {
-      renewOnce(ttl);
-    } catch (TidelockException | InterruptedException failure) {
-      log(failure);
-    } finally {
-      roomForRenewals.release();
+  synchronized void onRenewed(Deadline sent, long safeForMs) {
+    Deadline until = safeUntil(sent, safeForMs);
+    if (until.nanos() - safeUntil.nanos() > 0) {
+      safeUntil = until;
+      doubt.postpone(doubtDue());
     }
   }
 
-  /** It has no idempotency key, so it is a new renewal each time, and counts from its own send. */
-  private Renewal renewOnce(Duration timeout) throws TidelockException, InterruptedException {
-    Deadline sent = Deadline.now();
-    try {
-      Renewal renewal = gateway.send(gateway.post("renew", handle).timeout(timeout), Renewal.class);
-      extend(safeUntil(sent, renewal.safeForMs()));
-      return renewal;
-    } catch (TidelockException failure) {
-      if (failure.is("gone")) {
-        end();
-      } else if (failure.is("revoked")) {
-        autoRenew = false;
-        raiseDoubt();
-      }
-      throw failure;
+  void onRenewalFailed(TidelockException failure) {
+    if (failure.is("gone")) {
+      end();
+    } else if (failure.is("revoked")) {
+      doubt.raise();
+      renewals.stop();
     }
+    log(failure);
   }
 
   private void write(String path, Map<String, ?> body)
       throws TidelockException, InterruptedException {
-    gateway.writeOnce(path, body, Duration.ZERO, Object.class);
+    new Call(gateway).writeOnce(path, body, Object.class);
   }
 
-  private synchronized void extend(Deadline until) {
-    if (until.nanos() - safeUntil.nanos() > 0) {
-      safeUntil = until;
+  /**
+   * A lease is given up in one way, which may be tried again. A second way would undo the first.
+   */
+  private boolean tryToGiveUp(String way) {
+    givenUpBy.compareAndSet(null, way); // Before the doubt, whose callback may well release.
+    end();
+    return givenUpBy.get().equals(way);
+  }
+
+  private void giveUp(String way) throws TidelockException {
+    if (!tryToGiveUp(way)) {
+      throw new TidelockException(
+          "invalid", false, "nothing was done: the lease was given up by a " + givenUpBy.get());
     }
   }
 
   private void end() {
     ended = true;
-    raiseDoubt();
+    doubt.raise();
+    renewals.stop();
   }
 
-  /** On a worker, since the program's callbacks may block. */
-  private void raiseDoubt() {
-    if (!doubt.isDone()) {
-      WORKERS.execute(() -> doubt.complete(null));
-    }
+  private Deadline doubtDue() {
+    return safeUntil.plus(ttl.dividedBy(-4));
   }
 
   /** Java has no clock that NTP leaves alone, and Linux lets NTP slow one by a tenth. */
@@ -234,11 +213,5 @@ public final class Lease implements AutoCloseable {
   private static void log(Exception failure) {
     System.getLogger("tidelock")
         .log(System.Logger.Level.DEBUG, "a call for a lease failed", failure);
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "tidelock");
-    thread.setDaemon(true);
-    return thread;
   }
 }

@@ -2,7 +2,6 @@ package tidelock;
 
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +31,7 @@ public final class Watch implements AutoCloseable {
    */
   public Change next() throws TidelockException, InterruptedException {
     while (true) {
-      Change change = gateway.retry(Duration.ZERO, this::nextEvent);
+      Change change = new Call(gateway).retry(this::nextEvent);
       if (change.kind() != null) { // A progress event has only a revision.
         return change;
       }
@@ -42,14 +41,14 @@ public final class Watch implements AutoCloseable {
   @Override
   public void close() {
     if (stream != null) {
-      stream.subscription.thenAccept(Flow.Subscription::cancel);
+      stream.exchange.close();
       stream = null;
     }
   }
 
   /** Learns the newest revision, from the first event of a watch that names none. */
   Watch start() throws TidelockException, InterruptedException {
-    gateway.retry(Duration.ZERO, this::nextEvent);
+    new Call(gateway).retry(this::nextEvent);
     return this;
   }
 
@@ -70,24 +69,28 @@ public final class Watch implements AutoCloseable {
 
   /** One response. It asks for a line at a time, so a slow reader holds the gateway back. */
   private final class Stream implements Flow.Subscriber<String> {
-    final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+    final Transport.Exchange<Void> exchange;
+    private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
     private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
     private final HttpRequest request;
 
     Stream(HttpRequest request) {
       this.request = request;
-      gateway.http.sendAsync(request, HttpResponse.BodyHandlers.fromLineSubscriber(this))
-          .whenComplete((response, failure) -> onComplete());
+      exchange =
+          gateway.transport.begin(request, HttpResponse.BodyHandlers.fromLineSubscriber(this));
+      exchange.answer.whenComplete((answer, failure) -> onComplete());
     }
 
     /** An event counts only once its blank line has come, since a stream can be cut anywhere. */
     String nextData() throws TidelockException, InterruptedException {
-      String event = nextLine();
+      // The gateway sends an event each second.
+      Deadline end = Deadline.now().plus(gateway.attemptTimeout.plusSeconds(2));
+      String event = nextLine(end);
       if (!event.startsWith("event: ")) {
         throw gateway.failure(request, event);
       }
       String data = "";
-      for (String line = event; !line.isEmpty(); line = nextLine()) {
+      for (String line = event; !line.isEmpty(); line = nextLine(end)) {
         data = line.startsWith("data: ") ? line.substring("data: ".length()) : data;
       }
       if (event.equals("event: error")) {
@@ -96,9 +99,11 @@ public final class Watch implements AutoCloseable {
       return data;
     }
 
-    private String nextLine() throws TidelockException, InterruptedException {
-      long patience = gateway.attemptTimeout.plusSeconds(2).toMillis(); // Events come each second.
-      Optional<String> line = lines.poll(patience, TimeUnit.MILLISECONDS);
+    private String nextLine(Deadline end) throws TidelockException, InterruptedException {
+      Optional<String> line = lines.poll(end.nanosLeft(), TimeUnit.NANOSECONDS);
+      if (line == null) {
+        exchange.reportSilence();
+      }
       if (line == null || line.isEmpty()) {
         throw gateway.unavailable(request, "the stream of changes has stopped");
       }

@@ -9,17 +9,29 @@ import static org.junit.Assert.assertTrue;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Test;
@@ -27,14 +39,18 @@ import org.junit.function.ThrowingRunnable;
 
 /** Runs against the cluster, gateways and HAProxy of tests/clients/with_cluster.cc. */
 public final class ClientTest {
-  private static final URI URL = URI.create(System.getenv("TIDELOCK_GATEWAY"));
-  private static final Path KEY =
-      Path.of(System.getenv("TIDELOCK_CONFIG")).resolveSibling("client.key");
-  private static final Terms LONG = Terms.ofTtl(Duration.ofSeconds(100));
+  static final URI URL = URI.create(System.getenv("TIDELOCK_GATEWAY"));
+  static final Path KEY = Path.of(System.getenv("TIDELOCK_CONFIG")).resolveSibling("client.key");
+  static final Terms LONG = Terms.ofTtl(Duration.ofSeconds(100));
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final AtomicInteger answersToLose = new AtomicInteger();
+  /** By operation, the codes with which the relay itself refuses the next requests. */
+  private final Map<String, Queue<String>> refusals = new ConcurrentHashMap<>();
+  private final Set<String> keysSeen = ConcurrentHashMap.newKeySet();
   private volatile boolean tokensGoBack;
+  private volatile boolean grantsComeLate;
+  private volatile String lastBearer;
   private HttpServer relay;
   private Client client;
   private Client relayed;
@@ -42,7 +58,7 @@ public final class ClientTest {
   @Before
   public void connect() throws IOException {
     relay = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    relay.createContext("/", this::forward);
+    relay.createContext("/", this::serve);
     relay.setExecutor(Executors.newCachedThreadPool());
     relay.start();
     client = new Client(URL, KEY);
@@ -56,6 +72,30 @@ public final class ClientTest {
 
   private URI relayUrl() {
     return URI.create("http://127.0.0.1:" + relay.getAddress().getPort());
+  }
+
+  /** The code "pass" lets one request through. */
+  private void refuse(String operation, String... codes) {
+    refusals.put("/v1/" + operation, new ConcurrentLinkedQueue<>(List.of(codes)));
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    List<String> keys = exchange.getRequestHeaders().get("Idempotency-Key");
+    keysSeen.addAll(keys == null ? List.of() : keys);
+    lastBearer = exchange.getRequestHeaders().getFirst("Authorization");
+    Queue<String> codes = refusals.get(exchange.getRequestURI().getPath());
+    String code = codes == null ? null : codes.poll();
+    if (code == null || code.equals("pass")) {
+      forward(exchange);
+      return;
+    }
+    String outcome = keys == null ? "not_executed" : "unknown";
+    try (exchange) {
+      exchange.sendResponseHeaders(410, 0);
+      exchange.getResponseBody().write(
+          Gateway.JSON.toJson(Map.of("code", code, "outcome", outcome, "error", code))
+              .getBytes(UTF_8));
+    }
   }
 
   private void forward(HttpExchange exchange) throws IOException {
@@ -77,6 +117,9 @@ public final class ClientTest {
       String body = new String(response.body(), UTF_8);
       if (tokensGoBack) {
         body = body.replaceFirst("\"token\":\"\\d+", "\"token\":\"1");
+      }
+      if (grantsComeLate) {
+        body = body.replaceFirst("\"safe_for_ms\":\\d+", "\"safe_for_ms\":0");
       }
       exchange.sendResponseHeaders(response.statusCode(), 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
@@ -131,6 +174,116 @@ public final class ClientTest {
     assertEquals("stale_grant",
         assertThrows(TidelockException.class, () -> relayed.acquire("java/stale", LONG)).code());
     assertEquals(0, client.get("java/stale").holderCount());
+  }
+
+  @Test
+  public void afterAStaleGrantAClientBelievesNoOther() throws Exception {
+    relayed.acquire("java/forgotten", LONG).release();
+    tokensGoBack = true;
+    assertEquals("stale_grant", codeOf(() -> relayed.acquire("java/forgotten", LONG)));
+    tokensGoBack = false;
+    assertEquals("stale_grant", codeOf(() -> relayed.acquire("java/forgotten", LONG)));
+  }
+
+  @Test
+  public void aStaleGrantThatAGatewayFoundIsRememberedToo() {
+    refuse("acquire", "stale_grant");
+    assertEquals("stale_grant", codeOf(() -> relayed.acquire("java/reported", LONG)));
+    assertEquals("stale_grant", codeOf(() -> relayed.acquire("java/reported", LONG)));
+  }
+
+  @Test
+  public void aRefusalDoesNotHideARenewalThatRan() throws Exception {
+    Lease lease = relayed.acquire("java/renewed", LONG.withoutRenewal());
+    refuse("renew", "pass", "revoked", "revoked");
+    answersToLose.set(1);
+    assertTrue(assertThrows(TidelockException.class, lease::renew).outcomeUnknown());
+    assertFalse(assertThrows(TidelockException.class, lease::renew).outcomeUnknown());
+  }
+
+  @Test
+  public void aWaitGoesOnWithNewKeysWhileTheClusterRefusesThem() throws Exception {
+    refuse("acquire", "unavailable", "idempotency_key_too_old", "idempotency_key_too_old");
+    relayed.acquire("java/restored", LONG.waiting(Duration.ofMinutes(1))).release();
+    assertEquals(3, keysSeen.size());
+  }
+
+  @Test
+  public void aPreemptionTakesANewKeyOnlyIfItCannotHaveRun() throws Exception {
+    refuse("preempt", "idempotency_key_too_old", "unavailable", "idempotency_key_too_old");
+    assertTrue(assertThrows(TidelockException.class, () -> relayed.preempt("java/once", LONG))
+                   .outcomeUnknown());
+    assertEquals(2, keysSeen.size());
+  }
+
+  @Test(timeout = 60_000)
+  public void aLateAcquireIsReleasedButALateAdoptionOrRedemptionIsNot() throws Exception {
+    Lease old = client.acquire("java/late/adopted", LONG);
+    old.handOff();
+    String ticket = client.acquire("java/late/redeemed", LONG).transfer();
+    grantsComeLate = true;
+    assertEquals("too_late", codeOf(() -> relayed.adopt(old.handle())));
+    assertEquals("too_late", codeOf(() -> relayed.redeem(ticket, LONG)));
+    assertEquals("too_late", codeOf(() -> relayed.acquire("java/late/acquired", LONG)));
+    while (client.get("java/late/acquired").holderCount() > 0) {
+      Thread.sleep(10);
+    }
+    assertEquals(2, client.list("java/late/").size());
+  }
+
+  @Test
+  public void nothingUndoesAHandOff() throws Exception {
+    Lease old = client.acquire("java/kept", LONG);
+    old.handOff();
+    old.release();
+    assertEquals("invalid", codeOf(old::transfer));
+    try (Lease adopted = client.adopt(old.handle())) {
+      assertEquals(old.token(), adopted.token());
+    }
+  }
+
+  @Test
+  public void theHandleThatIsGivenOutCannotRelease() throws Exception {
+    try (Lease lease = client.acquire("java/saved", LONG)) {
+      assertEquals(2, tidelock("release", lease.handle()));
+      assertTrue(client.validate("java/saved", lease.token()));
+    }
+  }
+
+  @Test(timeout = 60_000)
+  public void aClientMovesToANewKeyBeforeTheOldOneIsRefused() throws Exception {
+    Path file = KEY.resolveSibling("java-rotated.key");
+    assertEquals(0, tidelock("add-principal", "java-rotated", file.toString(), "--hold", "java/"));
+    Client rotated = new Client(relayUrl(), file);
+    assertEquals(0, tidelock("rotate-principal", "java-rotated", file.toString()));
+    do {
+      rotated.acquire("java/rotated", LONG).release();
+    } while (!lastBearer.equals("Bearer " + KeyFile.read(file)));
+  }
+
+  private static int tidelock(String... words) throws Exception {
+    ProcessBuilder command = new ProcessBuilder(words).inheritIO();
+    command.command().add(0, System.getenv("TIDELOCK_PROGRAM"));
+    return command.start().waitFor();
+  }
+
+  @Test
+  public void aClientHoldsALeaseOverTls() throws Exception {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null);
+    try (InputStream pem = Files.newInputStream(KEY.resolveSibling("gateways.pem"))) {
+      trusted.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    Client secure = new Client(URI.create(System.getenv("TIDELOCK_TLS_GATEWAY")), KEY,
+        HttpClient.newBuilder().sslContext(tls), Duration.ofSeconds(10));
+    try (Watch watch = secure.watch("java/tls"); Lease lease = secure.acquire("java/tls", LONG)) {
+      assertEquals(lease.token(), watch.next().token());
+    }
   }
 
   @Test

@@ -1,0 +1,117 @@
+package tidelock;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * One call of the program's, through all its steps and their retries. Its effect only rises, and
+ * every failure leaves through {@link #exit}, so no later refusal hides what an earlier request
+ * did.
+ */
+final class Call {
+  private static final long MAX_BACKOFF_MS = 500;
+  private static final String KEY_TOO_OLD = "idempotency_key_too_old";
+
+  private enum Effect { NONE, MAYBE, DONE }
+
+  private final Gateway gateway;
+  private final Duration wait;
+  private Effect effect = Effect.NONE;
+  private int attempts; // Of the latest request.
+
+  Call(Gateway gateway) {
+    this(gateway, Duration.ZERO);
+  }
+
+  Call(Gateway gateway, Duration wait) {
+    this.gateway = gateway;
+    this.wait = wait;
+  }
+
+  /** Only an acquire takes nothing from anybody, so only it may be given back or asked for anew. */
+  static boolean isReversible(String path) {
+    return path.equals("acquire");
+  }
+
+  TidelockException exit(TidelockException failure) {
+    return new TidelockException(failure.code(), effect != Effect.NONE, failure.getMessage());
+  }
+
+  /** For a request with no idempotency key, where an answer speaks for its own attempt alone. */
+  <T> T retry(Gateway.Attempt<T> attempt) throws TidelockException, InterruptedException {
+    return retryUntil(Deadline.now().plus(gateway.retryFor), () -> {
+      try {
+        return attempt.run();
+      } catch (TidelockException failure) {
+        note(failure);
+        throw exit(failure);
+      }
+    });
+  }
+
+  /**
+   * Retries under one idempotency key, so the last answer speaks for all attempts, and a wait keeps
+   * its place in line. For 30 s after a recovery the cluster refuses even new keys. The call then
+   * takes another key, unless that could repeat an irreversible step.
+   */
+  <T> T writeOnce(String path, Map<String, ?> body, Class<T> type)
+      throws TidelockException, InterruptedException {
+    Deadline endOfWait = Deadline.now().plus(wait);
+    Deadline end = endOfWait.plus(gateway.retryFor);
+    Duration timeout =
+        gateway.attemptTimeout.plus(wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor);
+    Map<String, Object> fields = new HashMap<>(body);
+    while (true) {
+      String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
+      try {
+        T answer = retryUntil(end,
+            ()
+                -> gateway.send(
+                    gateway.post(path, fields).header("Idempotency-Key", key), timeout, type));
+        effect = Effect.DONE;
+        return answer;
+      } catch (TidelockException failure) {
+        boolean neverRan = failure.is(KEY_TOO_OLD) && attempts == 1;
+        if (!neverRan) {
+          note(failure);
+        }
+        boolean mayAskAnew = neverRan || failure.is(KEY_TOO_OLD) && isReversible(path);
+        if (!mayAskAnew || end.left().isNegative()) {
+          throw exit(failure);
+        }
+      }
+      Thread.sleep(MAX_BACKOFF_MS);
+      fields.replace("wait_ms", Math.max(endOfWait.left().toMillis(), 0));
+    }
+  }
+
+  private void note(TidelockException failure) {
+    if (failure.outcomeUnknown() && effect == Effect.NONE) {
+      effect = Effect.MAYBE;
+    }
+  }
+
+  private <T> T retryUntil(Deadline end, Gateway.Attempt<T> attempt)
+      throws TidelockException, InterruptedException {
+    attempts = 0;
+    for (long backoff = 10;; backoff = Math.min(2 * backoff, MAX_BACKOFF_MS)) {
+      String bearer = gateway.key.text();
+      try {
+        attempts++;
+        return attempt.run();
+      } catch (TidelockException failure) {
+        boolean mayPass = failure.is("unavailable")
+            || failure.is("unauthenticated")
+                && gateway.key.replaces(bearer, Deadline.now().plus(gateway.attemptTimeout));
+        if (!mayPass || end.left().isNegative()) {
+          throw failure;
+        }
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(backoff / 2, backoff));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package tidelock;
+
+import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Whether a lease has been in doubt. One thread times the doubts of the whole process. That thread
+ * allocates nothing, does no I/O and runs none of the program's code, so a doubt is raised on time
+ * whatever else has run out.
+ */
+final class Doubt {
+  private static final PriorityQueue<Doubt> TIMED =
+      new PriorityQueue<>((a, b) -> Long.signum(a.nextReview - b.nextReview));
+  private static Thread timer; // Guarded by TIMED.
+
+  // Completing a future runs its callbacks, so the program never gets to attach any to `raised`.
+  private final CompletableFuture<Void> raised = new CompletableFuture<>();
+  private final Callbacks callbacks = new Callbacks();
+  private final long longestSleep;
+  private volatile Deadline due; // Null until the program has the lease.
+  private long nextReview; // Guarded by TIMED.
+
+  /** A sleep does not count a suspension of the machine, so no sleep is longer than this. */
+  Doubt(Duration longestSleep) {
+    this.longestSleep = longestSleep.toNanos();
+  }
+
+  /** A client calls this before it can have a lease, so that a lack of threads shows there. */
+  static void startThreads() {
+    synchronized (TIMED) {
+      if (timer != null) {
+        return;
+      }
+      Callbacks.startThreads();
+      Thread thread = new Thread(Doubt::keepTime, "tidelock-doubts");
+      thread.setDaemon(true);
+      thread.start();
+      timer = thread;
+    }
+    // The JVM allocates when it first links a call, so the first doubt is a rehearsal.
+    Doubt rehearsal = new Doubt(Duration.ofMillis(1));
+    CompletableFuture<Void> heard = rehearsal.future().copy();
+    rehearsal.start(Deadline.now().plus(Duration.ofMillis(2)));
+    heard.join();
+  }
+
+  void start(Deadline first) {
+    due = first;
+    synchronized (TIMED) {
+      nextReview = System.nanoTime();
+      TIMED.add(this);
+      LockSupport.unpark(timer);
+    }
+  }
+
+  /** A renewal that is answered after the doubt fell due does not undo the doubt. */
+  void postpone(Deadline later) {
+    if (due != null && !review()) {
+      due = later;
+    }
+  }
+
+  void raise() {
+    raised.complete(null);
+    callbacks.runSoon();
+  }
+
+  /** Each caller gets a future of its own, which it may cancel or give a timeout. */
+  CompletableFuture<Void> future() {
+    if (review()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    View view = new View();
+    callbacks.add(() -> view.complete(null));
+    return view;
+  }
+
+  private boolean review() {
+    if (due != null && due.nanosLeft() <= 0) {
+      raise();
+    }
+    return raised.isDone();
+  }
+
+  private static void keepTime() {
+    while (true) {
+      try {
+        Thread.interrupted(); // An interrupt would keep this thread from sleeping.
+        LockSupport.parkNanos(reviewNext());
+      } catch (OutOfMemoryError inTheJvm) {
+        continue; // The doubt is still first in the queue.
+      }
+    }
+  }
+
+  /** Returns how many nanoseconds to sleep. */
+  private static long reviewNext() {
+    synchronized (TIMED) {
+      Doubt next = TIMED.peek();
+      long now = System.nanoTime();
+      if (next == null || next.nextReview - now > 0) {
+        return next == null ? Long.MAX_VALUE : next.nextReview - now;
+      }
+      boolean isRaised = next.review();
+      TIMED.poll();
+      if (!isRaised) {
+        next.nextReview = now + Math.min(next.longestSleep, next.due.nanosLeft());
+        TIMED.add(next);
+      }
+      return 0;
+    }
+  }
+
+  /** Answers those who poll or wait even while no thread is free to run its callbacks. */
+  private final class View extends CompletableFuture<Void> {
+    private CompletableFuture<Object> settled;
+
+    @Override
+    public boolean isDone() {
+      return review() || super.isDone();
+    }
+
+    @Override
+    public Void get() throws InterruptedException, ExecutionException {
+      settled().get();
+      return super.isDone() ? super.get() : null;
+    }
+
+    @Override
+    public Void get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      settled().get(timeout, unit);
+      return super.isDone() ? super.get() : null;
+    }
+
+    @Override
+    public Void join() {
+      settled().join();
+      return super.isDone() ? super.join() : null;
+    }
+
+    private synchronized CompletableFuture<Object> settled() {
+      if (settled == null) {
+        settled = anyOf(raised, exceptionally(cancelled -> null));
+      }
+      return settled;
+    }
+  }
+}

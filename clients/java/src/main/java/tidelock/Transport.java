@@ -1,0 +1,130 @@
+package tidelock;
+
+import java.lang.ref.Cleaner;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.ResponseInfo;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A client's connections, and the one thread that serves them however many requests are open. */
+final class Transport {
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  record Answer<T>(int status, T body) {}
+
+  /** Runs the HTTP client's work and the renewals, in order, and never the program's callbacks. */
+  final ScheduledThreadPoolExecutor loop = new ScheduledThreadPoolExecutor(1, work -> {
+    Thread thread = new Thread(work, "tidelock-client");
+    thread.setDaemon(true);
+    return thread;
+  });
+
+  private final HttpClient http;
+  private final HttpRequest harmless;
+  private final AtomicInteger mostIdleConnections = new AtomicInteger();
+  private long drops; // How often the idle connections were dropped. Only the loop uses it.
+
+  Transport(HttpClient.Builder settings, URI health) {
+    CLEANER.register(this, loop::shutdown);
+    loop.setRemoveOnCancelPolicy(true);
+    loop.prestartCoreThread();
+    http = settings.version(HttpClient.Version.HTTP_1_1).executor(loop).build();
+    harmless = HttpRequest.newBuilder(health).build();
+  }
+
+  <T> Exchange<T> begin(HttpRequest request, BodyHandler<T> reader) {
+    Exchange<T> exchange = new Exchange<>(request, reader);
+    loop.execute(exchange::send);
+    return exchange;
+  }
+
+  /**
+   * Java 17 can neither empty an HttpClient's pool nor close the client, and a new client costs a
+   * thread. But a request takes an idle connection in its first step, and closes it if cancelled.
+   */
+  private void dropIdleConnections() {
+    drops++;
+    for (int left = mostIdleConnections.getAndSet(0); left > 0; left--) {
+      Future<?> taker = http.sendAsync(harmless, BodyHandlers.discarding());
+      loop.execute(() -> taker.cancel(true));
+    }
+  }
+
+  /** One request and its whole answer. Whoever begins an exchange must close it by a deadline. */
+  final class Exchange<T> implements AutoCloseable {
+    final HttpRequest request;
+    final Deadline began = Deadline.now();
+    final CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+    private final BodyHandler<T> reader;
+    // Only the loop uses these two.
+    private CompletableFuture<?> sending;
+    private long dropsWhenSent;
+
+    private Exchange(HttpRequest request, BodyHandler<T> reader) {
+      this.request = request;
+      this.reader = reader;
+    }
+
+    /**
+     * Whatever silenced this connection, such as a firewall that lost its table, may have silenced
+     * the idle ones too. So later requests use none of those.
+     */
+    void reportSilence() {
+      loop.execute(() -> {
+        if (drops == dropsWhenSent) {
+          dropIdleConnections();
+        }
+      });
+    }
+
+    void closeAfter(Duration time) {
+      Future<?> timer = loop.schedule(this::close, time.toNanos(), TimeUnit.NANOSECONDS);
+      answer.whenComplete((whole, failure) -> timer.cancel(false));
+    }
+
+    /** Closes the connection, unless the whole answer has come. */
+    @Override
+    public void close() {
+      if (!answer.isDone() && answer.cancel(false)) {
+        loop.execute(() -> {
+          if (sending != null) {
+            sending.cancel(true);
+          }
+        });
+      }
+    }
+
+    private void send() {
+      if (answer.isDone()) {
+        return;
+      }
+      dropsWhenSent = drops;
+      mostIdleConnections.updateAndGet(idle -> Math.max(idle - 1, 0));
+      sending = http.sendAsync(request, this::read);
+      sending.whenComplete((response, failure) -> {
+        if (failure != null) {
+          loop.execute(() -> answer.completeExceptionally(failure));
+        }
+      });
+    }
+
+    /** The future of sendAsync completes in the common pool, which the program's work can fill. */
+    private BodySubscriber<T> read(ResponseInfo head) {
+      return BodySubscribers.mapping(reader.apply(head), body -> {
+        mostIdleConnections.incrementAndGet();
+        answer.complete(new Answer<>(head.statusCode(), body));
+        return body;
+      });
+    }
+  }
+}

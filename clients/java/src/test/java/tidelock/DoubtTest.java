@@ -1,0 +1,105 @@
+package tidelock;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertFalse;
+import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
+import static tidelock.ClientTest.KEY;
+import static tidelock.ClientTest.LONG;
+import static tidelock.ClientTest.URL;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.Rule;
+import org.junit.Test;
+import org.junit.rules.Timeout;
+
+/** Nothing keeps a doubt from being raised. It runs against the cluster of ClientTest. */
+public final class DoubtTest {
+  @Rule public final Timeout timeout = Timeout.seconds(90);
+
+  private static void runStarved(String lack, String stack) throws Exception {
+    ProcessBuilder command = new ProcessBuilder(
+        "java", "-Xlog:disable", "-Xmx32m", "-XX:+UseSerialGC", stack, "tidelock.Starved", lack);
+    command.environment().put("MALLOC_ARENA_MAX", "1"); // Arenas take address space too.
+    Process holder = command.inheritIO().start();
+    try {
+      assertTrue("the holder was never told", holder.waitFor(60, SECONDS));
+      assertEquals(0, holder.exitValue());
+    } finally {
+      holder.destroyForcibly();
+    }
+  }
+
+  @Test
+  public void doubtsAndRenewalsNeedNoNewThread() throws Exception {
+    runStarved("threads", "-Xss1g");
+  }
+
+  @Test
+  public void aDoubtNeedsNoMemory() throws Exception {
+    runStarved("memory", "-Xss1m");
+  }
+
+  private static long libraryThreads() {
+    return Thread.getAllStackTraces()
+        .keySet()
+        .stream()
+        .filter(thread -> thread.getName().matches("(tidelock|HttpClient).*"))
+        .count();
+  }
+
+  @Test
+  public void anOutageTakesNoThreadForEachLease() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client client = new Client(wire.url(), KEY);
+      long before = libraryThreads();
+      List<Lease> leases = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        leases.add(client.acquire("doubt/outage/" + i, Terms.ofTtl(Duration.ofSeconds(3))));
+      }
+      wire.renewalsToSilence.set(Integer.MAX_VALUE);
+      while (leases.stream().anyMatch(Lease::safe)) {
+        Thread.sleep(10);
+      }
+      assertTrue(libraryThreads() <= before);
+      assertTrue(leases.stream().allMatch(lease -> lease.inDoubt().isDone()));
+    }
+  }
+
+  @Test
+  public void callbacksThatBlockAndThrowStopNoOtherLeasesCallback() throws Exception {
+    Client client = new Client(URL, KEY);
+    CountDownLatch running = new CountDownLatch(10);
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    for (int i = 0; i < 10; i++) {
+      try (Lease lease = client.acquire("doubt/blocked/" + i, LONG)) {
+        lease.inDoubt().thenRun(() -> {
+          running.countDown();
+          unblocked.join();
+        });
+        lease.inDoubt().thenRun(() -> { throw new StackOverflowError(); });
+      }
+    }
+    running.await();
+    unblocked.complete(null);
+  }
+
+  @Test
+  public void aCallerMayCancelItsOwnFutureAlone() throws Exception {
+    Lease lease = new Client(URL, KEY).acquire("doubt/cancelled", LONG);
+    CompletableFuture<Void> kept = lease.inDoubt();
+    CompletableFuture<Void> cancelled = lease.inDoubt();
+    cancelled.cancel(true);
+    assertThrows(CancellationException.class, cancelled::get);
+    assertThrows(CancellationException.class, cancelled::join);
+    assertFalse(kept.isDone());
+    lease.release();
+    kept.join();
+  }
+}

@@ -1,0 +1,94 @@
+package tidelock;
+
+import static org.junit.Assert.assertFalse;
+import static org.junit.Assert.assertTrue;
+import static tidelock.ClientTest.KEY;
+import static tidelock.ClientTest.URL;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+
+/** A holder that runs out of threads or of memory, in a JVM of its own. DoubtTest starts it. */
+final class Starved {
+  private static final Terms BRIEF = Terms.ofTtl(Duration.ofSeconds(4));
+
+  private static volatile boolean told;
+  private static Object[] ballast;
+
+  public static void main(String[] arguments) throws Exception {
+    Client client = new Client(URL, KEY);
+    if (arguments[0].equals("threads")) {
+      lackThreads(client);
+    } else {
+      lackMemory(client);
+    }
+  }
+
+  private static void lackThreads(Client client) throws Exception {
+    Lease kept = client.acquire("starved/kept", Terms.ofTtl(Duration.ofSeconds(6)));
+    Lease left = client.acquire("starved/left", BRIEF.withoutRenewal());
+    CountDownLatch calledBack = new CountDownLatch(1);
+    left.inDoubt().thenRun(calledBack::countDown);
+    useUpThreads();
+    calledBack.await();
+
+    // Even when blocked callbacks have taken every thread, a thread that waits is woken.
+    Thread main = Thread.currentThread();
+    for (int i = 0; i < 8; i++) {
+      client.acquire("starved/" + i, BRIEF.withoutRenewal()).inDoubt().thenRun(() -> {
+        if (Thread.currentThread() != main) {
+          block();
+        }
+      });
+    }
+    CompletableFuture<Void> last = client.acquire("starved/last", BRIEF.withoutRenewal()).inDoubt();
+    last.get();
+    assertTrue(last.isDone());
+    assertTrue(kept.safe());
+    assertTrue(client.validate("starved/kept", kept.token()));
+  }
+
+  /** A limit on tasks does not bind root, so this leaves no address space for a stack of 1 GiB. */
+  private static void useUpThreads() throws Exception {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    long size = Long.parseLong(status.replaceFirst("(?s).*VmSize:\\s*(\\d+).*", "$1")) << 10;
+    Process limit = new ProcessBuilder(
+        "prlimit", "--pid=" + ProcessHandle.current().pid(), "--as=" + (size + (700 << 20)))
+                        .start();
+    assertTrue(limit.waitFor() == 0);
+    try {
+      for (int i = 0; i < 100; i++) {
+        Thread thread = new Thread(Starved::block);
+        thread.setDaemon(true);
+        thread.start();
+      }
+    } catch (OutOfMemoryError expected) {
+      return;
+    }
+    throw new AssertionError("threads can still be made");
+  }
+
+  private static void block() {
+    new Semaphore(0).acquireUninterruptibly();
+  }
+
+  private static void lackMemory(Client client) throws Exception {
+    Lease lease = client.acquire("starved/memory", BRIEF.withoutRenewal());
+    lease.inDoubt().thenRun(() -> told = true);
+    for (int size = 1 << 16; !told;) {
+      try {
+        Object[] more = new Object[size];
+        more[0] = ballast;
+        ballast = more;
+      } catch (OutOfMemoryError full) {
+        size = size / 8 + 1;
+      }
+    }
+    ballast = null;
+    assertFalse(lease.safeFor().compareTo(BRIEF.ttl().dividedBy(3)) > 0);
+  }
+}

@@ -31,6 +31,7 @@ void run() {
         { ask v1/watch >watch-$i; touch ended; } &
         until [ -s watch-$i ] || [ -e ended ]; do sleep 0.05; done
       done
+      sleep 4  # Until a new server has passed a few checks, one failure drops it.
       [ ! -e ended ])sh");
 
   // HAProxy's default checks would need over 10 s, and would then leave the watch open.

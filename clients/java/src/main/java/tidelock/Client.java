@@ -31,8 +31,7 @@ public final class Client {
   }
 
   /**
-   * The URL is a gateway's, or a load balancer's. It rereads the key file if its key stops
-   * working.
+   * The URL is a gateway's, or a load balancer's. The client follows a replaced key file.
    */
   public Client(URI url, Path keyFile) throws IOException {
     this(url, keyFile, HttpClient.newBuilder(), Duration.ofSeconds(10));

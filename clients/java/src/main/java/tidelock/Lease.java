@@ -156,11 +156,13 @@ public final class Lease implements AutoCloseable {
     return true;
   }
 
-  synchronized void onRenewed(Deadline sent, long safeForMs) {
+  void onRenewed(Deadline sent, long safeForMs) {
     Deadline until = safeUntil(sent, safeForMs);
-    if (until.nanos() - safeUntil.nanos() > 0) {
-      safeUntil = until;
-      doubt.postpone(doubtDue());
+    synchronized (doubt) { // The program may hold this lease's own monitor for a long time.
+      if (until.nanos() - safeUntil.nanos() > 0) {
+        safeUntil = until;
+        doubt.postpone(doubtDue());
+      }
     }
   }
 

@@ -18,8 +18,9 @@ final class Renewals {
   private final Lease lease;
   private final Map<String, String> handle;
   private final Duration ttl;
+  private final Runnable sendIfDue = this::sendIfDue;
   private Future<?> ticks;
-  private boolean stopped;
+  private volatile boolean stopped;
   // Only the transport's loop uses these two.
   private Transport.Exchange<String> latest;
   private Transport.Exchange<String> patient;
@@ -63,10 +64,10 @@ final class Renewals {
   private void tick() {
     try {
       if (isDue()) {
-        send();
+        gateway.transport.inTurn(sendIfDue);
       }
     } catch (RuntimeException | OutOfMemoryError passing) {
-      // The next tick tries again. There would be none if this one threw, as even logging might.
+      // The next tick tries again. There would be none if this one threw.
     }
   }
 
@@ -79,11 +80,18 @@ final class Renewals {
       return false;
     }
     return latest == null || gateway.latestRenewal.get() - latest.began.nanos() > 0
-        || System.nanoTime() - latest.began.nanos() >= ttl.toNanos() / 8;
+        || latestIsOld();
   }
 
-  private void send() {
-    if (latest != null && !latest.answer.isDone()) {
+  private boolean latestIsOld() {
+    return System.nanoTime() - latest.began.nanos() >= ttl.toNanos() / 8;
+  }
+
+  private void sendIfDue() {
+    if (stopped || !isDue()) {
+      return;
+    }
+    if (latest != null && !latest.answer.isDone() && latestIsOld()) {
       latest.reportSilence();
     }
     Transport.Exchange<String> exchange = gateway.begin(gateway.post("renew", handle));

@@ -10,6 +10,8 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -32,7 +34,10 @@ final class Transport {
   private final HttpClient http;
   private final HttpRequest harmless;
   private final AtomicInteger mostIdleConnections = new AtomicInteger();
-  private long drops; // How often the idle connections were dropped. Only the loop uses it.
+  // Only the loop uses these three.
+  private final Set<Runnable> turns = new LinkedHashSet<>();
+  private boolean turnIsScheduled;
+  private long drops; // How often the idle connections were dropped.
 
   Transport(HttpClient.Builder settings, URI health) {
     CLEANER.register(this, loop::shutdown);
@@ -46,6 +51,31 @@ final class Transport {
     Exchange<T> exchange = new Exchange<>(request, reader);
     loop.execute(exchange::send);
     return exchange;
+  }
+
+  /**
+   * Queues work that begins a request, unless it is queued already. The loop takes one such piece
+   * in each pass over its other work. Otherwise thousands of TLS handshakes could begin together,
+   * and all time out half done. Only the loop may call this.
+   */
+  void inTurn(Runnable work) {
+    turns.add(work);
+    scheduleTurn();
+  }
+
+  private void scheduleTurn() {
+    if (!turnIsScheduled && !turns.isEmpty()) {
+      loop.execute(this::takeTurn);
+      turnIsScheduled = true;
+    }
+  }
+
+  private void takeTurn() {
+    turnIsScheduled = false;
+    Runnable work = turns.iterator().next();
+    turns.remove(work);
+    scheduleTurn();
+    work.run();
   }
 
   /**

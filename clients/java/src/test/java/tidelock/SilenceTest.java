@@ -12,8 +12,10 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Rule;
@@ -94,6 +96,25 @@ public final class SilenceTest {
         assertEquals(lease.token(), watch.next().token());
       }
     }
+  }
+
+  @Test
+  public void renewalsBeginNoFasterThanTheirConnectionsAreServed() throws Exception {
+    Transport transport = new Transport(HttpClient.newBuilder(), URL);
+    AtomicInteger unserved = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    CountDownLatch served = new CountDownLatch(100);
+    transport.loop.execute(() -> {
+      for (int i = 0; i < 100; i++) {
+        transport.inTurn(() -> {
+          most.accumulateAndGet(unserved.incrementAndGet(), Math::max);
+          transport.loop.execute(unserved::decrementAndGet);
+          transport.loop.execute(served::countDown);
+        });
+      }
+    });
+    served.await();
+    assertTrue(most.get() <= 2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package tidelock;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -20,6 +21,7 @@ final class Call {
 
   private final Gateway gateway;
   private final Duration wait;
+  private Deadline endOfWait;
   private Effect effect = Effect.NONE;
   private int attempts; // Of the latest request.
 
@@ -30,6 +32,11 @@ final class Call {
   Call(Gateway gateway, Duration wait) {
     this.gateway = gateway;
     this.wait = wait;
+    this.endOfWait = Deadline.now().plus(wait);
+  }
+
+  void outlastAnyOutage() {
+    endOfWait = Deadline.now().plus(ChronoUnit.CENTURIES.getDuration());
   }
 
   /** Only an acquire takes nothing from anybody, so only it may be given back or asked for anew. */
@@ -43,7 +50,7 @@ final class Call {
 
   /** For a request with no idempotency key, where an answer speaks for its own attempt alone. */
   <T> T retry(Gateway.Attempt<T> attempt) throws TidelockException, InterruptedException {
-    return retryUntil(Deadline.now().plus(gateway.retryFor), () -> {
+    return retryUntil(endOfStep(), () -> {
       try {
         return attempt.run();
       } catch (TidelockException failure) {
@@ -56,12 +63,12 @@ final class Call {
   /**
    * Retries under one idempotency key, so the last answer speaks for all attempts, and a wait keeps
    * its place in line. For 30 s after a recovery the cluster refuses even new keys. The call then
-   * takes another key, unless that could repeat an irreversible step.
+   * takes another key, unless that could repeat an irreversible step. So does an acquire whose
+   * place in line ended before its wait did.
    */
   <T> T writeOnce(String path, Map<String, ?> body, Class<T> type)
       throws TidelockException, InterruptedException {
-    Deadline endOfWait = Deadline.now().plus(wait);
-    Deadline end = endOfWait.plus(gateway.retryFor);
+    Deadline end = endOfStep();
     Duration timeout =
         gateway.attemptTimeout.plus(wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor);
     Map<String, Object> fields = new HashMap<>(body);
@@ -79,7 +86,9 @@ final class Call {
         if (!neverRan) {
           note(failure);
         }
-        boolean mayAskAnew = neverRan || failure.is(KEY_TOO_OLD) && isReversible(path);
+        boolean lostItsPlace = failure.is("busy") && endOfWait.nanosLeft() > 0;
+        boolean mayAskAnew =
+            neverRan || isReversible(path) && (lostItsPlace || failure.is(KEY_TOO_OLD));
         if (!mayAskAnew || end.left().isNegative()) {
           throw exit(failure);
         }
@@ -87,6 +96,10 @@ final class Call {
       Thread.sleep(MAX_BACKOFF_MS);
       fields.replace("wait_ms", Math.max(endOfWait.left().toMillis(), 0));
     }
+  }
+
+  private Deadline endOfStep() {
+    return (endOfWait.nanosLeft() > 0 ? endOfWait : Deadline.now()).plus(gateway.retryFor);
   }
 
   private void note(TidelockException failure) {

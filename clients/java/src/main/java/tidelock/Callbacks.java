@@ -1,7 +1,5 @@
 package tidelock;
 
-import java.util.concurrent.CompletableFuture;
-
 /**
  * What the program wants run when one lease falls in doubt. Threads stand ready for that. A
  * callback may block, so the last free thread starts another before it runs one.
@@ -15,18 +13,18 @@ final class Callbacks {
   private static Callbacks last;
   private static int freeThreads;
 
-  private final CompletableFuture<Void> trigger = new CompletableFuture<>();
+  private final Doubt.View future;
   private Callbacks next;
   private boolean wasQueued;
+
+  Callbacks(Doubt.View future) {
+    this.future = future;
+  }
 
   static void startThreads() {
     for (int i = 0; i < STANDING_THREADS; i++) {
       startThread();
     }
-  }
-
-  void add(Runnable callback) {
-    trigger.thenRun(callback);
   }
 
   void runSoon() {
@@ -64,7 +62,7 @@ final class Callbacks {
         wasLastFree = --freeThreads == 0;
       }
       try {
-        if (wasLastFree && taken.trigger.getNumberOfDependents() > 0) {
+        if (wasLastFree && taken.future.getNumberOfDependents() > 0) {
           startThread();
         }
       } catch (OutOfMemoryError noThread) {
@@ -72,7 +70,7 @@ final class Callbacks {
       }
       Thread.interrupted(); // An earlier callback may have interrupted its own thread.
       try {
-        taken.trigger.complete(null);
+        taken.future.runCallbacks();
       } catch (OutOfMemoryError unrecorded) {
         // A callback failed, and its future had no room for the exception.
       }

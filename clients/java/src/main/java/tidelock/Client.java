@@ -74,7 +74,8 @@ public final class Client {
 
   /**
    * Takes over the lease with this {@link Lease#handle}, and renews it. After a hand-off that is at
-   * once, and the token stays. Otherwise it waits for the old deadline, and gets a new token.
+   * once, and the token stays. Otherwise it waits for the old deadline, through any outage, and
+   * gets a new token.
    */
   public Lease adopt(String handle) throws TidelockException, InterruptedException {
     return hold("adopt", Map.of("handle", handle.strip()), Duration.ZERO, true);
@@ -175,6 +176,7 @@ public final class Client {
       Deadline firstSent = Deadline.now();
       Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
       while (grant.ticket() != null) {
+        call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
         Thread.sleep(grant.retryAfterMs());
         firstSent = Deadline.now();
         grant = call.writeOnce(
@@ -187,7 +189,7 @@ public final class Client {
         lease.close();
         throw TokenOrder.refusal();
       }
-      if (lease.start(autoRenew)) {
+      if (lease.start(call, autoRenew)) {
         return lease;
       }
       if (Call.isReversible(path)) {

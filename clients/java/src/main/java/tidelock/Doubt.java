@@ -20,7 +20,8 @@ final class Doubt {
 
   // Completing a future runs its callbacks, so the program never gets to attach any to `raised`.
   private final CompletableFuture<Void> raised = new CompletableFuture<>();
-  private final Callbacks callbacks = new Callbacks();
+  private final View view = new View();
+  private final Callbacks callbacks = new Callbacks(view);
   private final long longestSleep;
   private volatile Deadline due; // Null until the program has the lease.
   private long nextReview; // Guarded by TIMED.
@@ -70,14 +71,8 @@ final class Doubt {
     callbacks.runSoon();
   }
 
-  /** Each caller gets a future of its own, which it may cancel or give a timeout. */
   CompletableFuture<Void> future() {
-    if (review()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    View view = new View();
-    callbacks.add(() -> view.complete(null));
-    return view;
+    return review() ? CompletableFuture.completedFuture(null) : view;
   }
 
   private boolean review() {
@@ -116,39 +111,59 @@ final class Doubt {
     }
   }
 
-  /** Answers those who poll or wait even while no thread is free to run its callbacks. */
-  private final class View extends CompletableFuture<Void> {
-    private CompletableFuture<Object> settled;
+  /**
+   * The future that all callers share, so that polling takes no memory. No caller can complete it
+   * for the others. It answers those who poll or wait even while no thread is free for callbacks.
+   */
+  final class View extends CompletableFuture<Void> {
+    void runCallbacks() {
+      super.complete(null);
+    }
 
     @Override
     public boolean isDone() {
-      return review() || super.isDone();
+      return review();
     }
 
     @Override
     public Void get() throws InterruptedException, ExecutionException {
-      settled().get();
-      return super.isDone() ? super.get() : null;
+      return raised.get();
     }
 
     @Override
     public Void get(long timeout, TimeUnit unit)
         throws InterruptedException, ExecutionException, TimeoutException {
-      settled().get(timeout, unit);
-      return super.isDone() ? super.get() : null;
+      return raised.get(timeout, unit);
     }
 
     @Override
     public Void join() {
-      settled().join();
-      return super.isDone() ? super.join() : null;
+      return raised.join();
     }
 
-    private synchronized CompletableFuture<Object> settled() {
-      if (settled == null) {
-        settled = anyOf(raised, exceptionally(cancelled -> null));
-      }
-      return settled;
+    @Override
+    public boolean cancel(boolean interrupt) {
+      return false;
+    }
+
+    @Override
+    public boolean complete(Void value) {
+      return false;
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<Void> orTimeout(long timeout, TimeUnit unit) {
+      return copy().orTimeout(timeout, unit);
+    }
+
+    @Override
+    public CompletableFuture<Void> completeOnTimeout(Void value, long timeout, TimeUnit unit) {
+      return copy().completeOnTimeout(value, timeout, unit);
     }
   }
 }

@@ -60,7 +60,8 @@ public final class Lease implements AutoCloseable {
 
   /**
    * Completes once only a quarter of the TTL is left, or the lease is revoked, lost or given up.
-   * A callback that blocks keeps a thread for that long.
+   * A callback that blocks keeps a thread for that long. All callers share this future, so it
+   * cannot be cancelled; its copy() can.
    */
   public CompletableFuture<Void> inDoubt() {
     return doubt.future();
@@ -68,7 +69,7 @@ public final class Lease implements AutoCloseable {
 
   /** Renews it now. */
   public void renew() throws TidelockException, InterruptedException {
-    renewals.renewNow();
+    renewals.renewNow(new Call(gateway));
   }
 
   /** Replaces its value. Its token and its deadline stay. */
@@ -138,10 +139,10 @@ public final class Lease implements AutoCloseable {
    * A grant that took long, as after a wait or a retry, is renewed before the program sees it.
    * Returns false if the lease is still not safe.
    */
-  boolean start(boolean autoRenew) throws InterruptedException {
+  boolean start(Call call, boolean autoRenew) throws InterruptedException {
     try {
       if (safeFor().compareTo(ttl.dividedBy(2)) < 0) {
-        renew();
+        renewals.renewNow(call);
       }
     } catch (TidelockException failure) {
       log(failure);

@@ -47,8 +47,8 @@ final class Renewals {
     }
   }
 
-  void renewNow() throws TidelockException, InterruptedException {
-    new Call(gateway).retry(() -> {
+  void renewNow(Call call) throws TidelockException, InterruptedException {
+    call.retry(() -> {
       Deadline sent = Deadline.now();
       try {
         onRenewed(sent,

@@ -231,6 +231,34 @@ public final class ClientTest {
     assertEquals(2, client.list("java/late/").size());
   }
 
+  @Test(timeout = 60_000)
+  public void aWaitWhosePlaceEndsJoinsTheLineAgain() throws Exception {
+    Lease first = client.acquire("java/again", LONG);
+    FutureTask<Lease> second =
+        new FutureTask<>(() -> client.acquire("java/again", LONG.waiting(Duration.ofMinutes(1))));
+    new Thread(second).start();
+    while (client.get("java/again").waiterCount() == 0) {
+      Thread.sleep(10);
+    }
+    assertEquals(0, tidelock("revoke", "java/again", "--waiters"));
+    first.release();
+    second.get().release();
+  }
+
+  @Test(timeout = 60_000)
+  public void anAdopterKeepsItsTicketThroughAnOutage() throws Exception {
+    Client hasty = new Client(relayUrl(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(3));
+    Lease old = client.acquire("java/ticket", Terms.ofTtl(Duration.ofSeconds(8)));
+    // The pauses between this many attempts add up to over 3 s.
+    refuse("adopt",
+        ("pass"
+            + " unavailable".repeat(18))
+            .split(" "));
+    try (Lease adopted = hasty.adopt(old.handle())) {
+      assertTrue(client.validate("java/ticket", adopted.token()));
+    }
+  }
+
   @Test
   public void nothingUndoesAHandOff() throws Exception {
     Lease old = client.acquire("java/kept", LONG);

@@ -12,9 +12,9 @@ import static tidelock.ClientTest.URL;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.rules.Timeout;
@@ -91,15 +91,20 @@ public final class DoubtTest {
   }
 
   @Test
-  public void aCallerMayCancelItsOwnFutureAlone() throws Exception {
+  public void pollingTakesNoMemory() throws Exception {
+    runStarved("polls", "-Xss1m");
+  }
+
+  @Test
+  public void noCallerCanEndTheFutureOfAnother() throws Exception {
     Lease lease = new Client(URL, KEY).acquire("doubt/cancelled", LONG);
-    CompletableFuture<Void> kept = lease.inDoubt();
-    CompletableFuture<Void> cancelled = lease.inDoubt();
-    cancelled.cancel(true);
-    assertThrows(CancellationException.class, cancelled::get);
-    assertThrows(CancellationException.class, cancelled::join);
-    assertFalse(kept.isDone());
+    CompletableFuture<String> told = lease.inDoubt().thenApply(nothing -> "told");
+    lease.inDoubt().cancel(true);
+    lease.inDoubt().complete(null);
+    lease.inDoubt().completeOnTimeout(null, 0, SECONDS).get();
+    assertThrows(ExecutionException.class, lease.inDoubt().orTimeout(0, SECONDS)::get);
+    assertFalse(told.isDone());
     lease.release();
-    kept.join();
+    assertEquals("told", told.get());
   }
 }

@@ -23,8 +23,16 @@ final class Starved {
     Client client = new Client(URL, KEY);
     if (arguments[0].equals("threads")) {
       lackThreads(client);
-    } else {
+    } else if (arguments[0].equals("memory")) {
       lackMemory(client);
+    } else {
+      poll(client.acquire("starved/polled", ClientTest.LONG));
+    }
+  }
+
+  private static void poll(Lease lease) {
+    for (int i = 0; i < 3_000_000; i++) {
+      assertFalse(lease.inDoubt().isDone());
     }
   }
 

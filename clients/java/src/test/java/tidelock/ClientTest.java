@@ -5,6 +5,7 @@ import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
+import static org.junit.Assume.assumeNoException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -27,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +52,7 @@ public final class ClientTest {
   private final Set<String> keysSeen = ConcurrentHashMap.newKeySet();
   private volatile boolean tokensGoBack;
   private volatile boolean grantsComeLate;
+  private volatile boolean adoptersAskSoon;
   private volatile String lastBearer;
   private HttpServer relay;
   private Client client;
@@ -117,6 +120,9 @@ public final class ClientTest {
       String body = new String(response.body(), UTF_8);
       if (tokensGoBack) {
         body = body.replaceFirst("\"token\":\"\\d+", "\"token\":\"1");
+      }
+      if (adoptersAskSoon) {
+        body = body.replaceFirst("\"retry_after_ms\":\\d+", "\"retry_after_ms\":200");
       }
       if (grantsComeLate) {
         body = body.replaceFirst("\"safe_for_ms\":\\d+", "\"safe_for_ms\":0");
@@ -248,14 +254,33 @@ public final class ClientTest {
   @Test(timeout = 60_000)
   public void anAdopterKeepsItsTicketThroughAnOutage() throws Exception {
     Client hasty = new Client(relayUrl(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(3));
-    Lease old = client.acquire("java/ticket", Terms.ofTtl(Duration.ofSeconds(8)));
-    // The pauses between this many attempts add up to over 3 s.
+    Lease old = client.acquire("java/ticket", Terms.ofTtl(Duration.ofSeconds(12)));
+    // This many attempts take 3 to 7 s. Lease time runs meanwhile, so the ticket must outlive them.
+    adoptersAskSoon = true;
     refuse("adopt",
         ("pass"
             + " unavailable".repeat(18))
             .split(" "));
     try (Lease adopted = hasty.adopt(old.handle())) {
       assertTrue(client.validate("java/ticket", adopted.token()));
+    }
+  }
+
+  /** A known issue, which counts as skipped while it is there. */
+  @Test(timeout = 60_000)
+  public void aPreemptorWhosePlaceEndsGoesOnWaiting() throws Exception {
+    Lease victim = client.acquire("java/cleared", LONG);
+    FutureTask<Lease> preemptor = new FutureTask<>(() -> client.preempt("java/cleared", LONG));
+    new Thread(preemptor).start();
+    while (!client.get("java/cleared").holders().get(0).revoked()) {
+      Thread.sleep(10);
+    }
+    assertEquals(0, tidelock("revoke", "java/cleared", "--waiters"));
+    victim.release();
+    try {
+      preemptor.get().release();
+    } catch (ExecutionException known) {
+      assumeNoException(known);
     }
   }
 

@@ -5,12 +5,14 @@ import static org.junit.Assert.assertTrue;
 import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.URL;
 
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /** A holder that runs out of threads or of memory, in a JVM of its own. DoubtTest starts it. */
 final class Starved {
@@ -25,6 +27,8 @@ final class Starved {
       lackThreads(client);
     } else if (arguments[0].equals("memory")) {
       lackMemory(client);
+    } else if (arguments[0].equals("memory for a while")) {
+      callAfterLackingMemory();
     } else {
       poll(client.acquire("starved/polled", ClientTest.LONG));
     }
@@ -87,7 +91,20 @@ final class Starved {
   private static void lackMemory(Client client) throws Exception {
     Lease lease = client.acquire("starved/memory", BRIEF.withoutRenewal());
     lease.inDoubt().thenRun(() -> told = true);
-    for (int size = 1 << 16; !told;) {
+    fillTheHeapUntil(() -> told);
+    assertFalse(lease.safeFor().compareTo(BRIEF.ttl().dividedBy(3)) > 0);
+  }
+
+  /** The JDK's selector thread wakes at least every 3 s. */
+  private static void callAfterLackingMemory() throws Exception {
+    Client client = new Client(URL, KEY, HttpClient.newBuilder(), Duration.ofSeconds(2));
+    long end = System.nanoTime() + Duration.ofSeconds(4).toNanos();
+    fillTheHeapUntil(() -> System.nanoTime() - end > 0);
+    client.get("starved/afterwards");
+  }
+
+  private static void fillTheHeapUntil(BooleanSupplier isOver) {
+    for (int size = 1 << 16; !isOver.getAsBoolean();) {
       try {
         Object[] more = new Object[size];
         more[0] = ballast;
@@ -97,6 +114,5 @@ final class Starved {
       }
     }
     ballast = null;
-    assertFalse(lease.safeFor().compareTo(BRIEF.ttl().dividedBy(3)) > 0);
   }
 }

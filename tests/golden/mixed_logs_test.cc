@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/overloaded.h"
+#include "golden/dice.h"
 #include "golden/samples.h"
-#include "golden/transcript.h"
 #include "leases/principal_version.h"
 
 namespace tidelock::leases {
@@ -21,13 +21,12 @@ constexpr Limits kTight{.max_ttl = 4s,
                         .result_reserve_bytes = 64,
                         .max_changes = 100};
 
-// Random clients. An expression here draws at most once, except in a braced list, since only there
-// does C++ fix the order of evaluation.
-class Crowd {
+// Random clients.
+class Crowd : Dice {
  public:
   // All times are multiples of `grain`.
   explicit Crowd(Transcript& log, Duration grain = 1us)
-      : log_(log), grain_(grain), admin_(log.connect(kOperator)) {
+      : Dice(log), log_(log), grain_(grain), admin_(log.connect(kOperator)) {
     for (int i = 0; i < 14; ++i) clients_.push_back(log.connect());
   }
 
@@ -52,19 +51,6 @@ class Crowd {
   }
 
  private:
-  std::uint64_t below(std::uint64_t bound) { return log_.below(bound); }
-  std::uint32_t few(std::uint32_t most) { return 1 + below(most); }
-  bool one_in(std::uint64_t times) { return below(times) == 0; }
-  template <class T>
-  T& pick(std::deque<T>& recent) {
-    return recent[below(recent.size())];
-  }
-  template <class T>
-  static void remember(std::deque<T>& recent, T item, std::size_t most) {
-    recent.push_back(std::move(item));
-    if (recent.size() > most) recent.pop_front();
-  }
-
   Bytes prefix() { return std::array{"", "a/", "b/"}[below(3)]; }
   Bytes name() { return {"ab"[below(2)], '/', char('a' + below(10))}; }
   Secret secret() { return {below(2)}; }

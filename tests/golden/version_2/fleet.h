@@ -1,21 +1,18 @@
 // Random clients that use every request of cluster version 2, rightly and wrongly.
-//
-// An expression here draws at most once, except in a braced list, since only there does C++ fix the
-// order of evaluation.
 #pragma once
 
 #include <deque>
 #include <set>
 
 #include "base/overloaded.h"
-#include "golden/transcript.h"
+#include "golden/dice.h"
 #include "leases/gang_names.h"
 #include "leases/relay.h"
 #include "leases/streams.h"
 
 namespace tidelock::leases {
 
-class Fleet {
+class Fleet : Dice {
  public:
   struct Habits {
     Duration grain = 1us;  // All times are multiples of this.
@@ -28,7 +25,7 @@ class Fleet {
   };
 
   Fleet(Transcript& log, const Habits& habits)
-      : log_(log), habits_(habits), admin_(log.connect(kOperator)) {
+      : Dice(log), log_(log), habits_(habits), admin_(log.connect(kOperator)) {
     for (int i = 0; i < 10; ++i) reconnect(clients_.emplace_back(log.connect()));
   }
 
@@ -67,19 +64,6 @@ class Fleet {
     GangPlan plan;
     std::size_t steps = 0;
   };
-
-  std::uint64_t below(std::uint64_t bound) { return log_.below(bound); }
-  std::uint32_t few(std::uint32_t most) { return 1 + below(most); }
-  bool one_in(std::uint64_t times) { return below(times) == 0; }
-  template <class T>
-  T& pick(std::deque<T>& recent) {
-    return recent[below(recent.size())];
-  }
-  template <class T>
-  static void remember(std::deque<T>& recent, T item, std::size_t most) {
-    recent.push_back(std::move(item));
-    if (recent.size() > most) recent.pop_front();
-  }
 
   Bytes prefix() { return std::array{"", "a/", "b/"}[below(3)]; }
   Bytes contended_name() { return {"ab"[below(2)], '/', char('a' + below(8))}; }

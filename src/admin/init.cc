@@ -146,9 +146,8 @@ config::Path max_ttl_file(const config::Config& config) {
 // The record comes first, so that no key is ever without it. It covers the leases of the cluster
 // that this one waits out too, since this one may be deleted before they end.
 void write_cluster_key(const config::Config& config, const seal::Keyring& keyring) {
-  const leases::Millis longest = std::max({earlier_max_ttl(config), config.limits.max_ttl,
-                                           leases::outlasted_by(config.limits.grants_from)});
-  replace(max_ttl_file(config), fmt::format("{}\n", longest.count()));
+  record_max_ttl(config,
+                 std::max(config.limits.max_ttl, leases::outlasted_by(config.limits.grants_from)));
   write_new_key(config.cluster_key, seal::to_text(keyring));
   write_role_keys(config);
 }
@@ -263,15 +262,8 @@ leases::Millis earlier_max_ttl(const config::Config& config) {
 }
 
 void record_max_ttl(const config::Config& config, leases::Millis ttl) {
-  if (ttl <= std::max(earlier_max_ttl(config), config.limits.max_ttl)) return;
-  try {
+  if (ttl > earlier_max_ttl(config))
     replace(max_ttl_file(config), fmt::format("{}\n", ttl.count()));
-  } catch (const std::runtime_error& error) {
-    throw Error(
-        "{}. A restore from an older backup needs that record of the longer max_ttl; set max_ttl "
-        "in this configuration's [limits] instead, and run this again",
-        error.what());
-  }
 }
 
 void require_wait_for_predecessor(const config::Config& config, leases::Millis wait) {
@@ -313,7 +305,7 @@ void create_both_keys(const config::Config& config, const std::vector<seal::KeyI
 }
 
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot,
-                 bool founder) {
+                 std::optional<Instant> before_keys) {
   if (holds_data(config.replicas.at(replica))) return false;
   const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
   require_predecessor_of(keyring, config);
@@ -330,10 +322,17 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
         replica);
   }
   const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
-  storage::format(disk, options.owner, net::system_entropy, snapshot, founder,
+  storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
                   nopaxos::kLatestVersion);
-  if (founder) disk.note_unused(net::now_counting_suspend());
+  if (before_keys) disk.note_unused(*before_keys);
   return true;
+}
+
+Duration time_left_to_found(const seal::Keyring& keyring) {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  // The keys' date is rounded down to a second.
+  const auto window = std::chrono::ceil<std::chrono::seconds>(founding_window(keyring)) + 1s;
+  return std::clamp(keyring.made_at + window - now, 0s, window);
 }
 
 bool is_known_unused(const config::Config& config, std::uint8_t replica) {

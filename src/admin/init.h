@@ -41,10 +41,13 @@ bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::
 bool create_client_key(const config::Config& config);
 // Neither may exist. The cluster key comes last, so that no cluster is ever without the other.
 void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former);
-// Unless some disk is a `founder`, the cluster first waits out max_ttl. Only the run that has made
-// the keys can know that nothing was granted under them.
+// Unless some disk is a founder, the cluster first waits out max_ttl. Only the run that has made
+// the keys can know that nothing was granted under them. It makes founders by giving `before_keys`,
+// a reading of now_counting_suspend().
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {},
-                 bool founder = false);
+                 std::optional<Instant> before_keys = std::nullopt);
+// At most this much is left of the founding_window(), by this machine's date.
+[[nodiscard]] Duration time_left_to_found(const seal::Keyring& keyring);
 // A founder counts only while this holds, which it never does where no marker can be kept.
 [[nodiscard]] bool is_known_unused(const config::Config& config, std::uint8_t replica);
 

@@ -56,19 +56,28 @@ leases::Millis longest_possible_ttl(const ClusterStatus& status, const config::C
 }
 
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
-                            std::string_view value) {
+                            std::string_view value, OlderBackups older) {
   nopaxos::ClusterConfig logged = read_config(admin);
   const leases::LoggedLimits before = leases::logged_limits(logged).value();
   leases::LoggedLimits after = before;
   config::set_limit(after.in_force, name, value);
+  if (after.in_force.max_ttl > before.ttl_ceiling && older == OlderBackups::kKept) {
+    throw ChangeFailed(
+        ChangeFailed::Kind::kRefused,
+        fmt::format(
+            "nothing was changed: a recovery from any backup or disk image so far waits "
+            "only for leases of {}, so A LONGER ONE COULD GET TWO HOLDERS. To go ahead, add "
+            "--forgo-older-backups, then take a new backup and destroy the others",
+            config::duration_text(before.ttl_ceiling)));
+  }
 
   // The entry that allows longer leases may itself be lost in a disaster. So the longer wait is
   // first recorded in every place that a recovery reads.
   after.ttl_ceiling = std::max(before.ttl_ceiling, after.in_force.max_ttl);
   if (after.in_force.max_ttl > before.in_force.max_ttl) {
     require_every_replica_in_view(admin);
-    record_max_ttl(config, after.ttl_ceiling);
     if (after.ttl_ceiling != before.ttl_ceiling) {
+      record_max_ttl(config, after.ttl_ceiling);
       log_limits(admin, logged, {before.in_force, after.ttl_ceiling});
     }
     await_every_replica(admin, logged.number, kCeilingPatience,

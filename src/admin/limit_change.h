@@ -15,8 +15,12 @@ namespace tidelock::server {
 [[nodiscard]] leases::Millis longest_possible_ttl(const ClusterStatus& status,
                                                   const config::Config& config);
 
+// Whether a later recovery may begin from a backup, a disk image or a key that exists now. It would
+// wait out the highest max_ttl that those know, and could not learn of a higher one.
+enum class OlderBackups : std::uint8_t { kKept, kForgone };
+
 // Returns the limits before the change. Throws Error for a bad name or value, and ChangeFailed.
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
-                            std::string_view value);
+                            std::string_view value, OlderBackups older);
 
 }  // namespace tidelock::server

@@ -7,6 +7,7 @@
 #include "admin/init.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "net/clock.h"
 #include "net/entropy.h"
 #include "server/process/nameplate.h"
 #include "server/setup.h"
@@ -25,10 +26,11 @@ bool has_scratch_marker(const config::Replica& replica) {
 config::Config initialized(const config::Path& file, const config::Config& config) {
   if (!create_config(file, config)) return config::load(file);
   const bool alone = !follows_another(config);
+  const std::optional before_keys = net::now_counting_suspend();
   const bool founders = create_cluster_key(config) && alone;
   create_client_key(config);
   for (std::size_t replica = 0; replica < config.replicas.size(); ++replica) {
-    create_disk(config, replica, {}, founders);
+    create_disk(config, replica, {}, founders ? before_keys : std::nullopt);
   }
   return config::load(file);
 }

@@ -132,14 +132,11 @@ void require_unused(const config::Config& config) {
   require_no_data(config, all);
 }
 
-// Those that were in force, but for any that the file has changed since the backup.
-leases::Limits restored_limits(const config::Config& config, const Backup& backup) {
-  leases::Limits limits = backup.state->limits().in_force;
-  const std::vector<config::NamedLimit> earlier = config::named_limits(backup.label.limits);
-  for (const config::NamedLimit& own : config::named_limits(config.limits)) {
-    if (std::ranges::count(earlier, own) == 0) config::set_limit(limits, own.name, own.text());
-  }
-  return limits;
+// The old cluster may itself have been waiting out an older one.
+leases::Millis longest_possible_ttl(const Backup& backup) {
+  const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
+  return std::max({backup.label.limits.max_ttl, backup.state->limits().ttl_ceiling,
+                   leases::outlasted_by(waiting)});
 }
 
 // Each machine makes its own disks, and all must begin with the same snapshot. This names the parts
@@ -150,6 +147,16 @@ std::string name_of_first_state(const config::Config& config, const Backup& back
 }
 
 }  // namespace
+
+leases::Limits restored_limits(const config::Config& config, const Backup& backup) {
+  leases::Limits limits = backup.state->limits().in_force;
+  const std::vector<config::NamedLimit> earlier = config::named_limits(backup.label.limits);
+  for (const config::NamedLimit& own : config::named_limits(config.limits)) {
+    if (std::ranges::count(earlier, own) == 0) config::set_limit(limits, own.name, own.text());
+  }
+  limits.max_ttl = std::min(limits.max_ttl, longest_possible_ttl(backup));
+  return limits;
+}
 
 config::Config found_successor(const config::Path& file, const Backup& backup,
                                std::uint64_t tokens_above) {
@@ -176,9 +183,7 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
         known);
   }
   // Another cluster may have run here since the backup.
-  const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
-  old.max_ttl = std::max({old.max_ttl, earlier_max_ttl(config), backup.state->limits().ttl_ceiling,
-                          leases::outlasted_by(waiting)});
+  old.max_ttl = std::max(longest_possible_ttl(backup), earlier_max_ttl(config));
   config.limits = successor_limits(config.limits, old, known, tokens_above);
 
   if (has_file) {

@@ -12,6 +12,10 @@ namespace tidelock::server {
 config::Config found_successor(const config::Path& file, const Backup& backup,
                                std::uint64_t tokens_above);
 
+// Those that were in force, but for any that the file has changed since the backup. The same backup
+// may be restored again, so max_ttl rises no higher than it would then wait out.
+[[nodiscard]] leases::Limits restored_limits(const config::Config& config, const Backup& backup);
+
 void restore_disks(const config::Config& config, const Backup& backup,
                    const std::vector<unsigned>& replicas);
 

@@ -24,7 +24,8 @@ class Remaking : public Losing {
   Lease grant_to_ada() {
     ada_client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
     return std::move(
-        ada_client->acquire("printer", {.ttl = config.limits.max_ttl, .auto_renew = false})
+        ada_client
+            ->acquire("printer", {.ttl = config.limits.max_ttl, .wait = 60s, .auto_renew = false})
             .wait()
             .value());
   }
@@ -66,9 +67,9 @@ class Init : public Remaking {
   }
 
   // The machine's own memory misses this run.
-  void grant_in_containers(bool on_copies) {
+  Lease grant_in_containers(bool on_copies) {
     write_config();
-    ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+    EXPECT_THAT(tidelock("init --first"), Exits(0, "created"));
     const std::vector<config::Replica> on_the_host = config.replicas;
     for (config::Replica& it : config.replicas) {
       fs::copy(it.data, it.data.string() + ".new");
@@ -77,11 +78,13 @@ class Init : public Remaking {
     }
     write_config();
     power_on();
-    ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
-    std::ignore = await_grant("printer", 10min).detach();
+    if (!on_copies) age_keys();  // The images must then wait though the window is still open.
+    EXPECT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
+    Lease ada = grant_to_ada();
     power_off();
     config.replicas = on_the_host;
     write_config();
+    return ada;
   }
 };
 
@@ -142,13 +145,13 @@ TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
   EXPECT_FALSE(fs::exists(config.replicas[0].data));
 }
 
-TEST_F(Init, AFounderWaitsAfterTheFirstDay) {
+TEST_F(Init, AFounderWaitsAfterTheFirstMinute) {
   write_config();
   ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
   for (std::size_t index = 0; index < config.replicas.size(); ++index) {
     storage::PosixDisk disk(disk_options(config, index));
     ASSERT_TRUE(disk.is_known_unused());
-    disk.note_unused(net::now_counting_suspend() - 25h);
+    disk.note_unused(net::now_counting_suspend() - 61s);
   }
   power_on();
   EXPECT_FALSE(grants());
@@ -171,7 +174,7 @@ TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
 }
 
 TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
-  grant_in_containers(/*on_copies=*/false);
+  const Lease ada = grant_in_containers(/*on_copies=*/false);
   for (const config::Replica& it : config.replicas) {
     fs::remove_all(it.data);
     fs::rename(it.data.string() + ".new", it.data);
@@ -182,9 +185,11 @@ TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
 
 // The machine then sees what it would after a rollback of the volumes, block by block.
 TEST_F(Init, AFounderWaitsThoughItsCopyRanWithAnotherMarker) {
-  grant_in_containers(/*on_copies=*/true);
+  config.limits.max_ttl = 6s;
+  const Lease ada = grant_in_containers(/*on_copies=*/true);
   power_on();
-  KNOWN_ISSUE(!grants());
+  await_grant("printer", 1s);
+  EXPECT_FALSE(ada.safe());
 }
 
 TEST_F(Init, AFounderThatIsRestartedBeforeItsFirstViewStillGrantsAtOnce) {
@@ -306,6 +311,58 @@ TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
   Shell sequencer(fmt::format("timeout 20 '{}' sequencer 0 --config '{}' 2>&1", TIDELOCK_PROGRAM,
                               new_file.string()));
   EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
+}
+
+// The new site has nothing of the old one but the backup.
+TEST_F(Restoring, ElsewhereOutlastsEveryLeaseThatCouldBeGrantedAfterTheBackup) {
+  start();
+  ASSERT_THAT(tidelock("set-limit max_ttl 1m"), Exits(0, "is now 1m"));
+  back_up();
+  EXPECT_THAT(tidelock("set-limit max_ttl 10m"), Exits(0, "is now 10m"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h"), Exits(1, "--forgo-older-backups"));
+  EXPECT_THAT(tidelock("acquire printer --ttl 11m --timeout 60s"), Exits(2, "600000 ms"));
+  power_off();
+  successor.limits.max_ttl = 1min;
+  EXPECT_THAT(restore(), Exits(0, "has served for 10m6s"));
+}
+
+// The same backup could be restored once more, somewhere else.
+TEST_F(Restoring, AllowsNoLongerLeaseThanItsBackupKnowsOf) {
+  start();
+  back_up();
+  power_off();
+  successor.limits.max_ttl = 1h;
+  ASSERT_THAT(restore(), Exits(0, "has served for 1h36s"));
+  const LocalCluster restored(new_file, successor, {servers_program});
+  client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  EXPECT_THAT(client->acquire("printer", {.ttl = 11min}).wait().failure().message,
+              HasSubstr("600000 ms"));
+  client.reset();
+}
+
+TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
+  start();
+  back_up();
+  config.limits.max_ttl = 100min;
+  const config::Path edited = folder.path() / "edited.toml";
+  std::ofstream(edited) << format(config, edited);
+  ASSERT_THAT(tidelock("set-limit max_ttl 100m --forgo-older-backups --config " + edited.string()),
+              Exits(0, "is now"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
+}
+
+// Release 0.3.0 raised max_ttl in the same way, and asked for no such word.
+TEST_F(Restoring, ElsewhereOutlastsALongerLeaseThoughItsBackupWasForgone) {
+  start();
+  back_up();
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h --forgo-older-backups"), Exits(0, "is now"));
+  power_off();
+  successor.limits.max_ttl = config.limits.max_ttl;
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  KNOWN_ISSUE(config::load(new_file).limits.grants_from > 1h);
 }
 
 TEST_F(Restoring, WaitsOutALongerMaxTtlThatWasInUseInItsPlace) {

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "processes/running.h"
+#include "seal/key_file.h"
 
 namespace tidelock::server {
 
@@ -28,6 +29,13 @@ class Losing : public Running {
   void restart_sequencers() {
     for (const std::uint8_t sequencer : {0, 1}) cluster->pause(sequencer_member(sequencer));
     for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
+  }
+
+  // So that `shorten-wait` does not first sit out the founding window.
+  void age_keys() const {
+    seal::Keyring keyring = seal::read_keyring(config.cluster_key);
+    keyring.made_at -= 2min;
+    seal::write_key_file(config.cluster_key, seal::to_text(keyring));
   }
 
   // The option that names the replicas which are stopped as destroyed.

@@ -103,6 +103,10 @@ struct Restore {
     restore_disks(config, backup, made);
     warn("this assumes that max_ttl was never above {}; if it was, see docs/upgrades.md\n",
          config::duration_text(leases::outlasted_by(config.limits.grants_from)));
+    if (const Millis ttl = restored_limits(config, backup).max_ttl; ttl < config.limits.max_ttl) {
+      warn("max_ttl is {}, and not this file's {}; see `tidelock set-limit --help`\n",
+           config::duration_text(ttl), config::duration_text(config.limits.max_ttl));
+    }
     return answer_succession(options, {{"replicas", made}},
                              fmt::format("restored replicas [{}]", fmt::join(made, ", ")),
                              config.limits);

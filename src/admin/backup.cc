@@ -11,6 +11,7 @@
 
 #include "admin/download.h"
 #include "admin/operator.h"
+#include "admin/roll_call.h"
 #include "base/error.h"
 #include "net/descriptor.h"
 #include "seal/key_file.h"
@@ -160,11 +161,13 @@ std::uint8_t choose_donor(const ClusterStatus& status) {
 // By the time of a restore, a name may have followed its server, or been taken from it.
 std::vector<Bytes> server_addresses(const config::Config& config) {
   std::set<Bytes> addresses;
-  for (const Member member : members_of(config)) {
-    if (member.role != Member::Role::kReplica && member.role != Member::Role::kSequencer) continue;
-    const net::HostPort& address = address_of(member, config);
+  const auto add = [&](const net::HostPort& address) {
     addresses.insert(address.text());
     for (const net::Address& found : address.try_resolve_all()) addresses.insert(found.text());
+  };
+  for (const Member member : roll_of(config)) add(address_of(member, config));
+  for (const config::Spare& spare : config.spares) {
+    if (!spare.vacant()) add(spare.machine.address);
   }
   return {addresses.begin(), addresses.end()};
 }

@@ -41,7 +41,7 @@ struct Backup {
 // answers.
 [[nodiscard]] std::uint8_t choose_donor(const ClusterStatus& status);
 
-// Where the replicas and sequencers listen for each other: as written, and as resolved now.
+// Where the replicas, spares and sequencers listen for peers: as written, and as resolved now.
 [[nodiscard]] std::vector<Bytes> server_addresses(const config::Config& config);
 
 // These throw Error. `file` appears whole or not at all, and is never overwritten.

@@ -3,21 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "admin/ended_keys.h"
 #include "admin/init.h"
 #include "admin/members.h"
+#include "admin/old_servers.h"
 #include "admin/succession.h"
 #include "base/error.h"
 #include "config/limit_keys.h"
-#include "net/clock.h"
-#include "net/inbox.h"
-#include "net/poller.h"
-#include "net/udp_socket.h"
 #include "seal/key_file.h"
-#include "seal/peer_channel.h"
 #include "storage/checksum.h"
 #include "wire/codec.h"
 
@@ -28,72 +23,31 @@ namespace fs = std::filesystem;
 
 constexpr Duration kTimeToRestoreDisks = 1h;
 constexpr DateTick kClocksAgreeWithin = 1min;
-constexpr int kProbes = 10;  // For 1 s: twice the longest round trip that replicas allow for.
-constexpr Duration kProbeEvery = 100ms;
 
-// A server answers only to its own name.
-std::vector<nopaxos::Node> every_server_name() {
-  std::vector<nopaxos::Node> nodes;
-  for (std::uint8_t i = 0; i < nopaxos::kMaxReplicas; ++i)
-    nodes.push_back(nopaxos::replica_node(i));
-  for (std::uint8_t i = 0; i < nopaxos::kMaxSequencers; ++i) {
-    nodes.push_back(nopaxos::sequencer_node(i));
-  }
-  return nodes;
-}
-
-// Other datagrams prove nothing: a late answer to the last owner of our port may be among them.
-bool is_turned_away(seal::PeerChannel& stranger, const std::map<bool, net::UdpSocket>& sockets,
-                    net::Poller& poller) {
-  net::Inbox inbox;
-  Bytes plain;
-  for (const Instant end = net::now() + kProbeEvery; net::now() < end;) {
-    poller.wait_until(end);
-    for (const auto& [is_ipv6, socket] : sockets) {
-      for (const net::Datagram& datagram : inbox.receive(socket)) {
-        const auto opened = stranger.open(datagram.bytes, net::now(), plain);
-        if (std::holds_alternative<seal::Complaint>(opened)) return true;
-      }
-    }
-  }
-  return false;
-}
-
-// Any server turns away a key that it does not know, and so gives itself away. The old cluster may
-// have moved since the backup, and the new configuration is often a copy of its last.
-void require_stopped(const BackupLabel& label, const config::Config& config) {
+// The old cluster may have moved since the backup, and the new configuration is often a copy of its
+// last. But that file's machines may also be new and not yet up, so their silence means nothing.
+void require_stopped(const BackupLabel& label, const config::Config& config,
+                     const std::vector<std::string>& destroyed) {
   std::vector<Bytes> places = server_addresses(config);
   places.insert(places.end(), label.server_addresses.begin(), label.server_addresses.end());
-  std::vector<net::Address> addresses;
-  for (const Bytes& place : places) {
-    for (const net::Address& address : net::HostPort::parse(place).try_resolve_all()) {
-      if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
-    }
-  }
-  const std::vector names = every_server_name();
-  seal::PeerChannel stranger(seal::Keyring::generate(), std::nullopt);
-  net::Poller poller;
-  std::map<bool, net::UdpSocket> sockets;  // By whether they are for IPv6.
-  std::erase_if(addresses, [&](const net::Address& address) {
-    if (!net::UdpSocket::is_free(address.any())) return true;  // This machine lacks that family.
-    const auto [place, is_new] = sockets.try_emplace(address.is_ipv6(), address.any());
-    if (is_new) poller.watch(place->second.fd());
-    return false;
-  });
-  for (int probe = 0; probe < kProbes; ++probe) {
-    for (const nopaxos::Node name : names) {
-      Bytes datagram;
-      stranger.seal(name, {}, datagram);
-      for (const net::Address& address : addresses) {
-        sockets.at(address.is_ipv6()).send(address, datagram);
-      }
-    }
-    if (!is_turned_away(stranger, sockets, poller)) continue;
+  auto [one_runs, silent] = look_for_servers(places);
+  if (one_runs) {
     throw Error(
         "a server of the old cluster still runs, at an address of the backup's ({}) or of this "
         "configuration; stop them all for good",
         fmt::join(label.server_addresses, ", "));
   }
+  std::erase_if(silent,
+                [&](auto& it) { return std::ranges::count(label.server_addresses, it) == 0; });
+  if (std::ranges::all_of(silent,
+                          [&](auto& it) { return std::ranges::count(destroyed, it) > 0; })) {
+    return;
+  }
+  throw Error(
+      "nothing was changed: the old cluster had servers at {0}, and no machine says that they have "
+      "stopped. IF THEY ARE ONLY PAUSED OR CUT OFF, A LEASE MAY GET TWO HOLDERS. If they are "
+      "destroyed, or stopped for good, add: --destroyed {0}",
+      fmt::join(silent, ","));
 }
 
 // A backup keeps the tokens that it knows. Beyond those they must not be ahead of the date, or no
@@ -150,28 +104,39 @@ std::string name_of_first_state(const config::Config& config, const Backup& back
 
 leases::Limits restored_limits(const config::Config& config, const Backup& backup) {
   leases::Limits limits = backup.state->limits().in_force;
-  const std::vector<config::NamedLimit> earlier = config::named_limits(backup.label.limits);
-  for (const config::NamedLimit& own : config::named_limits(config.limits)) {
-    if (std::ranges::count(earlier, own) == 0) config::set_limit(limits, own.name, own.text());
+  const std::vector in_force = config::named_limits(limits);
+  const std::vector earlier = config::named_limits(backup.label.limits);
+  const std::vector now = config::named_limits(config.limits);
+  const std::vector if_new = config::named_limits(config.first_limits);
+  const std::vector old_default = config::named_limits({});
+  const std::vector new_default = config::named_limits(leases::kNewClusterLimits);
+  for (std::size_t i = 0; i < now.size(); ++i) {
+    // The label has version 1's default for a key that the file lacked.
+    const bool was_missing = backup.state->limits().new_cluster && earlier[i] == old_default[i] &&
+                             in_force[i] == new_default[i];
+    if (was_missing || now[i] != earlier[i]) {
+      config::set_limit(limits, if_new[i].name, if_new[i].text());
+    }
   }
   limits.max_ttl = std::min(limits.max_ttl, longest_possible_ttl(backup));
   return limits;
 }
 
 config::Config found_successor(const config::Path& file, const Backup& backup,
-                               std::uint64_t tokens_above) {
+                               std::uint64_t tokens_above,
+                               const std::vector<std::string>& destroyed) {
   leases::Limits old = backup.label.limits;
   const std::optional lock = lock_config(file);
   const bool has_file = lock.has_value();
   config::Config config = has_file ? config::load(file) : default_config(file);
   if (!has_file) {
-    config.limits = backup.state->limits().in_force;
+    config.limits = config.first_limits = backup.state->limits().in_force;
     config.limits.counts_from = 0;  // That was the old cluster's predecessor.
   }
   require_founders(config);
   require_unused(config);
   require_no_halt(config);
-  require_stopped(backup.label, config);
+  require_stopped(backup.label, config, destroyed);
 
   config.restored_from = name_of_first_state(config, backup);
   const std::uint64_t known = backup.state->census().revision;

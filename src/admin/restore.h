@@ -8,9 +8,11 @@ namespace tidelock::server {
 // These throw Error, having changed nothing, if it would not be safe.
 
 // Once for each new cluster: makes its keys, and notes in its configuration (a cluster on this
-// machine, if there is no `file`) where its tokens start and when it may first grant.
+// machine, if there is no `file`) where its tokens start and when it may first grant. The operator
+// states that no server runs at the `destroyed` addresses.
 config::Config found_successor(const config::Path& file, const Backup& backup,
-                               std::uint64_t tokens_above);
+                               std::uint64_t tokens_above,
+                               const std::vector<std::string>& destroyed = {});
 
 // Those that were in force, but for any that the file has changed since the backup. The same backup
 // may be restored again, so max_ttl rises no higher than it would then wait out.

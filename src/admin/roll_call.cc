@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "admin/old_servers.h"
+
 namespace tidelock::server {
 namespace {
 
@@ -35,6 +37,20 @@ bool is_hidden(Member member, const ClusterStatus& status) {
   return !status.process(member) && std::ranges::any_of(status.replicas, [&](const auto& replica) {
     return replica && (replica->hears_sequencers >> member.index & 1) != 0;
   });
+}
+
+// The lost writes may have made it a replica. An idle spare answers nobody.
+bool an_unlisted_spare_has_joined(const config::Config& config) {
+  std::vector<Bytes> places;
+  for (const config::Spare& spare : config.spares) {
+    const net::HostPort& address = spare.machine.address;
+    if (spare.vacant() ||
+        std::ranges::count(config.replicas, address, &config::Replica::address) > 0) {
+      continue;
+    }
+    places.push_back(address.text());
+  }
+  return !places.empty() && look_for_servers(places).one_runs;
 }
 
 }  // namespace
@@ -77,6 +93,11 @@ std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
         "firewall, and where the host names lead from this machine. If you have just stopped or "
         "restarted them, try again",
         labels_of(hidden));
+  }
+  if (an_unlisted_spare_has_joined(config)) {
+    return "a spare runs as a replica, and the disks that answer do not know of it. Stop that "
+           "spare, "
+           "or run this with a configuration that lists it as a replica";
   }
   std::vector<Member> silent = roll_of(config);
   std::erase_if(silent, [&](Member member) { return status.process(member); });

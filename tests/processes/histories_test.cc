@@ -467,6 +467,37 @@ TEST_F(Restoring, IsRefusedBesideAClusterThatHasMovedToUnknownAddresses) {
   KNOWN_ISSUE(ran.exit != 0);
 }
 
+TEST_F(Restoring, IsRefusedBesideASilentServerUntilThatIsNamedAsDestroyed) {
+  start();
+  back_up();
+  power_off();
+  const net::UdpSocket paused(config.replicas[3].address.resolve());
+  const std::string word = "--destroyed " + paused.address().text();
+  EXPECT_THAT(restore(), Exits(2, word + "\n"));
+  EXPECT_THAT(restore("--destroyed " + config.replicas[2].address.text()), Exits(2, word));
+  EXPECT_THAT(restore(word), Exits(0, "restored"));
+}
+
+TEST_F(Restoring, IsRefusedBesideAReplicaThatItsFileListsAsASpare) {
+  back_up_and_move(/*sequencers_too=*/true);
+  successor.spares.push_back({.machine = {config.replicas[0].address, site / "spare"}});
+  EXPECT_THAT(restore(), Exits(2, "still runs"));
+}
+
+TEST_F(Restoring, TakesALimitThatIsSetToItsOldDefaultAndGivesADeletedOneTheNew) {
+  config.limits.max_waiters = 77;
+  start();
+  back_up();
+  power_off();
+  successor.limits = {};
+  std::ofstream(new_file) << format(successor, new_file) << "[limits]\nmax_leases = 3000000\n";
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  LocalCluster restored(new_file, successor, {servers_program});
+  restored.await(&ClusterStatus::serving, 60s);
+  EXPECT_THAT(tidelock("limits --json --config " + new_file.string()),
+              Exits(0, R"("max_leases":3000000,"max_waiters":1000000,)"));
+}
+
 // A paused server answers no probe, and its session lasts for 10 s.
 TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   config.limits.max_ttl = successor.limits.max_ttl = 1s;
@@ -475,7 +506,8 @@ TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   back_up();
   for (const std::uint8_t index : {0, 1}) cluster->pause(controller_member(index));  // First.
   for (const Member member : members_of(config)) cluster->pause(member);
-  ASSERT_THAT(restore(), Exits(0, "restored"));
+  const std::string all = fmt::format("--destroyed {}", fmt::join(server_addresses(config), ","));
+  ASSERT_THAT(restore(all), Exits(0, "restored"));
   LocalCluster restored(new_file, successor, {servers_program});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   const std::string shorten = "shorten-wait --longest-ttl 100ms --config " + new_file.string();

@@ -1,4 +1,5 @@
 // The commands that take, check and restore backups.
+#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -8,6 +9,7 @@
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"
+#include "config/limit_keys.h"
 
 namespace tidelock::cli {
 namespace {
@@ -79,15 +81,30 @@ struct CheckBackup {
   }
 };
 
+void report_unused_limits(const config::Config& config, const server::Backup& backup) {
+  const std::vector own = config::named_limits(config.limits);
+  const std::vector if_new = config::named_limits(config.first_limits);
+  for (const config::NamedLimit& limit : config::named_limits(restored_limits(config, backup))) {
+    if (std::ranges::count(own, limit) + std::ranges::count(if_new, limit) > 0) continue;
+    warn("{} is {}, by the backup and not by this file; see `tidelock set-limit --help`\n",
+         limit.name, limit.text());
+  }
+}
+
 struct Restore {
   std::string file;
   std::vector<unsigned> replicas;
   std::uint64_t tokens_above = 0;
+  std::string destroyed;
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "The backup")->required();
     auto* replica = add_replica_choice(app, replicas);
     add_tokens_above(app, tokens_above, kTokensAboveHelp)->excludes(replica);
+    app.add_option(
+           "--destroyed", destroyed,
+           "Old servers whose machines cannot answer, such as 10.0.1.10:7400,10.0.2.10:7400")
+        ->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
         "tokens. It has new keys and no leases, and grants none until the longer of the old and\n"
@@ -97,16 +114,14 @@ struct Restore {
   [[nodiscard]] Exit run(const Options& options) const {
     const server::Backup backup = server::read_backup(file, show_progress());
     const config::Config config = replicas.empty()
-                                      ? found_successor(options.config_file, backup, tokens_above)
+                                      ? found_successor(options.config_file, backup, tokens_above,
+                                                        absl::StrSplit(destroyed, ','))
                                       : options.load_config();
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
     warn("this assumes that max_ttl was never above {}; if it was, see docs/upgrades.md\n",
          config::duration_text(leases::outlasted_by(config.limits.grants_from)));
-    if (const Millis ttl = restored_limits(config, backup).max_ttl; ttl < config.limits.max_ttl) {
-      warn("max_ttl is {}, and not this file's {}; see `tidelock set-limit --help`\n",
-           config::duration_text(ttl), config::duration_text(config.limits.max_ttl));
-    }
+    report_unused_limits(config, backup);
     return answer_succession(options, {{"replicas", made}},
                              fmt::format("restored replicas [{}]", fmt::join(made, ", ")),
                              config.limits);

@@ -224,7 +224,9 @@ bool SnapshotReader::finish() {
   }
   if (skims_) {
     const Skimmed& seen = state_.skimmed;
-    return seen.leases + seen.waiters == header_->claims.rows &&
+    std::ranges::sort(skimmed_tokens_);
+    return std::ranges::adjacent_find(skimmed_tokens_) == skimmed_tokens_.end() &&
+           seen.leases + seen.waiters == header_->claims.rows &&
            seen.clients == header_->clients.rows;
   }
   return claims_->load([] {}) && claims_->finish() && state_.clients.finish_restore() &&
@@ -385,6 +387,7 @@ bool SnapshotReader::read_claim(RecordKind kind, Position position, wire::Cursor
   if (!skims_) return claims_->note(kind, position, in);
   SavedClaim saved;
   if (!saved.read(kind, in, header_->revision)) return false;
+  skimmed_tokens_.push_back(saved.state.token);
   Skimmed& seen = state_.skimmed;
   ++(saved.state.granted() ? seen.leases : seen.waiters);
   seen.longest_ttl = std::max(seen.longest_ttl, saved.state.longest_belief(state_.clock.now));

@@ -100,6 +100,7 @@ class SnapshotReader {
   HostPacker hosts_;
   std::unique_ptr<ClaimLoader> claims_;  // From the header on, unless it skims.
   std::vector<ReadClient> clients_;
+  std::deque<Token> skimmed_tokens_;  // To find two rows with one token, without an index.
   std::size_t bounds_read_ = 0;
   bool malformed_ = false;
 };

@@ -117,6 +117,19 @@ TEST_F(LargeState, ASnapshotShowsNoneOfTheChangesThatComeWhileItIsEncoded) {
   EXPECT_NE(copy.fingerprint(), at_the_start);
 }
 
+TEST_F(LargeState, ASkimRefusesTwoRowsWithOneToken) {
+  const Bytes first = wire::encode(ada.hold("first").token);
+  const Bytes second = wire::encode(bob.hold("second").token);
+  Bytes snapshot = snapshot_of(service.machine);
+  for (std::size_t at = 0; (at = snapshot.find("second" + second)) != Bytes::npos;) {
+    snapshot.replace(at, ("second" + second).size(), "second" + first);
+  }
+  LeaseMachine copy;
+  ASSERT_FALSE(restore_into(copy, snapshot, 1 << 20));
+  LeaseMachine skimmed;
+  EXPECT_FALSE(skimmed.skim(snapshot) && skimmed.finish_restore());
+}
+
 TEST_F(LargeState, ASkimKeepsWhatASuccessorNeedsAndRefusesASnapshotThatIsCutShort) {
   hold_all(ada, 0, 8000, {1min});
   bob.write(Renew{bob.hold("long"), 50min});

@@ -59,3 +59,33 @@ A twin exists only if nothing that saw the lost writes is left. The arguments to
 It was considered, and no code was written. A marker moves before a vote, and is written by storage, to which a batch is only bytes. A follower learns a TTL later, when it executes the saved slot.
 So a marker that is fed by the state machine lacks the last leases, which are the ones that get lost. To be in time, each replica would have to decode every request before it votes,
 against the layers, and would count the TTLs of requests that were refused. That is no small change, and it would help only where a machine lost its disk, did not reboot, and still answers.
+
+## A fourth attempt
+
+This one came with [the rule for the longest TTL](the-longest-ttl.md). It **refuted** the case of a founder's copy, which is [fixed](bugs/a-founder-that-started-late.md), and [narrowed](bugs/old-servers-that-a-recovery-missed.md) that of old servers.
+The rest is reasoned, not run. In each row, those who must decide see the same in both situations.
+
+| case | here they must go on | here they must not |
+|---|---|---|
+| Three journals lose their ends in place, and the power fails | The power failed just before the write. The five disks are whole, and must serve with their leases (D24). | The write was saved and answered, and then the three files got their earlier bytes back. The name must not be granted (B1). |
+| Three disks forget, two as old copies | The copies are the disks themselves, and nothing was written after them (D24). | A grant was saved on just those three, after the copies were made (B1). |
+| Old servers beside a recovery | For the old majority: the others are merely down (P5b). For the new side: the servers that were named as destroyed are so (D38). | Both at once, across a partition (B1). Each side sees its own harmless case. |
+| An image of a cleanly stopped disk, with its old vouchers | It is the disk itself, after a reboot, and the other two are down. A clean stop is promised to cost nothing. | The disk itself has voted since, with clones or successors of those vouchers, which the originals cannot hear (Z2). |
+| `halt_at_slot`, and then `accept-loss` | The request crashed every replica that ran it, so nobody was answered. Only leaving it out brings the service back (D41). | One leader ran it by chance, and answered, before all died. It must not be left out (B15). |
+| A key is confirmed after a loss | It was never revoked, and must work again (D39). | Its revocation was saved on the lost disks alone (D50). |
+| Two of three dates are a day ahead | A day has passed, and the third clock is behind. The tokens must move up (D37). | No time has passed. If they move up, a later recovery goes below them (P6c). |
+| Two dates disagree, in a group of three | The first is ahead, and the third replica is down. They must serve (P5b), from the lower date. | The second is behind, and another history has run meanwhile. The lower date is below its tokens (P6c). |
+| `shorten-wait` | No lease was longer than the operator says (D40). | A longer one was granted while the surviving disks were cut off, as P5b demands (B1). |
+| A new cluster with keys from another place | It is the first, or serves other names. It must grant after its own `max_ttl`, or at once after `--first` or `up` (N51). | It replaces one with longer leases, whose holders cannot reach it (B1). |
+
+What was tried against each:
+
+- **Journals.** A scrub cannot run between the overwrite and the power cut. A second record of the journal's end, on another device, would notice this one mistake, at a second sync for each write. An image of the machine rolls back both.
+  To grant nothing for `max_ttl` after every power cut would keep B1 in the first two rows, but not B15, and no power cut would be survived in less than ten minutes.
+- **Old servers, and the image.** Only a witness that both sides must reach would do, and then the loss of that witness stops a healthy cluster. The image's row closes only if a clean stop counts for nothing, as in 0.2.0.
+- **The halt.** To sync a record before each answer would tell the two apart, but would give no way on in the second, since no replica can run the request. So the loss is announced, and every lease ends.
+- **The key. A fix exists:** drop `confirm-principal`, so that every key is reissued after a loss. That withdraws half of D39, and stops the fleet until each runner has a new file. It was not built.
+- **Two dates.** To wait for the third only when old disks return does not help. Unproven disks wait for all three places already, and two verified ones are just what any crash leaves (D24).
+- **`shorten-wait`.** A high-water TTL on a majority is lost with that majority. On every disk, it would refuse a longer lease while one replica is down, and a backup would still lack it. The default is the sure wait, and only the operator's live order cuts it.
+- **A new cluster. A stricter default exists:** without `--first`, grant nothing until `shorten-wait`. Every scripted first start would then hang, the one on Kubernetes too if it leaves that command out, and a false word would do the same harm. It was not built.
+  An `init` that writes the configuration makes a cluster on 127.0.0.1 with a new id, just as `up` does, so it needs no flag either.

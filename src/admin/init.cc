@@ -152,6 +152,25 @@ void write_cluster_key(const config::Config& config, const seal::Keyring& keyrin
   write_role_keys(config);
 }
 
+// The file may outlive the cluster, so its name says which cluster it is about.
+config::Path note_of_disks(const config::Config& config) {
+  return fmt::format("{}.disks-of-{:x}", config.cluster_key.string(),
+                     seal::read_keyring(config.cluster_key).cluster().value);
+}
+
+// A key that is mounted read-only has no place for the note. `init --if-new` is for those.
+void note_disk(const config::Config& config, std::uint8_t replica) {
+  const config::Path file = fs::absolute(note_of_disks(config));
+  if (::access(file.parent_path().c_str(), W_OK) != 0) return;
+  const std::string action = "write " + file.string();
+  const net::Descriptor out(
+      ::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0644), action);
+  if (!write_and_sync(out, replica_member(replica).name() + "\n")) {
+    throw Error("cannot {}: {}", action, net::last_error());
+  }
+  storage::sync_directory(file.parent_path());
+}
+
 // A second set of disks waits out its own max_ttl, which must therefore be the first set's too.
 void require_max_ttl_of(const seal::Keyring& keyring, const config::Config& config) {
   if (std::cmp_equal(config.limits.max_ttl.count(), keyring.max_ttl_ms)) return;
@@ -313,6 +332,7 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
   const storage::PosixDisk::Options options = disk_options(config, replica);
   require_no_broken_link(options.directory);
+  if (const auto objection = objection_to_remaking(config, replica)) throw Error("{}", *objection);
   storage::make_directory(options.directory);
   storage::PosixDisk disk(options);
   if (disk.marker()) {
@@ -325,7 +345,18 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
                   nopaxos::kLatestVersion);
   if (before_keys) disk.note_unused(*before_keys);
+  note_disk(config, replica);
   return true;
+}
+
+std::optional<std::string> objection_to_remaking(const config::Config& config,
+                                                 std::uint8_t replica) {
+  const std::string name = replica_member(replica).name();
+  if (text_of(note_of_disks(config)).find(name + "\n") == std::string::npos) return std::nullopt;
+  return fmt::format(
+      "the disk of {} has been made here before. Mount its volume; or, to replace it, start the "
+      "replica with an empty directory. If no server has ever run with these keys, delete {}",
+      name, note_of_disks(config).string());
 }
 
 Duration time_left_to_found(const seal::Keyring& keyring) {

@@ -46,6 +46,10 @@ void create_both_keys(const config::Config& config, const std::vector<seal::KeyI
 // a reading of now_counting_suspend().
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {},
                  std::optional<Instant> before_keys = std::nullopt);
+// A disk that is missing may only be mounted late, and a second set would know of no lease and no
+// revoked key. So a note beside the cluster key says which disks have been made here.
+[[nodiscard]] std::optional<std::string> objection_to_remaking(const config::Config& config,
+                                                               std::uint8_t replica);
 // At most this much is left of the founding_window(), by this machine's date.
 [[nodiscard]] Duration time_left_to_found(const seal::Keyring& keyring);
 // A founder counts only while this holds, which it never does where no marker can be kept.

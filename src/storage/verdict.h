@@ -14,6 +14,7 @@ struct Evidence {
   std::optional<Marker> marker;
   bool has_marked_write = false;
   bool has_unmarked_run = false;
+  nopaxos::Digest birth{};  // Of the disk's log.
 };
 
 struct Verdict {

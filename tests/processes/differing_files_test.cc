@@ -4,6 +4,7 @@
 #include "config/members.h"
 #include "nopaxos/state/ledger.h"
 #include "processes/losing.h"
+#include "processes/made_disks.h"
 #include "processes/version_1.h"
 #include "support/known_issue.h"
 
@@ -101,6 +102,7 @@ TEST_F(DifferingFiles, ARestoreMakesNoFurtherDiskUnderOtherLimits) {
   const config::Path other = folder.path() / "other.toml";
   std::ofstream(other) << config::format(edited, other);
   EXPECT_THAT(tidelock(restore + " --replica 0 -c " + other.string()), Exits(2, "other [limits]"));
+  forget_made_disks(config);
   EXPECT_THAT(tidelock(restore + " --replica 0"), Exits(0, "restored replicas [0]"));
 }
 

@@ -6,6 +6,7 @@
 
 #include "net/clock.h"
 #include "net/udp_socket.h"
+#include "processes/made_disks.h"
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
@@ -269,6 +270,7 @@ TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
   start();
   hold_printer();
   stop_replicas();
+  forget_made_disks(config);
   const auto wipe_and_reboot = [&](std::uint8_t replica) {
     cluster->wipe(replica);
     EXPECT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(2, "already served"));

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
+#include "processes/made_disks.h"
 #include "seal/key_file.h"
 #include "server/date.h"
 #include "server/disk_options.h"
@@ -92,6 +93,7 @@ class Init : public Remaking {
 TEST_F(Init, OneFounderLetsANewClusterGrantAtOnce) {
   write_config();
   ASSERT_THAT(tidelock("init --first"), Exits(0, "cluster.key"));
+  forget_made_disks(config);
   for (const int replica : {1, 2, 3, 4}) {
     fs::remove_all(config.replicas[replica].data);
     ASSERT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(0, "created"));
@@ -124,6 +126,7 @@ TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
     const Lease ada = grant_to_ada();
     power_off();
     delete_disks();
+    forget_made_disks(config);
     if (new_keys) delete_keys();
     ASSERT_THAT(tidelock("init"), Exits(0, "created"));
     power_on();
@@ -132,6 +135,25 @@ TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
     EXPECT_GT(bob.token(), ada.token()) << new_keys;
     std::ignore = bob.release().wait();
   }
+}
+
+// The power has failed, and a boot script runs before the volumes are mounted.
+TEST_F(Init, MakesNoDiskTwiceSoTheRealOnesResumeWithTheirLeases) {
+  start();
+  const Lease ada = grant_to_ada();
+  power_off();
+  const auto unmounted = [](const config::Replica& it) { return it.data.string() + ".real"; };
+  for (const config::Replica& it : config.replicas) fs::rename(it.data, unmounted(it));
+  ASSERT_THAT(tidelock("init"), Exits(2, "has been made here before"));
+  EXPECT_THAT(tidelock("init --replica 3"), Exits(2, "has been made here before"));
+  EXPECT_THAT(tidelock("init --replica 3 --if-new " + file.string()),
+              Exits(0, "nothing was changed"));
+  for (const config::Replica& it : config.replicas) {
+    ASSERT_FALSE(fs::exists(it.data));
+    fs::rename(unmounted(it), it.data);
+  }
+  power_on();
+  EXPECT_EQ(client->get("printer").wait()->holder_count, 1);
 }
 
 TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "processes/made_disks.h"
 #include "processes/running.h"
 
 namespace tidelock::server {
@@ -202,6 +203,7 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   EXPECT_THAT(tidelock(restore), Exits(2, "restored into already"));
   EXPECT_THAT(tidelock("init" + there), Exits(2, "tidelock restore"));
   fs::remove_all(planned.replicas[4].data);
+  forget_made_disks(planned);
   ASSERT_THAT(tidelock("restore " + backup + " --replica 4" + there), Exits(0, "[4]"));
 
   const Instant began = net::now();

@@ -1,6 +1,7 @@
 // Keys that were issued or ended by writes which the cluster has since lost.
 #include "api/administrator.h"
 #include "processes/losing.h"
+#include "processes/made_disks.h"
 #include "seal/key_file.h"
 
 namespace tidelock::server {
@@ -71,11 +72,30 @@ TEST_F(LostKeys, AreNotIssuedAgainByASecondSetOfDisks) {
     fs::remove_all(config.replicas[replica].data);
   }
   restart_sequencers();
+  forget_made_disks(config);
   ASSERT_THAT(tidelock("init"), Exits(0, ""));
   run({0, 1, 2, 3, 4});
 
   must("add-principal admins " + path("admins.key") + " --admin x");
   EXPECT_THAT(read_with(path("guest.key")), Exits(2, "this key was revoked"));
+}
+
+TEST_F(LostKeys, StayRevokedThoughMachinesWithNoNotesMakeEveryDiskAgain) {
+  const config::Path desk = folder.path() / "desk";
+  fs::create_directory(desk);
+  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, desk);
+  must("revoke-principal default --config " + (desk / file.filename()).string());
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    cluster->reboot(replica);
+    fs::remove_all(config.replicas[replica].data);
+  }
+  restart_sequencers();
+  ASSERT_THAT(tidelock("init"), Exits(2, "has been made here before"));
+
+  forget_made_disks(config);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  run({0, 1, 2, 3, 4});
+  KNOWN_ISSUE(read_with(config.client_key).exit == 2);
 }
 
 TEST_F(LostKeys, TheFirstClientKeyIsNotRevivedByASecondSetOfDisks) {

@@ -26,10 +26,12 @@ def earlier_disk(trial):
     old = max(range(5), key=lambda index: len(list(servers.disks[index].glob("snapshot-*"))))
     servers.cut_power()
     earlier = [disk.rename(lab.FOLDER / f"earlier-{disk.name}") for disk in servers.disks]
+    for note in servers.folder.glob("cluster.key.disks-of-*"):  # As on machines that were installed again.
+        note.unlink()
     servers.must("init", *EVERY_REPLICA)
     servers.start(servers.servers)
     servers.status()
-    servers.cli("shorten-wait", "--longest-ttl", "1s")  # True: the first set granted nothing.
+    servers.cli("shorten-wait", "--longest-ttl", "1s", seconds=80)  # True: the first set granted nothing.
     servers.open_to_clients()
     trial.demand_service(after_loss=True)
     trial.start_clients()

@@ -270,8 +270,8 @@ TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
   start();
   hold_printer();
   stop_replicas();
-  forget_made_disks(config);
   const auto wipe_and_reboot = [&](std::uint8_t replica) {
+    forget_made_disks(config);
     cluster->wipe(replica);
     EXPECT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(2, "already served"));
     fs::remove_all(config.replicas[replica].marker_directory);

@@ -4,31 +4,29 @@
 in its configuration, and in a record beside the key. All four can be older than a raise of `max_ttl`. Two independent tests each gave a lease [two holders for 27 s](bugs/a-restore-that-missed-a-raise.md) that way.
 A new cluster guessed too: [a founder](bugs/a-founder-that-started-late.md) took the word of an `init` up to a day old that nobody held a lease.
 
-**The rule.** What a backup, a disk or a key says about leases that may be held stays true for as long as a recovery can use it. Only an order to the running cluster, or the run of `init` that makes the keys, overrides it.
+**The rule.** A recovery waits for the worst, unless what it reads cannot be stale. Only the operator's order to the running cluster, `shorten-wait`, cuts that wait.
 
-| who relies on what | what keeps it true |
+| what it reads | why that cannot be stale |
 |---|---|
-| `restore`, on the backup's ceiling; `accept-loss`, on the disks'; a second set of disks, on the key's | `set-limit` refuses to pass the ceiling, unless the operator gives up all that is older. `restore` never passes its backup's. |
-| A founder, on "nothing has been granted under these keys" | It counts only if it starts within a minute of the keys, and no other set of disks can grant that soon. |
+| A verified disk | Every replica records a raise before it takes effect. |
+| The cluster's one record, `cluster.longest-ttl` | A raise is written there first, and is refused anywhere else. Its checksum covers the machine's id, the folder, and the file's inode and birth time, so no copy counts. |
+| A founder: "nothing has been granted under these keys" | It counts only if it starts within a minute of the keys, and no other set of disks can grant that soon. |
 
-The record beside the key and the configuration can still lengthen a wait, but no promise rests on them.
+A backup, an unproven disk, the configuration and `cluster.key.max-ttl-ms` can only lengthen a wait. The worst is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
 
-## Options for the ceiling
+## Options for the longest TTL
 
-Only the last was built. The others were worked through on paper, against the commands that the documents give.
-
-| option | why not |
+| option | verdict |
 |---|---|
-| Always write the record. | That was done too, but it helps only on the machine where `set-limit` ran. |
-| `restore` refuses without the record. | A record that is there can be stale. |
-| `restore` refuses, or the new cluster grants nothing, until the operator states the longest TTL. | It is as safe. But it breaks every recovery script, though most clusters never raise `max_ttl`. `accept-loss` from unproven disks would need the same. And it asks, in a disaster, for a number that only the lost cluster knew. |
-| Wait for the highest `max_ttl` that any cluster may have. | That is a year, so it is the row above. |
-| Never pass the first `max_ttl`. | It needs nobody's word, but a cluster that needs longer leases would have to start over. |
-| **Ask at the raise.** | Chosen. It breaks one rare command, at a calm moment, and every recovery script keeps working. |
+| Always write `cluster.key.max-ttl-ms`. | It helps only on the machine where `set-limit` ran. |
+| `restore` refuses without that file. | One that is there can be stale. |
+| Every recovery waits for the operator. | It is as safe, and simpler. But every recovery script would stall, even on the machine that has seen every raise. |
+| Never pass the first `max_ttl`. | A cluster that needs longer leases would have to start over, and 0.3.0 has raised it already. |
+| Pass it only with `--forgo-older-backups`. | Built in 0b4e4329, since it kept every recovery script working, and **undone**. A reviewer pointed out that nobody can keep that word: who loses everything before the next backup restores the one that is left, and is not warned. Nor did it protect a backup of 0.3.0. |
+| **One record that no raise can pass by; the worst without it.** | Chosen. Its word, that the record is gone, is one that the operator can make true. |
 
-What the choice cannot do: release 0.3.0's `set-limit` asked for nothing, so a backup from before such a raise is still wrong. So is one that the operator gave up, and uses all the same.
-
-A first version had `restore` refuse a configuration with a higher `max_ttl` than the backup's. `OldBackup.IsRestored…` failed, as any restore into a fresh file would. Now it waits for the file's, keeps the backup's limit, and says so.
+A restore away from the record makes none. Otherwise its cluster could raise `max_ttl` unknown to the first record, beside which the same backup might be restored again. For that reason too, `restore` itself never raises the limit.
+A first version refused such a configuration. `OldBackup.IsRestored…` failed, as any restore into a fresh file would. Now it waits for the file's `max_ttl`, keeps the backup's, and says so.
 
 ## Options for the first start
 
@@ -41,4 +39,4 @@ A first version had `restore` refuse a configuration with a higher `max_ttl` tha
 
 ## What no rule closes
 
-A false word, to `shorten-wait` or by `--first`, and a predecessor with which a new cluster shares nothing. See [what no server can know](what-no-server-can-know.md#a-fourth-attempt).
+A false word, to `shorten-wait`, or by `--first` or `--record-is-gone`, and a predecessor with which a new cluster shares nothing. See [what no server can know](what-no-server-can-know.md#a-fourth-attempt).

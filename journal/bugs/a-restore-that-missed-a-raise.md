@@ -7,12 +7,12 @@ In one test `restore` ran on another machine. In the other it ran where `set-lim
 
 **Cause.** Only a record on one machine told a backup of the raise, and it was not written if the file's `max_ttl` was as high.
 
-**Fix.** `set-limit` refuses to pass the highest `max_ttl` so far, unless the operator adds `--forgo-older-backups`. The record no longer depends on the file. [The options](../the-longest-ttl.md).
+**Fix.** A cluster has one record, which every raise must write, and of which no copy counts. Without it or a verified disk, `restore` and `accept-loss` grant nothing until `shorten-wait` states the longest TTL. [The options, and a fix that was undone](../the-longest-ttl.md).
 
 **A sibling.** A restore into a file with a higher `max_ttl` was a raise too, which a second restore of that backup would miss. The file's value now lengthens only the wait.
 
-**Cost.** A script that raises `max_ttl` needs the flag, and a folder beside the key that it can write. No format changed.
+**Cost.** A recovery on another machine, or of a cluster that an earlier release made, needs one more command. A raise there needs `--record-is-gone`. No format changed.
 
-**Tests.** `Restoring.ElsewhereOutlastsEveryLease…`, `Restoring.WhereMaxTtlWasRaised…` and `Restoring.AllowsNoLongerLease…`.
+**Tests.** `Restoring.ElsewhereGrantsNothing…`, `Restoring.TrustsNoRecord…`, `Restoring.CanTrustTheRecord…`, `Restoring.WhereMaxTtlWasRaised…`, `Restoring.AllowsNoLongerLease…` and `AcceptLoss.FromUnprovenDisks…`.
 
-**What is left.** A backup that was given up, or that is older than a raise by release 0.3.0's command, is the same file as one after which nothing was raised. `Restoring.ElsewhereOutlastsALongerLeaseThough…` is expected to fail.
+**What is left.** The record is stale after a false `--record-is-gone`, a raise by 0.3.0's command, or a rollback of its whole volume. It is then the same file as if nothing had been raised. `Restoring.OutlastsARaiseThat…` is expected to fail.

@@ -15,6 +15,7 @@
 #include "admin/ended_keys.h"
 #include "admin/operator.h"
 #include "admin/role_key_files.h"
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "config/table.h"
 #include "net/clock.h"
@@ -143,11 +144,9 @@ config::Path max_ttl_file(const config::Config& config) {
   return config.cluster_key.string() + ".max-ttl-ms";
 }
 
-// The record comes first, so that no key is ever without it. It covers the leases of the cluster
-// that this one waits out too, since this one may be deleted before they end.
+// The record comes first, so that no key is ever without it.
 void write_cluster_key(const config::Config& config, const seal::Keyring& keyring) {
-  record_max_ttl(config,
-                 std::max(config.limits.max_ttl, leases::outlasted_by(config.limits.grants_from)));
+  record_max_ttl(config, config.limits.max_ttl);
   write_new_key(config.cluster_key, seal::to_text(keyring));
   write_role_keys(config);
 }
@@ -303,6 +302,9 @@ bool create_cluster_key(const config::Config& config, seal::Roles roles) {
   }
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
   write_cluster_key(config, new_keyring(config, roles));
+  const TtlRecord record(config);
+  record.erase();
+  record.cover(lineage_of(config), config.limits.max_ttl);
   return true;
 }
 
@@ -313,12 +315,14 @@ bool create_client_key(const config::Config& config) {
   return true;
 }
 
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former) {
+void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
+                      leases::Millis earlier_ttl) {
   seal::Keyring keyring = new_keyring(config, seal::Roles::kWith);
   keyring.former = former;
   for (const config::Path& key : {config.client_key, config.cluster_key}) {
     if (!prepare_for(key)) throw Error("{} exists already", key.string());
   }
+  record_max_ttl(config, earlier_ttl);  // This cluster may be deleted before those leases end.
   write_new_key(config.client_key, seal::to_text(keyring.issue(seal::kFirstCredential)));
   write_cluster_key(config, keyring);
 }

@@ -40,7 +40,8 @@ bool create_config(const config::Path& file, const config::Config& config);
 bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::Roles::kWith);
 bool create_client_key(const config::Config& config);
 // Neither may exist. The cluster key comes last, so that no cluster is ever without the other.
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former);
+void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
+                      leases::Millis earlier_ttl);
 // Unless some disk is a founder, the cluster first waits out max_ttl. Only the run that has made
 // the keys can know that nothing was granted under them. It makes founders by giving `before_keys`,
 // a reading of now_counting_suspend().

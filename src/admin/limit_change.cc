@@ -4,6 +4,7 @@
 
 #include "admin/init.h"
 #include "admin/reconfiguration.h"
+#include "admin/ttl_record.h"
 #include "config/limit_keys.h"
 #include "seal/key_file.h"
 #include "wire/codec.h"
@@ -52,23 +53,35 @@ leases::Millis longest_possible_ttl(const ClusterStatus& status, const config::C
     const auto waits = std::chrono::ceil<leases::Millis>(replica->grants_in);
     longest = std::max({longest, replica->config.limits->ttl_ceiling, leases::outlasted_by(waits)});
   }
-  return longest;
+  // Every replica records a raise before it takes effect, and a verified disk has forgotten
+  // nothing.
+  const auto knows = [&](std::uint8_t index) {
+    return status.replicas[index] && !status.foreign(index) && !status.replaced(index) &&
+           status.trust(index) == nopaxos::Trust::kVerified;
+  };
+  return std::ranges::any_of(status.indexes(Member::Role::kReplica), knows)
+             ? longest
+             : ttl_to_outlast(longest, config, lineage_of(config));
 }
 
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
-                            std::string_view value, OlderBackups older) {
+                            std::string_view value, OtherRecord other) {
   nopaxos::ClusterConfig logged = read_config(admin);
   const leases::LoggedLimits before = leases::logged_limits(logged).value();
   leases::LoggedLimits after = before;
   config::set_limit(after.in_force, name, value);
-  if (after.in_force.max_ttl > before.ttl_ceiling && older == OlderBackups::kKept) {
+  const TtlRecord record(config);
+  const Lineage cluster = lineage_of(config);
+  if (other == OtherRecord::kIsGone) record.cover(cluster, before.ttl_ceiling);
+  if (after.in_force.max_ttl > before.ttl_ceiling && !record.longest_ttl(cluster)) {
     throw ChangeFailed(
         ChangeFailed::Kind::kRefused,
         fmt::format(
-            "nothing was changed: a recovery from any backup or disk image so far waits "
-            "only for leases of {}, so A LONGER ONE COULD GET TWO HOLDERS. To go ahead, add "
-            "--forgo-older-backups, then take a new backup and destroy the others",
-            config::duration_text(before.ttl_ceiling)));
+            "nothing was changed: a recovery trusts this cluster's {}, which is not here. Run this "
+            "where "
+            "`init` or `restore` made that file. If it has been deleted, its machine is gone, or "
+            "there never was one, add --record-is-gone",
+            record.file().filename().string()));
   }
 
   // The entry that allows longer leases may itself be lost in a disaster. So the longer wait is
@@ -77,6 +90,7 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   if (after.in_force.max_ttl > before.in_force.max_ttl) {
     require_every_replica_in_view(admin);
     if (after.ttl_ceiling != before.ttl_ceiling) {
+      record.cover(cluster, after.ttl_ceiling);
       record_max_ttl(config, after.ttl_ceiling);
       log_limits(admin, logged, {before.in_force, after.ttl_ceiling});
     }

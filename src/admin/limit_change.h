@@ -11,16 +11,15 @@ namespace tidelock::server {
 [[nodiscard]] leases::LoggedLimits limits_of(const ReplicaReport& replica,
                                              const config::Config& config);
 
-// The longest TTL on which any holder can rely, by this machine's files and the replicas' logs.
+// The longest TTL on which any holder can rely. See ttl_to_outlast().
 [[nodiscard]] leases::Millis longest_possible_ttl(const ClusterStatus& status,
                                                   const config::Config& config);
 
-// Whether a later recovery may begin from a backup, a disk image or a key that exists now. It would
-// wait out the highest max_ttl that those know, and could not learn of a higher one.
-enum class OlderBackups : std::uint8_t { kKept, kForgone };
+// The operator's word on a TtlRecord that is not on this machine.
+enum class OtherRecord : std::uint8_t { kMayExist, kIsGone };
 
 // Returns the limits before the change. Throws Error for a bad name or value, and ChangeFailed.
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
-                            std::string_view value, OlderBackups older);
+                            std::string_view value, OtherRecord other);
 
 }  // namespace tidelock::server

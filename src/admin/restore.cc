@@ -10,6 +10,7 @@
 #include "admin/members.h"
 #include "admin/old_servers.h"
 #include "admin/succession.h"
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "config/limit_keys.h"
 #include "seal/key_file.h"
@@ -86,11 +87,8 @@ void require_unused(const config::Config& config) {
   require_no_data(config, all);
 }
 
-// The old cluster may itself have been waiting out an older one.
-leases::Millis longest_possible_ttl(const Backup& backup) {
-  const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
-  return std::max({backup.label.limits.max_ttl, backup.state->limits().ttl_ceiling,
-                   leases::outlasted_by(waiting)});
+leases::Millis ceiling_of(const Backup& backup) {
+  return std::max(backup.label.limits.max_ttl, backup.state->limits().ttl_ceiling);
 }
 
 // Each machine makes its own disks, and all must begin with the same snapshot. This names the parts
@@ -118,7 +116,7 @@ leases::Limits restored_limits(const config::Config& config, const Backup& backu
       config::set_limit(limits, if_new[i].name, if_new[i].text());
     }
   }
-  limits.max_ttl = std::min(limits.max_ttl, longest_possible_ttl(backup));
+  limits.max_ttl = std::min(limits.max_ttl, ceiling_of(backup));
   return limits;
 }
 
@@ -148,7 +146,11 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
         known);
   }
   // Another cluster may have run here since the backup.
-  old.max_ttl = std::max(longest_possible_ttl(backup), earlier_max_ttl(config));
+  const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
+  const leases::Millis seen =
+      std::max({ceiling_of(backup), earlier_max_ttl(config), leases::outlasted_by(waiting)});
+  const Lineage predecessor{backup.key_ids, old.counts_from};
+  old.max_ttl = ttl_to_outlast(seen, config, predecessor);
   config.limits = successor_limits(config.limits, old, known, tokens_above);
 
   if (has_file) {
@@ -156,7 +158,12 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   } else if (!create_config(file, config)) {
     throw Error("another command has just made {}; nothing was changed", file.string());
   }
-  create_both_keys(config, backup.key_ids);
+  create_both_keys(config, backup.key_ids, seen);
+  // Elsewhere the new cluster gets no record. Its raises would pass by its predecessor's, beside
+  // which the same backup may be restored again.
+  if (const TtlRecord record(config); record.longest_ttl(predecessor)) {
+    record.cover(lineage_of(config), ceiling_of(backup));
+  }
   return config;
 }
 

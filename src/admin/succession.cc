@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "nopaxos/lapse.h"
 
@@ -30,8 +31,10 @@ leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
         highest_known);
   }
   // The old cluster may itself have been waiting out an older one. And a cluster may have run with
-  // `next` since the backup, and have been lost in its turn.
-  const leases::Millis longest = std::max({old.max_ttl, old.grants_from, next.max_ttl});
+  // `next` since the backup, and have been lost in its turn. A wait for the operator is not
+  // inherited, since the backup or the disks say how much of it was left.
+  const leases::Millis inherited = awaits_the_operator(old.grants_from) ? 0ms : old.grants_from;
+  const leases::Millis longest = std::max({old.max_ttl, inherited, next.max_ttl});
   // And a sequencer that is only paused can go on with its old tokens until its session lapses.
   next.grants_from =
       leases::outlasting(std::max<leases::Millis>(longest, nopaxos::kSessionLapsesAfter));

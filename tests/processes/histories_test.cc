@@ -3,6 +3,7 @@
 
 #include "admin/backup.h"
 #include "admin/restore.h"
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
@@ -335,17 +336,59 @@ TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
   EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
 }
 
-// The new site has nothing of the old one but the backup.
-TEST_F(Restoring, ElsewhereOutlastsEveryLeaseThatCouldBeGrantedAfterTheBackup) {
+// The new site has a copy of the old one's record, from before the raise.
+TEST_F(Restoring, ElsewhereGrantsNothingUntilTheOperatorStatesTheLongestTtl) {
+  config.limits.max_ttl = successor.limits.max_ttl = 1s;
   start();
-  ASSERT_THAT(tidelock("set-limit max_ttl 1m"), Exits(0, "is now 1m"));
   back_up();
-  EXPECT_THAT(tidelock("set-limit max_ttl 10m"), Exits(0, "is now 10m"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 1h"), Exits(1, "--forgo-older-backups"));
-  EXPECT_THAT(tidelock("acquire printer --ttl 11m --timeout 60s"), Exits(2, "600000 ms"));
+  fs::copy(TtlRecord(config).file(), site);
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
   power_off();
-  successor.limits.max_ttl = 1min;
-  EXPECT_THAT(restore(), Exits(0, "has served for 10m6s"));
+  EXPECT_THAT(restore(), Exits(0, "until YOU RUN `tidelock shorten-wait"));
+  LocalCluster restored(new_file, successor, {servers_program});
+  const ClusterStatus status = restored.await(&ClusterStatus::serving, 60s);
+  EXPECT_GT(status.replicas[status.leader().value()]->grants_in, 365 * 24h);
+  EXPECT_THAT(tidelock("shorten-wait --longest-ttl 90m --config " + new_file.string()),
+              Exits(0, "granted in 1h"));
+}
+
+TEST_F(Restoring, TrustsNoRecordThatWasPutBackInItsOwnPlace) {
+  start();
+  back_up();
+  const config::Path record = TtlRecord(config).file();
+  fs::copy(record, site / "saved");
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  fs::copy(site / "saved", record, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "until YOU RUN"));
+}
+
+TEST_F(Restoring, CanTrustTheRecordSinceNoRaisePassesItBy) {
+  start();
+  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
+  const std::string there = " --config " + (site / file.filename()).string();
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h" + there), Exits(1, "--record-is-gone"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 1m" + there), Exits(0, "it was 10m"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 10m" + there), Exits(0, "is now"));
+  TtlRecord(config).erase();
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 2h" + there), Exits(0, "is now"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 3h"), Exits(1, "--record-is-gone"));
+}
+
+TEST_F(Restoring, OutlastsARaiseThatWasToldFalselyThatTheRecordIsGone) {
+  start();
+  back_up();
+  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
+  const std::string there = " --config " + (site / file.filename()).string();
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  ASSERT_THAT(tidelock("restore " + backup), Exits(0, "restored"));
+  KNOWN_ISSUE(config::load(file).limits.grants_from > 1h);
 }
 
 // The same backup could be restored once more, somewhere else.
@@ -354,11 +397,13 @@ TEST_F(Restoring, AllowsNoLongerLeaseThanItsBackupKnowsOf) {
   back_up();
   power_off();
   successor.limits.max_ttl = 1h;
-  ASSERT_THAT(restore(), Exits(0, "has served for 1h36s"));
+  ASSERT_THAT(restore(), Exits(0, "restored"));
   const LocalCluster restored(new_file, successor, {servers_program});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   EXPECT_THAT(client->acquire("printer", {.ttl = 11min}).wait().failure().message,
               HasSubstr("600000 ms"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h --config " + new_file.string()),
+              Exits(1, "--record-is-gone"));
   client.reset();
 }
 
@@ -368,23 +413,11 @@ TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
   config.limits.max_ttl = 100min;
   const config::Path edited = folder.path() / "edited.toml";
   std::ofstream(edited) << format(config, edited);
-  ASSERT_THAT(tidelock("set-limit max_ttl 100m --forgo-older-backups --config " + edited.string()),
-              Exits(0, "is now"));
+  ASSERT_THAT(tidelock("set-limit max_ttl 100m --config " + edited.string()), Exits(0, "is now"));
   power_off();
   delete_disks();
   delete_keys();
   EXPECT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
-}
-
-// Release 0.3.0 raised max_ttl in the same way, and asked for no such word.
-TEST_F(Restoring, ElsewhereOutlastsALongerLeaseThoughItsBackupWasForgone) {
-  start();
-  back_up();
-  ASSERT_THAT(tidelock("set-limit max_ttl 1h --forgo-older-backups"), Exits(0, "is now"));
-  power_off();
-  successor.limits.max_ttl = config.limits.max_ttl;
-  ASSERT_THAT(restore(), Exits(0, "restored"));
-  KNOWN_ISSUE(config::load(new_file).limits.grants_from > 1h);
 }
 
 TEST_F(Restoring, WaitsOutALongerMaxTtlThatWasInUseInItsPlace) {
@@ -550,6 +583,8 @@ TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   ASSERT_THAT(restore(), Exits(0, "restored"));
   const LocalCluster restored(new_file, successor, {servers_program});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  const std::string shorten = "shorten-wait --longest-ttl 1s --config " + new_file.string();
+  ASSERT_TRUE(eventually([&] { return tidelock(shorten).exit == 0; }));
   const Token newer = await_grant("printer", 1s).token();
 
   client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});

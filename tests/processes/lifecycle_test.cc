@@ -199,7 +199,7 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
   no_failover.reset();
   client.reset();
   cluster.reset();
-  ASSERT_THAT(tidelock(restore), Exits(0, "has served for 24h14m24s"));
+  ASSERT_THAT(tidelock(restore), Exits(0, "until YOU RUN `tidelock shorten-wait"));
   EXPECT_THAT(tidelock(restore), Exits(2, "restored into already"));
   EXPECT_THAT(tidelock("init" + there), Exits(2, "tidelock restore"));
   fs::remove_all(planned.replicas[4].data);

@@ -1,6 +1,7 @@
 // `upgrade`, `limits` and `set-limit`, on real servers.
 #include <fstream>
 
+#include "admin/ttl_record.h"
 #include "processes/losing.h"
 #include "processes/version_1.h"
 
@@ -35,6 +36,7 @@ class Reconfiguring : public Losing {
   // As on a machine where `set-limit` was not run.
   void forget_max_ttl_record() const {
     std::filesystem::remove(config.cluster_key.string() + ".max-ttl-ms");
+    TtlRecord(config).erase();
   }
 };
 
@@ -109,11 +111,10 @@ TEST_F(Reconfiguring, AnAcceptedLossKeepsTheLimitsAndWaitsOutTheHighestMaxTtl) {
   config.limits.max_ttl = 1min;
   start();
   stop({4});
-  EXPECT_THAT(tidelock("set-limit max_ttl 100m --forgo-older-backups"), Exits(1, "replica 4"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 100m"), Exits(1, "replica 4"));
   run({4});
   await_health();
-  ASSERT_THAT(tidelock("set-limit max_ttl 100m --forgo-older-backups"),
-              Exits(0, "take a new backup"));
+  ASSERT_THAT(tidelock("set-limit max_ttl 100m"), Exits(0, "take a new backup"));
   ASSERT_THAT(tidelock("acquire long --ttl 1h"), Exits(0, ""));
   ASSERT_THAT(tidelock("set-limit max_ttl 1s"), Exits(0, ""));
   ASSERT_THAT(tidelock("acquire longer --ttl 2s"), Exits(2, "1000 ms"));
@@ -138,7 +139,7 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   start();
   ASSERT_THAT(tidelock("set-limit max_waiters 77"), Exits(0, ""));
   ASSERT_EQ(back_up("backup"), "tidelock backup 8");
-  ASSERT_THAT(tidelock("set-limit max_ttl 100m --forgo-older-backups"), Exits(0, ""));
+  ASSERT_THAT(tidelock("set-limit max_ttl 100m"), Exits(0, ""));
   client.reset();
   cluster.reset();
   for (const config::Replica& replica : config.replicas) std::filesystem::remove_all(replica.data);

@@ -59,7 +59,7 @@ struct TakeBackup {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_cluster();
-    const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
+    const server::ClusterStatus status = server::Operator(config).await_service();
     if (std::ranges::none_of(status.replicas, [](auto& report) { return report.has_value(); })) {
       return fail_unserved(options, status, config);
     }
@@ -107,8 +107,10 @@ struct Restore {
         ->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
-        "tokens. It has new keys and no leases, and grants none until the longer of the old and\n"
-        "the new max_ttl has passed. Stop the old cluster for good first. See docs/lifecycle.md.");
+        "tokens. It has new keys and no leases, and grants none until the old ones have run out.\n"
+        "Away from the old cluster's cluster.longest-ttl, only `shorten-wait` can say when that "
+        "is.\n"
+        "Stop the old cluster for good first. See docs/lifecycle.md.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
@@ -119,8 +121,6 @@ struct Restore {
                                       : options.load_config();
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
-    warn("this assumes that max_ttl was never above {}; if it was, see docs/upgrades.md\n",
-         config::duration_text(leases::outlasted_by(config.limits.grants_from)));
     report_unused_limits(config, backup);
     return answer_succession(options, {{"replicas", made}},
                              fmt::format("restored replicas [{}]", fmt::join(made, ", ")),

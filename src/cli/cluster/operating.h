@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "admin/diagnosis.h"
+#include "admin/ttl_record.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "config/table.h"
@@ -18,15 +19,24 @@ inline constexpr Duration kOrderPatience = 10s;
 inline constexpr const char* kTokensAboveHelp =
     "Only if a known token is ahead of the date: go on above this one, and not the date";
 
+inline std::string describe_wait(leases::Millis wait) {
+  if (server::awaits_the_operator(wait)) {
+    return "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that the "
+           "cluster "
+           "ever had: it may have been raised, and this machine has no record of that";
+  }
+  return fmt::format("the cluster has served for {} (see `tidelock shorten-wait --help`)",
+                     config::duration_text(wait));
+}
+
 // What an accepted loss does, whether by `accept-loss` or by `restore`.
 inline Exit answer_succession(const Options& options, Json fields, std::string_view done,
                               const leases::Limits& limits) {
   fields["tokens_above"] = limits.counts_from;
   fields["grants_after_ms"] = limits.grants_from.count();
   return answer(options, fields,
-                fmt::format("{}; tokens will be above {}, and nothing is granted until the cluster "
-                            "has served for {} (see `tidelock shorten-wait --help`)",
-                            done, limits.counts_from, config::duration_text(limits.grants_from)));
+                fmt::format("{}; tokens will be above {}, and nothing is granted until {}", done,
+                            limits.counts_from, describe_wait(limits.grants_from)));
 }
 
 inline Exit fail_unserved(const Options& options, const server::ClusterStatus& status,

@@ -129,18 +129,17 @@ struct ShowLimits {
 struct SetLimit {
   std::string name;
   std::string value;
-  // Lets max_ttl rise above all its earlier values. Off, because a recovery from an older backup
-  // then waits too briefly. Use it if you will destroy those. See journal/the-longest-ttl.md.
-  server::OlderBackups older = server::OlderBackups::kKept;
+  // Makes this machine the home of the record of the longest TTL. Off, because a recovery beside
+  // another such record would wait too briefly. Use it if none is left. See
+  // journal/the-longest-ttl.md.
+  server::OtherRecord other = server::OtherRecord::kMayExist;
 
   void declare(CLI::App& app) {
     app.add_option("name", name, "A limit that `tidelock limits` shows")->required();
     app.add_option("value", value, "A count, or a duration such as 30m")->required();
     app.add_flag_callback(
-        "--forgo-older-backups", [this] { older = server::OlderBackups::kForgone; },
-        "Allow a higher max_ttl than ever. Your word that no later recovery uses a backup or a "
-        "disk "
-        "image from before now");
+        "--record-is-gone", [this] { other = server::OtherRecord::kIsGone; },
+        "Your word that no other machine has this cluster's cluster.longest-ttl. Makes it here");
     app.footer(
         "Needs the cluster key. Every replica changes the limit at the same point in the log.\n"
         "Lowering a limit ends no lease. Raising max_ttl needs every replica to be up.");
@@ -159,14 +158,14 @@ struct SetLimit {
       return fail_unserved(options, status, config);
     }
     return run_change(options, [&] {
-      const leases::Limits before = change_limit(admin, config, name, value, older);
+      const leases::Limits before = change_limit(admin, config, name, value, other);
       Json json;
       add_limit_to(json, pick(wanted));
       add_limit_to(json["before"], pick(before));
       std::string text =
           fmt::format("{} is now {}; it was {}", name, pick(wanted).text(), pick(before).text());
-      if (name == "max_ttl" && older == server::OlderBackups::kForgone) {
-        text += "\ntake a new backup now, and destroy the earlier ones";
+      if (name == "max_ttl" && wanted.max_ttl > before.max_ttl) {
+        text += "\ntake a new backup now: earlier ones do not know how long leases can be";
       }
       return answer(options, json, text);
     });

@@ -1,4 +1,5 @@
 // The commands that take, check and restore backups.
+#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -8,6 +9,7 @@
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"
+#include "config/limit_keys.h"
 
 namespace tidelock::cli {
 namespace {
@@ -57,7 +59,7 @@ struct TakeBackup {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_cluster();
-    const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
+    const server::ClusterStatus status = server::Operator(config).await_service();
     if (std::ranges::none_of(status.replicas, [](auto& report) { return report.has_value(); })) {
       return fail_unserved(options, status, config);
     }
@@ -79,30 +81,47 @@ struct CheckBackup {
   }
 };
 
+void report_unused_limits(const config::Config& config, const server::Backup& backup) {
+  const std::vector own = config::named_limits(config.limits);
+  const std::vector if_new = config::named_limits(config.first_limits);
+  for (const config::NamedLimit& limit : config::named_limits(restored_limits(config, backup))) {
+    if (std::ranges::count(own, limit) + std::ranges::count(if_new, limit) > 0) continue;
+    warn("{} is {}, by the backup and not by this file; see `tidelock set-limit --help`\n",
+         limit.name, limit.text());
+  }
+}
+
 struct Restore {
   std::string file;
   std::vector<unsigned> replicas;
   std::uint64_t tokens_above = 0;
+  std::string destroyed;
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "The backup")->required();
     auto* replica = add_replica_choice(app, replicas);
     add_tokens_above(app, tokens_above, kTokensAboveHelp)->excludes(replica);
+    app.add_option(
+           "--destroyed", destroyed,
+           "Old servers whose machines cannot answer, such as 10.0.1.10:7400,10.0.2.10:7400")
+        ->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
-        "tokens. It has new keys and no leases, and grants none until the longer of the old and\n"
-        "the new max_ttl has passed. Stop the old cluster for good first. See docs/lifecycle.md.");
+        "tokens. It has new keys and no leases, and grants none until the old ones have run out.\n"
+        "Away from the old cluster's cluster.longest-ttl, only `shorten-wait` can say when that "
+        "is.\n"
+        "Stop the old cluster for good first. See docs/lifecycle.md.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
     const server::Backup backup = server::read_backup(file, show_progress());
     const config::Config config = replicas.empty()
-                                      ? found_successor(options.config_file, backup, tokens_above)
+                                      ? found_successor(options.config_file, backup, tokens_above,
+                                                        absl::StrSplit(destroyed, ','))
                                       : options.load_config();
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
-    warn("this assumes that max_ttl was never above {}; if it was, see docs/upgrades.md\n",
-         config::duration_text(leases::outlasted_by(config.limits.grants_from)));
+    report_unused_limits(config, backup);
     return answer_succession(options, {{"replicas", made}},
                              fmt::format("restored replicas [{}]", fmt::join(made, ", ")),
                              config.limits);

@@ -129,10 +129,17 @@ struct ShowLimits {
 struct SetLimit {
   std::string name;
   std::string value;
+  // Makes this machine the home of the record of the longest TTL. Off, because a recovery beside
+  // another such record would wait too briefly. Use it if none is left. See
+  // journal/the-longest-ttl.md.
+  server::OtherRecord other = server::OtherRecord::kMayExist;
 
   void declare(CLI::App& app) {
     app.add_option("name", name, "A limit that `tidelock limits` shows")->required();
     app.add_option("value", value, "A count, or a duration such as 30m")->required();
+    app.add_flag_callback(
+        "--record-is-gone", [this] { other = server::OtherRecord::kIsGone; },
+        "Your word that no other machine has this cluster's cluster.longest-ttl. Makes it here");
     app.footer(
         "Needs the cluster key. Every replica changes the limit at the same point in the log.\n"
         "Lowering a limit ends no lease. Raising max_ttl needs every replica to be up.");
@@ -151,7 +158,7 @@ struct SetLimit {
       return fail_unserved(options, status, config);
     }
     return run_change(options, [&] {
-      const leases::Limits before = change_limit(admin, config, name, value);
+      const leases::Limits before = change_limit(admin, config, name, value, other);
       Json json;
       add_limit_to(json, pick(wanted));
       add_limit_to(json["before"], pick(before));

@@ -4,6 +4,7 @@
 #include "config/members.h"
 #include "nopaxos/state/ledger.h"
 #include "processes/losing.h"
+#include "processes/made_disks.h"
 #include "processes/version_1.h"
 #include "support/known_issue.h"
 
@@ -93,7 +94,7 @@ TEST_F(DifferingFiles, ARestoreMakesNoFurtherDiskUnderOtherLimits) {
   ASSERT_THAT(tidelock("backup " + backup), Exits(0, "is whole"));
   lose_disks_and_keys();
   const std::string restore = "restore " + backup;
-  ASSERT_THAT(tidelock(restore), Exits(0, "assumes that max_ttl was never above 1m"));
+  ASSERT_THAT(tidelock(restore), Exits(0, "has served for 1m"));
   std::filesystem::remove_all(config.replicas[0].data);
 
   config::Config edited = config::load(file);
@@ -101,6 +102,7 @@ TEST_F(DifferingFiles, ARestoreMakesNoFurtherDiskUnderOtherLimits) {
   const config::Path other = folder.path() / "other.toml";
   std::ofstream(other) << config::format(edited, other);
   EXPECT_THAT(tidelock(restore + " --replica 0 -c " + other.string()), Exits(2, "other [limits]"));
+  forget_made_disks(config);
   EXPECT_THAT(tidelock(restore + " --replica 0"), Exits(0, "restored replicas [0]"));
 }
 

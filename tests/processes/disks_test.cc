@@ -6,6 +6,7 @@
 
 #include "net/clock.h"
 #include "net/udp_socket.h"
+#include "processes/made_disks.h"
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
@@ -270,6 +271,7 @@ TEST_F(Disks, OnesThatInitMadeUnseenCountAsLost) {
   hold_printer();
   stop_replicas();
   const auto wipe_and_reboot = [&](std::uint8_t replica) {
+    forget_made_disks(config);
     cluster->wipe(replica);
     EXPECT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(2, "already served"));
     fs::remove_all(config.replicas[replica].marker_directory);

@@ -361,6 +361,24 @@ std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
   return unlisted;
 }
 
+std::set<Member> ClusterStatus::unlisted() const {
+  const std::array places{replicas.size(), sequencers.size(), proxies.size()};
+  std::set<Member> heard;
+  const auto add = [&](const auto& report) {
+    for (std::size_t role = 0; report && role < places.size(); ++role) {
+      for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
+        if ((report->peers.heard[role] >> index & 1) == 0) continue;
+        const Member member = member_at({static_cast<nopaxos::Role>(role), index});
+        if (index >= places[role] || vacant.contains(member)) heard.insert(member);
+      }
+    }
+  };
+  std::ranges::for_each(replicas, add);
+  std::ranges::for_each(sequencers, add);
+  std::ranges::for_each(proxies, add);
+  return heard;
+}
+
 std::vector<std::uint8_t> ClusterStatus::unheard_by(std::uint8_t replica) const {
   std::vector<std::uint8_t> unheard;
   for (std::size_t index = 0; index < replicas.size(); ++index) {

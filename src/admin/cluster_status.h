@@ -102,6 +102,9 @@ struct ClusterStatus {
   [[nodiscard]] std::size_t proxies_in_service() const;
   // Proxies that a sequencer hears from, and that our configuration does not list.
   [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
+  // The servers that any other has heard in the last 30 s, and that our configuration does not
+  // list. A step that needs every server must count these too, though it cannot ask them.
+  [[nodiscard]] std::set<Member> unlisted() const;
 
   // The replicas that answered us, but that this one, which did too, does not hear.
   [[nodiscard]] std::vector<std::uint8_t> unheard_by(std::uint8_t replica) const;

@@ -26,13 +26,17 @@ void put_in_place(std::vector<Server>& servers, std::size_t index, const Server&
   servers[index] = server;
 }
 
+std::uint64_t bit_of(Member proxy) { return std::uint64_t{1} << proxy.index; }
+
 }  // namespace
 
 MemberChange::MemberChange(const config::Config& file, ListPrincipals list_principals)
     : list_principals_(std::move(list_principals)),
       before_(with_present_members(file)),
       logged_(read_config(admin_)),
-      status_(admin_.await(&ClusterStatus::serving, kMemberStepPatience)) {
+      status_(admin_.await(&ClusterStatus::serving, kMemberStepPatience)),
+      group_(logged_.members.group_or(before_.protocol.group)),
+      next_(config::seed_members(logged_.members, before_)) {
   if (!status_.serving()) {
     throw ChangeFailed(ChangeFailed::Kind::kUnavailable,
                        "the cluster is not serving: " + diagnose(status_, before_).front().problem);
@@ -42,16 +46,13 @@ MemberChange::MemberChange(const config::Config& file, ListPrincipals list_princ
   }
   // The replicas agreed on that date, so one wrong clock cannot move it.
   const nopaxos::Date date = status_.replicas[*status_.leader()]->status.session.resumed;
-  version_ = std::max(logged_.members.version(), nopaxos::MembersVersion{date.value}).next();
+  next_.group = group_;
+  next_.group.version = std::max(group_.version, nopaxos::MembersVersion{date.value}).next();
 }
 
-nopaxos::Membership MemberChange::group() const {
-  return logged_.members.group_or(before_.protocol.group);
-}
-
-Member MemberChange::add_replica(config::Replica replica) {
+Member MemberChange::add_replica(config::Replica replica, std::optional<std::uint8_t> replaces) {
   // An earlier run may have made the change, and ended before it knew that.
-  if (const std::optional learner = group().learner();
+  if (const std::optional learner = group_.learner();
       learner && before_.replicas.at(*learner).address == replica.address) {
     if (!replica.data.empty()) result_.replicas[*learner].data = replica.data;
     return replica_member(*learner);
@@ -59,12 +60,14 @@ Member MemberChange::add_replica(config::Replica replica) {
   require_zone(replica.zone);
   require_no_learner();
   const Member member = vacancy(Member::Role::kReplica, nopaxos::kMaxReplicas);
-  require_no_old_clients();
-  replica.id = version_;
+  replica.id = next_.version();
   put_in_place(result_.replicas, member.index, replica);
-  nopaxos::Membership next = group();
-  next.learners[member.index] = true;
-  save(next);
+  next_.replicas[member.index] = {replica.id, replica.address.text(),
+                                  replaces ? nopaxos::replacement_mark(*replaces) : Bytes(),
+                                  replica.zone};
+  next_.group.learners[member.index] = true;
+  require_no_objection();
+  save();
   return member;
 }
 
@@ -74,39 +77,46 @@ Member MemberChange::add_frontend(Member::Role role, config::Sequencer frontend)
   const bool is_proxy = role == Member::Role::kProxy;
   const Member member = vacancy(role, is_proxy ? nopaxos::kMaxProxies : nopaxos::kMaxSequencers);
   if (is_proxy) {
-    logged_.members.removed_proxies &= ~(std::uint64_t{1} << member.index);
+    next_.proxies |= bit_of(member);
+    next_.removed_proxies &= ~bit_of(member);
   } else {
-    frontend.id = version_;
+    frontend.id = next_.version();
+    next_.sequencers[member.index] = {frontend.id, frontend.peer_address.text(),
+                                      frontend.client_address.text(), frontend.zone};
   }
   put_in_place(is_proxy ? result_.proxies : result_.sequencers, member.index, frontend);
-  save(group());
+  save();
   return member;
 }
 
 void MemberChange::remove(Member member) {
-  const bool is_proxy = member.role == Member::Role::kProxy;
-  if (!exists(member, before_) &&
-      !(is_proxy && status_.unlisted_proxies().contains(member.index))) {
+  if (!is_taken(member)) {
     throw member_refusal("{} is not a member; see `tidelock members`", member.name());
   }
   if (member.role == Member::Role::kReplica) return remove_replica(member.index);
   require_no_learner();
-  if (!is_proxy) return remove_sequencer(member.index);
-  logged_.members.removed_proxies |= std::uint64_t{1} << member.index;
+  if (member.role == Member::Role::kSequencer) return remove_sequencer(member.index);
+  next_.proxies &= ~bit_of(member);
+  next_.removed_proxies |= bit_of(member);
   put_in_place(result_.proxies, member.index, {});
-  save(group());
+  save();
+}
+
+void MemberChange::move_replica(std::uint8_t index) {
+  require_no_learner();
+  next_.replicas.at(index).address = address_of(replica_member(index), before_).text();
+  next_.replicas[index].zone = before_.replicas[index].zone;
+  save();
 }
 
 void MemberChange::remove_replica(std::uint8_t index) {
-  nopaxos::Membership next = group();
-  next.learners[index] = false;
-  if (std::exchange(next.voters[index], false)) {
+  next_.group.learners[index] = false;
+  if (std::exchange(next_.group.voters[index], false)) {
     require_no_learner();
-    if (next.size() < nopaxos::kMinReplicas) {
+    if (next_.group.size() < nopaxos::kMinReplicas) {
       throw member_refusal("a group needs {} voters; add a replica first", nopaxos::kMinReplicas);
     }
-    require_majority_of(next);
-    require_no_old_clients();
+    require_no_objection();
   }
   if (status_.leader() == index) {
     const auto succeeded = [&](const ClusterStatus& now) {
@@ -119,7 +129,8 @@ void MemberChange::remove_replica(std::uint8_t index) {
     }
   }
   result_.replicas[index] = {};
-  save(next);
+  next_.replicas[index] = {next_.version()};
+  save();
 }
 
 void MemberChange::remove_sequencer(std::uint8_t index) {
@@ -137,22 +148,34 @@ void MemberChange::remove_sequencer(std::uint8_t index) {
     }
   }
   config::remove_sequencer(result_, index);
-  save(group());
+  next_.sequencers[index] = {next_.version()};
+  save();
 }
 
-// A proxy that another operator has added is in no list here, so its index is only seen in use.
+// Our file lacks a proxy that another operator has added, and the log one that only a file lists.
+bool MemberChange::is_taken(Member place) const {
+  if (exists(place, before_)) return true;
+  return place.role == Member::Role::kProxy && place.index < nopaxos::kMaxProxies &&
+         ((next_.proxies & bit_of(place)) != 0 || status_.unlisted_proxies().contains(place.index));
+}
+
+// A proxy has no id, so only its index can tell a removed one to exit. That index is reused last.
 Member MemberChange::vacancy(Member::Role role, std::size_t places) const {
+  std::optional<Member> used_before;
   for (Member member{role}; member.index < places; ++member.index) {
-    if (exists(member, before_)) continue;
-    if (role == Member::Role::kProxy && status_.unlisted_proxies().contains(member.index)) continue;
-    return member;
+    if (is_taken(member)) continue;
+    if (role != Member::Role::kProxy || (next_.removed_proxies & bit_of(member)) == 0) {
+      return member;
+    }
+    if (!used_before) used_before = member;
   }
+  if (used_before) return *used_before;
   throw member_refusal("a cluster has at most {} {}; remove one first", places,
                        Member{role}.role_plural());
 }
 
 void MemberChange::require_no_learner() const {
-  const std::optional<nopaxos::ReplicaIndex> learner = group().learner();
+  const std::optional<nopaxos::ReplicaIndex> learner = group_.learner();
   if (!learner) return;
   throw member_refusal(
       "the addition of replica {0} is under way. It ends once that replica runs and has caught up; "
@@ -166,25 +189,31 @@ void MemberChange::require_zone(const std::string& zone) const {
               config::kZoneRule);
 }
 
-void MemberChange::require_no_old_clients() const {
-  if (describe_old_clients(status_).empty()) return;
-  throw member_refusal("{}", describe_old_clients(status_, list_principals_(before_)));
-}
-
-void MemberChange::require_majority_of(const nopaxos::Membership& next) const {
+std::optional<std::string> MemberChange::objection(const ClusterStatus& status) const {
+  const nopaxos::Membership& next = next_.group;
+  const bool removes_voter = next.size() < group_.size();
   std::vector<std::uint8_t> missing;
-  for (std::size_t index = 0; index < status_.replicas.size(); ++index) {
-    if (next.voters[index] && !status_.votes(index)) missing.push_back(index);
+  for (std::size_t index = 0; index < status.replicas.size(); ++index) {
+    if (next.voters[index] && !status.votes(index)) missing.push_back(index);
   }
-  if (missing.size() <= next.tolerated_failures()) return;
-  throw member_refusal(
-      "the group would lose its majority. {} of the other {} must vote, but there is no vote from "
-      "{}; bring that back or remove it first",
-      next.majority(), next.size(), names_of(Member::Role::kReplica, missing));
+  if (removes_voter && missing.size() > next.tolerated_failures()) {
+    return fmt::format(
+        "the group would lose its majority. {} of the other {} must vote, but there is no vote "
+        "from {}; bring that back or remove it first",
+        next.majority(), next.size(), names_of(Member::Role::kReplica, missing));
+  }
+  std::string old_clients = describe_old_clients(status);
+  if (old_clients.empty() || (!removes_voter && !next.learner())) return std::nullopt;
+  if (list_principals_) old_clients = describe_old_clients(status, list_principals_(before_));
+  return old_clients;
 }
 
-void MemberChange::save(const nopaxos::Membership& next_group) {
-  result_.members_version = version_;
+void MemberChange::require_no_objection() const {
+  if (const std::optional why = objection(status_)) throw member_refusal("{}", *why);
+}
+
+void MemberChange::save() {
+  result_.members_version = next_.version();
   config::count_members(result_);
   // Every server must be able to read a file with these addresses.
   const config::Path name = "the new configuration";
@@ -192,24 +221,20 @@ void MemberChange::save(const nopaxos::Membership& next_group) {
 
   nopaxos::ClusterConfig next = logged_;
   ++next.number;
-  next.members = config::list_members(result_);
-  next.members.group = {next_group.voters, next_group.learners, version_};
-  next.members.removed_proxies = logged_.members.removed_proxies;
-  next.members.proxies =
-      (logged_.members.proxies | config::proxy_bits(result_)) & ~next.members.removed_proxies;
+  next.members = next_;
   if (wire::encode(next.members).size() > nopaxos::kMaxMemberListBytes) {
     throw member_refusal(
         "the replicas' and sequencers' addresses and zones must fit in about {} bytes; use shorter "
         "names",
         nopaxos::kMaxMemberListBytes);
   }
-  change_config(admin_, next);
+  change_config(admin_, next, [&](const ClusterStatus& now) { return objection(now); });
 
   // So that the next command finds this list, whichever server answers it.
   const auto all_know = [&](const ClusterStatus& now) {
     return std::ranges::all_of(members_of(before_), [&](Member member) {
       const PeersReport* peers = now.peers(member);
-      return peers == nullptr || peers->members >= version_;
+      return peers == nullptr || peers->members >= next_.version();
     });
   };
   admin_.await(all_know, 1s);

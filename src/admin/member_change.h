@@ -16,25 +16,28 @@ class MemberChange {
   // It is called only to name old clients.
   using ListPrincipals = std::function<std::vector<leases::Principal>(const config::Config&)>;
 
-  MemberChange(const config::Config& file, ListPrincipals list_principals);
+  explicit MemberChange(const config::Config& file, ListPrincipals list_principals = nullptr);
 
-  Member add_replica(config::Replica replica);
+  // A spare names the replica that it `replaces`. See nopaxos::replaced_by().
+  Member add_replica(config::Replica replica, std::optional<std::uint8_t> replaces = {});
   Member add_frontend(Member::Role role, config::Sequencer frontend);
   void remove(Member member);
+  // Logs the address that the file gives this replica.
+  void move_replica(std::uint8_t index);
 
   // The file's configuration, with the members as they are after the change.
   [[nodiscard]] const config::Config& result() const { return result_; }
 
  private:
-  [[nodiscard]] nopaxos::Membership group() const;
+  [[nodiscard]] bool is_taken(Member place) const;
   [[nodiscard]] Member vacancy(Member::Role role, std::size_t places) const;
   void require_no_learner() const;
   void require_zone(const std::string& zone) const;
-  void require_no_old_clients() const;
-  void require_majority_of(const nopaxos::Membership& next) const;
+  [[nodiscard]] std::optional<std::string> objection(const ClusterStatus& status) const;
+  void require_no_objection() const;
   void remove_replica(std::uint8_t index);
   void remove_sequencer(std::uint8_t index);
-  void save(const nopaxos::Membership& next_group);
+  void save();
 
   ListPrincipals list_principals_;
   const config::Config before_;
@@ -42,7 +45,8 @@ class MemberChange {
   Operator admin_{before_};
   nopaxos::ClusterConfig logged_;
   ClusterStatus status_;
-  nopaxos::MembersVersion version_;  // Of the new list, and so the id of a new member.
+  nopaxos::Membership group_;  // Before the change.
+  nopaxos::MemberList next_;   // Its version is the id of a new member.
 };
 
 }  // namespace tidelock::server

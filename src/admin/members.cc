@@ -1,5 +1,9 @@
 #include "admin/members.h"
 
+#include <unistd.h>
+
+#include <span>
+
 #include "admin/operator.h"
 #include "base/error.h"
 #include "config/members.h"
@@ -7,7 +11,7 @@
 
 namespace tidelock::server {
 
-config::Config with_present_members(const config::Config& file, Duration for_names) {
+std::optional<nopaxos::MemberList> saved_members(const config::Config& file, Duration for_names) {
   const Instant names_by = net::now() + for_names;
   const auto ask = [&](const config::Config& servers) {
     return Operator(servers, 0s).ask_for_members(names_by - net::now());
@@ -22,7 +26,30 @@ config::Config with_present_members(const config::Config& file, Duration for_nam
     in_every_place.proxies.clear();
     members = ask(in_every_place);
   }
+  return members;
+}
+
+config::Config with_present_members(const config::Config& file, Duration for_names) {
+  const std::optional members = saved_members(file, for_names);
   return members ? config::with_members(file, *members) : file;
+}
+
+bool was_removed(Member member, const config::Config& file) {
+  using enum Member::Role;
+  if (exists(member, file)) return false;
+  const bool may_ask = member.role != kController && ::access(file.cluster_key.c_str(), R_OK) == 0;
+  const std::optional saved = may_ask ? saved_members(file) : std::nullopt;
+  if (saved && member.role == kProxy && member.index < nopaxos::kMaxProxies) {
+    return (saved->removed_proxies >> member.index & 1) != 0;
+  }
+  if (saved && member.role != kProxy) {
+    using Seats = std::span<const nopaxos::Seat>;
+    const Seats seats = member.role == kReplica ? Seats(saved->replicas) : saved->sequencers;
+    if (member.index >= seats.size() || !seats[member.index].address.empty()) return false;
+    if (seats[member.index].id != nopaxos::MemberId{}) return true;
+  }
+  return vacancies_of(file).contains(member) ||
+         (member.role == kReplica && member.index < file.protocol.group.replicas);
 }
 
 void require_founders(const config::Config& config) {

@@ -72,7 +72,9 @@ ClusterStatus Operator::survey(Duration patience) {
     const Instant give_up_at = std::ranges::any_of(awaited, is_far) ? far_end : usual_end;
     if (net::now() >= give_up_at) break;
     if (net::now() >= ask_at) {
-      for (const nopaxos::Node node : awaited) port_.send(node, {number_, Inquire{}});
+      Inquire inquiry;
+      if (spare_) inquiry.spare = {*spare_, port_.keyring().fingerprint};
+      for (const nopaxos::Node node : awaited) port_.send(node, {number_, inquiry});
       ask_at = net::now() + kAskAgainAfter;
     }
     std::erase_if(awaited, [&](auto node) { return !port_.addresses().find(member_at(node)); });

@@ -20,6 +20,9 @@ class Operator {
   Operator(const config::Config& config, const seal::KeyringWatch& keys,
            Duration for_names = AddressBook::kFirstLookupsTimeout);
 
+  // From now on, each survey tells the servers that this idle spare runs, and which keys it has.
+  void speak_for_spare(std::uint8_t index) { spare_ = index; }
+
   // Returns when every server has answered or proved to be down, or after `patience`. It waits up
   // to 2 s for a server whose answer to an earlier survey came too late.
   ClusterStatus survey(Duration patience);
@@ -61,6 +64,7 @@ class Operator {
   OperatorPort port_;
   net::Poller poller_;
   OrderNumber number_;
+  std::optional<std::uint8_t> spare_;
   std::map<nopaxos::Node, Distance> distances_;
 };
 

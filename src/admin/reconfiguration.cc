@@ -61,13 +61,20 @@ nopaxos::ClusterConfig read_config(Operator& admin) {
 }
 
 // The order can be repeated freely: once its number is taken, every copy is refused.
-void change_config(Operator& admin, const nopaxos::ClusterConfig& next) {
+void change_config(Operator& admin, const nopaxos::ClusterConfig& next,
+                   const Objection& objection) {
   bool may_be_proposed = false;
+  std::optional<std::string> obstacle;
   for (const Instant end = net::now() + kChangePatience; net::now() < end;
        std::this_thread::sleep_for(kChangePause)) {
-    const std::optional<std::uint8_t> leader = admin.survey(admin.survey_patience()).leader();
+    const ClusterStatus status = admin.survey(admin.survey_patience());
+    const std::optional<std::uint8_t> leader = status.leader();
     if (!leader) continue;
-    const std::optional<ConfigReport> report = admin.ask_about_config(*leader, ChangeConfig{next});
+    if (objection) obstacle = objection(status);
+    if (obstacle && !may_be_proposed) continue;
+    // Beside an obstacle, the leader is only asked what became of an earlier order.
+    const std::optional<ConfigReport> report =
+        admin.ask_about_config(*leader, obstacle ? Order(ReadConfig{}) : ChangeConfig{next});
     may_be_proposed =
         may_be_proposed || !report || !report->refusal || is_logged_form_of(report->config, next);
     if (!report) continue;
@@ -79,6 +86,9 @@ void change_config(Operator& admin, const nopaxos::ClusterConfig& next) {
                           report->refusal == ConfigRefusal::kNoMajority;
     if (!may_be_proposed && !may_pass) throw refusal_of_change(*report->refusal);
     if (report->config.number > next.number) break;
+  }
+  if (!may_be_proposed && obstacle) {
+    throw ChangeFailed(ChangeFailed::Kind::kRefused, "nothing was changed: " + *obstacle);
   }
   if (!may_be_proposed) throw refusal_of_change(ConfigRefusal::kNoMajority);
   throw ChangeFailed(ChangeFailed::Kind::kUnknown,

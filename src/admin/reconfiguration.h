@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "admin/operator.h"
@@ -22,13 +24,18 @@ class ChangeFailed : public Error {
   Kind kind_;
 };
 
+// Says why a change must not be made to a cluster in that state, if anything does.
+using Objection = std::function<std::optional<std::string>(const ClusterStatus&)>;
+
 // These throw ChangeFailed.
 
 // The configuration in force. It is refused at version 1, and while a change is under way.
 [[nodiscard]] nopaxos::ClusterConfig read_config(Operator& admin);
 // Returns once `next` is saved. Its number must be one more than that of the configuration in
 // force, so a change never undoes another that was made since read_config().
-void change_config(Operator& admin, const nopaxos::ClusterConfig& next);
+// It may wait for a leader, so `objection` judges the survey just before each order.
+void change_config(Operator& admin, const nopaxos::ClusterConfig& next,
+                   const Objection& objection = nullptr);
 // Returns once every replica has that configuration, or a later one, on its disk and in force.
 // `consequence` says what it means if one does not.
 void await_every_replica(Operator& admin, nopaxos::ConfigNumber number, Duration patience,

@@ -1,6 +1,5 @@
 #include "admin/spare.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -22,7 +21,6 @@ namespace tidelock::server {
 namespace {
 
 constexpr Duration kSpareLooksEvery = 250ms;
-constexpr std::string_view kReplacesFile = "replaces-";
 constexpr std::string_view kJoinedFile = "joined";
 
 struct JoinedFile {
@@ -30,46 +28,11 @@ struct JoinedFile {
   Bytes members;
 };
 
-// An empty file names the replica that the spare replaces, so that a restart can finish the job.
-config::Path note_for(const config::Replica& spare, std::uint8_t dead,
-                      const config::Config& config) {
-  return spare.data / fmt::format("{}{}-{}", kReplacesFile, dead, config.replicas[dead].id.value);
-}
-
-std::vector<config::Path> notes_of(const config::Replica& spare) {
-  std::vector<config::Path> notes;
-  for (const auto& entry : std::filesystem::directory_iterator(spare.data)) {
-    if (entry.path().filename().string().starts_with(kReplacesFile)) notes.push_back(entry.path());
-  }
-  return notes;
-}
-
-void delete_notes(const config::Replica& spare) {
-  for (const config::Path& note : notes_of(spare)) std::filesystem::remove(note);
-}
-
-void write_note(const config::Path& note) {
-  const net::Descriptor file(::open(note.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, 0600),
-                             "write to the spare's data directory");
-  const net::Descriptor folder(::open(note.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC),
-                               "open the spare's data directory");
-  net::require(::fsync(folder.get()), "sync the spare's data directory");
-}
-
 // No configuration file says which replica a spare has become, and after a restart of the whole
 // cluster no server that it can ask may know. So it keeps the members beside its data.
 void remember_members(const config::Replica& spare, const nopaxos::MemberList& members) {
   seal::write_key_file(spare.data / kJoinedFile, encode_joined(members), [] { return true; });
 }
-
-nopaxos::MemberList remembered_members(const config::Replica& spare) {
-  if (!holds_data(spare)) return {};
-  std::ostringstream bytes;
-  bytes << std::ifstream(spare.data / kJoinedFile, std::ios::binary).rdbuf();
-  return decode_joined(bytes.view());
-}
-
-std::vector<leases::Principal> no_principals(const config::Config& /*config*/) { return {}; }
 
 std::optional<Member> replica_at(const net::HostPort& address, const config::Config& config) {
   const auto found = std::ranges::find(config.replicas, address, &config::Replica::address);
@@ -77,24 +40,37 @@ std::optional<Member> replica_at(const net::HostPort& address, const config::Con
   return replica_member(found - config.replicas.begin());
 }
 
-// Follows the cluster's members. Each thread has its own.
+const config::Spare& spare_in(const config::Config& config, std::size_t index,
+                              const config::Path& file) {
+  if (index < config.spares.size() && !config.spares[index].vacant()) return config.spares[index];
+  throw Error("there is no spare {} among the [[spares]] of {}", index, file.string());
+}
+
+// Follows the cluster's members, and the file, which may get new addresses and zones at any time.
+// Use it from one thread at a time.
 class SpareLookout {
  public:
-  explicit SpareLookout(config::Config config) : config_(std::move(config)) {}
+  SpareLookout(config::Path file, std::size_t index)
+      : file_(std::move(file)),
+        index_(index),
+        members_(remembered_members(spare_in(config::load(file_), index, file_).machine)) {
+    refresh();
+  }
 
-  [[nodiscard]] const config::Config& config() const { return config_; }
+  [[nodiscard]] const config::Config& config() const { return line_->config; }
+  [[nodiscard]] const config::Spare& spare() const { return config().spares[index_]; }
+  [[nodiscard]] const nopaxos::MemberList& members() const { return members_; }
+  [[nodiscard]] std::optional<Member> own_place() const {
+    return replica_at(spare().machine.address, config());
+  }
 
   // Calls `step` with a fresh survey. An Error there is logged, and the next look tries again.
   void look(auto step) {
     try {
-      const std::optional members = admin_->ask_for_members();
-      if (members && members->version() > config_.members_version) {
-        config_ = config::with_members(config_, *members);
-        outdated_ = true;
-      }
-      if (outdated_) admin_ = std::make_unique<Operator>(config_);
-      outdated_ = false;
-      step(admin_->survey(admin_->survey_patience()));
+      const std::optional saved = line_->admin.ask_for_members();
+      if (saved && saved->version() >= members_.version()) members_ = *saved;
+      refresh();
+      step(line_->admin.survey(line_->admin.survey_patience()));
       problem_.clear();
     } catch (const std::runtime_error& error) {
       if (std::exchange(problem_, error.what()) == error.what()) return;
@@ -104,14 +80,30 @@ class SpareLookout {
 
   // Only from the members that the last survey was judged by.
   void change(auto make) const {
-    MemberChange change(config_, no_principals);
-    if (change.result().members_version == config_.members_version) make(change);
+    MemberChange change(config());
+    if (change.result().members_version == config().members_version) make(change);
   }
 
  private:
-  config::Config config_;
-  std::unique_ptr<Operator> admin_ = std::make_unique<Operator>(config_);
-  bool outdated_ = false;  // `admin_` has the addresses of earlier members.
+  struct Line {
+    explicit Line(config::Config given) : config(std::move(given)) {}
+
+    const config::Config config;
+    Operator admin{config};
+  };
+
+  void refresh() {
+    config::Config present = config::with_members(config::load(file_), members_);
+    if (line_ && format(present, file_) == format(config(), file_)) return;
+    std::ignore = spare_in(present, index_, file_);
+    line_ = std::make_unique<Line>(std::move(present));
+    line_->admin.speak_for_spare(index_);
+  }
+
+  const config::Path file_;
+  const std::size_t index_;
+  nopaxos::MemberList members_;
+  std::unique_ptr<Line> line_;
   std::string problem_;
 };
 
@@ -126,16 +118,14 @@ void require_fit_machine(const config::Replica& machine, const Binding& binding,
   const net::UdpSocket own(binding.for_peers(machine.address.resolve()));
 }
 
-// Returns the configuration in which it is a member, or nothing on SIGTERM.
-std::optional<config::Config> await_membership(const config::Spare& spare,
-                                               const config::Config& file) {
-  const config::Replica& machine = spare.machine;
+// Returns once the spare is a member, or false on SIGTERM.
+bool await_membership(SpareLookout& lookout, const Binding& binding) {
   Departure departure;
-  SpareLookout lookout(config::with_members(file, remembered_members(machine)));
-  SparePolicy policy(spare);
-  const auto is_member = [&] { return replica_at(machine.address, lookout.config()).has_value(); };
+  SparePolicy policy(lookout.spare());
   const auto volunteer = [&](const ClusterStatus& status) {
-    if (is_member()) return;
+    if (lookout.own_place()) return;
+    const config::Replica& machine = lookout.spare().machine;
+    policy.follow(lookout.spare());
     const std::optional dead = policy.observe(status, lookout.config(), net::now());
     if (status.complaint) throw Error("{}", status.complaint->explain());
     if (status.silent()) throw Error("no server answers");
@@ -143,49 +133,76 @@ std::optional<config::Config> await_membership(const config::Spare& spare,
       throw Error("it is not a member, and {} holds data; move that aside", machine.data.string());
     }
     if (!dead) return;
+    require_fit_machine(machine, binding, lookout.config());
     lookout.change([&](MemberChange& change) {
       if (status.group().learners[*dead] || status.group().size() % 2 == 0) {
         return change.remove(replica_member(*dead));
       }
-      delete_notes(machine);
-      write_note(note_for(machine, *dead, lookout.config()));
-      const Member own = change.add_replica(machine);
+      const Member own = change.add_replica(machine, dead);
       log::warn("replacing a dead replica", {{"replica", *dead}, {"as_replica", own.index}});
     });
   };
-  log::info("standing by", {{"address", machine.address.text()}});
+  log::info("standing by", {{"address", lookout.spare().machine.address.text()}});
   for (; !departure.requested(net::now()); std::this_thread::sleep_for(kSpareLooksEvery)) {
     lookout.look(volunteer);
-    if (is_member()) return lookout.config();
+    if (lookout.own_place()) return true;
   }
-  return std::nullopt;
+  return false;
 }
 
-// The replaced replica goes even if it has come back, unless an operator has made the group odd.
-void remove_replaced(const std::stop_token& stop, const config::Replica& machine,
-                     SpareLookout& lookout) {
+// The replaced replica goes even if it has come back, unless an operator has changed the replicas.
+void remove_replaced(const std::stop_token& stop, SpareLookout& lookout) {
+  bool had_work = false;
   bool done = false;
   const auto remove = [&](const ClusterStatus& status) {
-    done = notes_of(machine).empty();
-    const std::optional own = replica_at(machine.address, lookout.config());
-    if (done || !own || !status.serving_as_reported() || !status.votes(own->index) ||
-        status.group().version != lookout.config().members_version) {
+    const std::optional own = lookout.own_place();
+    if (!own || !status.serving_as_reported() || !status.votes(own->index) ||
+        status.group() != lookout.members().group) {
       return;
     }
-    for (const std::uint8_t index : status.indexes(Member::Role::kReplica)) {
-      if (status.group().size() % 2 == 0 && exists(note_for(machine, index, lookout.config()))) {
-        return lookout.change([&](MemberChange& change) { change.remove(replica_member(index)); });
-      }
-    }
-    delete_notes(machine);
-    log::info("replacement finished");
+    const std::optional replaced = replaced_by(own->index, lookout.members());
+    done = !replaced;
+    if (done) return;
+    had_work = true;
+    lookout.change([&](MemberChange& change) { change.remove(replica_member(*replaced)); });
   };
   for (; !done && !stop.stop_requested(); std::this_thread::sleep_for(kSpareLooksEvery)) {
     lookout.look(remove);
+    if (done && had_work) log::info("replacement finished");
   }
 }
 
 }  // namespace
+
+std::vector<std::uint8_t> spares_without(seal::Fingerprint keys, const ClusterStatus& status,
+                                         const config::Config& config) {
+  std::uint16_t with_keys = 0;
+  std::uint16_t without = 0;
+  bool are_noted = false;
+  for (const std::optional<ReplicaReport>& report : status.replicas) {
+    if (!report || !report->peers.spares) continue;
+    are_noted = true;
+    if (report->process.keys != keys) continue;
+    with_keys |= report->peers.spares->with_its_keys;
+    without |= report->peers.spares->with_other_keys;
+  }
+  std::vector<std::uint8_t> lacking;
+  for (std::uint8_t index = 0; are_noted && index < config::kMaxSpares; ++index) {
+    const bool is_listed = index < config.spares.size() && !config.spares[index].vacant();
+    if (is_listed && replica_at(config.spares[index].machine.address, config)) continue;
+    if ((without >> index & 1) != 0 || (is_listed && (with_keys >> index & 1) == 0)) {
+      lacking.push_back(index);
+    }
+  }
+  return lacking;
+}
+
+nopaxos::MemberList remembered_members(const config::Replica& spare) {
+  if (!holds_data(spare)) return {};
+  std::ostringstream bytes;
+  bytes << std::ifstream(spare.data / kJoinedFile, std::ios::binary).rdbuf();
+  return decode_joined(bytes.view());
+}
 
 Bytes encode_joined(const nopaxos::MemberList& members) {
   const Bytes encoded = wire::encode(members);
@@ -199,23 +216,18 @@ nopaxos::MemberList decode_joined(ByteView bytes) {
 }
 
 void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&)) {
-  const config::Path& file = invocation.config_file;
-  const config::Config listed = config::load(file);
-  if (index >= listed.spares.size() || listed.spares[index].vacant()) {
-    throw Error("there is no spare {} among the [[spares]] of {}", index, file.string());
-  }
-  const config::Spare& spare = listed.spares[index];
-  require_fit_machine(spare.machine, invocation.binding, listed);
-  const std::optional<config::Config> joined = await_membership(spare, listed);
-  if (!joined) return;
+  SpareLookout lookout(invocation.config_file, index);
+  require_fit_machine(lookout.spare().machine, invocation.binding,
+                      config::load(invocation.config_file));
+  if (!await_membership(lookout, invocation.binding)) return;
 
-  const nopaxos::MemberList members = config::list_members(*joined);
-  if (members != remembered_members(spare.machine)) remember_members(spare.machine, members);
-  invocation.member = replica_at(spare.machine.address, *joined).value();
-  invocation.members = members;
+  invocation.member = lookout.own_place().value();
+  invocation.members = config::seed_members(lookout.members(), lookout.config());
+  if (invocation.members != remembered_members(lookout.spare().machine)) {
+    remember_members(lookout.spare().machine, invocation.members);
+  }
   const Setup setup(invocation);
-  SpareLookout lookout(*joined);
-  const std::jthread remover(remove_replaced, std::cref(spare.machine), std::ref(lookout));
+  const std::jthread remover(remove_replaced, std::ref(lookout));
   serve(setup);
 }
 

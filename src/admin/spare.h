@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
+#include "admin/cluster_status.h"
 #include "server/setup.h"
 
 namespace tidelock::server {
@@ -10,6 +12,14 @@ namespace tidelock::server {
 // Once the spare is a member, it calls `serve`, which runs a replica. Returns when that does, or on
 // SIGTERM. Throws Error if this machine could not run the replica. It fills in the member.
 void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&));
+
+// The idle spares, listed or heard, that are not known to have these keys.
+[[nodiscard]] std::vector<std::uint8_t> spares_without(seal::Fingerprint keys,
+                                                       const ClusterStatus& status,
+                                                       const config::Config& config);
+
+// The members as of when a spare of this machine last started its replica. Empty if it has not.
+[[nodiscard]] nopaxos::MemberList remembered_members(const config::Replica& spare);
 
 // The file `joined`. A damaged one gives an empty list, so the spare asks the cluster.
 [[nodiscard]] Bytes encode_joined(const nopaxos::MemberList& members);

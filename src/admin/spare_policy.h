@@ -17,6 +17,8 @@ class SparePolicy {
   [[nodiscard]] std::optional<std::uint8_t> observe(const ClusterStatus& status,
                                                     const config::Config& config, Instant now);
 
+  void follow(config::Spare spare) { spare_ = std::move(spare); }  // Its file has been read again.
+
  private:
   struct Absence {
     nopaxos::MemberId member;

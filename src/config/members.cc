@@ -17,7 +17,10 @@ void take_seats(std::vector<Server>& servers, const auto& seats, auto make) {
   servers.resize(seats.size());
   for (std::size_t place = 0; place < seats.size(); ++place) {
     const nopaxos::Seat& seat = seats[place];
-    if (!seat.address.empty() && !servers[place].vacant() && servers[place].id == seat.id) continue;
+    if (!seat.address.empty() && !servers[place].vacant() && servers[place].id == seat.id) {
+      if (servers[place].zone.empty()) servers[place].zone = seat.zone;
+      continue;
+    }
     servers[place] = make(seat, servers[place]);
     servers[place].id = seat.id;
     servers[place].zone = seat.zone;
@@ -37,6 +40,12 @@ void name_data_directories(Config& config) {
     replica.data = std::ranges::count(paths, example) > 1
                        ? example
                        : example.parent_path() / fmt::format("replica-{}", index);
+  }
+}
+
+void seed_zones(auto& logged, const auto& listed) {
+  for (std::size_t place = 0; place < logged.size(); ++place) {
+    if (logged[place].zone.empty()) logged[place].zone = listed[place].zone;
   }
 }
 
@@ -60,6 +69,21 @@ nopaxos::MemberList list_members(const Config& config) {
     list.sequencers[place] = {one.id, one.peer_address.text(), one.client_address.text(), one.zone};
   }
   return list;
+}
+
+nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& config) {
+  const nopaxos::MemberList listed = list_members(config);
+  if (!logged.group.has_changed() || logged.version() < config.members_version) {
+    logged.group = listed.group;
+    logged.replicas = listed.replicas;
+    logged.sequencers = listed.sequencers;
+    logged.removed_proxies &= ~proxy_bits(config);
+  }
+  seed_zones(logged.replicas, listed.replicas);
+  seed_zones(logged.sequencers, listed.sequencers);
+  logged.proxies |= proxy_bits(config) & ~logged.removed_proxies;
+  logged.made_in = {};
+  return logged;
 }
 
 Config with_members(Config config, const nopaxos::MemberList& list) {

@@ -9,8 +9,12 @@ namespace tidelock::config {
 // A file does not say who is a learner, so all of its replicas count as voters.
 [[nodiscard]] nopaxos::MemberList list_members(const Config& config);
 
+// The list that a change must edit: `logged`, with what the log does not have yet from `config`.
+// That is the proxies and zones that it lacks, and every seat if `config` is the only source.
+[[nodiscard]] nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& config);
+
 // `config` with the servers of `list`, unless `config` is as new. The file still gives the address
-// of every member whose id it has, so that `tidelock replace` can move one.
+// of every member whose id it has, so that one can be moved while nothing can be logged.
 [[nodiscard]] Config with_members(Config config, const nopaxos::MemberList& list);
 
 // A controller goes with its last sequencer. Call count_members() afterwards.

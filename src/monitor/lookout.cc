@@ -27,6 +27,7 @@ Lookout::Lookout(config::Path config_file)
       config_written_(written(config_file_)),
       line_(std::make_unique<Line>(config::load(config_file_))) {
   look();
+  if (follow_members()) look();
   // The first list is read page by page, so a long one leaves that sighting stale.
   if (!last_list_.empty() && net::now() - draft_.at > kInterval) look();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -72,14 +73,21 @@ void Lookout::follow_config_file() {
   }
 }
 
-void Lookout::follow_members() {
-  if (draft_.status.group().version <= line_->config.members_version) return;
+bool Lookout::follow_members() {
+  const auto knows_more = [&](const auto& report) {
+    return report && report->peers.members > line_->config.members_version;
+  };
+  if (std::ranges::none_of(draft_.status.replicas, knows_more) &&
+      std::ranges::none_of(draft_.status.sequencers, knows_more)) {
+    return false;
+  }
   const std::optional members = line_->surveyor.ask_for_members();
-  if (!members) return;
+  if (!members) return false;
   config::Config present = with_members(line_->config, *members);
-  if (present.members_version == line_->config.members_version) return;
+  if (present.members_version == line_->config.members_version) return false;
   line_ = std::make_unique<Line>(std::move(present));
   log::info("members changed");
+  return true;
 }
 
 void Lookout::follow_key_file() {

@@ -60,7 +60,7 @@ class Lookout {
 
   void run(const std::stop_token& stop);
   void follow_config_file();
-  void follow_members();
+  bool follow_members();  // Returns whether they have changed.
   void follow_key_file();
   void look();
   void note_tally();

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "protocol/group.h"
@@ -14,9 +15,9 @@ namespace tidelock::nopaxos {
 
 // The member that has one place. A vacant place has no address.
 struct Seat {
-  MemberId id;
+  MemberId id;           // For a vacant place: the version that removed its member, if known.
   Bytes address;         // Where the other servers reach it, as a configuration file spells that.
-  Bytes client_address;  // Only for a sequencer.
+  Bytes client_address;  // A replica has none, so a spare keeps its replacement_mark() here.
   Bytes zone;
 
   friend bool operator==(const Seat&, const Seat&) = default;
@@ -39,6 +40,12 @@ struct MemberList {
   }
   friend bool operator==(const MemberList&, const MemberList&) = default;
 };
+
+// What a spare logs with its own addition, to say which replica it replaces.
+[[nodiscard]] Bytes replacement_mark(ReplicaIndex replaced);
+// The replica that the spare at `place` has yet to remove. Any later addition or removal of a
+// replica ends that duty.
+[[nodiscard]] std::optional<ReplicaIndex> replaced_by(ReplicaIndex place, const MemberList& list);
 
 // Encoded. An operator's order with a list of this size fits a datagram.
 inline constexpr std::size_t kMaxMemberListBytes = 800;

@@ -1,5 +1,8 @@
 // The commands for restarting and replacing servers while the cluster serves.
+#include "admin/member_change.h"
 #include "admin/members.h"
+#include "admin/spare.h"
+#include "config/members.h"
 #include "admin/operator.h"
 #include "admin/zones.h"
 #include "cli/cluster/operating.h"
@@ -170,9 +173,27 @@ struct Replace {
     };
     const ClusterStatus after = admin.await(ready, kCatchUpPatience);
     if (!after.could_lead(index)) return fail(options, Exit::kUnknown, activity(after, index));
+    try {
+      log_address(config);
+    } catch (const server::ChangeFailed& failure) {
+      return fail(options, Exit::kUnknown,
+                  fmt::format("replica {} votes from {}, but the log may still have its old "
+                              "address, so run this again. The attempt to log it said: {}",
+                              index, address, failure.what()));
+    }
     return answer(
         options, {{"replica", index}, {"address", address}},
         fmt::format("replica {} votes from {}; its old machine no longer counts", index, address));
+  }
+
+  // A file from before this replica's addition takes its address from the log. Every file has the
+  // founders.
+  void log_address(const config::Config& config) const {
+    const config::Replica& replica = config.replicas[index];
+    if (replica.id == nopaxos::MemberId{}) return;
+    const std::optional saved = server::saved_members(config);
+    if (saved && saved->replicas[index].address == replica.address.text()) return;
+    server::MemberChange(config).move_replica(index);
   }
 
   [[nodiscard]] std::optional<std::string> objection_to(const ClusterStatus& status) const {
@@ -207,6 +228,15 @@ struct Replace {
 struct MoveIn {
   unsigned index = 0;
 
+  // If no server runs, only a spare's own disk says which replica it has become.
+  static config::Config with_known_members(config::Config config) {
+    if (const auto saved = server::saved_members(config)) return with_members(config, *saved);
+    for (const config::Spare& spare : std::vector(config.spares)) {
+      if (!spare.vacant()) config = with_members(config, server::remembered_members(spare.machine));
+    }
+    return config;
+  }
+
   void declare(CLI::App& app) {
     add_index(app, "replica", index);
     app.footer(
@@ -216,7 +246,7 @@ struct MoveIn {
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
-    const config::Config config = options.load_config();
+    const config::Config config = with_known_members(options.load_config());
     const std::string address = address_of(server::replica_member(index), config).text();
     const Json fields{{"replica", index}, {"address", address}};
     server::Operator admin(config);

@@ -7,6 +7,7 @@
 #include "api/administrator.h"
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
+#include "config/members.h"
 #include "seal/key_file.h"
 
 namespace tidelock::cli {
@@ -19,10 +20,22 @@ std::vector<leases::Principal> principals_or_none(const config::Config& config) 
   return all ? std::move(all).value() : std::vector<leases::Principal>();
 }
 
+// Release 0.2.0 refuses a [members] table, and its clients may share this file. So a file gets that
+// table only with the first change of its replicas or sequencers.
+std::optional<config::Path> rewrite_members(const Options& options, config::Config present) {
+  const nopaxos::MemberList in_file = list_members(options.load_config());
+  const nopaxos::MemberList now = list_members(present);
+  if (!in_file.group.has_changed() && now.replicas == in_file.replicas &&
+      now.sequencers == in_file.sequencers) {
+    present.members_version = {};
+  }
+  return server::rewrite_config(options.config_file, present);
+}
+
 // The change is saved by now, so a file that cannot be written is no failure.
 std::string save_member_file(const Options& options, const config::Config& config) {
   try {
-    const std::optional copy = server::rewrite_config(options.config_file, config);
+    const std::optional copy = rewrite_members(options, config);
     return fmt::format("{} now lists the present members{}", options.config_file,
                        copy ? ", and its earlier text is kept in " + copy->string() : "");
   } catch (const std::runtime_error& error) {
@@ -74,7 +87,9 @@ struct ListMembers {
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
-    const config::Config config = options.load_cluster();
+    const config::Config file = options.load_config();
+    const nopaxos::MemberList saved = server::saved_members(file).value_or(nopaxos::MemberList{});
+    const config::Config config = with_members(file, saved);
     const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
     if (status.silent()) return fail_unserved(options, status, config);
     constexpr auto kRow = "{:<13} {:<9} {:<8} {:<17} {}";
@@ -100,15 +115,24 @@ struct ListMembers {
     }
     const nopaxos::Membership group = status.group();
     text += fmt::format("\n{} voters, of which {} are a majority", group.size(), group.majority());
-    if (save && config.members_version != options.load_config().members_version) {
-      const std::optional copy = server::rewrite_config(options.config_file, config);
+    std::vector<std::uint8_t> unlisted;
+    for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
+      if (((saved.proxies & ~proxy_bits(config)) >> index & 1) != 0) unlisted.push_back(index);
+    }
+    if (!unlisted.empty()) {
+      text += fmt::format("\nthe cluster also has {}, whose addresses this file lacks",
+                          names_of(Member::Role::kProxy, unlisted));
+    }
+    if (save && config.members_version != file.members_version) {
+      const std::optional copy = rewrite_members(options, config);
       if (copy) text += "\nthe file's earlier text is kept in " + copy->string();
     }
     return answer(options,
                   {{"version", config.members_version.value},
                    {"voters", group.size()},
                    {"majority", group.majority()},
-                   {"members", members}},
+                   {"members", members},
+                   {"unlisted_proxies", unlisted}},
                   text);
   }
 };

@@ -7,6 +7,7 @@
 
 #include "admin/operator.h"
 #include "admin/role_key_files.h"
+#include "admin/spare.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"
@@ -15,17 +16,6 @@ namespace tidelock::cli {
 namespace {
 
 using server::ClusterStatus;
-
-std::set<server::Member> heard_in(const server::PeersReport& report) {
-  std::set<server::Member> peers;
-  for (std::size_t role = 0; role < report.heard.size(); ++role) {
-    for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
-      if ((report.heard[role] >> index & 1) == 0) continue;
-      peers.insert(server::member_at({static_cast<nopaxos::Role>(role), index}));
-    }
-  }
-  return peers;
-}
 
 // A step is taken only once every server has the file as it is, and the command succeeds only once
 // every server has the result. --force skips the first of those rules, and never the second.
@@ -108,11 +98,10 @@ class Rollout {
  private:
   [[nodiscard]] std::vector<std::string> laggards(const ClusterStatus& latest) const {
     std::vector<std::string> names;
-    std::set<server::Member> heard;
+    std::set<server::Member> heard = latest.unlisted();
     for (const server::Member member : server::members_of(config_)) {
       const server::ProcessReport* process = latest.process(member);
       if (!process || process->keys != keyring.fingerprint()) names.push_back(member.name());
-      if (const server::PeersReport* peers = latest.peers(member)) heard.merge(heard_in(*peers));
     }
     for (const std::optional<server::SequencerReport>& sequencer : latest.sequencers) {
       if (!sequencer) continue;
@@ -125,6 +114,9 @@ class Rollout {
     for (const server::Member member : heard) {
       if (exists(member, config_)) continue;
       names.push_back(member.name() + " (which this configuration lacks: list it)");
+    }
+    for (const std::uint8_t index : spares_without(keyring.fingerprint(), latest, config_)) {
+      names.push_back(fmt::format("spare {}", index));
     }
     return names;
   }

@@ -2,9 +2,11 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstdlib>
 
+#include "admin/members.h"
 #include "api/setup.h"
 #include "seal/key_file.h"
 
@@ -85,7 +87,9 @@ Client Access::connect(const Options& options) const { return Client(client_opti
 api::Administrator Access::connect_as_admin(const Options& options) const {
   const config::Config config = api::read_config(client_options(options));
   if (key_file.empty() && ::access(config.cluster_key.c_str(), R_OK) == 0) {
-    return {config, seal::read_keyring(config.cluster_key), timeout};
+    // The cluster key's calls go only to the sequencers, and follow no route.
+    return {server::with_present_members(config, std::min<Millis>(timeout / 5, 2s)),
+            seal::read_keyring(config.cluster_key), timeout};
   }
   return {config, seal::read_principal_key(config.client_key), timeout};
 }

@@ -28,6 +28,12 @@ nopaxos::TrustCount::Disk disk_of(std::uint8_t place, const nopaxos::ReplicaStat
   return {place, disk.trust, disk.generation, replica.incarnation, replica.evidence};
 }
 
+std::size_t places_for(Member::Role role, const ClusterStatus& status) {
+  const std::array places{status.replicas.size(), status.sequencers.size(),
+                          status.controllers.size(), status.proxies.size()};
+  return places.at(static_cast<std::size_t>(role));
+}
+
 bool has_link(const SequencerReport& sequencer, std::size_t proxy) {
   return (sequencer.proxies >> proxy & 1) != 0;
 }
@@ -42,6 +48,17 @@ bool has_much_to_execute(const nopaxos::ReplicaStatus& replica) {
 }
 
 }  // namespace
+
+std::set<Member> members_in(const NodeBits& nodes) {
+  std::set<Member> members;
+  for (std::size_t role = 0; role < nodes.size(); ++role) {
+    for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
+      if ((nodes[role] >> index & 1) == 0) continue;
+      members.insert(member_at({static_cast<nopaxos::Role>(role), index}));
+    }
+  }
+  return members;
+}
 
 nopaxos::Membership ClusterStatus::group() const {
   const auto newest = highest(
@@ -58,11 +75,9 @@ nopaxos::Membership ClusterStatus::group() const {
 }
 
 std::vector<std::uint8_t> ClusterStatus::indexes(Member::Role role) const {
-  const std::array places{replicas.size(), sequencers.size(), controllers.size(), proxies.size()};
   const nopaxos::Membership members = group();
   std::vector<std::uint8_t> all;
-  for (Member member{role}; member.index < places.at(static_cast<std::size_t>(role));
-       ++member.index) {
+  for (Member member{role}; member.index < places_for(role, *this); ++member.index) {
     if (role == Member::Role::kReplica && !members.has(member.index)) continue;
     if (!vacant.contains(member)) all.push_back(member.index);
   }
@@ -85,6 +100,21 @@ const PeersReport* ClusterStatus::peers(Member member) const {
   if (member.role == Member::Role::kReplica) return in(replicas);
   if (member.role == Member::Role::kProxy) return in(proxies);
   return member.role == Member::Role::kSequencer ? in(sequencers) : nullptr;
+}
+
+std::vector<const PeersReport*> ClusterStatus::all_peers() const {
+  std::vector<const PeersReport*> all;
+  const auto add = [&](const auto& report) {
+    if (report) all.push_back(&report->peers);
+  };
+  std::ranges::for_each(replicas, add);
+  std::ranges::for_each(sequencers, add);
+  std::ranges::for_each(proxies, add);
+  return all;
+}
+
+bool ClusterStatus::lists(Member member) const {
+  return member.index < places_for(member.role, *this) && !vacant.contains(member);
 }
 
 bool ClusterStatus::leaving(Member member) const {
@@ -362,20 +392,9 @@ std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
 }
 
 std::set<Member> ClusterStatus::unlisted() const {
-  const std::array places{replicas.size(), sequencers.size(), proxies.size()};
   std::set<Member> heard;
-  const auto add = [&](const auto& report) {
-    for (std::size_t role = 0; report && role < places.size(); ++role) {
-      for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
-        if ((report->peers.heard[role] >> index & 1) == 0) continue;
-        const Member member = member_at({static_cast<nopaxos::Role>(role), index});
-        if (index >= places[role] || vacant.contains(member)) heard.insert(member);
-      }
-    }
-  };
-  std::ranges::for_each(replicas, add);
-  std::ranges::for_each(sequencers, add);
-  std::ranges::for_each(proxies, add);
+  for (const PeersReport* report : all_peers()) heard.merge(members_in(report->heard));
+  std::erase_if(heard, [&](Member member) { return lists(member); });
   return heard;
 }
 

@@ -14,6 +14,8 @@
 
 namespace tidelock::server {
 
+[[nodiscard]] std::set<Member> members_in(const NodeBits& nodes);
+
 // By index in the configuration; nothing for a server that did not answer.
 struct ClusterStatus {
   std::vector<std::optional<ReplicaReport>> replicas;
@@ -35,6 +37,8 @@ struct ClusterStatus {
 
   [[nodiscard]] const ProcessReport* process(Member member) const;
   [[nodiscard]] const PeersReport* peers(Member member) const;  // Null for a controller too.
+  [[nodiscard]] std::vector<const PeersReport*> all_peers() const;
+  [[nodiscard]] bool lists(Member member) const;  // Whether our configuration does.
   [[nodiscard]] bool leaving(Member member) const;              // It answered, but has had SIGTERM.
 
   // Of the highest view and session, should a deposed one not know yet.

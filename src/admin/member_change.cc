@@ -202,10 +202,19 @@ std::optional<std::string> MemberChange::objection(const ClusterStatus& status) 
         "from {}; bring that back or remove it first",
         next.majority(), next.size(), names_of(Member::Role::kReplica, missing));
   }
-  std::string old_clients = describe_old_clients(status);
-  if (old_clients.empty() || (!removes_voter && !next.learner())) return std::nullopt;
-  if (list_principals_) old_clients = describe_old_clients(status, list_principals_(before_));
-  return old_clients;
+  if (!removes_voter && !next.learner()) return std::nullopt;
+  if (!describe_old_clients(status).empty()) {
+    return list_principals_ ? describe_old_clients(status, list_principals_(before_))
+                            : describe_old_clients(status);
+  }
+  const bool serves_old_clients = group_.voters == before_.protocol.group.members().voters;
+  if (serves_old_clients && old_clients_may_hide_ && may_hide_old_clients(status)) {
+    return "a quiet client of release 0.2, which cannot follow a change of replicas, may be "
+           "connected. That is known only 5 minutes after a sequencer or a proxy last started or "
+           "stopped, and only if this file lists them all. Try again then, or if you know that no "
+           "such client runs, add --no-old-clients";
+  }
+  return std::nullopt;
 }
 
 void MemberChange::require_no_objection() const {

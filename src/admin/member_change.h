@@ -18,6 +18,9 @@ class MemberChange {
 
   explicit MemberChange(const config::Config& file, ListPrincipals list_principals = nullptr);
 
+  // On an operator's word, it does not wait until may_hide_old_clients() has become false.
+  void assume_no_hidden_old_clients() { old_clients_may_hide_ = false; }
+
   // A spare names the replica that it `replaces`. See nopaxos::replaced_by().
   Member add_replica(config::Replica replica, std::optional<std::uint8_t> replaces = {});
   Member add_frontend(Member::Role role, config::Sequencer frontend);
@@ -40,6 +43,7 @@ class MemberChange {
   void save();
 
   ListPrincipals list_principals_;
+  bool old_clients_may_hide_ = true;
   const config::Config before_;
   config::Config result_ = before_;
   Operator admin_{before_};

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "leases/old_clients_mark.h"
 #include "leases/versions.h"
 #include "wire/codec.h"
 
@@ -18,7 +19,7 @@ leases::Request without_host(const leases::RegisterFrom& hello) {
 }  // namespace
 
 bool Registrations::add_host(std::optional<leases::Request>& request, const Host& host,
-                             Instant now) const {
+                             bool old_client, Instant now) const {
   if (!request) return false;
   leases::RegisterFrom hello;
   if (const auto* plain = std::get_if<leases::Register>(&*request)) {
@@ -30,6 +31,7 @@ bool Registrations::add_host(std::optional<leases::Request>& request, const Host
   } else {
     return false;
   }
+  if (old_client) hello.nonce = leases::marked_as_old(hello.nonce);
   hello.host = leases::shortest_address({reinterpret_cast<const char*>(host.data()), host.size()});
   request = now < plain_until_ ? without_host(hello) : leases::Request(std::move(hello));
   return true;

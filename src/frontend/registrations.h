@@ -11,8 +11,9 @@ namespace tidelock::frontend {
 // cluster of version 1 refuses that form, and then gets the client's own.
 class Registrations {
  public:
-  // Returns whether `request` is a registration.
-  bool add_host(std::optional<leases::Request>& request, const Host& host, Instant now) const;
+  // Returns whether `request` is a registration. An old client's is leases::marked_as_old() too.
+  bool add_host(std::optional<leases::Request>& request, const Host& host, bool old_client,
+                Instant now) const;
   // For the answer to a registration. True if the call must be forwarded again, as it now is.
   [[nodiscard]] bool falls_back(Call& call, ByteView answer, Instant now);
 

@@ -66,6 +66,13 @@ void add_zone_of_member(CLI::App& app, std::string& zone) {
       ->type_name("NAME");
 }
 
+// Saves a wait of up to 5 minutes. Off, because a wrong word ends the leases of a client of 0.2.0.
+// Use it once you have stopped them all. See journal/bugs/an-old-holder-that-nobody-remembered.md.
+void add_no_old_clients(CLI::App& app, bool& stated) {
+  app.add_flag("--no-old-clients", stated,
+               "Your word that no client of release 0.2 runs, if the servers cannot tell yet");
+}
+
 struct ListMembers {
   // Rewrites the configuration file. Off, since a listing should change nothing. Use it before
   // copying the file to a new machine. There is no gain to measure. See
@@ -141,6 +148,7 @@ struct AddReplica {
   std::string address;
   std::string data;
   std::string zone;
+  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     app.add_option("address", address, "Where the other servers will reach it")
@@ -148,6 +156,7 @@ struct AddReplica {
         ->required();
     app.add_option("--data", data, "Its data directory; by default, named like the others'")
         ->type_name("DIRECTORY");
+    add_no_old_clients(app, no_old_clients);
     add_zone_of_member(app, zone);
     app.footer(
         "Needs the cluster key. The replica is a learner until it runs and has caught up, and the\n"
@@ -161,6 +170,7 @@ struct AddReplica {
     replica.zone = zone;
     return run_change(options, [&] {
       server::MemberChange change(options.load_config(), principals_or_none);
+      if (no_old_clients) change.assume_no_hidden_old_clients();
       const Member member = change.add_replica(replica);
       return answer_addition(options, member, change.result());
     });
@@ -198,9 +208,11 @@ struct AddFrontend {
 template <Member::Role kRole>
 struct RemoveMember {
   unsigned index = 0;
+  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     add_index(app, "index", index);
+    if (kRole == Member::Role::kReplica) add_no_old_clients(app, no_old_clients);
     app.footer(
         "Needs the cluster key. If the server runs, it hands over its work and exits.\n"
         "See docs/members.md.");
@@ -210,6 +222,7 @@ struct RemoveMember {
     const Member member{kRole, static_cast<std::uint8_t>(index)};
     return run_change(options, [&] {
       server::MemberChange change(options.load_config(), principals_or_none);
+      if (no_old_clients) change.assume_no_hidden_old_clients();
       change.remove(member);
       return answer(options, {{member.role_name(), index}},
                     fmt::format("removed {}, which now exits; turn off whatever restarts it\n{}",

@@ -1,0 +1,91 @@
+"""U1, M1, M3, N5, Z6: no operator's step cuts off a server or a client of 0.2.0."""
+import signal
+import subprocess
+import sys
+import time
+
+from lab import ROOT, finish, heal, last_line, need, shell, verdict, within
+from separate_files import Machine, Site
+
+OLD = ROOT / "build-released/build/tidelock"
+if not OLD.exists():
+    finish(77, "skipped: run tests/released/build tidelock")
+
+
+def old_holder(site: Site) -> subprocess.Popen[bytes]:
+    machine = Machine(program=OLD).copy_from(site.desk)
+    machine.config.write_text(machine.config.read_text().partition("[[spares]]")[0])
+    holder = machine.spawn("acquire", "printer", "--hold", "--ttl", "10m")
+    need(machine.says("token="), "the old client got no lease")
+    return holder
+
+
+def unlisted_proxy() -> None:
+    site = Site(proxies=1, program=OLD)
+    site.restart(site.replicas + site.sequencers)
+    site.desk.config.write_text(site.desk.config.read_text().partition("[[proxies]]")[0])
+    run = site.desk.cli("upgrade", "finalize")
+    verdict(run.returncode == 1 and "proxy 0" in run.stderr, f"finalize exited {run.returncode} {last_line(run.stderr)}")
+
+
+def going_back() -> None:
+    """A sequencer goes back while `upgrade finalize` waits for a leader."""
+    site = Site(program=OLD)
+    site.restart(site.servers())
+    hosts = ", ".join(machine.host for machine in site.replicas)
+    shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {{ {hosts} }} drop'")
+    need(within(20, lambda: all(each["state"] != "leader" for each in site.desk.members("replica").values())), "there is a leader")
+    finalize = site.desk.spawn("upgrade", "finalize")
+    time.sleep(1)
+    site.sequencers[0].stop()
+    site.sequencers[0].program = OLD
+    site.sequencers[0].start()
+    heal()
+    code = finalize.wait()
+    verdict(code in (1, 3) and '"rolling"' in site.desk.must("upgrade", "status", "--json"),
+            f"finalize exited {code} {last_line(site.desk.log.read_text())}")
+
+
+def quiet_holder(came_before_the_upgrade: bool) -> None:
+    """No frontend that runs has heard the holder."""
+    site = Site(program=OLD) if came_before_the_upgrade else Site()
+    holder = old_holder(site)
+    holder.send_signal(signal.SIGSTOP)
+    site.restart(site.servers())
+    site.desk.must("upgrade", "finalize")
+    run = need(within(20, lambda: (it := site.desk.cli("add-replica", "127.0.2.1:7400")).returncode != 3
+                      and "under way" not in it.stderr and it), "the cluster takes no change")
+    if run.returncode != 1 or "release 0.2" not in run.stderr:
+        verdict(False, f"beside a quiet holder, add-replica exited {run.returncode} {last_line(run.stderr)}")
+    holder.kill()
+    code = site.desk.persist("add-replica", "127.0.2.1:7400", "--no-old-clients").returncode
+    verdict(code == 0, f"it was refused, and on the operator's word exited {code}")
+
+
+def refused_spare() -> None:
+    """The replica that a spare was not allowed to replace returns. Later an operator adds the spare's machine."""
+    site = Site(spares=1)
+    spare, holder = site.spares[0], old_holder(site)
+    site.replicas[0].stop()
+    need(spare.says("release 0.2"), "the spare was not refused")
+    spare.stop(signal.SIGTERM)
+    site.replicas[0].start()
+    holder.terminate()
+    holder.wait()
+    site.restart(site.sequencers)
+    site.desk.must("add-replica", spare.address, "--data", "data")
+    spare.start()
+    site.desk.must("wait-healthy")
+    shrank = within(2, lambda: len(site.desk.members("replica")) < 4)
+    verdict(not shrank, f"the replicas are {list(site.desk.members('replica'))}")
+
+
+def shared_file() -> None:
+    site = Site()
+    site.desk.add("proxy").start()
+    run = Machine(program=OLD).copy_from(site.desk).persist("acquire", "printer")
+    verdict(run.returncode == 0, f"with the file that add-proxy wrote, the old command exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(True),
+ "late-holder": lambda: quiet_holder(False), "refused-spare": refused_spare, "shared-file": shared_file}[sys.argv[1]]()

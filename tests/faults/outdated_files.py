@@ -1,0 +1,140 @@
+"""M3, M4, D39: the log decides who the members are, whatever the file of a command or a server says."""
+import sys
+import time
+
+from lab import heal, last_line, need, shell, verdict, within
+from machines import monitor_says
+from separate_files import Machine, Site
+
+
+def commands() -> None:
+    """The file lists two of three replicas, and neither sequencer. Replica 3 was a spare."""
+    site = Site(spares=1, max_ttl="1m")
+    late = Machine().copy_from(site.desk)
+    first_text, spare = late.config.read_text(), site.spares[0]
+    site.replicas.pop(0).stop()
+    need(spare.says("replacement finished"), "the spare did not step in")
+    site.sequencers = [site.desk.add("sequencer").start() for _ in range(2)]
+    for index in (0, 1):
+        site.desk.must("remove-sequencer", index)
+    key = late.folder / "scripts.key"
+    for words in (
+            ["status"], ["members"], ["members", "--save"], ["limits"], ["set-limit", "max_wait", "2h"], ["upgrade", "status"],
+            ["upgrade", "finalize"], ["handover"], ["failover"], ["wait-healthy"], ["backup", late.folder / "backup"], ["move-in", 3],
+            ["replace", 3], ["principals"], ["add-principal", "scripts", key, "--hold", "a/"], ["set-principal", "scripts", "--hold", "b/"],
+            ["rotate-principal", "scripts", key], ["write-principal-key", "scripts", key], ["revoke-principal", "scripts"],
+            ["cordon", "printer"], ["uncordon", "printer"], ["revoke", "printer"],
+            ["add-proxy", "127.0.2.1:7401", "127.0.2.1:7400"], ["remove-proxy", 0],
+            ["add-sequencer", "127.0.2.1:7401", "127.0.2.1:7400"], ["remove-sequencer", 0],
+            ["add-replica", "127.0.2.1:7400"], ["remove-replica", 0]):
+        if words[0] == "revoke":
+            site.desk.must("acquire", "printer", "--ttl", "1m")
+        late.config.write_text(first_text)
+        if (run := late.persist(*words)).returncode:
+            verdict(False, f"{words[0]} exited {run.returncode}: {last_line(run.stderr)}")
+    for machine in site.servers():
+        machine.stop()
+    run = spare.cli("move-in", 3)
+    verdict(run.returncode == 0, f"with every server down, move-in on the spare's machine exited {run.returncode} {last_line(run.stderr)}")
+
+
+def monitor() -> None:
+    site = Site()
+    late = Machine().copy_from(site.desk)
+    for old in site.replicas:
+        site.desk.add("replica").start()
+        site.desk.must("wait-healthy")
+        site.desk.must("remove-replica", old.index)
+        old.stop()
+    late.spawn("monitor", "--listen", "127.0.0.1:7480")
+    ready = bool(within(20, lambda: monitor_says("/readyz/all") == 200))
+    verdict(ready, f"a monitor whose file lists none of the replicas finds all ready: {ready}")
+
+
+def addresses() -> None:
+    """An added replica moves and gets a zone. An operator whose file has neither then adds a proxy."""
+    site = Site()
+    earliest = Machine().copy_from(site.desk)
+    site.replicas.append(site.desk.add("replica").start())
+    site.desk.must("wait-healthy")
+    late = Machine().copy_from(site.desk)
+    new = site.replace(site.replicas[3])
+    site.add_zones("abccab")
+    site.desk.add("proxy", "--zone", "a")
+    new.stop()  # The late file has its old address, so it must not lead.
+    late.add("proxy", "--zone", "b")
+    seen = earliest.members("replica")[3]
+    verdict((seen["address"], seen.get("zone")) == (new.address, "c"), f"the log has {seen}")
+
+
+def proxies() -> None:
+    site = Site(proxies=1)
+    other = Machine().copy_from(site.desk)
+    indexes = [site.desk.add("proxy").index, other.add("proxy").index]
+    removed = site.desk.add("proxy")
+    site.desk.must("remove-proxy", removed.index)
+    indexes += [removed.index, site.desk.add("proxy").index]
+    code = removed.cli("proxy", removed.index, seconds=15).returncode
+    verdict(len(set(indexes)) == 4 and code == 0, f"four additions got the indexes {indexes}, and the removed proxy exited {code}")
+
+
+def removed() -> None:
+    """Removed servers come back with the file that their removal wrote."""
+    site = Site(replicas=5, proxies=1)
+    gone = [site.desk.add("sequencer"), site.desk.add("replica"), site.replicas[2], site.proxies[0]]
+    for machine in gone[2:]:
+        machine.stop()
+    for machine in (gone[1], gone[0], *gone[2:]):
+        site.desk.must(f"remove-{machine.role}", machine.index)
+    codes = [machine.copy_from(site.desk).cli(machine.role, machine.index).returncode for machine in gone]
+    mistyped = [site.desk.cli(*words).returncode for words in (("replica", 6), ("sequencer", 3), ("proxy", 1), ("proxy", 200))]
+    verdict(set(codes) == {0} and set(mistyped) == {2}, f"removed servers exited {codes}, and mistyped ones {mistyped}")
+
+
+def cut_power(site: Site, destroying: list[Machine], keeping_down: list[Machine]) -> None:
+    for machine in site.servers() + keeping_down:
+        machine.lose_power()
+    for machine in destroying:
+        machine.lose_disk()
+    for machine in site.servers():
+        if machine not in keeping_down:
+            machine.start()
+
+
+def loss() -> None:
+    site = Site(proxies=1, max_ttl="1s")
+    old = site.proxies.pop()
+    old.stop()
+    site.desk.must("remove-proxy", 0)
+    site.desk.must("wait-healthy")
+    site.restart(site.replicas[:1])  # So its disk says that the removal was saved.
+    cut_power(site, destroying=site.replicas[1:], keeping_down=[])
+    site.accept_loss()
+    code = old.cli("proxy", 0, seconds=15).returncode
+    verdict(code == 0, f"after an accepted loss, a removed proxy exited {code}")
+
+
+def lost_change() -> None:
+    """An accepted loss undoes the replacement of both sequencers. A replica that knows of it returns, and at first reaches only them."""
+    site = Site(replicas=5, max_ttl="1s")
+    early, missing = Machine().copy_from(site.desk), site.replicas[0]
+    site.restart(site.replicas[4:])  # So its disk knows of saved writes.
+    site.replicas[4].lose_power()
+    added = [early.add("sequencer").start() for _ in range(2)]
+    for index in (0, 1):
+        early.must("remove-sequencer", index)
+    cut_power(site, destroying=site.replicas[1:4], keeping_down=[missing, *added])
+    site.accept_loss("--destroyed", "replica-0")
+    others = ", ".join(machine.host for machine in site.replicas[1:])
+    shell(f"nft 'add rule inet lab input ip saddr {{ {others} }} ip daddr {missing.host} drop'")
+    need(missing.start().says("listening"), "the missing replica did not start")
+    time.sleep(1)
+    heal()
+    healthy = site.desk.cli("wait-healthy").returncode
+    change = early.persist("add-replica", "127.0.2.1:7400")
+    verdict(healthy == change.returncode == 0,
+            f"wait-healthy exited {healthy}, and a change with the lost file {change.returncode} {last_line(change.stderr)}")
+
+
+{"commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
+ "lost-change": lost_change}[sys.argv[1]]()

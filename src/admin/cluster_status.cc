@@ -394,6 +394,11 @@ std::set<std::uint8_t> ClusterStatus::unlisted_proxies() const {
 std::set<Member> ClusterStatus::unlisted() const {
   std::set<Member> heard;
   for (const PeersReport* report : all_peers()) heard.merge(members_in(report->heard));
+  for (const std::optional<SequencerReport>& report : sequencers) {
+    if (!report) continue;
+    for (const ControllerReport& one : report->controllers)
+      heard.insert(controller_member(one.index));
+  }
   std::erase_if(heard, [&](Member member) { return lists(member); });
   return heard;
 }

@@ -38,8 +38,8 @@ struct ClusterStatus {
   [[nodiscard]] const ProcessReport* process(Member member) const;
   [[nodiscard]] const PeersReport* peers(Member member) const;  // Null for a controller too.
   [[nodiscard]] std::vector<const PeersReport*> all_peers() const;
-  [[nodiscard]] bool lists(Member member) const;  // Whether our configuration does.
-  [[nodiscard]] bool leaving(Member member) const;              // It answered, but has had SIGTERM.
+  [[nodiscard]] bool lists(Member member) const;    // Whether our configuration does.
+  [[nodiscard]] bool leaving(Member member) const;  // It answered, but has had SIGTERM.
 
   // Of the highest view and session, should a deposed one not know yet.
   [[nodiscard]] std::optional<std::uint8_t> leader() const;

@@ -10,8 +10,8 @@
 namespace tidelock::server {
 
 // The latest saved list that the servers in `file` know, or nothing if none answers. It takes one
-// round trip if any does, and otherwise waits up to `for_names` for DNS. Throws Error if the cluster
-// key cannot be read.
+// round trip if any does, and otherwise waits up to `for_names` for DNS. Throws Error if the
+// cluster key cannot be read.
 [[nodiscard]] std::optional<nopaxos::MemberList> saved_members(const config::Config& file,
                                                                Duration for_names = 2s);
 

@@ -35,10 +35,13 @@ std::string describe_old_clients(const ClusterStatus& status,
 bool may_hide_old_clients(const ClusterStatus& status) {
   const std::optional leader = status.leader();
   if (!leader || status.replicas[*leader]->possibly_old_clients == 0) return false;
-  const auto is_young = [](const auto& report) { return report && !report->peers.recent_frontends; };
+  const auto is_young = [](const auto& report) {
+    return report && !report->peers.recent_frontends;
+  };
   const auto is_silent = [&](Member one) { return !status.lists(one) || !status.process(one); };
   const auto heard_a_silent_one = [&](const PeersReport* report) {
-    return std::ranges::any_of(members_in(report->recent_frontends.value_or(NodeBits{})), is_silent);
+    return std::ranges::any_of(members_in(report->recent_frontends.value_or(NodeBits{})),
+                               is_silent);
   };
   return status.frontends().empty() || std::ranges::any_of(status.sequencers, is_young) ||
          std::ranges::any_of(status.proxies, is_young) ||

@@ -14,7 +14,8 @@ namespace tidelock::server {
                                                std::span<const leases::Principal> principals = {});
 
 // A frontend knows only of the clients that have called it since it started, and a holder may be
-// quiet for minutes. Whether the leader has a client that may be old, and that they may have missed.
+// quiet for minutes. Whether the leader has a client that may be old, and that they may have
+// missed.
 [[nodiscard]] bool may_hide_old_clients(const ClusterStatus& status);
 
 }  // namespace tidelock::server

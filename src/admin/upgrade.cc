@@ -34,6 +34,11 @@ std::optional<std::string> obstacle_to_upgrade(Member member, const ProcessRepor
   return fmt::format("{} runs with another configuration than this one", member.name());
 }
 
+std::string describe_obstacles(const UpgradeStatus& upgrade) {
+  return fmt::format("every server must run the new release, and answer, but {}",
+                     fmt::join(upgrade.obstacles, ", "));
+}
+
 }  // namespace
 
 std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
@@ -58,6 +63,10 @@ std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
     an_old_one_serves = an_old_one_serves || is_earlier_release(process->build);
   }
   if (upgrade->version < nopaxos::kLatestVersion) {
+    for (const Member member : status.unlisted()) {
+      upgrade->obstacles.push_back(
+          fmt::format("{} runs, and this configuration lacks it", member.name()));
+    }
     upgrade->stage = upgrade->obstacles.empty() ? kReady : kRolling;
   } else if (!all_changed_over) {
     upgrade->stage = kFinalizing;
@@ -82,13 +91,16 @@ bool finalize_upgrade(Operator& admin, const config::Config& config) {
   if (upgrade->stage == kFinalized) return false;
   if (upgrade->stage == kRolling) {
     throw ChangeFailed(ChangeFailed::Kind::kRefused,
-                       fmt::format("every server must run the new release, and answer, but {}; "
-                                   "nothing was changed",
-                                   fmt::join(upgrade->obstacles, ", ")));
+                       describe_obstacles(*upgrade) + "; nothing was changed");
   }
   // Every server's charter is this file's, so these are the limits that are in force already.
   const nopaxos::ClusterConfig first = leases::first_config(config.limits);
-  if (upgrade->stage == kReady) change_config(admin, first);
+  const auto objection = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    const std::optional<UpgradeStatus> now = upgrade_status(status, config);
+    if (!now || now->stage != kRolling) return std::nullopt;
+    return describe_obstacles(*now);
+  };
+  if (upgrade->stage == kReady) change_config(admin, first, objection);
   await_every_replica(admin, first.number, kFirstSnapshotPatience,
                       "see `tidelock upgrade status`, and run this again");
   return true;

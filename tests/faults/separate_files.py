@@ -114,7 +114,7 @@ class Site:
         first.config.write_text(text)
         for each in self.replicas[1:]:
             first.edit(f'"{each.address}"\ndata = "data"', f'"{each.address}"\ndata = "unused/{each.index}"')
-        first.must("init", *["--first"] * (program == BINARY))
+        first.must("init", "--first")
         first.config.write_text(text)
         shutil.rmtree(first.folder / "unused")
         self.desk = Machine().copy_from(first)

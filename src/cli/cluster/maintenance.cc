@@ -1,11 +1,11 @@
 // The commands for restarting and replacing servers while the cluster serves.
 #include "admin/member_change.h"
 #include "admin/members.h"
-#include "admin/spare.h"
-#include "config/members.h"
 #include "admin/operator.h"
+#include "admin/spare.h"
 #include "admin/zones.h"
 #include "cli/cluster/operating.h"
+#include "config/members.h"
 #include "monitor/prober.h"
 #include "seal/key_file.h"
 #include "server/home.h"

@@ -106,13 +106,12 @@ class Rollout {
     for (const std::optional<server::SequencerReport>& sequencer : latest.sequencers) {
       if (!sequencer) continue;
       for (const auto& [process, index, started] : sequencer->controllers) {
-        if (process.keys != keyring.fingerprint()) heard.insert(server::controller_member(index));
+        if (process.keys == keyring.fingerprint()) heard.erase(server::controller_member(index));
       }
     }
     // The cluster is whoever its servers hear, whatever our configuration says. We cannot ask
     // these.
     for (const server::Member member : heard) {
-      if (exists(member, config_)) continue;
       names.push_back(member.name() + " (which this configuration lacks: list it)");
     }
     for (const std::uint8_t index : spares_without(keyring.fingerprint(), latest, config_)) {

@@ -159,7 +159,7 @@ class Upgrade:
 
     def add_replica(self, replica):
         with self.losing_a_server():
-            self.succeeds("add-replica", f"127.0.0.1:{7400 + replica[1]}", "--data", label(replica))
+            self.succeeds("add-replica", f"127.0.0.1:{7400 + replica[1]}", "--data", label(replica), "--no-old-clients")
             (self.servers.folder / label(replica)).mkdir(mode=0o700)
             self.servers.installed[replica] = NEW
             self.servers.start([replica])

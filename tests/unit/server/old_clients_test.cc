@@ -1,0 +1,27 @@
+#include "admin/old_clients.h"
+
+#include <gtest/gtest.h>
+
+namespace tidelock::server {
+namespace {
+
+TEST(HiddenOldClients, OnlyFrontendsThatAllAnswerAndHaveRunLongProveThatThereAreNone) {
+  ClusterStatus status;
+  status.replicas = {ReplicaReport{.status = {.phase = nopaxos::ReplicaStatus::Phase::kLeading},
+                                   .possibly_old_clients = 1}};
+  status.sequencers = {SequencerReport{}, std::nullopt};
+  EXPECT_TRUE(may_hide_old_clients(status)) << "sequencer 0 is young";
+
+  NodeBits& heard = status.sequencers[0]->peers.recent_frontends.emplace();
+  EXPECT_FALSE(may_hide_old_clients(status)) << "sequencer 1 has long been down";
+  heard = {0, 0b10, 0};
+  EXPECT_TRUE(may_hide_old_clients(status)) << "sequencer 1 has just stopped";
+  heard = {0, 0, 0b1};
+  EXPECT_TRUE(may_hide_old_clients(status)) << "the file lacks a proxy";
+
+  status.replicas[0]->possibly_old_clients = 0;
+  EXPECT_FALSE(may_hide_old_clients(status));
+}
+
+}  // namespace
+}  // namespace tidelock::server

@@ -14,7 +14,7 @@ Handing the count from frontend to frontend misses a power cut, and the upgrade 
 
 A dead old client and a quiet one look the same for 5 minutes, and need opposite answers. So an operator who has stopped them all can say `--no-old-clients`. That never overrides a client that a frontend sees.
 
-**Cost.** The first change of replicas can wait up to 5 minutes after an upgrade. Reports gain two fields. No result of a logged request changes.
+**Cost.** The first change of replicas can wait up to 5 minutes after an upgrade. Reports gain two flags; a first form that named the frontends of the last 5 minutes did not fit a datagram. No result of a logged request changes.
 
 **Still open.** An old client that registered at version 2 through a frontend of 0.3.0 has no mark, and its row is the same as a new client's.
 

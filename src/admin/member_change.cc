@@ -210,7 +210,7 @@ std::optional<std::string> MemberChange::objection(const ClusterStatus& status) 
   const bool serves_old_clients = group_.voters == before_.protocol.group.members().voters;
   if (serves_old_clients && old_clients_may_hide_ && may_hide_old_clients(status)) {
     return "a quiet client of release 0.2, which cannot follow a change of replicas, may be "
-           "connected. That is known only 5 minutes after a sequencer or a proxy last started or "
+           "connected. That is known only 5 minutes after a server last started or "
            "stopped, and only if this file lists them all. Try again then, or if you know that no "
            "such client runs, add --no-old-clients";
   }

@@ -34,18 +34,20 @@ std::string describe_old_clients(const ClusterStatus& status,
 
 bool may_hide_old_clients(const ClusterStatus& status) {
   const std::optional leader = status.leader();
-  if (!leader || status.replicas[*leader]->possibly_old_clients == 0) return false;
-  const auto is_young = [](const auto& report) {
-    return report && !report->peers.recent_frontends;
+  if (!leader || !status.replicas[*leader]->may_have_old_clients) return false;
+  const auto is_unsure = [](const auto& report) {
+    return report && !report->peers.frontends_steady;
   };
-  const auto is_silent = [&](Member one) { return !status.lists(one) || !status.process(one); };
-  const auto heard_a_silent_one = [&](const PeersReport* report) {
-    return std::ranges::any_of(members_in(report->recent_frontends.value_or(NodeBits{})),
-                               is_silent);
+  const auto is_silent_frontend = [&](Member one) {
+    return one.role != Member::Role::kReplica && (!status.lists(one) || !status.process(one));
   };
-  return status.frontends().empty() || std::ranges::any_of(status.sequencers, is_young) ||
-         std::ranges::any_of(status.proxies, is_young) ||
-         std::ranges::any_of(status.all_peers(), heard_a_silent_one);
+  const auto hears_a_silent_one = [&](const PeersReport* report) {
+    return std::ranges::any_of(members_in(report->heard), is_silent_frontend);
+  };
+  return status.frontends().empty() || is_unsure(status.replicas[*leader]) ||
+         std::ranges::any_of(status.sequencers, is_unsure) ||
+         std::ranges::any_of(status.proxies, is_unsure) ||
+         std::ranges::any_of(status.all_peers(), hears_a_silent_one);
 }
 
 }  // namespace tidelock::server

@@ -180,11 +180,11 @@ std::vector<std::uint8_t> spares_without(seal::Fingerprint keys, const ClusterSt
   std::uint16_t without = 0;
   bool are_noted = false;
   for (const std::optional<ReplicaReport>& report : status.replicas) {
-    if (!report || !report->peers.spares) continue;
+    if (!report || !report->spares) continue;
     are_noted = true;
     if (report->process.keys != keys) continue;
-    with_keys |= report->peers.spares->with_its_keys;
-    without |= report->peers.spares->with_other_keys;
+    with_keys |= report->spares->with_its_keys;
+    without |= report->spares->with_other_keys;
   }
   std::vector<std::uint8_t> lacking;
   for (std::uint8_t index = 0; are_noted && index < config::kMaxSpares; ++index) {

@@ -19,8 +19,8 @@ void seal_order(seal::PeerChannel& channel, nopaxos::Node to, const Numbered<Ord
 [[nodiscard]] std::optional<Numbered<Order>> decode_order(const seal::FromPeer& order);
 
 // Encodes `report` for the sender of `order`. If it would not fit a datagram, the lists of the
-// busiest hosts and principals, and the counts of sessions by reason, of retried reads and of
-// streams, are left out.
+// busiest hosts and principals, and the counts of sessions by reason, of retried reads, of
+// streams and of grants and their ends, are left out.
 [[nodiscard]] Bytes encode_report(Numbered<Report> report, const seal::FromPeer& order);
 [[nodiscard]] std::optional<Numbered<Report>> decode_report(ByteView bytes);
 

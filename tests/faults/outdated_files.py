@@ -125,6 +125,7 @@ def lost_change() -> None:
         early.must("remove-sequencer", index)
     cut_power(site, destroying=site.replicas[1:4], keeping_down=[missing, *added])
     site.accept_loss("--destroyed", "replica-0")
+    site.desk.must("shorten-wait", "--longest-ttl", "1s")
     others = ", ".join(machine.host for machine in site.replicas[1:])
     shell(f"nft 'add rule inet lab input ip saddr {{ {others} }} ip daddr {missing.host} drop'")
     need(missing.start().says("listening"), "the missing replica did not start")

@@ -8,18 +8,20 @@ namespace {
 TEST(HiddenOldClients, OnlyFrontendsThatAllAnswerAndHaveRunLongProveThatThereAreNone) {
   ClusterStatus status;
   status.replicas = {ReplicaReport{.status = {.phase = nopaxos::ReplicaStatus::Phase::kLeading},
-                                   .possibly_old_clients = 1}};
+                                   .peers = {.frontends_steady = true},
+                                   .may_have_old_clients = true}};
   status.sequencers = {SequencerReport{}, std::nullopt};
   EXPECT_TRUE(may_hide_old_clients(status)) << "sequencer 0 is young";
 
-  NodeBits& heard = status.sequencers[0]->peers.recent_frontends.emplace();
+  status.sequencers[0]->peers.frontends_steady = true;
+  NodeBits& heard = status.sequencers[0]->peers.heard;
   EXPECT_FALSE(may_hide_old_clients(status)) << "sequencer 1 has long been down";
   heard = {0, 0b10, 0};
   EXPECT_TRUE(may_hide_old_clients(status)) << "sequencer 1 has just stopped";
   heard = {0, 0, 0b1};
   EXPECT_TRUE(may_hide_old_clients(status)) << "the file lacks a proxy";
 
-  status.replicas[0]->possibly_old_clients = 0;
+  status.replicas[0]->may_have_old_clients = false;
   EXPECT_FALSE(may_hide_old_clients(status));
 }
 

@@ -14,6 +14,8 @@
 
 namespace tidelock::server {
 
+[[nodiscard]] std::set<Member> members_in(const NodeBits& nodes);
+
 // By index in the configuration; nothing for a server that did not answer.
 struct ClusterStatus {
   std::vector<std::optional<ReplicaReport>> replicas;
@@ -35,7 +37,9 @@ struct ClusterStatus {
 
   [[nodiscard]] const ProcessReport* process(Member member) const;
   [[nodiscard]] const PeersReport* peers(Member member) const;  // Null for a controller too.
-  [[nodiscard]] bool leaving(Member member) const;              // It answered, but has had SIGTERM.
+  [[nodiscard]] std::vector<const PeersReport*> all_peers() const;
+  [[nodiscard]] bool lists(Member member) const;    // Whether our configuration does.
+  [[nodiscard]] bool leaving(Member member) const;  // It answered, but has had SIGTERM.
 
   // Of the highest view and session, should a deposed one not know yet.
   [[nodiscard]] std::optional<std::uint8_t> leader() const;
@@ -102,6 +106,9 @@ struct ClusterStatus {
   [[nodiscard]] std::size_t proxies_in_service() const;
   // Proxies that a sequencer hears from, and that our configuration does not list.
   [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
+  // The servers that any other has heard in the last 30 s, and that our configuration does not
+  // list. A step that needs every server must count these too, though it cannot ask them.
+  [[nodiscard]] std::set<Member> unlisted() const;
 
   // The replicas that answered us, but that this one, which did too, does not hear.
   [[nodiscard]] std::vector<std::uint8_t> unheard_by(std::uint8_t replica) const;

@@ -7,6 +7,7 @@
 #include "api/administrator.h"
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
+#include "config/members.h"
 #include "seal/key_file.h"
 
 namespace tidelock::cli {
@@ -19,10 +20,22 @@ std::vector<leases::Principal> principals_or_none(const config::Config& config) 
   return all ? std::move(all).value() : std::vector<leases::Principal>();
 }
 
+// Release 0.2.0 refuses a [members] table, and its clients may share this file. So a file gets that
+// table only with the first change of its replicas or sequencers.
+std::optional<config::Path> rewrite_members(const Options& options, config::Config present) {
+  const nopaxos::MemberList in_file = list_members(options.load_config());
+  const nopaxos::MemberList now = list_members(present);
+  if (!in_file.group.has_changed() && now.replicas == in_file.replicas &&
+      now.sequencers == in_file.sequencers) {
+    present.members_version = {};
+  }
+  return server::rewrite_config(options.config_file, present);
+}
+
 // The change is saved by now, so a file that cannot be written is no failure.
 std::string save_member_file(const Options& options, const config::Config& config) {
   try {
-    const std::optional copy = server::rewrite_config(options.config_file, config);
+    const std::optional copy = rewrite_members(options, config);
     return fmt::format("{} now lists the present members{}", options.config_file,
                        copy ? ", and its earlier text is kept in " + copy->string() : "");
   } catch (const std::runtime_error& error) {
@@ -53,6 +66,13 @@ void add_zone_of_member(CLI::App& app, std::string& zone) {
       ->type_name("NAME");
 }
 
+// Saves a wait of up to 5 minutes. Off, because a wrong word ends the leases of a client of 0.2.0.
+// Use it once you have stopped them all. See journal/bugs/an-old-holder-that-nobody-remembered.md.
+void add_no_old_clients(CLI::App& app, bool& stated) {
+  app.add_flag("--no-old-clients", stated,
+               "Your word that no client of release 0.2 runs, if the servers cannot tell yet");
+}
+
 struct ListMembers {
   // Rewrites the configuration file. Off, since a listing should change nothing. Use it before
   // copying the file to a new machine. There is no gain to measure. See
@@ -74,7 +94,9 @@ struct ListMembers {
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
-    const config::Config config = options.load_cluster();
+    const config::Config file = options.load_config();
+    const nopaxos::MemberList saved = server::saved_members(file).value_or(nopaxos::MemberList{});
+    const config::Config config = with_members(file, saved);
     const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
     if (status.silent()) return fail_unserved(options, status, config);
     constexpr auto kRow = "{:<13} {:<9} {:<8} {:<17} {}";
@@ -100,15 +122,24 @@ struct ListMembers {
     }
     const nopaxos::Membership group = status.group();
     text += fmt::format("\n{} voters, of which {} are a majority", group.size(), group.majority());
-    if (save && config.members_version != options.load_config().members_version) {
-      const std::optional copy = server::rewrite_config(options.config_file, config);
+    std::vector<std::uint8_t> unlisted;
+    for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
+      if (((saved.proxies & ~proxy_bits(config)) >> index & 1) != 0) unlisted.push_back(index);
+    }
+    if (!unlisted.empty()) {
+      text += fmt::format("\nthe cluster also has {}, whose addresses this file lacks",
+                          names_of(Member::Role::kProxy, unlisted));
+    }
+    if (save && config.members_version != file.members_version) {
+      const std::optional copy = rewrite_members(options, config);
       if (copy) text += "\nthe file's earlier text is kept in " + copy->string();
     }
     return answer(options,
                   {{"version", config.members_version.value},
                    {"voters", group.size()},
                    {"majority", group.majority()},
-                   {"members", members}},
+                   {"members", members},
+                   {"unlisted_proxies", unlisted}},
                   text);
   }
 };
@@ -117,6 +148,7 @@ struct AddReplica {
   std::string address;
   std::string data;
   std::string zone;
+  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     app.add_option("address", address, "Where the other servers will reach it")
@@ -124,6 +156,7 @@ struct AddReplica {
         ->required();
     app.add_option("--data", data, "Its data directory; by default, named like the others'")
         ->type_name("DIRECTORY");
+    add_no_old_clients(app, no_old_clients);
     add_zone_of_member(app, zone);
     app.footer(
         "Needs the cluster key. The replica is a learner until it runs and has caught up, and the\n"
@@ -137,6 +170,7 @@ struct AddReplica {
     replica.zone = zone;
     return run_change(options, [&] {
       server::MemberChange change(options.load_config(), principals_or_none);
+      if (no_old_clients) change.assume_no_hidden_old_clients();
       const Member member = change.add_replica(replica);
       return answer_addition(options, member, change.result());
     });
@@ -174,9 +208,11 @@ struct AddFrontend {
 template <Member::Role kRole>
 struct RemoveMember {
   unsigned index = 0;
+  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     add_index(app, "index", index);
+    if (kRole == Member::Role::kReplica) add_no_old_clients(app, no_old_clients);
     app.footer(
         "Needs the cluster key. If the server runs, it hands over its work and exits.\n"
         "See docs/members.md.");
@@ -186,6 +222,7 @@ struct RemoveMember {
     const Member member{kRole, static_cast<std::uint8_t>(index)};
     return run_change(options, [&] {
       server::MemberChange change(options.load_config(), principals_or_none);
+      if (no_old_clients) change.assume_no_hidden_old_clients();
       change.remove(member);
       return answer(options, {{member.role_name(), index}},
                     fmt::format("removed {}, which now exits; turn off whatever restarts it\n{}",

@@ -40,11 +40,19 @@ bool create_config(const config::Path& file, const config::Config& config);
 bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::Roles::kWith);
 bool create_client_key(const config::Config& config);
 // Neither may exist. The cluster key comes last, so that no cluster is ever without the other.
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former);
-// Unless some disk is a `founder`, the cluster first waits out max_ttl. Only the run that has made
-// the keys can know that nothing was granted under them.
+void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
+                      leases::Millis earlier_ttl);
+// Unless some disk is a founder, the cluster first waits out max_ttl. Only the run that has made
+// the keys can know that nothing was granted under them. It makes founders by giving `before_keys`,
+// a reading of now_counting_suspend().
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {},
-                 bool founder = false);
+                 std::optional<Instant> before_keys = std::nullopt);
+// A disk that is missing may only be mounted late, and a second set would know of no lease and no
+// revoked key. So a note beside the cluster key says which disks have been made here.
+[[nodiscard]] std::optional<std::string> objection_to_remaking(const config::Config& config,
+                                                               std::uint8_t replica);
+// At most this much is left of the founding_window(), by this machine's date.
+[[nodiscard]] Duration time_left_to_found(const seal::Keyring& keyring);
 // A founder counts only while this holds, which it never does where no marker can be kept.
 [[nodiscard]] bool is_known_unused(const config::Config& config, std::uint8_t replica);
 

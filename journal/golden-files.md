@@ -17,7 +17,8 @@ From cluster version 2 on, a replica stops when its fingerprint differs from the
 
 - `gcov` over `src/leases/machine` and `tables` showed what the first logs missed: a gang over its quota of waiters, a denied `ReadGang`, and the history's ageing, which begins only at a million changes. Each now has a story.
   Of what a log can reach, three cases were still missed: a handle of a place that has expired and is not yet swept, a gang whose work finds its lease so, and a `GangPage` that is cut by its bytes.
-- Five mutants make a change of the kind that the open bugs need, with no new version: `gang-retry-takes-its-own-wait`, `confirm-moves-the-connection`, `receipt-takes-the-last-salt`, `lone-revocation-becomes-an-action` and `fingerprints-cover-more-rows`.
+- Five mutants make a change of the kind that the open bugs need, with no new version: `gang-retry-takes-its-own-wait`, `confirm-moves-the-connection`, `receipt-takes-the-last-salt`, `lone-revocation-becomes-an-action` and `fingerprints-cover-more-rows`. Each is caught.
+- With `confirm-moves-the-connection` in the real program, a replica of the mixed cluster stopped in `upgrade_under_schedulers`, and the trial failed.
 
 ## What went wrong
 

@@ -52,8 +52,10 @@ struct Upgrade {
          "restart each old or silent server on the new release; for a sequencer, restart its "
          "controller and then send the sequencer SIGTERM"},
         {"ready", "run `tidelock upgrade finalize`; until then any server can go back"},
-        {"finalizing", "no server can go back; a replica has yet to write its first new snapshot"},
-        {"finalized", "no server can go back"},
+        {"finalizing",
+         "no server can go back to a release without this version; a replica has yet to write its "
+         "first new snapshot"},
+        {"finalized", "no server can go back to a release without this version"},
     }};
     const std::optional<server::UpgradeStatus> upgrade = upgrade_status(status, config);
     if (!upgrade) return fail_unserved(options, status, config);

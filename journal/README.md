@@ -34,6 +34,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [clients-learn-the-members](clients-learn-the-members.md): the voters travel with each certificate, and frontends tell new clients from old.
 - [running-fingerprints](running-fingerprints.md): replicas hash a few rows as time passes, and one that a majority contradicts stops.
 - [reports-in-protobuf](reports-in-protobuf.md): orders and reports that other releases can read.
+- [golden-files](golden-files.md): how a release's formats and answers are pinned, and how we know that the pins hold.
 
 ## Speed
 
@@ -108,6 +109,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [kubernetes](kubernetes.md): a disk at a new address, a Service for each server, and throwaway clusters.
 - [monitor](monitor.md): metrics and a status page from a process apart.
 - [health-checks](health-checks.md): a real read through each address that clients use.
+- [the-longest-ttl](the-longest-ttl.md): how a recovery knows how long to wait, and what it does when it cannot.
 
 ## Leases and clients
 

@@ -15,6 +15,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [run-without-threads](run-without-threads.md): at a limit on processes, a warning killed the command, and `run` exited 2.
 - [holders-that-could-not-exit](holders-that-could-not-exit.md): `campaign` and `--hold` behind a stalled log or key file, or a release with no answer.
 - [a-holder-without-a-reader](a-holder-without-a-reader.md): `--hold` renewed for ever after its reader was killed.
+- [a-holder-behind-head](a-holder-behind-head.md): a script that read only the first line of `--hold` worked beside the next holder.
+- [releases-one-at-a-time](releases-one-at-a-time.md): an interrupted `acquire-all --hold` exited 1 though a release had run.
+- [one-sigterm-for-two-doubts](one-sigterm-for-two-doubts.md): `run` warned its command only of the first doubt.
+- [commands-in-an-election](commands-in-an-election.md): `handover` and `failover` judged the cluster by one survey.
+- [a-trail-that-began-afresh](a-trail-that-began-afresh.md): after a full disk, the trail lost changes and marked no gap.
+- [a-trail-that-ended-at-a-loss](a-trail-that-ended-at-a-loss.md): `audit` exited when `accept-loss` suspended its key.
+- [answers-that-the-bench-dropped](answers-that-the-bench-dropped.md): the bench left some answers unchecked, and reported live leases as lost.
 
 ## Libraries
 
@@ -52,6 +59,42 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
+- [a-block-outran-its-doubt](a-block-outran-its-doubt.md): a Python block could end as if it had never been in doubt.
+- [a-queued-job-began-after-doubt](a-queued-job-began-after-doubt.md): a block's queued executor job began after the doubt.
+- [an-old-lease-cast-doubt-on-its-heir](an-old-lease-cast-doubt-on-its-heir.md): freeing an old lease ended its heir's wait for doubt.
+- [a-doubt-that-needed-resources](a-doubt-that-needed-resources.md): a Python holder could miss its doubt for lack of memory or a descriptor.
+- [python-waits-that-never-woke](python-waits-that-never-woke.md): two waits of Python's blocking client never woke.
+- [a-block-adopted-an-older-connection](a-block-adopted-an-older-connection.md): one doubt cancelled every later task of an older connection.
+- [a-late-clean-up-never-began](a-late-clean-up-never-began.md): on Python 3.11 a late clean-up under `wait_for` never began.
+- [exit-in-a-signal-handler-hung](exit-in-a-signal-handler-hung.md): `exit` in a signal handler hung in the C library.
+- [a-python-hand-off-was-lost](a-python-hand-off-was-lost.md): a Python hand-off was overtaken, or never began.
+
+## Gateway and Java
+
+- [javas-silent-doubt](javas-silent-doubt.md): under a limit on threads, Java lost its leases and `inDoubt()` never said so.
+- [javas-silent-connections](javas-silent-connections.md): a paused gateway or dead connections ended Java's leases, and half an answer hung a call.
+- [javas-calls-forgot-their-effects](javas-calls-forgot-their-effects.md): a renewal that ran said it had not, a release undid a hand-off, and a stale grant was forgotten.
+- [javas-handle-could-release](javas-handle-could-release.md): the handle that Java saved could release a running holder's lease.
+- [java-kept-a-replaced-key](java-kept-a-replaced-key.md): Java used an old key until its grace ended.
+- [the-untested-haproxy-configuration](the-untested-haproxy-configuration.md): the manual's HAProxy checked no names, and was slow to drop a hung gateway.
+- [polling-javas-doubt-leaked](polling-javas-doubt-leaked.md): a loop on `inDoubt().isDone()` filled the heap.
+- [java-gave-up-its-waits-early](java-gave-up-its-waits-early.md): an outage ended a wait as `busy`, and lost an adoption's ticket.
+- [a-trailer-aborted-the-gateway](a-trailer-aborted-the-gateway.md): one request with no key aborted the gateway.
+- [a-spare-line-ending](a-spare-line-ending.md): a spare line ending drew an answer that nobody had asked for.
+- [a-floor-for-each-thread](a-floor-for-each-thread.md): a gateway refused a grant as stale, and then handed it out.
+- [null-revoked-every-holder](null-revoked-every-holder.md): a null token revoked every holder.
+- [waits-shut-out-renewals](waits-shut-out-renewals.md): a key's waits, or its backlog, shut out its renewals at a gateway.
+- [a-wrapped-handle-was-no-guest](a-wrapped-handle-was-no-guest.md): at the quota of clients, a wrapped handle did not admit its holder.
+- [dead-releases-stopped-a-gateway](dead-releases-stopped-a-gateway.md): releases of ended leases stopped a gateway's thread.
+- [strangers-shut-out-large-gangs](strangers-shut-out-large-gangs.md): stalled requests with no key shut out large gangs.
+- [the-gateway-invented-busy](the-gateway-invented-busy.md): the gateway told a gang that free names were busy.
+- [a-gang-cancelled-its-retry](a-gang-cancelled-its-retry.md): a gang's first attempt cancelled its retry.
+- [a-steady-reader-was-cut-off](a-steady-reader-was-cut-off.md): a steady reader of a long answer was cut off.
+- [a-dead-handle-after-the-pause](a-dead-handle-after-the-pause.md): a retry after a new cluster's pause got a handle that did not work.
+- [a-moved-wait-was-passed](a-moved-wait-was-passed.md): a wait that moved to another gateway was passed.
+- [polls-took-the-whole-rate](polls-took-the-whole-rate.md): the gateway's polls took a principal's whole rate.
+- [a-lapsed-place-was-called-busy](a-lapsed-place-was-called-busy.md): a wait through a paused gateway ended as busy, for a free name.
+- [the-retry-example](the-retry-example.md): the manual's curl examples failed when they were needed.
 
 ## Disks and histories
 
@@ -86,6 +129,12 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-marker-of-a-later-history](a-marker-of-a-later-history.md): elections ignored it, and `status` judged markers by another rule.
 - [a-marker-of-a-set-that-never-granted](a-marker-of-a-set-that-never-granted.md): it stops intact disks. Still open.
 - [a-marker-of-another-layout](a-marker-of-another-layout.md): an upgrade misread it, and condemned intact disks.
+- [a-restore-that-missed-a-raise](a-restore-that-missed-a-raise.md): a backup from before a raise of `max_ttl` gave a lease two holders.
+- [a-founder-that-started-late](a-founder-that-started-late.md): unused disks granted at once what their copies had granted.
+- [old-servers-that-a-recovery-missed](old-servers-that-a-recovery-missed.md): `restore` took silence for proof, and no recovery looked at the spares.
+- [a-stray-init](a-stray-init.md): a second set of disks revived a key, and condemned the real disks.
+- [a-limit-at-its-old-default](a-limit-at-its-old-default.md): `restore` ignored it.
+- [a-backup-with-one-token-twice](a-backup-with-one-token-twice.md): `check-backup` passed it.
 
 ## Keys
 
@@ -162,6 +211,16 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [controllers-and-replaced-replicas](controllers-and-replaced-replicas.md): after `replace` of every replica, a controller killed no frozen sequencer.
 - [controller-that-cannot-adopt](controller-that-cannot-adopt.md): it forced several failovers a second.
 - [grants-never-handed-over](grants-never-handed-over.md): the bench counted them as lost leases.
+- [an-old-holder-that-nobody-remembered](an-old-holder-that-nobody-remembered.md): after the frontends restarted, `add-replica` went through beside a quiet holder of 0.2.0.
+- [steps-that-did-not-count-every-server](steps-that-did-not-count-every-server.md): finalize missed an unlisted proxy and a server that went back, and a rotation missed a spare.
+- [members-rebuilt-from-a-file](members-rebuilt-from-a-file.md): an older file overwrote addresses and zones, reused a proxy's index, or revived a removed proxy.
+- [a-lost-change-that-came-back](a-lost-change-that-came-back.md): after `accept-loss`, a returning replica's list made the sequencers exit.
+- [commands-that-trusted-their-file](commands-that-trusted-their-file.md): `move-in`, `revoke`, `cordon` and the monitor failed with an outdated file.
+- [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
+- [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): open; a replacement raises the majority for a moment.
+- [two-lost-beside-an-old-release](two-lost-beside-an-old-release.md): a replica of 0.2.0 resumed a group that needed `trust-disks`.
+- [an-old-watcher-dropped-a-holder](an-old-watcher-dropped-a-holder.md): a change that replaces its own token, in a watcher of 0.2.0.
+- [upgrade-status-between-releases-of-one-version](upgrade-status-between-releases-of-one-version.md): a half-done upgrade was called finalized.
 
 ## Flow control and lease time
 

@@ -492,11 +492,12 @@ bool ClusterStatus::all_ready() const {
     }
   }
   const ReplicaReport& leading = *replicas[*leader()];
-  return !leading.status.stalled_lately && leading.grants_in == 0s && !leading.leases_full;
+  return !leading.status.stalled_lately && leading.grants_in == 0s;
 }
 
 bool ClusterStatus::healthy() const {
-  return all_ready() && indexes(Member::Role::kSequencer).size() > 1;
+  return all_ready() && indexes(Member::Role::kSequencer).size() > 1 &&
+         !replicas[*leader()]->leases_full;
 }
 
 }  // namespace tidelock::server

@@ -135,6 +135,7 @@ struct ClusterStatus {
   // another's stop would ask of it: to vote, to elect, to lead, to stamp, or to take its clients.
   [[nodiscard]] bool all_ready() const;
   // All are ready, and there is a standby. So for each server, the rest could serve without it.
+  // There is also room for another lease.
   [[nodiscard]] bool healthy() const;
 };
 

@@ -14,9 +14,6 @@ namespace tidelock::frontend {
 class OldClients {
  public:
   static constexpr Duration kSilence = 10s;
-  // A holder sends a keepalive in half of this time, unless the cluster's idle limit was raised. So
-  // one that is silent for longer has died, or has moved to a frontend that now counts it.
-  static constexpr Duration kHoldersSilence = 5min;
 
   explicit OldClients(std::size_t most) : most_(most) {}
 

@@ -5,7 +5,7 @@ import threading
 import time
 
 from lab import CONTROL, heal, last_line, need, shell, verdict, within
-from separate_files import Site
+from separate_files import Machine, Site
 
 
 def after_replace() -> None:
@@ -25,13 +25,18 @@ def after_zones() -> None:
     verdict(not acted, f"the spare gave its zone two of three voters: {acted}")
 
 
-def emptied() -> None:
-    """Its directory is emptied while it is a learner."""
+def begin_a_slow_replacement() -> tuple[Site, Machine]:
+    """The spare stays a learner until the firewall is healed."""
     site = Site(spares=1)
     spare = site.spares[0]
     shell(f"nft add rule inet lab input ip daddr {spare.host} udp dport 7400 drop")
     site.replicas[0].stop()
     need(spare.says("event=listening"), "the spare did not step in")
+    return site, spare
+
+
+def emptied() -> None:
+    site, spare = begin_a_slow_replacement()
     spare.stop()
     spare.lose_disk()
     heal()
@@ -79,11 +84,7 @@ def rotation() -> None:
 
 def dies_as_it_votes() -> None:
     """The firewall keeps the spare's orders from the replicas once it is a learner, so it cannot remove the dead one."""
-    site = Site(spares=1)
-    spare = site.spares[0]
-    shell(f"nft add rule inet lab input ip daddr {spare.host} udp dport 7400 drop")
-    site.replicas[0].stop()
-    need(spare.says("event=listening"), "the spare did not step in")
+    site, spare = begin_a_slow_replacement()
     ports = {line.split()[3].rpartition(":")[2] for line in shell("ss -Huanp").splitlines() if f"pid={spare.process.pid}," in line}
     shell(f"nft 'flush chain inet lab input; add rule inet lab input udp sport {{ {', '.join(ports - {'7400'})} }} drop'")
     need(within(30, lambda: site.desk.members("replica")[3]["state"] != "learner"), "the spare was not promoted")

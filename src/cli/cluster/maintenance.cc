@@ -106,7 +106,7 @@ struct WaitHealthy {
       config = server::with_present_members(config);
     }
     if (obstacle) return fail(options, Exit::kUnavailable, *obstacle);
-    if (!last.healthy()) {
+    if (last.indexes(server::Member::Role::kSequencer).size() == 1) {
       return fail(
           options, Exit::kRefused,
           fmt::format(

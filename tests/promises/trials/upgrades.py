@@ -136,7 +136,7 @@ class Upgrade:
         acquire = ("acquire", "long", "--ttl", "48h", "--shared")
         self.trial.expect("prematureStepIsRefused", self.servers.cli(*acquire).returncode == 2, "max_ttl was too high already")
         with self.stage("a limit is raised"), self.losing_a_server():
-            self.succeeds("set-limit", "max_ttl", "48h")
+            self.succeeds("set-limit", "max_ttl", "48h", "--record-is-gone")  # The old release made no such record.
         for program in (self.old, NEW):
             self.succeeds(*acquire, program=program)
 

@@ -25,8 +25,8 @@ A backup, an unproven disk, the configuration and `cluster.key.max-ttl-ms` can o
 | Pass it only with `--forgo-older-backups`. | Built in 0b4e4329, since it kept every recovery script working, and **undone**. A reviewer pointed out that nobody can keep that word: who loses everything before the next backup restores the one that is left, and is not warned. Nor did it protect a backup of 0.3.0. |
 | **One record that no raise can pass by; the worst without it.** | Chosen. Its word, that the record is gone, is one that the operator can make true. |
 
-A restore away from the record makes none. Otherwise its cluster could raise `max_ttl` unknown to the first record, beside which the same backup might be restored again. For that reason too, `restore` itself never raises the limit.
-A first version refused such a configuration. `OldBackup.IsRestored…` failed, as any restore into a fresh file would. Now it waits for the file's `max_ttl`, keeps the backup's, and says so.
+A restore away from the record makes none. Otherwise its cluster could raise `max_ttl` unknown to the first record, beside which the same backup might be restored again. For that reason too, only a `restore` beside the record raises the limit.
+A first version refused such a configuration. `OldBackup.IsRestored…` failed, as any restore into a fresh file would. Now it keeps the backup's `max_ttl`, and says so.
 
 ## Options for the first start
 

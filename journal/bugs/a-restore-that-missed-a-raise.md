@@ -9,7 +9,7 @@ In one test `restore` ran on another machine. In the other it ran where `set-lim
 
 **Fix.** A cluster has one record, which every raise must write, and of which no copy counts. Without it or a verified disk, `restore` and `accept-loss` grant nothing until `shorten-wait` states the longest TTL. [The options, and a fix that was undone](../the-longest-ttl.md).
 
-**A sibling.** A restore into a file with a higher `max_ttl` was a raise too, which a second restore of that backup would miss. The file's value now lengthens only the wait.
+**A sibling.** A restore into a file with a higher `max_ttl` was a raise too, which a second restore of that backup would miss. It now goes into the record, and is ignored where there is none.
 
 **Cost.** A recovery on another machine, or of a cluster that an earlier release made, needs one more command. A raise there needs `--record-is-gone`. No format changed.
 

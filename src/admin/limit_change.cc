@@ -76,12 +76,10 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   if (after.in_force.max_ttl > before.ttl_ceiling && !record.longest_ttl(cluster)) {
     throw ChangeFailed(
         ChangeFailed::Kind::kRefused,
-        fmt::format(
-            "nothing was changed: a recovery trusts this cluster's {}, which is not here. Run this "
-            "where "
-            "`init` or `restore` made that file. If it has been deleted, its machine is gone, or "
-            "there never was one, add --record-is-gone",
-            record.file().filename().string()));
+        fmt::format("nothing was changed: a recovery trusts this cluster's {}, which is not here. "
+                    "Run this where `init` or `restore` made that file. If it has been deleted, "
+                    "its machine is gone, or there never was one, add --record-is-gone",
+                    record.file().filename().string()));
   }
 
   // The entry that allows longer leases may itself be lost in a disaster. So the longer wait is

@@ -116,7 +116,9 @@ leases::Limits restored_limits(const config::Config& config, const Backup& backu
       config::set_limit(limits, if_new[i].name, if_new[i].text());
     }
   }
-  limits.max_ttl = std::min(limits.max_ttl, ceiling_of(backup));
+  if (awaits_the_operator(config.limits.grants_from)) {
+    limits.max_ttl = std::min(limits.max_ttl, ceiling_of(backup));
+  }
   return limits;
 }
 
@@ -136,7 +138,6 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   require_no_halt(config);
   require_stopped(backup.label, config, destroyed);
 
-  config.restored_from = name_of_first_state(config, backup);
   const std::uint64_t known = backup.state->census().revision;
   if (wall_time() < backup.label.taken_at && tokens_above <= known) {
     throw Error(
@@ -152,6 +153,14 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   const Lineage predecessor{backup.key_ids, old.counts_from};
   old.max_ttl = ttl_to_outlast(seen, config, predecessor);
   config.limits = successor_limits(config.limits, old, known, tokens_above);
+  config.restored_from = name_of_first_state(config, backup);
+
+  // Elsewhere the new cluster gets no record. Its raises would pass by its predecessor's, beside
+  // which the same backup may be restored again.
+  const TtlRecord record(config);
+  const bool has_record = record.longest_ttl(predecessor).has_value();
+  const leases::Millis max_ttl = restored_limits(config, backup).max_ttl;
+  if (has_record) record.cover(predecessor, max_ttl);
 
   if (has_file) {
     record_predecessor(file, config);
@@ -159,11 +168,7 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
     throw Error("another command has just made {}; nothing was changed", file.string());
   }
   create_both_keys(config, backup.key_ids, seen);
-  // Elsewhere the new cluster gets no record. Its raises would pass by its predecessor's, beside
-  // which the same backup may be restored again.
-  if (const TtlRecord record(config); record.longest_ttl(predecessor)) {
-    record.cover(lineage_of(config), ceiling_of(backup));
-  }
+  if (has_record) record.cover(lineage_of(config), max_ttl);
   return config;
 }
 

@@ -96,8 +96,7 @@ std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
   }
   if (an_unlisted_spare_has_joined(config)) {
     return "a spare runs as a replica, and the disks that answer do not know of it. Stop that "
-           "spare, "
-           "or run this with a configuration that lists it as a replica";
+           "spare, or run this with a configuration that lists it as a replica";
   }
   std::vector<Member> silent = roll_of(config);
   std::erase_if(silent, [&](Member member) { return status.process(member); });

@@ -407,6 +407,23 @@ TEST_F(Restoring, AllowsNoLongerLeaseThanItsBackupKnowsOf) {
   client.reset();
 }
 
+TEST_F(Restoring, BesideTheRecordTakesAHigherMaxTtlWhichTheNextRestoreWaitsOut) {
+  start();
+  back_up();
+  for (const Millis max_ttl : {100min, 10min}) {
+    power_off();
+    delete_disks();
+    delete_keys();
+    fs::remove(config.cluster_key.string() + ".max-ttl-ms");
+    config.limits.max_ttl = max_ttl;
+    write_config();
+    ASSERT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
+    power_on();
+    EXPECT_THAT(tidelock("limits --json"),
+                Exits(0, fmt::format(R"("max_ttl_ms":{},)", max_ttl.count())));
+  }
+}
+
 TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
   start();
   back_up();

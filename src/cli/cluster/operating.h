@@ -22,8 +22,7 @@ inline constexpr const char* kTokensAboveHelp =
 inline std::string describe_wait(leases::Millis wait) {
   if (server::awaits_the_operator(wait)) {
     return "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that the "
-           "cluster "
-           "ever had: it may have been raised, and this machine has no record of that";
+           "cluster ever had: it may have been raised, and this machine has no record of that";
   }
   return fmt::format("the cluster has served for {} (see `tidelock shorten-wait --help`)",
                      config::duration_text(wait));

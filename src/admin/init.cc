@@ -15,6 +15,7 @@
 #include "admin/ended_keys.h"
 #include "admin/operator.h"
 #include "admin/role_key_files.h"
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "config/table.h"
 #include "net/clock.h"
@@ -143,14 +144,30 @@ config::Path max_ttl_file(const config::Config& config) {
   return config.cluster_key.string() + ".max-ttl-ms";
 }
 
-// The record comes first, so that no key is ever without it. It covers the leases of the cluster
-// that this one waits out too, since this one may be deleted before they end.
+// The record comes first, so that no key is ever without it.
 void write_cluster_key(const config::Config& config, const seal::Keyring& keyring) {
-  const leases::Millis longest = std::max({earlier_max_ttl(config), config.limits.max_ttl,
-                                           leases::outlasted_by(config.limits.grants_from)});
-  replace(max_ttl_file(config), fmt::format("{}\n", longest.count()));
+  record_max_ttl(config, config.limits.max_ttl);
   write_new_key(config.cluster_key, seal::to_text(keyring));
   write_role_keys(config);
+}
+
+// The file may outlive the cluster, so its name says which cluster it is about.
+config::Path note_of_disks(const config::Config& config) {
+  return fmt::format("{}.disks-of-{:x}", config.cluster_key.string(),
+                     seal::read_keyring(config.cluster_key).cluster().value);
+}
+
+// A key that is mounted read-only has no place for the note. `init --if-new` is for those.
+void note_disk(const config::Config& config, std::uint8_t replica) {
+  const config::Path file = fs::absolute(note_of_disks(config));
+  if (::access(file.parent_path().c_str(), W_OK) != 0) return;
+  const std::string action = "write " + file.string();
+  const net::Descriptor out(
+      ::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0644), action);
+  if (!write_and_sync(out, replica_member(replica).name() + "\n")) {
+    throw Error("cannot {}: {}", action, net::last_error());
+  }
+  storage::sync_directory(file.parent_path());
 }
 
 // A second set of disks waits out its own max_ttl, which must therefore be the first set's too.
@@ -263,15 +280,8 @@ leases::Millis earlier_max_ttl(const config::Config& config) {
 }
 
 void record_max_ttl(const config::Config& config, leases::Millis ttl) {
-  if (ttl <= std::max(earlier_max_ttl(config), config.limits.max_ttl)) return;
-  try {
+  if (ttl > earlier_max_ttl(config))
     replace(max_ttl_file(config), fmt::format("{}\n", ttl.count()));
-  } catch (const std::runtime_error& error) {
-    throw Error(
-        "{}. A restore from an older backup needs that record of the longer max_ttl; set max_ttl "
-        "in this configuration's [limits] instead, and run this again",
-        error.what());
-  }
 }
 
 void require_wait_for_predecessor(const config::Config& config, leases::Millis wait) {
@@ -292,6 +302,9 @@ bool create_cluster_key(const config::Config& config, seal::Roles roles) {
   }
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
   write_cluster_key(config, new_keyring(config, roles));
+  const TtlRecord record(config);
+  record.erase();
+  record.cover(lineage_of(config), config.limits.max_ttl);
   return true;
 }
 
@@ -302,18 +315,20 @@ bool create_client_key(const config::Config& config) {
   return true;
 }
 
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former) {
+void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
+                      leases::Millis earlier_ttl) {
   seal::Keyring keyring = new_keyring(config, seal::Roles::kWith);
   keyring.former = former;
   for (const config::Path& key : {config.client_key, config.cluster_key}) {
     if (!prepare_for(key)) throw Error("{} exists already", key.string());
   }
+  record_max_ttl(config, earlier_ttl);  // This cluster may be deleted before those leases end.
   write_new_key(config.client_key, seal::to_text(keyring.issue(seal::kFirstCredential)));
   write_cluster_key(config, keyring);
 }
 
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot,
-                 bool founder) {
+                 std::optional<Instant> before_keys) {
   if (holds_data(config.replicas.at(replica))) return false;
   const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
   require_predecessor_of(keyring, config);
@@ -321,6 +336,7 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
   const storage::PosixDisk::Options options = disk_options(config, replica);
   require_no_broken_link(options.directory);
+  if (const auto objection = objection_to_remaking(config, replica)) throw Error("{}", *objection);
   storage::make_directory(options.directory);
   storage::PosixDisk disk(options);
   if (disk.marker()) {
@@ -330,10 +346,28 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
         replica);
   }
   const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
-  storage::format(disk, options.owner, net::system_entropy, snapshot, founder,
+  storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
                   nopaxos::kLatestVersion);
-  if (founder) disk.note_unused(net::now_counting_suspend());
+  if (before_keys) disk.note_unused(*before_keys);
+  note_disk(config, replica);
   return true;
+}
+
+std::optional<std::string> objection_to_remaking(const config::Config& config,
+                                                 std::uint8_t replica) {
+  const std::string name = replica_member(replica).name();
+  if (text_of(note_of_disks(config)).find(name + "\n") == std::string::npos) return std::nullopt;
+  return fmt::format(
+      "the disk of {} has been made here before. Mount its volume; or, to replace it, start the "
+      "replica with an empty directory. If no server has ever run with these keys, delete {}",
+      name, note_of_disks(config).string());
+}
+
+Duration time_left_to_found(const seal::Keyring& keyring) {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  // The keys' date is rounded down to a second.
+  const auto window = std::chrono::ceil<std::chrono::seconds>(founding_window(keyring)) + 1s;
+  return std::clamp(keyring.made_at + window - now, 0s, window);
 }
 
 bool is_known_unused(const config::Config& config, std::uint8_t replica) {

@@ -3,9 +3,11 @@
 
 #include "admin/backup.h"
 #include "admin/restore.h"
+#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
+#include "processes/made_disks.h"
 #include "seal/key_file.h"
 #include "server/date.h"
 #include "server/disk_options.h"
@@ -24,7 +26,8 @@ class Remaking : public Losing {
   Lease grant_to_ada() {
     ada_client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
     return std::move(
-        ada_client->acquire("printer", {.ttl = config.limits.max_ttl, .auto_renew = false})
+        ada_client
+            ->acquire("printer", {.ttl = config.limits.max_ttl, .wait = 60s, .auto_renew = false})
             .wait()
             .value());
   }
@@ -66,9 +69,9 @@ class Init : public Remaking {
   }
 
   // The machine's own memory misses this run.
-  void grant_in_containers(bool on_copies) {
+  Lease grant_in_containers(bool on_copies) {
     write_config();
-    ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+    EXPECT_THAT(tidelock("init --first"), Exits(0, "created"));
     const std::vector<config::Replica> on_the_host = config.replicas;
     for (config::Replica& it : config.replicas) {
       fs::copy(it.data, it.data.string() + ".new");
@@ -77,11 +80,13 @@ class Init : public Remaking {
     }
     write_config();
     power_on();
-    ASSERT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
-    std::ignore = await_grant("printer", 10min).detach();
+    if (!on_copies) age_keys();  // The images must then wait though the window is still open.
+    EXPECT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
+    Lease ada = grant_to_ada();
     power_off();
     config.replicas = on_the_host;
     write_config();
+    return ada;
   }
 };
 
@@ -89,6 +94,7 @@ class Init : public Remaking {
 TEST_F(Init, OneFounderLetsANewClusterGrantAtOnce) {
   write_config();
   ASSERT_THAT(tidelock("init --first"), Exits(0, "cluster.key"));
+  forget_made_disks(config);
   for (const int replica : {1, 2, 3, 4}) {
     fs::remove_all(config.replicas[replica].data);
     ASSERT_THAT(tidelock(fmt::format("init --replica {}", replica)), Exits(0, "created"));
@@ -121,6 +127,7 @@ TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
     const Lease ada = grant_to_ada();
     power_off();
     delete_disks();
+    forget_made_disks(config);
     if (new_keys) delete_keys();
     ASSERT_THAT(tidelock("init"), Exits(0, "created"));
     power_on();
@@ -129,6 +136,25 @@ TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
     EXPECT_GT(bob.token(), ada.token()) << new_keys;
     std::ignore = bob.release().wait();
   }
+}
+
+// The power has failed, and a boot script runs before the volumes are mounted.
+TEST_F(Init, MakesNoDiskTwiceSoTheRealOnesResumeWithTheirLeases) {
+  start();
+  const Lease ada = grant_to_ada();
+  power_off();
+  const auto unmounted = [](const config::Replica& it) { return it.data.string() + ".real"; };
+  for (const config::Replica& it : config.replicas) fs::rename(it.data, unmounted(it));
+  ASSERT_THAT(tidelock("init"), Exits(2, "has been made here before"));
+  EXPECT_THAT(tidelock("init --replica 3"), Exits(2, "has been made here before"));
+  EXPECT_THAT(tidelock("init --replica 3 --if-new " + file.string()),
+              Exits(0, "nothing was changed"));
+  for (const config::Replica& it : config.replicas) {
+    ASSERT_FALSE(fs::exists(it.data));
+    fs::rename(unmounted(it), it.data);
+  }
+  power_on();
+  EXPECT_EQ(client->get("printer").wait()->holder_count, 1);
 }
 
 TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
@@ -142,13 +168,13 @@ TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
   EXPECT_FALSE(fs::exists(config.replicas[0].data));
 }
 
-TEST_F(Init, AFounderWaitsAfterTheFirstDay) {
+TEST_F(Init, AFounderWaitsAfterTheFirstMinute) {
   write_config();
   ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
   for (std::size_t index = 0; index < config.replicas.size(); ++index) {
     storage::PosixDisk disk(disk_options(config, index));
     ASSERT_TRUE(disk.is_known_unused());
-    disk.note_unused(net::now_counting_suspend() - 25h);
+    disk.note_unused(net::now_counting_suspend() - 61s);
   }
   power_on();
   EXPECT_FALSE(grants());
@@ -171,7 +197,7 @@ TEST_F(Init, ImagesOfAFounderWaitOnTheFirstDayToo) {
 }
 
 TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
-  grant_in_containers(/*on_copies=*/false);
+  const Lease ada = grant_in_containers(/*on_copies=*/false);
   for (const config::Replica& it : config.replicas) {
     fs::remove_all(it.data);
     fs::rename(it.data.string() + ".new", it.data);
@@ -182,9 +208,11 @@ TEST_F(Init, ImagesOfAFounderWaitThoughItRanWithAnotherMarker) {
 
 // The machine then sees what it would after a rollback of the volumes, block by block.
 TEST_F(Init, AFounderWaitsThoughItsCopyRanWithAnotherMarker) {
-  grant_in_containers(/*on_copies=*/true);
+  config.limits.max_ttl = 6s;
+  const Lease ada = grant_in_containers(/*on_copies=*/true);
   power_on();
-  KNOWN_ISSUE(!grants());
+  await_grant("printer", 1s);
+  EXPECT_FALSE(ada.safe());
 }
 
 TEST_F(Init, AFounderThatIsRestartedBeforeItsFirstViewStillGrantsAtOnce) {
@@ -308,6 +336,90 @@ TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
   EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
 }
 
+// The new site has a copy of the old one's record, from before the raise.
+TEST_F(Restoring, ElsewhereGrantsNothingUntilTheOperatorStatesTheLongestTtl) {
+  config.limits.max_ttl = successor.limits.max_ttl = 1s;
+  start();
+  back_up();
+  fs::copy(TtlRecord(config).file(), site);
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
+  power_off();
+  EXPECT_THAT(restore(), Exits(0, "until YOU RUN `tidelock shorten-wait"));
+  LocalCluster restored(new_file, successor, {servers_program});
+  const ClusterStatus status = restored.await(&ClusterStatus::serving, 60s);
+  EXPECT_GT(status.replicas[status.leader().value()]->grants_in, 365 * 24h);
+  EXPECT_THAT(tidelock("shorten-wait --longest-ttl 90m --config " + new_file.string()),
+              Exits(0, "granted in 1h"));
+}
+
+TEST_F(Restoring, TrustsNoRecordThatWasPutBackInItsOwnPlace) {
+  start();
+  back_up();
+  const config::Path record = TtlRecord(config).file();
+  fs::copy(record, site / "saved");
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  fs::copy(site / "saved", record, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "until YOU RUN"));
+}
+
+TEST_F(Restoring, CanTrustTheRecordSinceNoRaisePassesItBy) {
+  start();
+  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
+  const std::string there = " --config " + (site / file.filename()).string();
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h" + there), Exits(1, "--record-is-gone"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 1m" + there), Exits(0, "it was 10m"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 10m" + there), Exits(0, "is now"));
+  TtlRecord(config).erase();
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 2h" + there), Exits(0, "is now"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 3h"), Exits(1, "--record-is-gone"));
+}
+
+TEST_F(Restoring, OutlastsARaiseThatWasToldFalselyThatTheRecordIsGone) {
+  start();
+  back_up();
+  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
+  const std::string there = " --config " + (site / file.filename()).string();
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  ASSERT_THAT(tidelock("restore " + backup), Exits(0, "restored"));
+  KNOWN_ISSUE(config::load(file).limits.grants_from > 1h);
+}
+
+// The same backup could be restored once more, somewhere else.
+TEST_F(Restoring, AllowsNoLongerLeaseThanItsBackupKnowsOf) {
+  start();
+  back_up();
+  power_off();
+  successor.limits.max_ttl = 1h;
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  const LocalCluster restored(new_file, successor, {servers_program});
+  client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  EXPECT_THAT(client->acquire("printer", {.ttl = 11min}).wait().failure().message,
+              HasSubstr("600000 ms"));
+  EXPECT_THAT(tidelock("set-limit max_ttl 1h --config " + new_file.string()),
+              Exits(1, "--record-is-gone"));
+  client.reset();
+}
+
+TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
+  start();
+  back_up();
+  config.limits.max_ttl = 100min;
+  const config::Path edited = folder.path() / "edited.toml";
+  std::ofstream(edited) << format(config, edited);
+  ASSERT_THAT(tidelock("set-limit max_ttl 100m --config " + edited.string()), Exits(0, "is now"));
+  power_off();
+  delete_disks();
+  delete_keys();
+  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
+}
+
 TEST_F(Restoring, WaitsOutALongerMaxTtlThatWasInUseInItsPlace) {
   start();
   back_up();
@@ -410,6 +522,37 @@ TEST_F(Restoring, IsRefusedBesideAClusterThatHasMovedToUnknownAddresses) {
   KNOWN_ISSUE(ran.exit != 0);
 }
 
+TEST_F(Restoring, IsRefusedBesideASilentServerUntilThatIsNamedAsDestroyed) {
+  start();
+  back_up();
+  power_off();
+  const net::UdpSocket paused(config.replicas[3].address.resolve());
+  const std::string word = "--destroyed " + paused.address().text();
+  EXPECT_THAT(restore(), Exits(2, word + "\n"));
+  EXPECT_THAT(restore("--destroyed " + config.replicas[2].address.text()), Exits(2, word));
+  EXPECT_THAT(restore(word), Exits(0, "restored"));
+}
+
+TEST_F(Restoring, IsRefusedBesideAReplicaThatItsFileListsAsASpare) {
+  back_up_and_move(/*sequencers_too=*/true);
+  successor.spares.push_back({.machine = {config.replicas[0].address, site / "spare"}});
+  EXPECT_THAT(restore(), Exits(2, "still runs"));
+}
+
+TEST_F(Restoring, TakesALimitThatIsSetToItsOldDefaultAndGivesADeletedOneTheNew) {
+  config.limits.max_waiters = 77;
+  start();
+  back_up();
+  power_off();
+  successor.limits = {};
+  std::ofstream(new_file) << format(successor, new_file) << "[limits]\nmax_leases = 3000000\n";
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  LocalCluster restored(new_file, successor, {servers_program});
+  restored.await(&ClusterStatus::serving, 60s);
+  EXPECT_THAT(tidelock("limits --json --config " + new_file.string()),
+              Exits(0, R"("max_leases":3000000,"max_waiters":1000000,)"));
+}
+
 // A paused server answers no probe, and its session lasts for 10 s.
 TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   config.limits.max_ttl = successor.limits.max_ttl = 1s;
@@ -418,7 +561,8 @@ TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   back_up();
   for (const std::uint8_t index : {0, 1}) cluster->pause(controller_member(index));  // First.
   for (const Member member : members_of(config)) cluster->pause(member);
-  ASSERT_THAT(restore(), Exits(0, "restored"));
+  const std::string all = fmt::format("--destroyed {}", fmt::join(server_addresses(config), ","));
+  ASSERT_THAT(restore(all), Exits(0, "restored"));
   LocalCluster restored(new_file, successor, {servers_program});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   const std::string shorten = "shorten-wait --longest-ttl 100ms --config " + new_file.string();
@@ -439,6 +583,8 @@ TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   ASSERT_THAT(restore(), Exits(0, "restored"));
   const LocalCluster restored(new_file, successor, {servers_program});
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
+  const std::string shorten = "shorten-wait --longest-ttl 1s --config " + new_file.string();
+  ASSERT_TRUE(eventually([&] { return tidelock(shorten).exit == 0; }));
   const Token newer = await_grant("printer", 1s).token();
 
   client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});

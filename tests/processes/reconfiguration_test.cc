@@ -1,6 +1,7 @@
 // `upgrade`, `limits` and `set-limit`, on real servers.
 #include <fstream>
 
+#include "admin/ttl_record.h"
 #include "processes/losing.h"
 #include "processes/version_1.h"
 
@@ -35,6 +36,7 @@ class Reconfiguring : public Losing {
   // As on a machine where `set-limit` was not run.
   void forget_max_ttl_record() const {
     std::filesystem::remove(config.cluster_key.string() + ".max-ttl-ms");
+    TtlRecord(config).erase();
   }
 };
 

@@ -82,6 +82,7 @@ func TestAHandleWorksThoughItsPrincipalIsAtItsQuotaOfClients(t *testing.T) {
 		"--hold", t.Name(), "--max-clients", "1", "--timeout", "60s").Run())
 	handle := must(connect(t, config).TryAcquire(ctx, t.Name(), forAnHour)).Detach()
 	failsAs(t, errOf(connect(t, config).TryAcquire(ctx, t.Name(), forAnHour)), ErrFull)
+	must(connect(t, config).If(Condition{Name: t.Name(), Token: handle.Token}).TryAcquireGang(ctx, handle, []string{t.Name() + "/member"}))
 	must(connect(t, config).Renew(ctx, handle, 0))
 	ticket := must(connect(t, config).Transfer(ctx, handle))
 	handle = must(connect(t, config).Redeem(ctx, ticket, forAnHour)).Detach()

@@ -8,6 +8,6 @@
 
 **Fix.** `leases::traits_of` unwraps first, and does not compile unless it names every operation. It replaces all four. Go lacked only the step of a gang.
 
-**Test.** `Guests.AHandleCountsHoweverItsOperationIsWrapped`, `TestAGangIsGrantedToAGuest` in Go, and `test_a_keyed_renewal…` in `upkeep_test.py`.
+**Test.** `Guests.AHandleCountsHoweverItsOperationIsWrapped`, `TestAHandleWorksThough…` in Go, and `test_a_keyed_renewal…` in `upkeep_test.py`.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 #include "processes/losing.h"
 #include "processes/made_disks.h"
 #include "seal/key_file.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {

@@ -31,7 +31,7 @@ func (l *Lease) Handle() SavedHandle { return l.handle.Saved() }
 // HandOff gives the lease up, as Release does. For one TTL it is kept for whoever adopts its Handle,
 // at once and with this token. ctx may come from the lease's own Context.
 func (l *Lease) HandOff(ctx context.Context) error {
-	return l.giveUpBy(ctx, func(ctx context.Context) error { return l.client.HandOff(ctx, l.handle) })
+	return l.giveUpBy(ctx, byHandOff, func(ctx context.Context) error { return l.client.HandOff(ctx, l.handle) })
 }
 
 // HandOff is Lease.HandOff for a detached lease. If ctx has ended already, as after SIGTERM, it waits

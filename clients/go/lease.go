@@ -46,10 +46,11 @@ type Lease struct {
 
 	mu       sync.Mutex // Taken after the session's loop, and before the sentry's mutex.
 	revoked  bool
-	detached bool
-	ending   Standing // Empty until it is Lost or GivenUp.
-	cause    error    // Why the last spell ended. Nil while it is Held.
-	fence    *fence   // Nil unless one is up.
+	heir     disposal      // Empty unless it was detached or handed off.
+	transfer chan struct{} // Closed when the latest Transfer has ended. Nil if there was none.
+	ending   Standing      // Empty until it is Lost or GivenUp.
+	cause    error         // Why the last spell ended. Nil while it is Held.
+	fence    *fence        // Nil unless one is up.
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
@@ -219,16 +220,27 @@ func (l *Lease) noteRefusal(r result, now Instant) {
 	}
 }
 
+// A disposal is a way to give a lease up.
+type disposal string
+
+const (
+	byRelease  disposal = "released"
+	byTransfer disposal = "transferred"
+	byHandOff  disposal = "handed off"
+	byDetach   disposal = "detached"
+)
+
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
-// After Detach it does nothing and fails as ErrInvalid, so it may always be deferred.
+// After Detach or HandOff it does nothing and fails as ErrInvalid, and it waits for a Transfer that
+// is under way. So it may always be deferred.
 func (l *Lease) Release(ctx context.Context) error {
-	return l.giveUpBy(ctx, func(ctx context.Context) error { return l.client.Release(ctx, l.handle) })
+	return l.giveUpBy(ctx, byRelease, func(ctx context.Context) error { return l.client.Release(ctx, l.handle) })
 }
 
 // Transfer gives the lease up, as Release does, for a one-use ticket. For one TTL the name is kept
 // for whoever passes that to Client.Redeem. ctx may come from the lease's own Context.
 func (l *Lease) Transfer(ctx context.Context) (ticket Handle, err error) {
-	err = l.giveUpBy(ctx, func(ctx context.Context) error {
+	err = l.giveUpBy(ctx, byTransfer, func(ctx context.Context) error {
 		ticket, err = l.client.Transfer(ctx, l.handle)
 		return err
 	})
@@ -237,44 +249,60 @@ func (l *Lease) Transfer(ctx context.Context) (ticket Handle, err error) {
 
 // Detach stops believing and renewing, and leaves the lease to whoever has the handle.
 func (l *Lease) Detach() Handle {
-	_ = l.giveUp(true) // It fails only if the lease is detached already.
+	_, _ = l.giveUp(byDetach, nil) // It fails only if the lease has been given up already.
 	return l.handle
 }
 
 // giveUpBy ends the belief, and then makes the call. Ending it cancels the lease's context. If ctx
 // comes from that, the call would cancel itself, so it keeps only the deadline.
-func (l *Lease) giveUpBy(ctx context.Context, call func(context.Context) error) error {
-	hadEnded := ctx.Err() != nil
-	if err := l.giveUp(false); err != nil {
+func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Context) error) error {
+	hadEnded, ended := ctx.Err() != nil, make(chan struct{})
+	defer close(ended)
+	earlierTransfer, err := l.giveUp(way, ended)
+	if err != nil {
 		return err
 	}
-	if hadEnded || ctx.Err() == nil {
-		return call(ctx)
+	if !hadEnded && ctx.Err() != nil {
+		deadline, ok := ctx.Deadline()
+		if ctx = context.Background(); ok {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, deadline)
+			defer cancel()
+		}
 	}
-	deadline, ok := ctx.Deadline()
-	if !ok {
-		return call(context.Background())
+	if earlierTransfer != nil && !isClosed(earlierTransfer) {
+		select {
+		case <-earlierTransfer:
+		case <-ctx.Done():
+			return &Error{Code: ErrNotExecuted, Message: "nothing was done: a transfer of the lease is under way"}
+		}
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
 	return call(ctx)
 }
 
-// giveUp ends the belief and the renewals. It fails after Detach, since whoever has the handle may be believing.
-func (l *Lease) giveUp(detach bool) error {
+// giveUp ends the belief and the renewals, and returns the end of the transfer that the caller must
+// not overtake, if any. It fails if the lease has an heir, who may be believing or about to adopt it.
+// Only a hand-off may be repeated.
+func (l *Lease) giveUp(way disposal, ended chan struct{}) (<-chan struct{}, error) {
 	if l.upkeep != nil {
 		defer l.client.session.post(l.upkeep.plan)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.detached {
-		return &Error{Code: ErrInvalid, Message: "nothing was done: the lease was detached; use its handle"}
+	if l.heir != "" && l.heir != way {
+		return nil, &Error{Code: ErrInvalid, Message: "nothing was done: the lease was " + string(l.heir) + "; use its handle"}
+	}
+	earlierTransfer := l.transfer
+	switch way {
+	case byTransfer:
+		l.transfer = ended
+	case byHandOff, byDetach:
+		l.heir = way
 	}
 	now := Now()
-	l.detached = detach
 	l.review(now)
 	l.end(GivenUp, now)
-	return nil
+	return earlierTransfer, nil
 }
 
 func (l *Lease) end(how Standing, now Instant) {

@@ -22,6 +22,27 @@ func TestASuccessorAdoptsALease(t *testing.T) {
 	equal(t, []bool{Now() > promised, second.Safe(), third.Token() > second.Token()}, []bool{true, false, true})
 }
 
+func TestADeferredReleaseUndoesNoHandOffAndNoTransfer(t *testing.T) {
+	old, next := connect(t, patient(t)), connect(t, patient(t))
+	lease := must(old.Acquire(ctx, t.Name(), long))
+	failsAs(t, lease.HandOff(ctx), nil)
+	failsAs(t, lease.Release(ctx), ErrInvalid)
+	lease = must(next.Adopt(ctx, lease.Handle(), Options{}))
+
+	for round := 0; round < 200; round++ {
+		held, work := lease, lease.Context()
+		released := later(func() (any, error) {
+			for work.Err() == nil {
+			}
+			return nil, held.Release(ctx)
+		})
+		ticket := must(held.Transfer(ctx))
+		failsAs(t, errOf(released()), ErrGone)
+		lease = must(next.Redeem(ctx, ticket, long))
+	}
+	failsAs(t, lease.Release(ctx), nil)
+}
+
 func TestALeaderCordonsAndPreempts(t *testing.T) {
 	leader, runner := connect(t, patient(t)), connect(t, patient(t))
 	election, machine := t.Name()+"-leader", t.Name()+"/machine"

@@ -97,6 +97,7 @@ class Lease {
 
   // As soon as one of these is called the lease is no longer safe, whatever the result. A release
   // that ends as kUnknown is sent again until it takes effect, for as long as the Client lives.
+  // After hand_off(), or beside a transfer() that is under way, it does nothing and is kInvalid.
   Pending<Released> release();
   // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
   Pending<Handle> transfer();

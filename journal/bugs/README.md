@@ -68,6 +68,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-late-clean-up-never-began](a-late-clean-up-never-began.md): on Python 3.11 a late clean-up under `wait_for` never began.
 - [exit-in-a-signal-handler-hung](exit-in-a-signal-handler-hung.md): `exit` in a signal handler hung in the C library.
 - [a-python-hand-off-was-lost](a-python-hand-off-was-lost.md): a Python hand-off was overtaken, or never began.
+- [a-release-undid-a-hand-off](a-release-undid-a-hand-off.md): a deferred release undid a hand-off, and could overtake a transfer.
 
 ## Gateway and Java
 

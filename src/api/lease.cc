@@ -9,22 +9,29 @@ namespace {
 // In a time namespace the clock can be below zero. A difference from min() would overflow.
 constexpr Clock::time_point kLongAgo{Clock::duration::min() / 2};
 
-enum class Why : std::uint8_t { kForGood, kToTransfer };
+using Way = detail::Disposal::Way;
 
-void end_belief(detail::LeaseState& state, Why why) {
-  if (state.engine->inherited()) return;
-  state.engine->inspect([&](Instant now) {
+// Ends the belief. Returns why the call must send nothing, or null if it may go ahead: it must undo
+// no earlier one, since an heir may be believing, or about to adopt or redeem the lease.
+const char* give_up(detail::LeaseState& state, Way way) {
+  if (state.engine->inherited()) return nullptr;
+  return state.engine->inspect([&](Instant now) -> const char* {
+    detail::Disposal& disposal = *state.disposal;
     if (state.fence) state.fence->lower();
     state.holding->detach(now);
-    state.disposal->done |= why == Why::kForGood;
-    if (why == Why::kToTransfer) ++state.disposal->transfers;
+    if (disposal.left_by.value_or(way) != way) {
+      return disposal.left_by == Way::kDetach
+                 ? "nothing was done: the lease was detached; use its handle"
+                 : "nothing was done: the lease was handed off; use its handle";
+    }
+    if (way == Way::kRelease && disposal.transfers > 0) {
+      return "nothing was done: a transfer of the lease is under way";
+    }
+    if (way == Way::kHandOff || way == Way::kDetach) disposal.left_by = way;
+    disposal.done |= way != Way::kTransfer;
+    if (way == Way::kTransfer) ++disposal.transfers;
+    return nullptr;
   });
-}
-
-// Whoever has the handle may be believing.
-template <class T>
-Pending<T> refuse_detached(api::Engine& engine) {
-  return api::invalid<T>(engine, "nothing was done: the lease was detached; use its handle");
 }
 
 void release_if_untransferred(client::Client& client, const detail::Disposal& disposal,
@@ -115,15 +122,17 @@ Result<Fenced> Lease::fence() {
 }
 
 Pending<Released> Lease::release() {
-  if (state_->detached) return refuse_detached<Released>(*state_->engine);
-  end_belief(*state_, Why::kForGood);
+  if (const char* refusal = give_up(*state_, Way::kRelease)) {
+    return api::invalid<Released>(*state_->engine, refusal);
+  }
   return api::release(*state_->engine, state_->handle);
 }
 
 Pending<Handle> Lease::transfer() {
   api::Engine& engine = *state_->engine;
-  if (state_->detached) return refuse_detached<Handle>(engine);
-  end_belief(*state_, Why::kToTransfer);
+  if (const char* refusal = give_up(*state_, Way::kTransfer)) {
+    return api::invalid<Handle>(engine, refusal);
+  }
   return api::transfer(
       engine, state_->handle,
       [&engine, disposal = state_->disposal, handle = state_->handle](const client::Reply& reply) {
@@ -134,15 +143,15 @@ Pending<Handle> Lease::transfer() {
 }
 
 Pending<HandedOff> Lease::hand_off() {
-  if (state_->detached) return refuse_detached<HandedOff>(*state_->engine);
-  end_belief(*state_, Why::kForGood);
+  if (const char* refusal = give_up(*state_, Way::kHandOff)) {
+    return api::invalid<HandedOff>(*state_->engine, refusal);
+  }
   return api::plain_write<leases::HandedOff>(*state_->engine, leases::HandOff{state_->handle});
 }
 
 Handle Lease::detach() {
   if (state_->engine->inherited()) return {};
-  state_->detached = true;
-  end_belief(*state_, Why::kForGood);
+  give_up(*state_, Way::kDetach);
   return api::to_public(state_->handle);
 }
 

@@ -1,17 +1,21 @@
 #pragma once
 
-#include <atomic>
+#include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "api/engine.h"
 #include "api/lease_fence.h"
 
 namespace tidelock::detail {
 
-// Whether a lease that was given up still needs its release. Part of the engine's core.
+// How a lease was given up, and whether it still needs its release. Part of the engine's core.
 struct Disposal {
-  int transfers = 0;  // Those under way, which a release must not overtake.
-  bool done = false;  // It was detached or transferred, or its release has begun.
+  enum class Way : std::uint8_t { kRelease, kTransfer, kHandOff, kDetach };
+
+  std::optional<Way> left_by;  // A hand-off or a detachment has left it to whoever has its handle.
+  int transfers = 0;           // Those under way, which a release must not overtake.
+  bool done = false;           // It was left or transferred, or its release has begun.
   bool destroyed = false;
 };
 
@@ -34,7 +38,6 @@ struct LeaseState {
   Millis ttl;
   std::shared_ptr<Disposal> disposal = std::make_shared<Disposal>();
   std::shared_ptr<api::Fence> fence;  // Null until one is asked for. Part of the core too.
-  std::atomic<bool> detached = false;
   bool released_when_destroyed = true;
 };
 

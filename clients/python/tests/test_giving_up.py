@@ -50,3 +50,13 @@ def test_a_task_may_give_up_all_its_blocks_leases_together(way: str) -> None:
             assert not (task.cancelled() or task.exception())
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("way", ["release", "transfer"])
+def test_no_later_call_undoes_a_hand_off(way: str) -> None:
+    with Client(patient()) as client:
+        lease = client.acquire(f"python/giving-up/once/{way}", ttl=LONG)
+        lease.hand_off()
+        with pytest.raises(errors.InvalidError, match="handed off"):
+            getattr(lease, way)()
+        assert client.adopt(lease.handle).token == lease.token

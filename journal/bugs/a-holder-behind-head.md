@@ -25,6 +25,14 @@ The command sees the same closed pipe and the same dead parent, and only a paren
 
 **Cost.** A killed worker that was forked without `exec` keeps its holder until the forking program has exited too. That worker looks like a subshell, and a late handover is the lesser harm.
 So does a program outside the command's PID namespace, which cannot be watched.
+An independent test of this fix found three more shapes in which a killed worker's lease now stays, as it did in 0.2.0:
+
+| shape | why |
+|---|---|
+| `tidelock ... --hold \| worker` | It is the twin of `sh -c 'tidelock ... --hold \| head -1'`, whose caller works on. |
+| `worker < <(tidelock ...)` | It is the twin of `$(head -1 < <(tidelock ...))`. |
+| `< <(tidelock ... &)` | The subshell exits before the command looks, so process 1 is taken for the program. This one is open. |
 
 **Tests.** In `holders_test.py`: `test_a_script_that_reads_only_the_first_line_keeps_its_lease`, `test_a_holder_with_no_reader_outlives_its_next_line` and `test_a_holder_releases_though_its_reader_closes_before_it_interrupts`.
 The test of a killed reader asserted the bug, since it killed only a `cat`. It now kills the script that started the command, behind a subshell and `timeout`, with the same checks.
+`test_a_holder_ends_with_its_script_though_its_parent_exited_at_once` is expected to fail.

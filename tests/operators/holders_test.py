@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import unittest
 
 from running import PROGRAM, SO_TIMESTAMPNS, Running, arrival_of, eventually, has_answers
 
@@ -69,6 +70,16 @@ class Holders(Running):
         names.append("job/last")
         time.sleep(8)
         self.assertEqual([name for name in names if self.remaining_ms(name) > 0], names)
+
+    @unittest.expectedFailure
+    def test_a_holder_ends_with_its_script_though_its_parent_exited_at_once(self):
+        """A known issue."""
+        script = self.script('read -r line < <(parent=$BASHPID; (while [ -e /proc/$parent/cwd ]; do sleep 0.1; done;'
+                             ' exec "$0" campaign job --ttl 10m --timeout 60s) &); echo "$line"; read')
+        self.assertIn(b"token=", script.stdout.readline())
+        script.kill()
+        time.sleep(3)
+        self.assertIn("left to expire", (self.folder / "bash.log").read_text())
 
     def test_a_holder_with_no_reader_outlives_its_next_line(self):
         holder = self.spawn("acquire", "printer", "--hold", "--ttl", "8s", "--timeout", "60s", stdout=subprocess.PIPE)

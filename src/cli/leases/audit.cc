@@ -100,7 +100,8 @@ struct Audit {
     trail::Recorder recorder(source, directory, prefix,
                              {std::min(trail::Retention{}.file_bytes, keep / 16), keep});
     bool is_announced = false;
-    for (bool in_outage = false; !doorbell.wait(net::now() + (in_outage ? 200ms : 0ms));) {
+    std::optional<Failure::Code> trouble;
+    while (!doorbell.wait(net::now() + (trouble ? 200ms : 0ms))) {
       const std::uint64_t gaps = recorder.gaps();
       const std::optional<Failure> failure = recorder.step();
       if (recorder.gaps() > gaps)
@@ -111,8 +112,9 @@ struct Audit {
         recorder.finish();
         return report(options, *failure);
       }
-      if (failure && !in_outage) warn("tidelock: {}; still trying\n", failure->message);
-      in_outage = failure.has_value();
+      if (failure && failure->code != trouble)
+        warn("tidelock: {}; still trying\n", failure->message);
+      trouble = failure ? std::optional(failure->code) : std::nullopt;
       if (recorder.caught_up() && !std::exchange(is_announced, true)) {
         print(options, {{"revision", recorder.progress().revision}, {"recording", directory}});
       }

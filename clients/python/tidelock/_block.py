@@ -85,7 +85,7 @@ class Block:
         self._began_at = self._calm_since = now()  # The second moves on when a doubt passes.
         self._doubted_at: float | None = None  # When it began to stop its work.
         self._doubts_before = self._gate.doubts
-        self._gave_itself_up = self._refused_a_step = self._outlived_a_failure = False
+        self._gave_itself_up = self._outlived_a_failure = False
         self._host: Member | None = None
         self._heir: Member | None = None  # Who takes over if the host ends.
         self._last_heir: Member | None = None
@@ -293,7 +293,6 @@ class Block:
         if self._gave_itself_up or not self._lease._doubted_since(now()):
             return self._remove_tripwire()
         self.review()
-        self._refused_a_step = True
         if self._host:
             self._host.told = True
         raise asyncio.CancelledError
@@ -376,7 +375,7 @@ class Block:
         if self._generator and not (closed or self.over):  # A step's task was born in the block.
             for member in self._caller_and_waiters():
                 self._free(member, {self})
-        interrupted = bool(caller and is_host and self._take_back_cancellations(caller))
+        interrupted = bool(caller and is_host and self._take_back_cancellations(caller, own_doubt))
         if self.over:
             self._cancel_review()
             if had_no_host and error is None:
@@ -405,11 +404,11 @@ class Block:
         around.refresh()
         return around.in_doubt or any(x.doubted_since(self._began_at) for x in blocks_of(around))
 
-    def _take_back_cancellations(self, host: Member) -> bool:
-        """Returns whether this block alone has cancelled the host."""
+    def _take_back_cancellations(self, host: Member, own_doubt: bool) -> bool:
+        """Returns whether doubt alone has cancelled the host, or the work that it awaited."""
         if (host.scope and host.scope.in_doubt) or not (task := host.task()):
             return False  # The cancellation goes on to an outer block.
-        by_us = host.cancels > 0 or self._refused_a_step
+        by_us = host.cancels > 0 or own_doubt
         host.uncancel()
         return by_us and task.cancelling() <= self._cancels_before
 

@@ -73,9 +73,16 @@ class Job:
         try:
             if not any(map(self._is_stopped_by, self._blocks)):  # The loop may be stalled.
                 return func(*args)
-            self._blocks[0].loop.call_soon_threadsafe(self._cancel)  # It precedes the result.
+            self._blocks[0].loop.call_soon_threadsafe(self._refuse)  # It precedes the result.
         finally:
             self._end()
+
+    def _refuse(self) -> None:
+        """The pool may see a doubt first. The blocks must know of it before the job's waiter."""
+        for block in self._blocks:
+            if block.doubted_since(self._submitted_at):
+                block.wake()
+        self._cancel()
 
     def _cancel(self) -> None:
         if self._future:

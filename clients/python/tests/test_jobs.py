@@ -71,3 +71,46 @@ def test_a_block_that_released_in_doubt_may_await_its_cancelled_job(
 
     pool.submit((busy := Future[None]()).result, 60)
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("shielded", [False, True])
+@pytest.mark.parametrize("when", ["safe", "unsafe", "clean-up", "late-clean-up"])
+def test_a_job_that_is_submitted_in_doubt_has_as_long_as_its_task(
+    name: str, pool: ThreadPoolExecutor, when: str, shielded: bool
+) -> None:
+    async def story() -> None:
+        async with doubted_block(name) as lease:
+            if when == "late-clean-up":
+                lease._ttl = 0  # That leaves no time to wind down.
+            believe_until(lease, now() + (LONG / 8 if when == "safe" else 0))
+            if "clean-up" in when:
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.sleep(LONG)
+            job = asyncio.get_running_loop().run_in_executor(pool, began.append, 1)
+            pool.submit(int).result()  # The thread is quicker than the `shield`.
+            if shielded:
+                asyncio.shield(job)
+        await asyncio.wait([job])
+        assert job.cancelled() != bool(began)
+
+    began: list[int] = []
+    asyncio.run(story())
+    assert bool(began) == (shielded or when in ("safe", "clean-up"))
+
+
+def test_a_job_that_is_no_clean_up_does_not_begin_after_safe_until(
+    name: str, pool: ThreadPoolExecutor
+) -> None:
+    async def story() -> None:
+        async with doubted_block(name) as lease:
+            believe_until(lease, now() + LONG / 8)
+            job = asyncio.get_running_loop().run_in_executor(pool, began.append, 1)
+            believe_until(lease, now())
+            busy.set_result(None)
+            pool.submit(int).result()
+            await job
+
+    began, busy = list[int](), Future[None]()
+    pool.submit(busy.result, 60)
+    asyncio.run(story())
+    assert not began

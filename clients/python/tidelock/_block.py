@@ -111,6 +111,11 @@ class Block:
     def given_up(self) -> bool:
         return self._lease._handed_over
 
+    @property
+    def safe_until(self) -> float:
+        """For any thread. `over` is read last, as in `doubted_since`."""
+        return max(self._lease.safe_until, math.inf if self.over else -math.inf)
+
     # Doubt.
 
     def doubted_since(self, moment: float) -> bool:

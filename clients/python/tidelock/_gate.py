@@ -333,4 +333,14 @@ class Gate:
     ) -> asyncio.Future[Any]:
         if not (blocks := [each for each in blocks_of(self._own_birthplace()) if not each.over]):
             return self._run_in_executor(executor, func, *args)
-        return Job(blocks, self.caller()).submit(self._run_in_executor, executor, func, *args)
+        if not (job := Job(blocks, self.caller())).is_stopped():
+            return job.submit(self._run_in_executor, executor, func, *args)
+
+        # It is too late for this job, unless its caller is about to shield it. So the job waits in
+        # a task, which the gate lets begin only in that case.
+        async def submit() -> Any:
+            late = Job(blocks, self.caller())
+            return await late.submit(self._run_in_executor, executor, func, *args)
+
+        job.wake_blocks()
+        return asyncio.Task(submit(), loop=self.loop)

@@ -23,7 +23,8 @@ class Job:
     def __init__(self, blocks: list["Block"], creator: Member | None) -> None:
         self._blocks, self._creator, self._submitted_at = blocks, creator, now()
         self._creators_own = set(creator.entered if creator else ())
-        self._cleans_up = any(block.doubted_since(self._submitted_at) for block in blocks)
+        self._follows_doubt = any(block.doubted_since(self._submitted_at) for block in blocks)
+        self._cleans_up = bool(creator and creator.told)
         # Whoever claims the job first either runs it or cancels it.
         unclaimed = threading.Lock()
         self._claim: Callable[[], bool] = lambda: unclaimed.acquire(blocking=False)
@@ -54,13 +55,22 @@ class Job:
         if self._is_stopped_by(block) and self._claim():
             self._cancel()
 
+    def is_stopped(self) -> bool:
+        return any(map(self._is_stopped_by, self._blocks))
+
+    def wake_blocks(self) -> None:
+        """A job may see a doubt first. Its blocks must know of it before the job's waiter does."""
+        for block in self._blocks:
+            if block.doubted_since(self._submitted_at):
+                block.wake()
+
     def _is_stopped_by(self, block: "Block") -> bool:
-        """For any thread. A job that is submitted after the doubt has until the block's limit."""
+        """For any thread. A job that is submitted in doubt has as long as its task had then."""
         # A `shield` leaves no trace once its caller has been cancelled.
         if is_shielded(self._future):
             self._shielded = True
-        if self._cleans_up:
-            is_due = self._submitted_at < block.limit <= now()
+        if self._follows_doubt:
+            is_due = now() >= (block.limit if self._cleans_up else block.safe_until)
         else:
             is_due = block.doubted_since(self._submitted_at)
         if self._shielded or not is_due:
@@ -71,17 +81,14 @@ class Job:
         if not self._claim():
             return None
         try:
-            if not any(map(self._is_stopped_by, self._blocks)):  # The loop may be stalled.
+            if not self.is_stopped():  # The loop may be stalled.
                 return func(*args)
             self._blocks[0].loop.call_soon_threadsafe(self._refuse)  # It precedes the result.
         finally:
             self._end()
 
     def _refuse(self) -> None:
-        """The pool may see a doubt first. The blocks must know of it before the job's waiter."""
-        for block in self._blocks:
-            if block.doubted_since(self._submitted_at):
-                block.wake()
+        self.wake_blocks()
         self._cancel()
 
     def _cancel(self) -> None:

@@ -114,3 +114,36 @@ def test_a_job_that_is_no_clean_up_does_not_begin_after_safe_until(
     pool.submit(busy.result, 60)
     asyncio.run(story())
     assert not began
+
+
+NEEDS_THE_LOOP = pytest.mark.xfail(
+    raises=AssertionError, reason="only the event loop tells a pool of processes of a doubt"
+)
+
+
+@pytest.mark.parametrize(
+    "how", ["left", "awaited", "shielded", pytest.param("stalled-loop", marks=NEEDS_THE_LOOP)]
+)
+def test_doubt_stops_a_call_that_a_pool_of_processes_has_fetched(
+    name: str, tmp_path: Path, how: str
+) -> None:
+    async def story() -> None:
+        async with doubted_block(name) as lease:
+            job = asyncio.get_running_loop().run_in_executor(processes, began.write_text, "yes")
+            eventually(lambda: all(x.future.running() for x in calls.values()))
+            believe_until(lease, now())
+            if how == "stalled-loop":
+                go_on.touch()
+                processes.submit(int).result()
+            elif how != "left":
+                await (asyncio.shield(job) if how == "shielded" else job)
+        go_on.touch()
+        await asyncio.wait([job])
+        assert job.result() == 3 if how == "shielded" else job.cancelled()
+
+    began, go_on = tmp_path / "began", tmp_path / "go-on"
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as processes:
+        calls = processes._pending_work_items
+        processes.submit(eventually, go_on.exists)
+        asyncio.run(story())
+    assert began.exists() == (how == "shielded")

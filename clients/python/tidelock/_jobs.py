@@ -1,13 +1,15 @@
 """The executor jobs of `async with` blocks. Doubt cancels those that have not begun."""
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import Callable
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
 from ._introspection import is_shielded
 from ._native import now
+from ._process_call import ProcessCall, was_withdrawn
 from ._scopes import Member
 
 if TYPE_CHECKING:
@@ -18,6 +20,7 @@ class Job:
     """It is in its blocks' `jobs` until it has ended, even if its future is cancelled."""
 
     _future: asyncio.Future[Any] | None = None
+    _process_call: ProcessCall | None = None
     _shielded = False
 
     def __init__(self, blocks: list["Block"], creator: Member | None) -> None:
@@ -42,7 +45,12 @@ class Job:
             if executor is None or type(executor) is ThreadPoolExecutor:
                 self._future = run_in_executor(executor, self._run, func, *args)
             else:  # Another kind may pickle what it runs.
-                (submitted := executor.submit(func, *args)).add_done_callback(self._end)
+                if isinstance(executor, ProcessPoolExecutor):
+                    self._process_call = ProcessCall(executor, func, *args)
+                    (submitted := self._process_call.future).add_done_callback(self._on_answer)
+                else:
+                    submitted = executor.submit(func, *args)
+                submitted.add_done_callback(self._end)
                 self._claim = submitted.cancel
                 self._future = asyncio.wrap_future(submitted, loop=self._blocks[0].loop)
         except BaseException:
@@ -52,8 +60,12 @@ class Job:
         return self._future
 
     def stop_for(self, block: "Block") -> None:
-        if self._is_stopped_by(block) and self._claim():
+        if not self._is_stopped_by(block):
+            return
+        if self._claim():
             self._cancel()
+        elif self._process_call:
+            self._process_call.withdraw()
 
     def is_stopped(self) -> bool:
         return any(map(self._is_stopped_by, self._blocks))
@@ -86,6 +98,11 @@ class Job:
             self._blocks[0].loop.call_soon_threadsafe(self._refuse)  # It precedes the result.
         finally:
             self._end()
+
+    def _on_answer(self, submitted: Future[Any]) -> None:
+        if was_withdrawn(submitted):
+            with contextlib.suppress(RuntimeError):  # The loop may have closed.
+                self._blocks[0].loop.call_soon_threadsafe(self._refuse)  # It precedes the error.
 
     def _refuse(self) -> None:
         self.wake_blocks()

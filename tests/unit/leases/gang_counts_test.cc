@@ -1,0 +1,44 @@
+// J4: a gang counts against each limit exactly once.
+#include "support/known_issue.h"
+#include "unit/leases/gangs.h"
+
+namespace tidelock::leases {
+namespace {
+
+using GangCounts = Gangs;
+
+TEST_F(GangCounts, OneThatMayNotWaitTakesNoRoomFromWaiters) {
+  User small = user_with({{{Right::kHold, ""}}, {.waiters = 10}});
+  bob.hold("printer");
+  Job job(small, "job", machines(10));
+  job.ask(0ms);
+  const Result wait = small.write(Acquire{"printer", small.new_secret(), {1s}, 1min});
+  ASSERT_EQ(stage(job), kHeld);
+  KNOWN_ISSUE(is<Queued>(wait));
+}
+
+TEST_F(GangCounts, LoneWaitersCannotUseTheRoomOfOneThatIsJoining) {
+  User small = user_with({{{Right::kHold, ""}}, {.waiters = 10}});
+  bob.hold("printer");
+  bob.hold("m/0");
+  Job job(small, "job", machines(10));
+  ASSERT_EQ(as<GangState>(job.begin(1h)).stage, kFilling);
+  small.write(Acquire{"printer", small.new_secret(), {1s}, 1min});
+  job.ask();
+  ASSERT_EQ(stage(job), kWaiting);
+  KNOWN_ISSUE(service.machine.census().waiters <= 10);
+}
+
+TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
+  service.machine.configure(first_config(support::with_long_leases({.max_leases = 4000})));
+  User heir = user_with({{{Right::kHold, ""}}});
+  Job job(ada, "job", machines(3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
+  ASSERT_TRUE(is<Granted>(bob.try_acquire("before")));
+  ASSERT_TRUE(is<Adopted>(heir.write(Adopt{job.lease, heir.new_secret()})));
+  KNOWN_ISSUE(is<Granted>(bob.try_acquire("after")));
+}
+
+}  // namespace
+}  // namespace tidelock::leases

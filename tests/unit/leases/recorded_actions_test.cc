@@ -1,0 +1,60 @@
+// H1 and H2: the record has each of an operator's actions, whole, and with its true actor.
+#include "support/known_issue.h"
+#include "unit/leases/version_2.h"
+
+namespace tidelock::leases {
+namespace {
+
+class RecordedActions : public Version2Story {
+ protected:
+  Result add(const Bytes& name, const Policy& policy) {
+    return ada.write(Administer{name, Administer::Add{policy, fresh_serial(1, 1)}});
+  }
+  std::optional<Action> action_on(const Bytes& subject) {
+    for (std::uint64_t after = 0;;) {
+      const auto page = as<Actions>(service.send(ListActions{after}));
+      const auto found = std::ranges::find(page.actions, subject, &Action::subject);
+      if (found != page.actions.end()) return *found;
+      if (!page.more) return std::nullopt;
+      after = page.actions.back().number;
+    }
+  }
+  Bytes shown_as(nopaxos::Credential key, const Bytes& name) {
+    User(service, key).hold(name);
+    return as<Inspected>(service.send(Inspect{{name}})).holders.at(0).principal;
+  }
+};
+
+TEST_F(RecordedActions, NoPrincipalPassesForTheClusterKey) {
+  const Bytes cluster_key = shown_as(kOperator, "a");
+  ASSERT_EQ(cluster_key, "operator");
+  const Result added = add(cluster_key, {{{Right::kHold, ""}}});
+  KNOWN_ISSUE(is<Failed>(added) || shown_as(as<Principal>(added).credential, "b") != cluster_key);
+}
+
+TEST_F(RecordedActions, RevocationsThatChangeNothingPushNoneOut) {
+  User team(service, as<Principal>(add("team", {{{Right::kAdmin, "team/"}}})).credential);
+  bob.hold("team/pool", {1min, 2});
+  cat.hold("team/pool", {1min, 2});
+  ASSERT_EQ(as<Revoked>(team.write(Revoke{"team/pool"})).holders, 2);
+  ASSERT_TRUE(action_on("team"));
+  for (std::size_t i = 0; i < kMaxActions; ++i) {
+    ASSERT_TRUE(is<Revoked>(team.write(Revoke{"team/pool"})));
+  }
+  KNOWN_ISSUE(action_on("team").has_value());
+}
+
+TEST_F(RecordedActions, ShowAnAdminRightAfterManyLongPrefixes) {
+  Policy policy{.quota = kUsualQuota};
+  for (const char letter : ByteView("abcdefgh")) {
+    policy.permits.push_back({Right::kHold, Bytes(61, letter)});
+  }
+  policy.permits.push_back({Right::kAdmin, ""});
+  ASSERT_TRUE(is<Principal>(add("runners", policy)));
+  const Bytes detail = action_on("runners").value().detail;
+  ASSERT_THAT(detail, HasSubstr("hold=aaa"));
+  KNOWN_ISSUE(detail.find("admin=*") != Bytes::npos);
+}
+
+}  // namespace
+}  // namespace tidelock::leases

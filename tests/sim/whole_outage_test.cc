@@ -1,0 +1,85 @@
+// What a cluster owes its users when it comes back from an outage of the whole service.
+#include "sim/holders.h"
+#include "support/known_issue.h"
+
+namespace tidelock::sim {
+namespace {
+
+TEST(WholeOutage, UsesUpNoGrace) {
+  const auto old_key_works_after = [](Duration outage) {
+    Cluster cluster;
+    ClientHost& runner = cluster.add_client({.retry_for = 1h});
+    runner.use_key(add_principal(cluster, {}));
+    ClientHost& admin = cluster.add_client();
+    admin.use_key(leases::kOperator);
+    const leases::Administer::Rotate rotate{.grace = 5s};
+    EXPECT_TRUE(
+        cluster.await(admin.write(leases::Administer{"runners", rotate}))->as<leases::Principal>());
+    for (ReplicaHost& replica : cluster.replicas()) replica.pause();
+    cluster.run_for(outage);
+    for (ReplicaHost& replica : cluster.replicas()) replica.resume();
+    cluster.run_for(3s);
+    return cluster.await(runner.read(leases::Get{"printer"}))->as<leases::Lease>() != nullptr;
+  };
+  ASSERT_TRUE(old_key_works_after(0s));
+  KNOWN_ISSUE(old_key_works_after(4s));
+}
+
+TEST(WholeOutage, TheMajorityThatStoppedFirstResumesAfterASlowShutdown) {
+  const auto resumes_after = [](auto stop) {
+    Cluster cluster;
+    EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+    for (ReplicaHost& replica : cluster.replicas()) {
+      stop(replica);
+      cluster.run_for(1s);
+      EXPECT_FALSE(replica.up());
+    }
+    for (const int index : {0, 1, 2}) cluster.replicas()[index].start();
+    const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("scanner", {.ttl = 1h});
+    cluster.run_for(15s);
+    return call->granted();
+  };
+  const auto stop_cleanly = [](ReplicaHost& replica) {
+    replica.hand_over();
+    replica.stop_cleanly();
+  };
+  ASSERT_TRUE(resumes_after([](ReplicaHost& replica) { replica.crash(); }));
+  KNOWN_ISSUE(resumes_after(stop_cleanly));
+}
+
+// Every server dies when 100 leases have 350 ms left, and their holders ask to renew during the
+// outage. Only the first `prompt` proxies start again.
+std::ptrdiff_t late_renewals_lost(std::size_t prompt) {
+  Cluster cluster({.proxies = 8});
+  cluster.run_for(10s);
+  std::vector<std::pair<ClientHost*, CallPtr>> holders;
+  for (int i = 0; i < 100; ++i) {
+    ClientHost& host = cluster.add_client({.retry_for = 1h});
+    holders.emplace_back(&host, host.acquire(fmt::format("job/{}", i), {.ttl = 3s}));
+  }
+  cluster.run_for(3s - 350ms);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (ReplicaHost& replica : cluster.replicas()) replica.crash();
+  std::vector<CallPtr> renewals;
+  for (const auto& [host, call] : holders) {
+    renewals.push_back(host->renew(call->holding()));
+    cluster.run_for(20ms);
+  }
+  cluster.run_for(5s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.start();
+  cluster.run_for(1s);
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  for (std::size_t i = 0; i < prompt; ++i) cluster.proxies()[i].start();
+  return std::ranges::count_if(renewals, [&](const CallPtr& renewal) {
+    return cluster.await(renewal)->as<leases::Renewed>() == nullptr;
+  });
+}
+
+TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughHalfOfTheProxiesStayDown) {
+  ASSERT_EQ(late_renewals_lost(8), 0);
+  KNOWN_ISSUE(late_renewals_lost(4) == 0);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

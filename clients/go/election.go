@@ -20,7 +20,7 @@ type Observation struct {
 	client   *Client
 	name     string
 	readAt   time.Time
-	reported *Token // Nil at first, and zero for nobody.
+	reported *Holder // Nil at first, and zero for nobody.
 }
 
 // Observe follows an election.
@@ -28,8 +28,8 @@ func (c *Client) Observe(name string) *Observation {
 	return &Observation{Interval: 100 * time.Millisecond, client: c, name: name}
 }
 
-// Next gives the leader, or nil for nobody: at once the first time, and then when that changes. It never
-// goes back to an earlier leader, but may miss a short term. After ErrNotExecuted, call it again.
+// Next gives the leader, or nil for nobody: at once the first time, and then when it or its value changes.
+// It never goes back to an earlier leader, but may miss a short term. After ErrNotExecuted, call it again.
 func (o *Observation) Next(ctx context.Context) (*Holder, error) {
 	for nap(time.Until(o.readAt), o.client.open.Done(), ctx.Done()) {
 		if o.client.open.Err() != nil {
@@ -40,12 +40,12 @@ func (o *Observation) Next(ctx context.Context) (*Holder, error) {
 			return nil, err
 		}
 		var leader *Holder
-		var token Token
+		var seen Holder
 		if len(info.Holders) > 0 && info.Holders[0].Limit == 1 && !info.Holders[0].InTransfer {
-			leader, token = &info.Holders[0], info.Holders[0].Token
+			leader, seen = &info.Holders[0], info.Holders[0]
 		}
-		if o.reported == nil || *o.reported != token {
-			o.reported = &token
+		if o.reported == nil || o.reported.Token != seen.Token || o.reported.Value != seen.Value {
+			o.reported = &seen
 			return leader, nil
 		}
 	}

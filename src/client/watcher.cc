@@ -13,8 +13,9 @@ bool take_in(Bookmark& bookmark, const Reply& reply) {
   bookmark.read_at = reply.ended + bookmark.interval;
   if (const auto* lease = reply.as<leases::Lease>()) {
     const leases::Holder* leader = leader_of(*lease);
-    const leases::Token token = leader != nullptr ? leader->token : leases::Token{};
-    return std::exchange(bookmark.leader, token) != token;
+    std::pair<leases::Token, Bytes> seen;
+    if (leader != nullptr) seen = {leader->token, leader->value};
+    return std::exchange(bookmark.leader, seen) != seen;
   }
   return true;
 }

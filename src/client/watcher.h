@@ -3,6 +3,7 @@
 
 #include <list>
 #include <memory>
+#include <utility>
 
 #include "client/client.h"
 
@@ -13,10 +14,11 @@ namespace tidelock::client {
 
 // What someone follows, and how far they have got.
 struct Bookmark {
-  leases::Request request;              // The Get of an election.
-  Duration interval{};                  // Between reads.
-  std::optional<leases::Token> leader;  // The last that was reported: zero if nobody led.
-  Instant read_at = Instant::min();     // The earliest time for the next read.
+  leases::Request request;  // The Get of an election.
+  Duration interval{};      // Between reads.
+  // The token and the value that were last reported. The token is zero if nobody led.
+  std::optional<std::pair<leases::Token, Bytes>> leader;
+  Instant read_at = Instant::min();  // The earliest time for the next read.
   bool in_use = false;
 };
 

@@ -89,10 +89,11 @@ struct Observe : Following {
     Client client = access.connect(options);
     Result<Observation> observation = client.observe(subject, how.interval).wait();
     if (!observation) return report(options, observation.failure());
-    std::optional<Token> shown;
+    std::optional<std::pair<Token, std::string>> shown;
     return follow(options, observation.value(), [&](const std::optional<Holder>& leader) {
       const Token token = leader ? leader->token : 0;
-      if (std::exchange(shown, token) == token) return;
+      const std::pair<Token, std::string> seen{token, leader ? leader->value : ""};
+      if (std::exchange(shown, seen) == seen) return;
       Json line{{"name", subject}, {"has_leader", leader.has_value()}};
       if (leader) line.update({{"token", token}, {"value", leader->value}});
       print(options, line);

@@ -56,9 +56,9 @@ bool Streams::on_pull(const nopaxos::Caller& caller, const Account& account,
   }
   if (draining_ || account.id == kStrangers || !uplink_.in_service(now)) return true;
 
-  // Each piece counts as one unit of the connection's rate. Calls keep half of its burst.
+  // Each piece counts as one unit of the connection's rate.
   const std::uint32_t rate = std::max(account.connection_rate, 1U);
-  if (const Duration over = connection_bucket.full_at - now - 250ms; over > 0s) {
+  if (const Duration over = shares_.wait(caller.connection, connection_bucket, now); over > 0s) {
     send(caller.connection, {.id = pull->id, .wait = std::chrono::ceil<Millis>(over)});
     return true;
   }
@@ -67,7 +67,9 @@ bool Streams::on_pull(const nopaxos::Caller& caller, const Account& account,
   const bool follows = range->subject == leases::Subject::kChanges && !range->after.empty();
   const bool watches = follows && range->until.empty();
   const std::uint32_t unpaid = watcher != nullptr ? std::exchange(watcher->unpaid, 0) : 0;
-  connection_bucket.charge(rate, now, unpaid + (watches ? 1 : pull->pieces));
+  const std::uint32_t cost = unpaid + (watches ? 1 : pull->pieces);
+  connection_bucket.charge(rate, now, cost);
+  shares_.charge(caller.connection, rate, cost, now);
 
   if (watcher != nullptr &&
       (watcher->credential != caller.credential || watcher->topic->prefix != range->prefix)) {

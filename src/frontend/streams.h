@@ -12,6 +12,7 @@
 #include "frontend/backfill.h"
 #include "frontend/change_feed.h"
 #include "frontend/flow.h"
+#include "frontend/pull_shares.h"
 #include "frontend/stats.h"
 #include "frontend/uplink.h"
 
@@ -113,6 +114,7 @@ class Streams {
   nopaxos::StreamId own_stream_;  // Random, so that no answer to an earlier process is taken.
   bool draining_ = false;
   RateLimit refusals_;
+  PullShares shares_;
 
   ChangeFeed feed_;
   Backfill backfill_;

@@ -32,6 +32,17 @@ Only the goroutines that compute are sure to run, so they must ask the lease's o
 **Cause.** A renewal passes through the goroutines that renew, send and receive, and can wait for the whole queue at each.
 
 **What was tried.** A read deadline of 5 ms, so that a timer wakes the receiver, and timers that did the sender's work every 25 ms. The lease still expired in 3 runs of 3.
-Presumably the network poller puts the receiver in the global queue as soon as an answer comes, and no timer takes it out. A process of its own for renewals, as [in Python](busy-python.md), was not tried.
+Presumably the network poller puts the receiver in the global queue as soon as an answer comes, and no timer takes it out.
+
+A second attempt had each timer's callback read the socket itself, without blocking, so that no renewal needs the receiver. With 300 goroutines on one core of a busy machine:
+
+| who reads and renews | watched for | leases that lapsed |
+|---|---|---|
+| the loop's one timer | 5 s | 8 of 9, after 3 to 4 s |
+| also independent timers, 70 ms apart | 5 s | 6 of 9, after about 5 s |
+| the same, 15 ms apart, and only if the loop's mutex is free | 12 s | 5 of 6, most after 6 to 7 s |
+
+That delays the lapse and does not prevent it, so it was dropped. Presumably one preemption while the mutex is held stops every other timer for a whole turn of the queue.
+A process of its own for renewals, as [in Python](busy-python.md), was not tried.
 
 **Test.** `TestALeaseStaysSafeBesideACrowd`, which is expected to fail.

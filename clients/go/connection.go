@@ -61,6 +61,7 @@ func dial(config Config) (*connection, error) {
 	}
 	frontends := newFrontendList(knownFrontends{}, uint64(randomOpaque()))
 	frontends.zone = config.zone()
+	frontends.inherited = learnedBySiblings(config)
 	c.dispatcher = newDispatcher(config.Replicas, frontends, c.sendDatagram, c.onNotice)
 	c.dispatcher.isNewcomer = true
 	return c, nil
@@ -71,9 +72,11 @@ func (c *connection) open() {
 	c.followKey()
 	c.resolver.start(c.closed, func(known knownFrontends) { c.do(func() { c.dispatcher.setKnown(known) }) })
 	go c.keepReceiving(c.socket)
+	openConnections.Store(c, nil)
 }
 
 func (c *connection) close() {
+	openConnections.Delete(c)
 	close(c.closed)
 	c.stopped = true
 	c.stopProbing()

@@ -48,6 +48,8 @@ type dispatcher struct {
 	silentUntil        Instant            // A frontend has given our handshake an appointment.
 	isNewcomer         bool               // It has never been welcomed.
 	urgentCalls        int
+	checkInAt          Instant // Rule 7.
+	checkIns           int     // Unanswered ones, in this lap.
 
 	origin      Instant // Of our timestamps; never until the first datagram.
 	latestEcho  Instant
@@ -181,7 +183,7 @@ func (d *dispatcher) setKnown(known knownFrontends) {
 
 // receive takes the plaintext of a datagram. Its source address is only a hint.
 func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) {
-	echo, newest, routed, proven := never, false, false, false
+	echo, newest, routed, unaskedRoute, proven := never, false, false, false, false
 	for _, message := range decodeEach[toClient](messages) {
 		switch message := message.(type) {
 		case advice:
@@ -194,6 +196,7 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 			d.crowded = d.crowded || newest
 		case route:
 			routed = newest && d.frontends.follow(message) // Rule 7.
+			unaskedRoute = len(d.calls) == 0
 		case fallbacks:
 			if routed {
 				d.frontends.setFallbacks(message)
@@ -215,6 +218,9 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 				d.onAnswer(message)
 			}
 		}
+	}
+	if newest {
+		d.planCheckIn(unaskedRoute, now)
 	}
 }
 

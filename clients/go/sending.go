@@ -61,7 +61,7 @@ func (c *connection) sendDue() Instant {
 	if d := c.dispatcher; len(d.calls) > 0 && d.calls[0].id > d.lastSent && d.searchingSince == never {
 		d.startOver()
 	}
-	return c.dispatcher.advance(c.now)
+	return least(c.dispatcher.advance(c.now), c.dispatcher.checkIn(c.now))
 }
 
 // Each call has its own chance of a welcome, in case the key file has been put right.

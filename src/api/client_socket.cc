@@ -21,6 +21,7 @@ ClientSocket::ClientSocket(const config::Config& config, const Sources& sources,
       zone_(config.client_zone),
       resolver_(frontend_names(config),
                 {.wake = [&waker] { waker.wake(); }, .look_up = sources.look_up}),
+      learned_(LearnedFrontends::of(config)),
       destinations_(resolver_.all_addresses()),
       socket_(net::wildcard_for(destinations_)) {
   std::ignore = socket_.enlarge_buffers(kSocketBuffers);
@@ -76,13 +77,17 @@ void ClientSocket::on_datagram(bool has_messages) {
 }
 
 client::KnownFrontends ClientSocket::frontends() const {
-  client::KnownFrontends known{.zone = zone_};
+  client::KnownFrontends known{.zone = zone_, .learned = learned_->all()};
   for (std::size_t name = 0; name < resolver_.names().size(); ++name) {
     for (const net::Address& address : resolver_.addresses(name)) {
       (name < proxies_ ? known.proxies : known.sequencers).push_back(config::endpoint_of(address));
     }
   }
   return known;
+}
+
+void ClientSocket::share_news(client::FrontendList& list) const {
+  if (std::optional news = list.take_news()) learned_->set_from_cluster(std::move(*news));
 }
 
 std::string ClientSocket::describe() const {

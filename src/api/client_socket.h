@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "api/learned_frontends.h"
 #include "api/setup.h"
 #include "client/frontend_list.h"
 #include "config/config.h"
@@ -34,6 +35,8 @@ class ClientSocket {
   [[nodiscard]] const net::UdpSocket& socket() const { return socket_; }
   // Every address of every name. It is empty until one of them has resolved.
   [[nodiscard]] client::KnownFrontends frontends() const;
+  // Passes on what a client has learned to the clients that this process makes later.
+  void share_news(client::FrontendList& list) const;
   [[nodiscard]] std::string describe() const;  // The names, and why any does not resolve.
 
  private:
@@ -45,6 +48,7 @@ class ClientSocket {
   std::size_t proxies_;  // The resolver has their names first, and then the sequencers'.
   std::string zone_;
   net::Resolver resolver_;
+  std::shared_ptr<LearnedFrontends> learned_;
   std::vector<net::Address> destinations_;
   net::UdpSocket socket_;
 

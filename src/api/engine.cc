@@ -163,6 +163,7 @@ Instant Engine::step() {
       socket_.on_datagram(
           connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now));
     }
+    socket_.share_news(connection_.connection().frontends());
     waker_.clear();  // Before looking for any of the news that it announces.
     if (key_file_ && key_file_->poll() && key_file_->key() != connection_.channel().key()) {
       connection_.rekey(key_file_->key());

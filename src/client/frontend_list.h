@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -14,6 +15,7 @@ struct KnownFrontends {
   std::vector<nopaxos::Endpoint> proxies;
   std::vector<nopaxos::Endpoint> sequencers;  // A fallback, if there are proxies.
   Bytes zone{};                               // The client's own, whose frontends it prefers.
+  std::vector<nopaxos::Endpoint> learned{};   // By other clients of this process. They come last.
 
   friend bool operator==(const KnownFrontends&, const KnownFrontends&) = default;
 };
@@ -37,11 +39,14 @@ class FrontendList {
   void set_fallbacks(nopaxos::Fallbacks fallbacks);  // Those that came with the followed Route.
   void move_on(Instant now);
   void stay_with(const nopaxos::Endpoint& frontend);  // If it is on the list.
+  // The frontends that the cluster named, if a Route has been followed since the last call.
+  [[nodiscard]] std::optional<std::vector<nopaxos::Endpoint>> take_news();
 
   [[nodiscard]] bool empty() const { return order_.empty(); }
   [[nodiscard]] bool has_route() const { return !route_.frontends.empty(); }
   [[nodiscard]] const nopaxos::Endpoint& current() const { return current_; }
   [[nodiscard]] const std::vector<nopaxos::Endpoint>& all() const { return order_; }
+  [[nodiscard]] nopaxos::RouteDigest learned_digest() const { return route_.digest; }
   [[nodiscard]] nopaxos::RouteDigest route_digest(Instant now) const {
     const bool outside = position_ >= route_.frontends.size();
     const Duration stay = outside ? kReturnFromOutsideAfter : kReturnAfter;
@@ -56,6 +61,7 @@ class FrontendList {
 
   nopaxos::Endpoint current_;  // A copy, since every send reads it.
   Instant moved_at_ = kNever;  // Since the last Route.
+  bool has_news_ = false;
   nopaxos::Route route_;
   KnownFrontends known_;
   nopaxos::Fallbacks fallbacks_;

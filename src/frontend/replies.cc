@@ -104,9 +104,7 @@ void Replies::send(Buffer& buffer) {
   if (buffer.messages.empty()) return;
   datagram_.clear();
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
-    const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival->at, 0ns));
-    wire::put(datagram_, ToClient(Advice{arrival->preamble.timestamp + held, wait_}));
-    if (crowded_ && !arrival->old_client) wire::put(datagram_, ToClient(Crowded{}));
+    add_advice(*arrival);
     const std::size_t advice_size = datagram_.size();
     add_route(buffer.connection, *arrival);
     if (datagram_.size() + buffer.messages.size() > wire::kMaxMessage) {
@@ -118,6 +116,19 @@ void Replies::send(Buffer& buffer) {
   outlet_.to_client(buffer.connection, datagram_);
   buffer.messages.clear();
   buffer.certified = 0;
+}
+
+void Replies::advise(ConnectionId connection, const Arrival& arrival) {
+  datagram_.clear();
+  add_advice(arrival);
+  add_route(connection, arrival);
+  outlet_.to_client(connection, datagram_);
+}
+
+void Replies::add_advice(const Arrival& arrival) {
+  const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival.at, 0ns));
+  wire::put(datagram_, ToClient(Advice{arrival.preamble.timestamp + held, wait_}));
+  if (crowded_ && !arrival.old_client) wire::put(datagram_, ToClient(Crowded{}));
 }
 
 // Rendezvous hashing: every frontend gives a connection the same route, and a frontend that comes

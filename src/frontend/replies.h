@@ -31,6 +31,8 @@ class Replies {
   void notify(nopaxos::ConnectionId connection, ByteView notice);
   void defer(const CallKey& key, const Arrival& arrival, nopaxos::Deferral::Reason reason,
              Duration delay);
+  // Sends an Advice at once, and a Route if the Preamble had another digest.
+  void advise(nopaxos::ConnectionId connection, const Arrival& arrival);
   void flush();
 
  private:
@@ -45,6 +47,7 @@ class Replies {
   [[nodiscard]] Buffer& buffer_for(nopaxos::ConnectionId connection, std::size_t room);
   [[nodiscard]] ByteView certified() const { return ByteView(proof_).substr(members_size_); }
   void send(Buffer& buffer);
+  void add_advice(const Arrival& arrival);
   void add_route(nopaxos::ConnectionId connection, const Arrival& arrival);
 
   Outlet& outlet_;

@@ -83,6 +83,7 @@ std::size_t PooledClient::rank(Instant now) const {
 
 void PooledClient::receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now) {
   sealed_.receive(from, datagram, now);
+  shared_.socket.share_news(connection().frontends());
   if (is_connected()) party_.leave_group();
   due_.set(now);
 }

@@ -28,6 +28,7 @@ class Reachability {
     const client::KnownFrontends known = socket.frontends();
     std::vector frontends = known.proxies;
     frontends.insert(frontends.end(), known.sequencers.begin(), known.sequencers.end());
+    frontends.insert(frontends.end(), known.learned.begin(), known.learned.end());
     const seal::Hello probe = seal::probe_with(id_);
     const std::size_t count = std::min(fan_out_, frontends.size());
     for (std::size_t i = 0; i < count; ++i) {

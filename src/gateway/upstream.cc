@@ -188,11 +188,17 @@ void Upstream::step() {
   });
 }
 
+// The latest pool stays, since only a connected client hears of new frontends.
 void Upstream::forget_unused_pools(Instant now) {
+  Instant latest = Instant::min();
+  for (const auto& [bearer, pool] : pools_) {
+    if (pool->clients.front().is_connected()) latest = std::max(latest, pool->used_at);
+  }
+  const Instant oldest_kept = std::min(latest, now - kPoolLasts);
   absl::erase_if(pools_, [&](const auto& entry) {
     const Pool& pool = *entry.second;
     return entry.second.use_count() == 1 &&
-           (!pool.clients.front().is_connected() || now - pool.used_at > kPoolLasts);
+           (!pool.clients.front().is_connected() || pool.used_at < oldest_kept);
   });
   sweeper_.set(now + kPoolSweepInterval);
 }

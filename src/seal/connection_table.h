@@ -38,6 +38,7 @@ struct Connection {
   ReplayWindow<256> window;
   Instant heard_at = Instant::min();
   RateLimit pace;
+  Instant clock_origin = kNever;  // When the client's timestamps were zero, if that is known.
 };
 
 // A cache of connections: all but the replay window can be derived again from a client's next
@@ -54,6 +55,7 @@ class ConnectionTable {
   void forget_keys(Epoch epoch);  // Their connections keep their replay windows.
 
   [[nodiscard]] std::size_t size() const { return connections_.size(); }
+  [[nodiscard]] const Connection& at(std::size_t position) const { return connections_[position]; }
   // Clients leave without a word, so this counts those heard in this period or the one before.
   [[nodiscard]] std::size_t recent(Instant now) const;
 

@@ -161,8 +161,9 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
-  return FromClient{caller,        plain,     connection->pace, header->epoch != keyring_.current,
-                    header->epoch, old_client};
+  return FromClient{
+      caller,        plain,      connection->pace,        header->epoch != keyring_.current,
+      header->epoch, old_client, connection->clock_origin};
 }
 
 std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {

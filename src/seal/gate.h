@@ -36,6 +36,7 @@ struct FromClient {
   bool old_key = false;  // It came under a cluster key other than the current one.
   Epoch epoch = 0;
   bool old_client = false;  // It speaks a version before kClientVersion.
+  Instant& clock_origin;    // Kept with the connection, like `pace`.
 };
 
 // A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
@@ -75,6 +76,7 @@ class Gate {
   // From now on, clients of a version before kClientVersion get a rejection that says so.
   void refuse_old_clients(bool refuses = true) { refuses_old_clients_ = refuses; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
+  [[nodiscard]] const Connection& connection(std::size_t index) const { return table_.at(index); }
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
 
  private:

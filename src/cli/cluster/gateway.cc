@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/cluster/daemon.h"
+#include "cli/cluster/frontend_follower.h"
 #include "cli/cluster/listen_flags.h"
 #include "cli/cluster/stop_signals.h"
 #include "cli/flags.h"
@@ -45,7 +46,11 @@ struct ServeGateway {
       gateway::Gateway gateway(config, listen.resolve(config), settings);
       server::log::info("listening",
                         {{"url", gateway.url()}, {"max_connections", gateway.max_connections()}});
-      while (!stop.arrive_within(1s)) reload_certificate_of(gateway);
+      FrontendFollower frontends(options.config_file, config);
+      while (!stop.arrive_within(1s)) {
+        reload_certificate_of(gateway);
+        frontends.poll();
+      }
       gateway.drain(2 * timeout + 1s);  // By then every call has been retried and resolved.
     });
   }

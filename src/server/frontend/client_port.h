@@ -8,6 +8,7 @@
 #include "net/outbox.h"
 #include "seal/gate.h"
 #include "seal/key_follower.h"
+#include "server/frontend/farewell.h"
 #include "server/frontend/send_policy.h"
 #include "server/frontend/zone_resolver.h"
 #include "server/intake.h"
@@ -36,6 +37,13 @@ class ClientPort final : frontend::Outlet {
   void flush();  // Sends the replies.
   [[nodiscard]] Instant deadline() const;
 
+  // Takes the frontend out of service, and tells every connection of the other frontends.
+  void leave() {
+    frontend_.drain();
+    farewell_.begin();
+  }
+  [[nodiscard]] bool has_told_everyone() const { return farewell_.is_over(); }
+
   [[nodiscard]] const Drops& drops() const { return drops_; }
   [[nodiscard]] FrontendReport report() const;
   [[nodiscard]] Instant old_key_used_at() const { return old_key_used_at_; }
@@ -52,6 +60,8 @@ class ClientPort final : frontend::Outlet {
   void shed_if_filling();
   void prefetch_for(std::span<const net::Datagram> datagrams) const;
   void on_datagram(const net::Datagram& datagram, Instant now);
+  void on_messages(const seal::FromClient& client, const net::Address& source, Instant now);
+  void send_route(const seal::Connection& connection);
   void send(const net::Datagram& datagram);
   void to_client(nopaxos::ConnectionId connection, ByteView messages) override;
   void to_sequencer(std::uint8_t sequencer, const nopaxos::Upstream& message) override;
@@ -70,6 +80,7 @@ class ClientPort final : frontend::Outlet {
   seal::WordHash secret_hash_;
   frontend::Frontend frontend_;
   seal::Gate gate_;
+  Farewell farewell_;
 
   Instant now_;
   // By a client that its retirement would cut off. We cannot vouch for the time before we started,

@@ -38,18 +38,17 @@ class ProxyServer final : PeerPort::Listener {
       heap_.keep_ahead(now);
       log_.observe(now, [&] { return log::Fields{{"state", clients_.report().state()}}; });
       if (!departure_.requested(now)) continue;
-      clients_.frontend().drain();
+      clients_.leave();
       if (has_drained(now)) return;
     }
   }
 
  private:
-  // A client learns of the new route with its next answer. One that is silent for longer than this
-  // finds the proxy gone, which costs that client one backoff.
   [[nodiscard]] bool has_drained(Instant now) {
     const frontend::Frontend& frontend = clients_.frontend();
     const bool quiet = frontend.last_call_at() < now - setup_.config.protocol.frontend_timeout();
-    return (quiet && !frontend.has_open_calls()) || departure_.overdue(now);
+    return (quiet && !frontend.has_open_calls() && clients_.has_told_everyone()) ||
+           departure_.overdue(now);
   }
 
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {

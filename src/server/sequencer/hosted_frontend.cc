@@ -25,7 +25,7 @@ void HostedFrontend::assign(ThreadNumber thread, Bell& its_bell) {
 }
 
 void HostedFrontend::take_turn(Instant now) {
-  if (draining_.load(std::memory_order_relaxed)) port_.frontend().drain();
+  if (draining_.load(std::memory_order_relaxed)) port_.leave();
   port_.set_oldest_key(oldest_key_.load(std::memory_order_relaxed));
   port_.frontend().set_sequencers(sequencers_.load(std::memory_order_relaxed));
   downstream_.read([&](const Envelope<nopaxos::Downstream>& envelope) {
@@ -35,6 +35,7 @@ void HostedFrontend::take_turn(Instant now) {
   old_key_used_at_.store(port_.old_key_used_at(), std::memory_order_release);
   const Instant next = port_.advance();
   port_.flush();
+  if (port_.has_told_everyone()) has_told_everyone_ = true;
   deadline_ = std::min(next, port_.deadline());
   if (now >= publish_at_) publish(now);
   worked_.store(time_worked() + (net::now() - now), std::memory_order_relaxed);

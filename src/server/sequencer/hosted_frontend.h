@@ -31,6 +31,7 @@ class HostedFrontend {
   [[nodiscard]] Mailbox<Envelope<nopaxos::Upstream>>& upstream() { return upstream_; }
   [[nodiscard]] Mailbox<Envelope<nopaxos::Downstream>>& downstream() { return downstream_; }
   void drain() { draining_ = true; }
+  [[nodiscard]] bool has_told_everyone() const { return has_told_everyone_; }
   void set_oldest_key(seal::Epoch epoch) { oldest_key_ = epoch; }
   void set_sequencers(const nopaxos::SequencerSet& listed) { sequencers_ = listed; }
   void add_to(SequencerReport& report) const;
@@ -58,6 +59,7 @@ class HostedFrontend {
   std::atomic<ThreadNumber> assigned_ = 0;
   std::atomic<bool> taken_ = false;
   std::atomic<bool> draining_ = false;
+  std::atomic<bool> has_told_everyone_ = false;
   std::atomic<seal::Epoch> oldest_key_ = 0;
   std::atomic<nopaxos::SequencerSet> sequencers_;
 

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/client_messages.h"
+
+namespace tidelock::api {
+
+// What this process has found out about a cluster's frontends. The configured ones may all have
+// been replaced, so each new client starts with these too. Every thread may use it.
+class LearnedFrontends {
+ public:
+  // Configurations that name the same frontends share one, for as long as anybody holds it.
+  [[nodiscard]] static std::shared_ptr<LearnedFrontends> of(const config::Config& config);
+
+  void set_from_cluster(std::vector<nopaxos::Endpoint> frontends);
+  void set_from_file(std::vector<nopaxos::Endpoint> frontends);  // A later version of the file.
+  [[nodiscard]] std::vector<nopaxos::Endpoint> all() const;
+
+ private:
+  std::vector<nopaxos::Endpoint> from_cluster_;
+  std::vector<nopaxos::Endpoint> from_file_;
+};
+
+}  // namespace tidelock::api

@@ -1,0 +1,25 @@
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+// docs/run.md promises this for every TTL from 1 s up.
+TEST(ShortOutage, OfFortyPercentOfTheTtlCausesNoDoubtWheneverItBegins) {
+  for (const leases::Millis ttl : {1000ms, 3000ms, 10'000ms}) {
+    for (Duration start = ttl; start < ttl * 4 / 3; start += ttl / 200) {
+      World world;
+      auto& ada = world.user();
+      ada.auto_renew = true;
+      const auto lease = ada.hold("printer", ttl);
+      world.run_for(start);
+      ada.mute = ada.deaf = true;
+      world.run_for(ttl * 2 / 5);
+      ada.mute = ada.deaf = false;
+      world.run_for(ttl / 2);
+      ASSERT_TRUE(ada.changes.empty()) << ttl.count() << " ms, from " << start / 1ms << " ms";
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::client

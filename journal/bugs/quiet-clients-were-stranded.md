@@ -13,6 +13,8 @@
 
 Pushing at every change of the route was rejected, since each failover would then cost a datagram for every connection. Waiting for acknowledgements was too: clients leave without a word, so a dead one looks like a deaf one.
 
+A first version failed about one run in twenty under load. It sent no route while the list of frontends in service was empty, as it is just after a failover. A farewell now uses the last list that was not.
+
 **What remains.** A client that is paused or cut off throughout the replacement of every frontend that it knows cannot be told. Neither can a quiet one if its frontend crashes and all others are replaced within 10 s. A client of 0.3.0 never checks in, so it gains one farewell for each call.
 
 **Test.** `replaced_frontends.py`, and `TestAQuietClientChecksInAfterAFarewellAndThenRegularly` in Go.

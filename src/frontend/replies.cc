@@ -27,6 +27,11 @@ void Replies::set_advice(Duration wait, bool crowded, Instant now) {
   now_ = now;
 }
 
+void Replies::set_in_service(const InService& in_service) {
+  in_service_ = in_service;
+  if (!in_service.frontends.empty()) last_in_service_ = in_service.frontends;
+}
+
 void Replies::set_sequencers(std::vector<Endpoint> sequencers) {
   if (sequencers == sequencers_) return;
   sequencers_ = std::move(sequencers);
@@ -106,7 +111,7 @@ void Replies::send(Buffer& buffer) {
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
     add_advice(*arrival);
     const std::size_t advice_size = datagram_.size();
-    add_route(buffer.connection, *arrival);
+    add_route(buffer.connection, *arrival, in_service_.frontends);
     if (datagram_.size() + buffer.messages.size() > wire::kMaxMessage) {
       outlet_.to_client(buffer.connection, datagram_);
       datagram_.resize(advice_size);
@@ -121,7 +126,8 @@ void Replies::send(Buffer& buffer) {
 void Replies::advise(ConnectionId connection, const Arrival& arrival) {
   datagram_.clear();
   add_advice(arrival);
-  add_route(connection, arrival);
+  // The list is empty for a moment after each change, which is just when a frontend says farewell.
+  add_route(connection, arrival, last_in_service_.empty() ? sequencers_ : last_in_service_);
   outlet_.to_client(connection, datagram_);
 }
 
@@ -133,13 +139,14 @@ void Replies::add_advice(const Arrival& arrival) {
 
 // Rendezvous hashing: every frontend gives a connection the same route, and a frontend that comes
 // or goes moves only its own share of the connections.
-void Replies::add_route(ConnectionId connection, const Arrival& arrival) {
+void Replies::add_route(ConnectionId connection, const Arrival& arrival,
+                        const std::vector<Endpoint>& frontends) {
   const RouteDigest digest{in_service_.digest.value +
                            (arrival.old_client ? 0 : sequencers_digest_)};
-  if (in_service_.frontends.empty() || arrival.preamble.route == digest) return;
+  if (frontends.empty() || arrival.preamble.route == digest) return;
   std::vector<std::pair<std::uint64_t, const Endpoint*>> ranked;
-  ranked.reserve(in_service_.frontends.size());
-  for (const Endpoint& endpoint : in_service_.frontends) {
+  ranked.reserve(frontends.size());
+  for (const Endpoint& endpoint : frontends) {
     const std::uint64_t seed = connection.high + endpoint.port;
     ranked.emplace_back(XXH3_64bits_withSeed(endpoint.ip.data(), endpoint.ip.size(), seed),
                         &endpoint);

@@ -17,7 +17,7 @@ class Replies {
       : outlet_(outlet), self_(std::move(self)), route_length_(route_length) {}
 
   void set_advice(Duration wait, bool crowded, Instant now);  // For the datagrams from now on.
-  void set_in_service(const nopaxos::InService& in_service) { in_service_ = in_service; }
+  void set_in_service(const nopaxos::InService& in_service);
   void set_sequencers(std::vector<nopaxos::Endpoint> sequencers);  // For the Fallbacks.
   void set_zones(ZoneMap zones) { zones_ = std::move(zones); }
   [[nodiscard]] nopaxos::RouteDigest route_digest() const { return in_service_.digest; }
@@ -48,7 +48,8 @@ class Replies {
   [[nodiscard]] ByteView certified() const { return ByteView(proof_).substr(members_size_); }
   void send(Buffer& buffer);
   void add_advice(const Arrival& arrival);
-  void add_route(nopaxos::ConnectionId connection, const Arrival& arrival);
+  void add_route(nopaxos::ConnectionId connection, const Arrival& arrival,
+                 const std::vector<nopaxos::Endpoint>& frontends);
 
   Outlet& outlet_;
   nopaxos::Endpoint self_;
@@ -57,6 +58,7 @@ class Replies {
   nopaxos::Micros wait_{};
   bool crowded_ = false;
   nopaxos::InService in_service_;
+  std::vector<nopaxos::Endpoint> last_in_service_;  // The last such list that was not empty.
   std::vector<nopaxos::Endpoint> sequencers_;
   std::uint16_t sequencers_digest_ = 0;
   ZoneMap zones_;

@@ -69,6 +69,14 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [exit-in-a-signal-handler-hung](exit-in-a-signal-handler-hung.md): `exit` in a signal handler hung in the C library.
 - [a-python-hand-off-was-lost](a-python-hand-off-was-lost.md): a Python hand-off was overtaken, or never began.
 - [a-release-undid-a-hand-off](a-release-undid-a-hand-off.md): a deferred release undid a hand-off, and could overtake a transfer.
+- [quiet-clients-were-stranded](quiet-clients-were-stranded.md): addresses came only with answers, so a quiet holder lost its lease when the sequencers were replaced.
+- [a-gateway-kept-its-first-addresses](a-gateway-kept-its-first-addresses.md): a gateway's new clients knew only the removed sequencers.
+- [calls-silenced-a-clients-watches](calls-silenced-a-clients-watches.md): pulls had no share of a connection's rate.
+- [observers-missed-a-new-value](observers-missed-a-new-value.md): observers compared only tokens.
+- [a-backoff-outlasted-the-time-to-doubt](a-backoff-outlasted-the-time-to-doubt.md): with a short TTL, `run` stopped its job after an outage of 40%.
+- [a-cancelled-job-hid-its-doubt](a-cancelled-job-hid-its-doubt.md): a doubted Python block let out a bare `CancelledError`.
+- [a-late-job-passed-for-a-clean-up](a-late-job-passed-for-a-clean-up.md): jobs that a stalled Python block queued began beside the next holder.
+- [a-process-pool-fetched-ahead](a-process-pool-fetched-ahead.md): a pool of processes began a block's queued jobs after the doubt.
 
 ## Gateway and Java
 
@@ -222,6 +230,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [two-lost-beside-an-old-release](two-lost-beside-an-old-release.md): a replica of 0.2.0 resumed a group that needed `trust-disks`.
 - [an-old-watcher-dropped-a-holder](an-old-watcher-dropped-a-holder.md): a change that replaces its own token, in a watcher of 0.2.0.
 - [upgrade-status-between-releases-of-one-version](upgrade-status-between-releases-of-one-version.md): a half-done upgrade was called finalized.
+- [a-full-cluster-was-never-ready](a-full-cluster-was-never-ready.md): `wait-healthy` never returned at `max_leases`.
 
 ## Flow control and lease time
 

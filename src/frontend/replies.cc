@@ -143,7 +143,7 @@ void Replies::add_route(ConnectionId connection, const Arrival& arrival,
                         const std::vector<Endpoint>& frontends) {
   const RouteDigest digest{in_service_.digest.value +
                            (arrival.old_client ? 0 : sequencers_digest_)};
-  if (frontends.empty() || arrival.preamble.route == digest) return;
+  if (frontends.empty() || (arrival.preamble.route == digest && digest != RouteDigest{})) return;
   std::vector<std::pair<std::uint64_t, const Endpoint*>> ranked;
   ranked.reserve(frontends.size());
   for (const Endpoint& endpoint : frontends) {

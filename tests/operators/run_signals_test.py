@@ -6,6 +6,7 @@ import select
 import signal
 import subprocess
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -145,6 +146,21 @@ class RunSignals(Running):
             self.check_script(shell)
             self.check_session_leader(Terminal(self, "./job", "read"))
             self.check_session_leader(Terminal(self, "sh", "-c", "trap : INT; ./job read; true"))
+
+    def test_ctrl_z_leaves_no_member_of_a_session_leaders_group_stopped(self):
+        """The sleepers make the kernel's way from the relay to the leader a long one."""
+        next(self.each_way())
+        script = "for _ in $(seq 300); do sleep 600 & done; ./job read; true"
+        terminal = Terminal(self, "sh", "-c", script)
+        terminal.type("", until="<command ready>")
+        for _ in range(40):
+            terminal.type("\x1a", until="^Z")
+            terminal.type("one\n", until="<command read one>")
+            time.sleep(0.05)
+            members = [terminal.leader.pid, *children(terminal.leader.pid)]
+            eventually(lambda pids=members: all(") T " not in Path(f"/proc/{pid}/stat").read_text() for pid in pids))
+        self.end_job(terminal)
+        self.assertEqual(terminal.leader.wait(60), 0)
 
     def await_stop(self):
         """The shell reports the wrapper's stop. Until its own, the command may still read a line."""

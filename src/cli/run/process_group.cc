@@ -48,7 +48,12 @@ pid_t fork_relay() {
   const bool has_no_shell = ::getpgrp() != 0 && ::getpgrp() == ::getsid(0);
   return fork_signal_handler([has_no_shell, wrapper = ::getpid()](int signal) {
     const bool stops = signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
-    if (has_no_shell && signal == SIGTSTP) ::kill(0, SIGCONT);
+    if (has_no_shell && signal == SIGTSTP) {
+      // The kernel signals a group one member at a time, and our SIGCONT must not overtake that.
+      // A setpgid() that changes nothing waits for the lock that the kernel holds meanwhile.
+      ::setpgid(0, ::getpgrp());
+      ::kill(0, SIGCONT);
+    }
     // Ctrl-Z discards a SIGCONT that is still pending here. The wrapper would then never have gone
     // on, and the shell would wait for ever to see it stop again.
     if (!has_no_shell && signal == SIGTSTP) ::kill(wrapper, SIGCONT);

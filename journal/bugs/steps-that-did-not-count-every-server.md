@@ -9,6 +9,6 @@
 **Fix.** `ClusterStatus::unlisted` gives the servers that others hear, for both commands. `change_config` takes an objection, and judges the survey just before each order with it; changes of members use that too.
 An idle spare has no address to ask at, so it names itself and its keys in its own surveys, and the replicas pass that on.
 
-**Cost.** A listed spare that is down, or still runs 0.3.0, holds up a rotation, as any silent server does. Finalize waits for 30 s after an unlisted server has stopped. `Inquire` and `ReplicaReport` gain a field each.
+**Cost.** At first a listed spare that was silent held up a rotation too, which was [undone](spares-across-releases.md). Finalize waits for 30 s after an unlisted server has stopped. `Inquire` and `ReplicaReport` gain a field each.
 
 **Test.** In `tests/faults`: `beside_release_0_2.py unlisted-proxy` and `going-back`; `spares.py rotation`.

@@ -21,6 +21,7 @@ namespace tidelock::server {
 namespace {
 
 constexpr Duration kSpareLooksEvery = 250ms;
+constexpr std::string_view kReplacesFile = "replaces-";
 constexpr std::string_view kJoinedFile = "joined";
 
 struct JoinedFile {
@@ -32,6 +33,29 @@ struct JoinedFile {
 // cluster no server that it can ask may know. So it keeps the members beside its data.
 void remember_members(const config::Replica& spare, const nopaxos::MemberList& members) {
   seal::write_key_file(spare.data / kJoinedFile, encode_joined(members), [] { return true; });
+}
+
+// Release 0.3.0 logs no replacement_mark(), and knows whom it replaces only by this empty file. A
+// spare may be upgraded or rolled back in the middle of a replacement.
+config::Path note_for(const config::Replica& spare, std::uint8_t replaced,
+                      const nopaxos::MemberList& members) {
+  return spare.data /
+         fmt::format("{}{}-{}", kReplacesFile, replaced, members.replicas[replaced].id.value);
+}
+
+void delete_notes(const config::Replica& spare) {
+  for (const auto& entry : std::filesystem::directory_iterator(spare.data)) {
+    if (entry.path().filename().string().starts_with(kReplacesFile)) std::filesystem::remove(entry);
+  }
+}
+
+std::optional<std::uint8_t> left_to_remove(const config::Replica& spare, std::uint8_t place,
+                                           nopaxos::MemberList members) {
+  Bytes& mark = members.replicas[place].client_address;
+  for (std::uint8_t index = 0; mark.empty() && index < nopaxos::kMaxReplicas; ++index) {
+    if (exists(note_for(spare, index, members))) mark = nopaxos::replacement_mark(index);
+  }
+  return replaced_by(place, members);
 }
 
 std::optional<Member> replica_at(const net::HostPort& address, const config::Config& config) {
@@ -132,6 +156,7 @@ bool await_membership(SpareLookout& lookout, const Binding& binding) {
     if (holds_data(machine)) {
       throw Error("it is not a member, and {} holds data; move that aside", machine.data.string());
     }
+    if (status.serving_as_reported() && !status.group().learner()) delete_notes(machine);
     if (!dead) return;
     require_fit_machine(machine, binding, lookout.config());
     lookout.change([&](MemberChange& change) {
@@ -160,9 +185,10 @@ void remove_replaced(const std::stop_token& stop, SpareLookout& lookout) {
         status.group() != lookout.members().group) {
       return;
     }
-    const std::optional replaced = replaced_by(own->index, lookout.members());
+    const config::Replica& machine = lookout.spare().machine;
+    const std::optional replaced = left_to_remove(machine, own->index, lookout.members());
     done = !replaced;
-    if (done) return;
+    if (done) return delete_notes(machine);
     had_work = true;
     lookout.change([&](MemberChange& change) { change.remove(replica_member(*replaced)); });
   };
@@ -176,23 +202,16 @@ void remove_replaced(const std::stop_token& stop, SpareLookout& lookout) {
 
 std::vector<std::uint8_t> spares_without(seal::Fingerprint keys, const ClusterStatus& status,
                                          const config::Config& config) {
-  std::uint16_t with_keys = 0;
   std::uint16_t without = 0;
-  bool are_noted = false;
   for (const std::optional<ReplicaReport>& report : status.replicas) {
-    if (!report || !report->spares) continue;
-    are_noted = true;
-    if (report->process.keys != keys) continue;
-    with_keys |= report->spares->with_its_keys;
+    if (!report || !report->spares || report->process.keys != keys) continue;
     without |= report->spares->with_other_keys;
   }
   std::vector<std::uint8_t> lacking;
-  for (std::uint8_t index = 0; are_noted && index < config::kMaxSpares; ++index) {
+  for (std::uint8_t index = 0; index < config::kMaxSpares; ++index) {
     const bool is_listed = index < config.spares.size() && !config.spares[index].vacant();
     if (is_listed && replica_at(config.spares[index].machine.address, config)) continue;
-    if ((without >> index & 1) != 0 || (is_listed && (with_keys >> index & 1) == 0)) {
-      lacking.push_back(index);
-    }
+    if ((without >> index & 1) != 0) lacking.push_back(index);
   }
   return lacking;
 }
@@ -225,6 +244,10 @@ void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Set
   invocation.members = config::seed_members(lookout.members(), lookout.config());
   if (invocation.members != remembered_members(lookout.spare().machine)) {
     remember_members(lookout.spare().machine, invocation.members);
+  }
+  if (const std::optional replaced = replaced_by(invocation.member.index, lookout.members())) {
+    const config::Path note = note_for(lookout.spare().machine, *replaced, lookout.members());
+    if (!exists(note)) seal::write_key_file(note, "", [] { return true; });
   }
   const Setup setup(invocation);
   const std::jthread remover(remove_replaced, std::ref(lookout));

@@ -13,7 +13,8 @@ namespace tidelock::server {
 // SIGTERM. Throws Error if this machine could not run the replica. It fills in the member.
 void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&));
 
-// The idle spares, listed or heard, that are not known to have these keys.
+// The idle spares that say that they have other keys. Silence proves nothing: a spare of 0.3.0 does
+// not name its keys, and one that was removed stays in the file.
 [[nodiscard]] std::vector<std::uint8_t> spares_without(seal::Fingerprint keys,
                                                        const ClusterStatus& status,
                                                        const config::Config& config);

@@ -64,13 +64,19 @@ def former_machine() -> None:
     verdict(done, f"the spare stepped in: {done}")
 
 
-def rotation() -> None:
+def share_the_key_file() -> Site:
     """The servers share the operator's key file, and the spare has its own."""
     site = Site(spares=1)
-    spare, key = site.spares[0], "cluster.key"
     for machine in site.replicas + site.sequencers:
-        (machine.folder / "link").symlink_to(site.desk.folder / key)
-        (machine.folder / "link").rename(machine.folder / key)
+        (machine.folder / "link").symlink_to(site.desk.folder / "cluster.key")
+        (machine.folder / "link").rename(machine.folder / "cluster.key")
+    return site
+
+
+def rotation() -> None:
+    site = share_the_key_file()
+    spare, key = site.spares[0], "cluster.key"
+    need(spare.says("standing by"), "the spare did not start")
     first = site.desk.persist("rotate-cluster-key", "--timeout", "2s")
     if first.returncode != 4 or "spare 0" not in first.stderr:
         verdict(False, f"a rotation that left the spare out exited {first.returncode} {last_line(first.stderr)}")
@@ -80,6 +86,43 @@ def rotation() -> None:
         return site.desk.cli("rotate-cluster-key", "--resume", "--timeout", "2s").returncode == 0
     done = bool(within(30, goes_on))
     verdict(done, f"the rotation ended once the spare had the key: {done}")
+
+
+def rotation_beside_a_silent_one() -> None:
+    """A spare that was removed, or that runs 0.3.0, says as little about its keys as this one."""
+    site = share_the_key_file()
+    site.spares[0].stop()
+    run = site.desk.persist("rotate-cluster-key", "--timeout", "20s")
+    verdict(run.returncode == 0, f"the rotation exited {run.returncode} {last_line(run.stderr)}")
+
+
+def down_for_a_rotation() -> None:
+    site = share_the_key_file()
+    site.spares[0].stop()
+    run = site.desk.persist("rotate-cluster-key", "--timeout", "20s")
+    verdict(run.returncode != 0 and "spare 0" in run.stderr, f"a rotation that left the spare out exited {run.returncode}")
+
+
+def upgraded() -> None:
+    """Release 0.3.0 left a note, and added the spare as `add-replica` does."""
+    site = Site(spares=1)
+    spare = site.spares[0]
+    spare.stop()
+    site.replicas[0].stop()
+    (spare.data / "replaces-0-0").touch()
+    site.desk.must("add-replica", spare.address, "--data", "data")
+    spare.start()
+    done = within(30, lambda: set(site.desk.members("replica")) == {1, 2, 3})
+    verdict(done, f"the replicas are {list(site.desk.members('replica'))}")
+
+
+def can_roll_back() -> None:
+    _, spare = begin_a_slow_replacement()
+    note = spare.data / "replaces-0-0"
+    written = note.exists()
+    heal()
+    need(spare.says("replacement finished"), "the spare did not finish")
+    verdict(written and not note.exists(), f"the note that 0.3.0 reads was written: {written}, and is left: {note.exists()}")
 
 
 def dies_as_it_votes() -> None:
@@ -95,4 +138,5 @@ def dies_as_it_votes() -> None:
 
 
 {"after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
+ "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
  "dies-as-it-votes": dies_as_it_votes}[sys.argv[1]]()

@@ -8,11 +8,12 @@ A new cluster guessed too: [a founder](bugs/a-founder-that-started-late.md) took
 
 | what it reads | why that cannot be stale |
 |---|---|
-| A verified disk | Every replica records a raise before it takes effect. |
 | The cluster's one record, `cluster.longest-ttl` | A raise is written there first, and is refused anywhere else. Its checksum covers the machine's id, the folder, and the file's inode and birth time, so no copy counts. |
 | A founder: "nothing has been granted under these keys" | It counts only if it starts within a minute of the keys, and no other set of disks can grant that soon. |
 
-A backup, an unproven disk, the configuration and `cluster.key.max-ttl-ms` can only lengthen a wait. The worst is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
+A backup, a disk, the configuration and `cluster.key.max-ttl-ms` can only lengthen a wait. The worst is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
+
+At first a verified disk counted as proof too. [That was wrong](bugs/raises-that-a-recovery-still-missed.md).
 
 ## Options for the longest TTL
 

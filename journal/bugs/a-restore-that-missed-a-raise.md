@@ -7,7 +7,7 @@ In one test `restore` ran on another machine. In the other it ran where `set-lim
 
 **Cause.** Only a record on one machine told a backup of the raise, and it was not written if the file's `max_ttl` was as high.
 
-**Fix.** A cluster has one record, which every raise must write, and of which no copy counts. Without it or a verified disk, `restore` and `accept-loss` grant nothing until `shorten-wait` states the longest TTL. [The options, and a fix that was undone](../the-longest-ttl.md).
+**Fix.** A cluster has one record, which every raise must write, and of which no copy counts. Without it, `restore` and `accept-loss` grant nothing until `shorten-wait` states the longest TTL. [The options, and a fix that was undone](../the-longest-ttl.md).
 
 **A sibling.** A restore into a file with a higher `max_ttl` was a raise too, which a second restore of that backup would miss. It now goes into the record, and is ignored where there is none.
 

@@ -53,15 +53,8 @@ leases::Millis longest_possible_ttl(const ClusterStatus& status, const config::C
     const auto waits = std::chrono::ceil<leases::Millis>(replica->grants_in);
     longest = std::max({longest, replica->config.limits->ttl_ceiling, leases::outlasted_by(waits)});
   }
-  // Every replica records a raise before it takes effect, and a verified disk has forgotten
-  // nothing.
-  const auto knows = [&](std::uint8_t index) {
-    return status.replicas[index] && !status.foreign(index) && !status.replaced(index) &&
-           status.trust(index) == nopaxos::Trust::kVerified;
-  };
-  return std::ranges::any_of(status.indexes(Member::Role::kReplica), knows)
-             ? longest
-             : ttl_to_outlast(longest, config, lineage_of(config));
+  // Even a verified disk may have missed a raise, since its replica may have been removed first.
+  return ttl_to_outlast(longest, config, lineage_of(config));
 }
 
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
@@ -72,13 +65,17 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   config::set_limit(after.in_force, name, value);
   const TtlRecord record(config);
   const Lineage cluster = lineage_of(config);
-  if (other == OtherRecord::kIsGone) record.cover(cluster, before.ttl_ceiling);
-  if (after.in_force.max_ttl > before.ttl_ceiling && !record.longest_ttl(cluster)) {
+  // A cluster may do without a record, since every recovery then waits for the operator.
+  const bool none_elsewhere = other == OtherRecord::kIsGone;
+  if (none_elsewhere && record.is_writable()) record.cover(cluster, before.ttl_ceiling);
+  const bool has_record = record.longest_ttl(cluster).has_value();
+  if (after.in_force.max_ttl > before.ttl_ceiling && !has_record && !none_elsewhere) {
     throw ChangeFailed(
         ChangeFailed::Kind::kRefused,
         fmt::format("nothing was changed: a recovery trusts this cluster's {}, which is not here. "
-                    "Run this where `init` or `restore` made that file. If it has been deleted, "
-                    "its machine is gone, or there never was one, add --record-is-gone",
+                    "Run this where `init` or `restore` made that file. Add --record-is-gone only "
+                    "if no machine has one. IF THIS CLUSTER WAS RESTORED, THOSE OF THE CLUSTERS "
+                    "BEFORE IT COUNT TOO: delete them first",
                     record.file().filename().string()));
   }
 
@@ -88,8 +85,10 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   if (after.in_force.max_ttl > before.in_force.max_ttl) {
     require_every_replica_in_view(admin);
     if (after.ttl_ceiling != before.ttl_ceiling) {
-      record.cover(cluster, after.ttl_ceiling);
-      record_max_ttl(config, after.ttl_ceiling);
+      if (has_record) {
+        record.cover(cluster, after.ttl_ceiling);
+        record_max_ttl(config, after.ttl_ceiling);
+      }
       log_limits(admin, logged, {before.in_force, after.ttl_ceiling});
     }
     await_every_replica(admin, logged.number, kCeilingPatience,

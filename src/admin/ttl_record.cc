@@ -70,6 +70,8 @@ Lineage lineage_of(const config::Config& config) {
 TtlRecord::TtlRecord(const config::Config& config)
     : file_(fs::absolute(config.cluster_key).replace_extension("longest-ttl")) {}
 
+bool TtlRecord::is_writable() const { return ::access(file_.parent_path().c_str(), W_OK) == 0; }
+
 std::optional<leases::Millis> TtlRecord::longest_ttl(const Lineage& cluster) const {
   const Contents contents = contents_of(file_);
   const auto is_covered = [&](const seal::KeyId& key) {

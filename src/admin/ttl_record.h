@@ -1,4 +1,4 @@
-// A backup or an unproven disk may be older than a raise of max_ttl, so it cannot say how long a
+// A backup or a replica's disk may be older than a raise of max_ttl, so it cannot say how long a
 // recovery must wait. This record can. A cluster has at most one, of which no copy counts, and no
 // raise goes ahead without it. See journal/the-longest-ttl.md.
 #pragma once
@@ -25,6 +25,7 @@ class TtlRecord {
   explicit TtlRecord(const config::Config& config);
 
   [[nodiscard]] const config::Path& file() const { return file_; }
+  [[nodiscard]] bool is_writable() const;
   // Nothing unless this is that cluster's own record.
   [[nodiscard]] std::optional<leases::Millis> longest_ttl(const Lineage& cluster) const;
   // Makes this the record of a cluster that has none elsewhere. Its TTL never falls.

@@ -33,10 +33,11 @@ class Reconfiguring : public Losing {
     return format;
   }
 
-  // As on a machine where `set-limit` was not run.
+  // The record goes back to before `set-limit`, so that only the disks know of the raise.
   void forget_max_ttl_record() const {
     std::filesystem::remove(config.cluster_key.string() + ".max-ttl-ms");
     TtlRecord(config).erase();
+    TtlRecord(config).cover(lineage_of(config), config.limits.max_ttl);
   }
 };
 

@@ -24,8 +24,10 @@ inline std::string describe_wait(leases::Millis wait) {
     return "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that the "
            "cluster ever had: it may have been raised, and this machine has no record of that";
   }
-  return fmt::format("the cluster has served for {} (see `tidelock shorten-wait --help`)",
-                     config::duration_text(wait));
+  return fmt::format(
+      "the cluster has served for {} (see `tidelock shorten-wait --help`), which assumes that no "
+      "TTL was above {}",
+      config::duration_text(wait), config::duration_text(leases::outlasted_by(wait)));
 }
 
 // What an accepted loss does, whether by `accept-loss` or by `restore`.

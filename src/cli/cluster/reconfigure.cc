@@ -141,7 +141,8 @@ struct SetLimit {
     app.add_option("value", value, "A count, or a duration such as 30m")->required();
     app.add_flag_callback(
         "--record-is-gone", [this] { other = server::OtherRecord::kIsGone; },
-        "Your word that no other machine has this cluster's cluster.longest-ttl. Makes it here");
+        "Your word that no other machine has the cluster.longest-ttl of this cluster, or of one "
+        "that it was restored from. Makes it here, unless the folder is read-only");
     app.footer(
         "Needs the cluster key. Every replica changes the limit at the same point in the log.\n"
         "Lowering a limit ends no lease. Raising max_ttl needs every replica to be up.");

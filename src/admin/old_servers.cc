@@ -14,6 +14,8 @@ namespace {
 
 constexpr int kProbes = 10;  // For 1 s: twice the longest round trip that replicas allow for.
 constexpr Duration kProbeEvery = 100ms;
+// After a burst of six, Linux reports one closed port a second to each peer.
+constexpr Duration kNextReportWithin = 2500ms;
 
 // A server answers only to its own name.
 std::vector<nopaxos::Node> every_server_name() {
@@ -38,8 +40,8 @@ class Stranger {
 
   OldServers look() && {
     const std::vector names = every_server_name();
-    for (int probe = 0; probe < kProbes && !found_.one_runs; ++probe) {
-      for (const nopaxos::Node name : names) greet(name);
+    for (int probe = 0; (probe < kProbes || expects_reports()) && !found_.one_runs; ++probe) {
+      for (const nopaxos::Node name : names) greet(name, probe >= kProbes);
       for (const Instant end = net::now() + kProbeEvery; net::now() < end; listen()) {
         poller_.wait_until(end);
       }
@@ -56,17 +58,27 @@ class Stranger {
     poller_.watch(socket.fd());
   }
 
-  void greet(nopaxos::Node name) {
+  [[nodiscard]] bool expects_reports() const {
+    return !found_.silent.empty() && net::now() < next_report_by_;
+  }
+
+  void greet(nopaxos::Node name, bool only_the_silent) {
     Bytes datagram;
     channel_.seal(name, {}, datagram);
-    for (const auto& [address, socket] : targets_) socket.send(address, datagram);
+    for (const auto& [address, socket] : targets_) {
+      if (only_the_silent && !found_.silent.contains(address.text())) continue;
+      socket.send(address, datagram);
+    }
   }
 
   // Other datagrams prove nothing: a late answer to the last owner of our port may be among them.
   void listen() {
     Bytes plain;
     for (const auto& [address, socket] : targets_) {
-      while (socket.take_unreachable()) found_.silent.erase(address.text());
+      while (socket.take_unreachable()) {
+        if (found_.silent.erase(address.text()) == 0) continue;
+        next_report_by_ = net::now() + kNextReportWithin;
+      }
       for (const net::Datagram& datagram : inbox_.receive(socket)) {
         const auto opened = channel_.open(datagram.bytes, net::now(), plain);
         if (std::holds_alternative<seal::Complaint>(opened)) found_.one_runs = true;
@@ -80,6 +92,7 @@ class Stranger {
   net::Poller poller_;
   net::Inbox inbox_;
   OldServers found_;
+  Instant next_report_by_;
 };
 
 }  // namespace

@@ -1,8 +1,9 @@
 """D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
 import signal
+import subprocess
 import sys
 
-from lab import FOLDER, last_line, shell, verdict, within
+from lab import FOLDER, last_line, need, shell, verdict, within
 from separate_files import Machine, Site
 
 
@@ -84,4 +85,31 @@ def read_only() -> None:
             f"beside the record: exit {beside}; the refusal names predecessors: {warned}; with the word: {last_line(run.stderr or run.stdout)}")
 
 
-{"long-names": long_names, "removed-disk": removed_disk, "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()
+def many_closed_ports() -> None:
+    """Linux limits its reports of closed ports, except on loopback. So the old cluster has a network of its own."""
+    box = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo && exec sleep 300"], stdout=subprocess.PIPE)
+    need(box.stdout and box.stdout.readline(), "no second network")
+    inside = f"nsenter -t {box.pid} -n"
+    shell(f"ip link add near type veth peer name far netns {box.pid} && ip addr add 10.9.0.1/24 dev near && ip link set near up")
+    shell(f"{inside} sh -c 'ip addr add 10.9.0.2/24 dev far && ip link set far up && ip link set lo up'")
+
+    class Far(Machine):
+        def command(self, *words: object) -> list[str]:
+            return inside.split() + super().command(*words)
+    old = Far()
+    text = 'cluster_id = "site"\ncluster_key = "cluster.key"\nclient_key = "client.key"\n'
+    text += "".join(f'[[replicas]]\naddress = "10.9.0.2:740{index}"\ndata = "data/{index}"\n' for index in range(5))
+    text += "".join(f'[[sequencers]]\nclient_address = "10.9.0.2:750{index}"\npeer_address = "10.9.0.2:760{index}"\n' for index in range(3))
+    old.config.write_text(text)
+    old.must("init", "--first")
+    up = old.spawn("up")
+    old.must("wait-healthy")
+    old.must("backup", FOLDER / "backup")
+    up.terminate()
+    up.wait()
+    run = Machine().cli("restore", FOLDER / "backup")
+    verdict(run.returncode == 0, f"restore exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
+ "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

@@ -1,0 +1,115 @@
+"""D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
+import signal
+import subprocess
+import sys
+
+from lab import FOLDER, last_line, need, shell, verdict, within
+from separate_files import Machine, Site
+
+
+def keep_only(survivor: Machine, site: Site) -> None:
+    for machine in site.servers():
+        if machine is not survivor:
+            machine.lose_power()
+            machine.lose_disk()
+    for machine in site.servers():
+        machine.start()
+
+
+def offer_at(machine: Machine) -> str:
+    """What `accept-loss` says of the wait."""
+    def offer() -> str:
+        return "".join(line for line in machine.cli("accept-loss").stderr.splitlines() if "granted until" in line)
+    return str(within(40, offer))
+
+
+def long_names() -> None:
+    """No datagram holds the list of these members."""
+    site = Site(replicas=5)
+    names = {machine: f"m{number}" + f".{'x' * 55}" * 4 for number, machine in enumerate(site.servers())}
+    (FOLDER / "hosts").write_text("".join(f"{machine.host} {name}\n" for machine, name in names.items()))
+    shell(f"mount --bind {FOLDER}/hosts /etc/hosts")
+    site.desk.must("acquire", "printer")
+    for machine, name in names.items():
+        site.desk.edit(f'"{machine.host}:', f'"{name}:')
+    for machine in site.servers():
+        machine.stop(signal.SIGTERM)
+        machine.copy_from(site.desk)
+    keep_only(site.replicas[0], site)
+    site.accept_loss()
+    serves = within(30, lambda: site.desk.cli("status").returncode == 0)
+    verdict(serves, f"the cluster serves after the loss: {serves}")
+
+
+def removed_disk() -> None:
+    """The disk that is left is verified, but its replica was removed before the raise."""
+    site = Site(replicas=5, max_ttl="2s")
+    home, removed = site.replicas[0], site.replicas[4]
+    site.desk.must("acquire", "printer", "--ttl", "1s")
+    removed.stop(signal.SIGTERM)
+    site.desk.must("remove-replica", 4)
+    home.must("set-limit", "max_ttl", "1h")
+    keep_only(removed, site)
+    away, beside = offer_at(removed), offer_at(home)
+    verdict("YOU RUN" in away and "no TTL was above 1h" in beside, f"away from the record {away} Beside it {beside}")
+
+
+def edited_after_init() -> None:
+    """The record has the value that `init` saw, and the cluster began with a higher one."""
+    home = Machine()
+    home.must("init", "--first")
+    first_text = home.config.read_text()
+    home.config.write_text(first_text + '[limits]\nmax_ttl = "1h"\n')
+    up = home.spawn("up")
+    home.must("wait-healthy")
+    home.must("backup", FOLDER / "backup")
+    up.terminate()
+    up.wait()
+    shell(f"cd {home.folder} && rm -r *.key replica-* && find {home.memory} -mindepth 1 -delete")
+    home.config.write_text(first_text)
+    said = home.must("restore", FOLDER / "backup")
+    verdict("no TTL was above 1h" in said, last_line(said))
+
+
+def read_only() -> None:
+    """A record that cannot be written stops a raise. With no record, the operator's word is enough."""
+    site = Site(max_ttl="1m")
+    home, words = site.replicas[0], ("set-limit", "max_ttl", "1h")
+    for machine in (home, site.desk):
+        shell(f"mount --bind {machine.folder} {machine.folder} && mount -o remount,ro,bind {machine.folder}")
+    beside = home.cli(*words, "--record-is-gone").returncode
+    shell(f"umount {home.folder} && rm {home.folder}/cluster.longest-ttl")
+    warned = within(15, lambda: "CLUSTERS BEFORE IT" in site.desk.cli(*words).stderr)
+    run = site.desk.persist(*words, "--record-is-gone")
+    verdict(beside != 0 and warned and "it was 1m" in run.stdout,
+            f"beside the record: exit {beside}; the refusal names predecessors: {warned}; with the word: {last_line(run.stderr or run.stdout)}")
+
+
+def many_closed_ports() -> None:
+    """Linux limits its reports of closed ports, except on loopback. So the old cluster has a network of its own."""
+    box = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo && exec sleep 300"], stdout=subprocess.PIPE)
+    need(box.stdout and box.stdout.readline(), "no second network")
+    inside = f"nsenter -t {box.pid} -n"
+    shell(f"ip link add near type veth peer name far netns {box.pid} && ip addr add 10.9.0.1/24 dev near && ip link set near up")
+    shell(f"{inside} sh -c 'ip addr add 10.9.0.2/24 dev far && ip link set far up && ip link set lo up'")
+
+    class Far(Machine):
+        def command(self, *words: object) -> list[str]:
+            return inside.split() + super().command(*words)
+    old = Far()
+    text = 'cluster_id = "site"\ncluster_key = "cluster.key"\nclient_key = "client.key"\n'
+    text += "".join(f'[[replicas]]\naddress = "10.9.0.2:740{index}"\ndata = "data/{index}"\n' for index in range(5))
+    text += "".join(f'[[sequencers]]\nclient_address = "10.9.0.2:750{index}"\npeer_address = "10.9.0.2:760{index}"\n' for index in range(3))
+    old.config.write_text(text)
+    old.must("init", "--first")
+    up = old.spawn("up")
+    old.must("wait-healthy")
+    old.must("backup", FOLDER / "backup")
+    up.terminate()
+    up.wait()
+    run = Machine().cli("restore", FOLDER / "backup")
+    verdict(run.returncode == 0, f"restore exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
+ "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

@@ -11,10 +11,15 @@ constexpr Duration kShortestPollGap = 200ms;  // As "Waiting" in docs/protocol.m
 
 }  // namespace
 
-// A pool's places all sit with its first client, so that they fill few groups.
 Place::Place(Upstream& upstream, Caller caller, leases::Handle handle, PooledClient* joiner)
     : upstream_(upstream), caller_(std::move(caller)), handle_(handle), joiner_(joiner) {
-  take_seat(caller_.pool->clients.front().client(), kPlace);
+  take_seat(keeper().client(), kPlace);
+}
+
+// The joiner must send the keep-alives: an idle client does not find a new frontend when its own
+// dies, and so gets no more notices. Other places share one client, so that they fill few groups.
+PooledClient& Place::keeper() const {
+  return joiner_ != nullptr ? *joiner_ : caller_.pool->clients.front();
 }
 
 bool Place::may_have_lapsed(Instant now) const {
@@ -38,7 +43,7 @@ void Place::sleep(std::uint16_t ahead, Instant asked_at, Instant until,
   rejoin();
   const Duration far_back = joiner_ != nullptr ? ahead * leases::kTimePerWaiter : 0ms;
   fall_due_at(now + std::max(kShortestPollGap, far_back));
-  caller_.pool->clients.front().wake(now);
+  keeper().wake(now);
 }
 
 void Place::on_kept(const client::Reply& reply, const leases::KeptAlive& answer,

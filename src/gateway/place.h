@@ -26,6 +26,7 @@ class Place final : private client::Occupant {
              std::function<void(Instant now)> wake);
 
  private:
+  [[nodiscard]] PooledClient& keeper() const;
   void on_kept(const client::Reply& reply, const leases::KeptAlive& answer,
                leases::Seat seat) override;
   void keep_alone(Instant now, client::ReplyHandler tell) override;

@@ -116,6 +116,7 @@ inline Bytes make_body(const Sample& sample, const Site& site, Input& input) {
 
 // Lines for the head or the trailers, which leave the framing alone.
 inline Bytes make_fields(Input& input) {
+  constexpr ByteView kLine = "Many: v\r\n";
   Bytes lines;
   while (input.ConsumeBool() && lines.size() < (1 << 20)) {
     switch (input.ConsumeIntegralInRange(0, 4)) {
@@ -126,7 +127,7 @@ inline Bytes make_fields(Input& input) {
         lines += fmt::format("L{}: v\r\n", Bytes(size_near_a_limit(input), 'n'));
         break;
       case 2:
-        lines += repeated("Many: v\r\n", size_near_a_limit(input));
+        lines += repeated(kLine, size_near_a_limit(input) / kLine.size() * kLine.size());
         break;
       case 3:
         lines += fmt::format("Idempotency-Key: {}-{:016}\r\n", std::time(nullptr),

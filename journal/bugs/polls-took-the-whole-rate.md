@@ -13,4 +13,4 @@ Slower polls alone would not do, since a wait that has moved learns of its turn 
 
 **Test.** `test_idle_waits…` in `waits_test.py`.
 
-**Cost.** A wait hears that its condition has failed within 10 s, not 200 ms. It is still never granted after that. In an outage its 503 comes up to 2 s later.
+**Cost.** A wait hears that its condition has failed within 10 s, not 200 ms, and is `busy` if it ends sooner. It is still never granted after that, which is all that O4 and the libraries give. In an outage its 503 comes up to 2 s later.

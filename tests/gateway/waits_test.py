@@ -3,6 +3,7 @@
 import re
 import signal
 import time
+from http.client import HTTPConnection
 
 from calling import LONG, Answer, Caller, WithGateway, new_key
 from running import eventually
@@ -51,6 +52,35 @@ class Waits(WithGateway):
         time.sleep(0.05)  # So the retry finds the whole crowd ahead of it.
         self.call.must("release", handle=held["handle"])
         self.assertEqual(Answer(moved.getresponse()).status, 200)
+
+    def test_a_wait_keeps_its_turn_after_its_frontend_has_died(self) -> None:
+        """As above, the wait is so far back that only a notice tells it of its turn in time."""
+        self.must("set-limit", "confirm_within", "800ms")
+        _, call = self.start_gateway("--threads", "1")
+        terms = {"name": "a", "ttl_ms": LONG, "wait_ms": LONG, "limit": 501}
+        held = call.must("acquire", name="a", ttl_ms=LONG)
+
+        def acquire_while_the_first_client_is_busy(**arguments: object) -> HTTPConnection:
+            with self.paused("controllers", "sequencers"):
+                self.addCleanup(call.send("get", name="a").close)
+                time.sleep(0.02)
+                self.addCleanup((sent := call.send("acquire", **arguments)).close)
+                time.sleep(0.02)
+            return sent
+
+        acquire_while_the_first_client_is_busy(name="b").getresponse()  # The gateway adds a client.
+        for _ in range(500):
+            self.addCleanup(self.call.send("acquire", **terms).close)
+        self.call.await_waiters("a", 500)
+        wait = acquire_while_the_first_client_is_busy(**terms)
+        joined_at = time.monotonic()
+        self.call.await_waiters("a", 501)
+        self.kill(0, 1, role="sequencers")  # A client may use either one's frontend.
+        self.addCleanup(self.call.send("acquire", **terms).close)
+        self.call.await_waiters("a", 502)
+        time.sleep(max(0, joined_at + 10.05 - time.monotonic()))  # The gateway has just asked.
+        self.call.must("release", handle=held["handle"])
+        self.assertEqual(Answer(wait.getresponse()).status, 200)
 
     def test_a_wait_whose_place_lapsed_while_its_gateway_was_paused_joins_again(self) -> None:
         process, call = self.start_gateway()

@@ -94,7 +94,8 @@ final class Renewals {
     if (latest != null && !latest.answer.isDone() && latestIsOld()) {
       latest.reportSilence();
     }
-    Transport.Exchange<String> exchange = gateway.begin(gateway.post("renew", handle));
+    Transport.Exchange<String> exchange =
+        gateway.transport.beginRenewal(gateway.post("renew", handle).build());
     latest = exchange;
     // One open renewal waits for as long as a slow answer is of use. The rest free their sockets.
     if (patient == null || patient.answer.isDone()) {

@@ -21,6 +21,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A client's connections, and the one thread that serves them however many requests are open. */
 final class Transport {
   private static final Cleaner CLEANER = Cleaner.create();
+  private static final int RENEWALS_PER_ANSWER = 64;
+  private static final int RENEWALS_PER_SILENCE = 8;
+  private static final long SILENCE_MS = 250;
 
   record Answer<T>(int status, T body) {}
 
@@ -34,9 +37,11 @@ final class Transport {
   private final HttpClient http;
   private final HttpRequest harmless;
   private final AtomicInteger mostIdleConnections = new AtomicInteger();
-  // Only the loop uses these three.
+  // Only the loop uses these five.
   private final Set<Runnable> turns = new LinkedHashSet<>();
   private boolean turnIsScheduled;
+  private int allowance = RENEWALS_PER_ANSWER; // How many more renewals may begin unanswered.
+  private Future<?> endOfSilence; // Null unless the allowance is used up.
   private long drops; // How often the idle connections were dropped.
 
   Transport(HttpClient.Builder settings, URI health) {
@@ -64,7 +69,7 @@ final class Transport {
   }
 
   private void scheduleTurn() {
-    if (!turnIsScheduled && !turns.isEmpty()) {
+    if (!turnIsScheduled && !turns.isEmpty() && allowance > 0) {
       loop.execute(this::takeTurn);
       turnIsScheduled = true;
     }
@@ -74,8 +79,37 @@ final class Transport {
     turnIsScheduled = false;
     Runnable work = turns.iterator().next();
     turns.remove(work);
+    try {
+      work.run();
+    } finally {
+      scheduleTurn();
+    }
+  }
+
+  /**
+   * For work that has its turn. While no renewal is answered, few begin. Otherwise a gateway that
+   * resumed after a pause would leave the loop with a TLS handshake for every lease.
+   */
+  Exchange<String> beginRenewal(HttpRequest request) {
+    Exchange<String> exchange = begin(request, BodyHandlers.ofString());
+    exchange.answer.thenRunAsync(() -> allow(RENEWALS_PER_ANSWER), loop);
+    if (allowance == 1) {
+      endOfSilence = loop.schedule(() -> {
+        allow(RENEWALS_PER_SILENCE);
+        dropIdleConnections(); // So few renewals would take long to get past the dead ones.
+      }, SILENCE_MS, TimeUnit.MILLISECONDS);
+    }
+    allowance--; // This comes last, so that a lack of memory cannot leave it at zero for good.
+    return exchange;
+  }
+
+  private void allow(int renewals) {
+    allowance = renewals;
+    if (endOfSilence != null) {
+      endOfSilence.cancel(false);
+      endOfSilence = null;
+    }
     scheduleTurn();
-    work.run();
   }
 
   /**

@@ -9,12 +9,14 @@ import static tidelock.ClientTest.URL;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.After;
 import org.junit.Before;
@@ -115,6 +117,28 @@ public final class SilenceTest {
     });
     served.await();
     assertTrue(most.get() <= 2);
+  }
+
+  @Test
+  public void fewRenewalsBeginWhileNoneIsAnswered() throws Exception {
+    wire.renewalsToSilence.set(Integer.MAX_VALUE);
+    Transport transport = new Transport(HttpClient.newBuilder(), wire.url());
+    HttpRequest renewal = HttpRequest.newBuilder(wire.url().resolve("/v1/renew"))
+                              .POST(HttpRequest.BodyPublishers.noBody())
+                              .build();
+    int count = 64 + 4 * 8; // The last of them must wait for four silences.
+    CountDownLatch begun = new CountDownLatch(count);
+    long start = System.nanoTime();
+    transport.loop.execute(() -> {
+      for (int i = 0; i < count; i++) {
+        transport.inTurn(() -> {
+          transport.beginRenewal(renewal);
+          begun.countDown();
+        });
+      }
+    });
+    begun.await();
+    assertTrue(System.nanoTime() - start >= TimeUnit.SECONDS.toNanos(1));
   }
 
   @Test

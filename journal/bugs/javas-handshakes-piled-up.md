@@ -1,0 +1,16 @@
+# A short pause of a gateway cost Java its leases over TLS
+
+**Found by:** an independent test of [the move to one thread](javas-silent-doubt.md), which caused it.
+
+**How it showed.** A client held 3,000 leases of 10 s over TLS, and its gateway paused for 3 s. Nearly all lapsed, and up to 2,255 were still unsafe at the end (N45).
+
+**Cause.** Only the loop's own work paced renewals, and a handshake with a silent gateway costs little. So over 2,000 piled up, and the one thread needed 6 to 8 s for them when the gateway resumed.
+
+**Fix.** At most 64 renewals begin after the latest answer to one. After that, 8 begin in each quarter of a second, on new connections. The same holder then had under 200 sockets, and no lease in doubt.
+A plain limit on open renewals would not do: one hung gateway behind a load balancer would fill it.
+
+**Test.** `SilenceTest.fewRenewalsBeginWhileNoneIsAnswered`.
+
+**Cost.** After an outage, renewals resume up to 250 ms later. A silence of 250 ms costs a busy client its idle connections.
+
+**What remains.** Once answers come, a backlog can still open hundreds of connections. With 400 leases behind an HAProxy with `maxconn 400`, on overloaded cores, leases lapsed after 4.5 s of silence, with or without this fix. That was not traced further.

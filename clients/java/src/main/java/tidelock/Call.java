@@ -35,6 +35,10 @@ final class Call {
     this.endOfWait = Deadline.now().plus(wait);
   }
 
+  long waitLeftMs() {
+    return Math.max(endOfWait.left().toMillis(), 0);
+  }
+
   void outlastAnyOutage() {
     endOfWait = Deadline.now().plus(ChronoUnit.CENTURIES.getDuration());
   }
@@ -94,7 +98,7 @@ final class Call {
         }
       }
       Thread.sleep(MAX_BACKOFF_MS);
-      fields.replace("wait_ms", Math.max(endOfWait.left().toMillis(), 0));
+      fields.replace("wait_ms", waitLeftMs());
     }
   }
 

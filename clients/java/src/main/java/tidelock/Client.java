@@ -171,35 +171,51 @@ public final class Client {
   private Lease hold(String path, Map<String, ?> body, Duration wait, boolean autoRenew)
       throws TidelockException, InterruptedException {
     Call call = new Call(gateway, wait);
+    Map<String, Object> fields = new HashMap<>(body);
     try {
-      long floor = tokens.floor();
-      Deadline firstSent = Deadline.now();
-      Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
-      while (grant.ticket() != null) {
-        call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
-        Thread.sleep(grant.retryAfterMs());
-        firstSent = Deadline.now();
-        grant = call.writeOnce(
-            "adopt", withCondition(Map.of("ticket", grant.ticket())), Lease.Grant.class);
+      while (true) {
+        Lease lease = tryToHold(call, path, fields, autoRenew);
+        if (lease != null) {
+          return lease;
+        }
+        if (!Call.isReversible(path) || call.waitLeftMs() == 0) {
+          throw new TidelockException("too_late", true, "the grant came too late to be safe");
+        }
+        fields.replace("wait_ms", call.waitLeftMs());
       }
-      Lease lease = new Lease(gateway, grant, firstSent);
-      boolean wasHandedOff =
-          body.get("handle") instanceof String old && old.startsWith(grant.token() + "-");
-      if (!tokens.admit(grant.token(), wasHandedOff ? 0 : floor)) {
-        lease.close();
-        throw TokenOrder.refusal();
-      }
-      if (lease.start(call, autoRenew)) {
-        return lease;
-      }
-      if (Call.isReversible(path)) {
-        gateway.begin(gateway.post("release", Map.of("handle", grant.handle())))
-            .closeAfter(gateway.retryFor);
-      }
-      throw new TidelockException("too_late", true, "the grant came too late to be safe");
     } catch (TidelockException failure) {
       tokens.note(failure);
       throw call.exit(failure);
     }
+  }
+
+  /** Returns null if the grant came too late to be safe. */
+  private Lease tryToHold(Call call, String path, Map<String, ?> body, boolean autoRenew)
+      throws TidelockException, InterruptedException {
+    long floor = tokens.floor();
+    Deadline firstSent = Deadline.now();
+    Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
+    while (grant.ticket() != null) {
+      call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
+      Thread.sleep(grant.retryAfterMs());
+      firstSent = Deadline.now();
+      grant = call.writeOnce(
+          "adopt", withCondition(Map.of("ticket", grant.ticket())), Lease.Grant.class);
+    }
+    Lease lease = new Lease(gateway, grant, firstSent);
+    boolean wasHandedOff =
+        body.get("handle") instanceof String old && old.startsWith(grant.token() + "-");
+    if (!tokens.admit(grant.token(), wasHandedOff ? 0 : floor)) {
+      lease.close();
+      throw TokenOrder.refusal();
+    }
+    if (lease.start(call, autoRenew)) {
+      return lease;
+    }
+    if (Call.isReversible(path)) {
+      gateway.begin(gateway.post("release", Map.of("handle", grant.handle())))
+          .closeAfter(gateway.retryFor);
+    }
+    return null;
   }
 }

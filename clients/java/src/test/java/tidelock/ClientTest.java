@@ -238,6 +238,22 @@ public final class ClientTest {
   }
 
   @Test(timeout = 60_000)
+  public void aWaitWhoseGrantCameTooLateJoinsTheLineAgain() throws Exception {
+    grantsComeLate = true;
+    var wait = new FutureTask<>(
+        () -> relayed.acquire("java/late-turn", LONG.waiting(Duration.ofMinutes(1))));
+    try (Watch watch = client.watch("java/late-turn")) {
+      new Thread(wait).start();
+      long late = watch.next().token();
+      assertEquals(late, watch.next().token()); // It was given back.
+      grantsComeLate = false;
+      try (Lease lease = wait.get()) {
+        assertTrue(lease.safe() && lease.token() > late);
+      }
+    }
+  }
+
+  @Test(timeout = 60_000)
   public void aWaitWhosePlaceEndsJoinsTheLineAgain() throws Exception {
     Lease first = client.acquire("java/again", LONG);
     FutureTask<Lease> second =

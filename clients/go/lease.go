@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,8 @@ type Lease struct {
 
 	mu       sync.Mutex // Taken after the session's loop, and before the sentry's mutex.
 	revoked  bool
-	heir     disposal      // Empty unless it was detached or handed off.
+	detached bool
+	handOffs int           // Those that took effect, or may yet.
 	transfer chan struct{} // Closed when the latest Transfer has ended. Nil if there was none.
 	ending   Standing      // Empty until it is Lost or GivenUp.
 	cause    error         // Why the last spell ended. Nil while it is Held.
@@ -221,13 +223,13 @@ func (l *Lease) noteRefusal(r result, now Instant) {
 }
 
 // A disposal is a way to give a lease up.
-type disposal string
+type disposal int
 
 const (
-	byRelease  disposal = "released"
-	byTransfer disposal = "transferred"
-	byHandOff  disposal = "handed off"
-	byDetach   disposal = "detached"
+	byRelease disposal = iota
+	byTransfer
+	byHandOff
+	byDetach
 )
 
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
@@ -249,19 +251,26 @@ func (l *Lease) Transfer(ctx context.Context) (ticket Handle, err error) {
 
 // Detach stops believing and renewing, and leaves the lease to whoever has the handle.
 func (l *Lease) Detach() Handle {
-	_, _ = l.giveUp(byDetach, nil) // It fails only if the lease has been given up already.
+	_, _ = l.giveUp(byDetach, nil) // It fails only if the lease is detached already.
 	return l.handle
 }
 
 // giveUpBy ends the belief, and then makes the call. Ending it cancels the lease's context. If ctx
 // comes from that, the call would cancel itself, so it keeps only the deadline.
-func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Context) error) error {
+func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Context) error) (err error) {
 	hadEnded, ended := ctx.Err() != nil, make(chan struct{})
 	defer close(ended)
 	earlierTransfer, err := l.giveUp(way, ended)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if way == byHandOff && err != nil && !errors.Is(err, ErrUnknown) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.handOffs--
+		}
+	}()
 	if !hadEnded && ctx.Err() != nil {
 		deadline, ok := ctx.Deadline()
 		if ctx = context.Background(); ok {
@@ -289,15 +298,20 @@ func (l *Lease) giveUp(way disposal, ended chan struct{}) (<-chan struct{}, erro
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.heir != "" && l.heir != way {
-		return nil, &Error{Code: ErrInvalid, Message: "nothing was done: the lease was " + string(l.heir) + "; use its handle"}
+	if l.detached {
+		return nil, &Error{Code: ErrInvalid, Message: "nothing was done: the lease was detached; use its handle"}
+	}
+	if l.handOffs > 0 && (way == byRelease || way == byTransfer) {
+		return nil, &Error{Code: ErrInvalid, Message: "nothing was done: the lease was handed off; use its handle"}
 	}
 	earlierTransfer := l.transfer
 	switch way {
 	case byTransfer:
 		l.transfer = ended
-	case byHandOff, byDetach:
-		l.heir = way
+	case byHandOff:
+		l.handOffs++
+	case byDetach:
+		l.detached = true
 	}
 	now := Now()
 	l.review(now)

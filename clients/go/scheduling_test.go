@@ -40,6 +40,8 @@ func TestADeferredReleaseUndoesNoHandOffAndNoTransfer(t *testing.T) {
 		failsAs(t, errOf(released()), ErrGone)
 		lease = must(next.Redeem(ctx, ticket, long))
 	}
+	must(next.Revoke(ctx, t.Name(), lease.Token()))
+	failsAs(t, lease.HandOff(ctx), ErrRevoked)
 	failsAs(t, lease.Release(ctx), nil)
 }
 

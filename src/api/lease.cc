@@ -9,7 +9,7 @@ namespace {
 // In a time namespace the clock can be below zero. A difference from min() would overflow.
 constexpr Clock::time_point kLongAgo{Clock::duration::min() / 2};
 
-using Way = detail::Disposal::Way;
+enum class Way : std::uint8_t { kRelease, kTransfer, kHandOff, kDetach };
 
 // Ends the belief. Returns why the call must send nothing, or null if it may go ahead: it must undo
 // no earlier one, since an heir may be believing, or about to adopt or redeem the lease.
@@ -19,15 +19,15 @@ const char* give_up(detail::LeaseState& state, Way way) {
     detail::Disposal& disposal = *state.disposal;
     if (state.fence) state.fence->lower();
     state.holding->detach(now);
-    if (disposal.left_by.value_or(way) != way) {
-      return disposal.left_by == Way::kDetach
-                 ? "nothing was done: the lease was detached; use its handle"
-                 : "nothing was done: the lease was handed off; use its handle";
+    if (disposal.detached) return "nothing was done: the lease was detached; use its handle";
+    if (disposal.hand_offs > 0 && (way == Way::kRelease || way == Way::kTransfer)) {
+      return "nothing was done: the lease was handed off; use its handle";
     }
     if (way == Way::kRelease && disposal.transfers > 0) {
       return "nothing was done: a transfer of the lease is under way";
     }
-    if (way == Way::kHandOff || way == Way::kDetach) disposal.left_by = way;
+    disposal.detached = way == Way::kDetach;
+    if (way == Way::kHandOff) ++disposal.hand_offs;
     disposal.done |= way != Way::kTransfer;
     if (way == Way::kTransfer) ++disposal.transfers;
     return nullptr;
@@ -146,7 +146,21 @@ Pending<HandedOff> Lease::hand_off() {
   if (const char* refusal = give_up(*state_, Way::kHandOff)) {
     return api::invalid<HandedOff>(*state_->engine, refusal);
   }
-  return api::plain_write<leases::HandedOff>(*state_->engine, leases::HandOff{state_->handle});
+  api::Engine& engine = *state_->engine;
+  const auto start = [&engine, disposal = state_->disposal, handle = state_->handle](
+                         const auto& meeting, Instant now) {
+    const auto translate = [](const leases::HandedOff& done, const client::Reply&) {
+      return api::to_public(done);
+    };
+    const auto on_reply = [&engine, disposal, meeting, translate](const client::Reply& reply) {
+      if (reply.outcome != client::Outcome::kUnknown && reply.as<leases::HandedOff>() == nullptr) {
+        --disposal->hand_offs;
+      }
+      api::expect<leases::HandedOff>(engine, meeting, translate)(reply);
+    };
+    engine.client().write(leases::HandOff{handle}, now, on_reply);
+  };
+  return engine.begin<HandedOff>(start);
 }
 
 Handle Lease::detach() {

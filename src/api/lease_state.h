@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
-#include <optional>
 
 #include "api/engine.h"
 #include "api/lease_fence.h"
@@ -11,11 +9,10 @@ namespace tidelock::detail {
 
 // How a lease was given up, and whether it still needs its release. Part of the engine's core.
 struct Disposal {
-  enum class Way : std::uint8_t { kRelease, kTransfer, kHandOff, kDetach };
-
-  std::optional<Way> left_by;  // A hand-off or a detachment has left it to whoever has its handle.
-  int transfers = 0;           // Those under way, which a release must not overtake.
-  bool done = false;           // It was left or transferred, or its release has begun.
+  int transfers = 0;  // Those under way, which a release must not overtake.
+  int hand_offs = 0;  // Those that took effect, or may yet.
+  bool detached = false;
+  bool done = false;  // Its destruction must release nothing.
   bool destroyed = false;
 };
 

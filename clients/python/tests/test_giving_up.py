@@ -60,3 +60,13 @@ def test_no_later_call_undoes_a_hand_off(way: str) -> None:
         with pytest.raises(errors.InvalidError, match="handed off"):
             getattr(lease, way)()
         assert client.adopt(lease.handle).token == lease.token
+
+
+def test_a_lease_is_released_after_a_refused_hand_off() -> None:
+    with Client(patient()) as client:
+        lease = client.acquire(name := "python/giving-up/refused", ttl=LONG)
+        client.revoke(name)
+        with pytest.raises(errors.RevokedError):
+            lease.hand_off()
+        lease.release()
+        assert client.get(name).holder_count == 0

@@ -105,6 +105,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [polls-took-the-whole-rate](polls-took-the-whole-rate.md): the gateway's polls took a principal's whole rate.
 - [a-lapsed-place-was-called-busy](a-lapsed-place-was-called-busy.md): a wait through a paused gateway ended as busy, for a free name.
 - [the-retry-example](the-retry-example.md): the manual's curl examples failed when they were needed.
+- [an-idle-joiner-got-no-notice](an-idle-joiner-got-no-notice.md): after a failover, HTTP waiters lost their turns.
+- [javas-handshakes-piled-up](javas-handshakes-piled-up.md): a short pause of a gateway cost Java its leases over TLS.
+- [a-java-wait-ended-too-late](a-java-wait-ended-too-late.md): a Java wait of ten minutes ended as `too_late` after 15 s.
 
 ## Disks and histories
 
@@ -232,6 +235,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [an-old-watcher-dropped-a-holder](an-old-watcher-dropped-a-holder.md): a change that replaces its own token, in a watcher of 0.2.0.
 - [upgrade-status-between-releases-of-one-version](upgrade-status-between-releases-of-one-version.md): a half-done upgrade was called finalized.
 - [a-full-cluster-was-never-ready](a-full-cluster-was-never-ready.md): `wait-healthy` never returned at `max_leases`.
+- [raises-that-a-recovery-still-missed](raises-that-a-recovery-still-missed.md): a removed replica's disk and a predecessor's record each gave a lease two holders.
+- [a-loss-with-long-names](a-loss-with-long-names.md): `accept-loss` aborted.
+- [spares-across-releases](spares-across-releases.md): a spare that changed release left a dead voter, and a rotation waited for ever.
+- [closed-ports-that-seemed-silent](closed-ports-that-seemed-silent.md): `restore` refused though every old server had stopped.
 
 ## Flow control and lease time
 

@@ -60,7 +60,9 @@ class OneClient(WithGateway):
         _, call = self.start_gateway("--threads", "1", "--timeout", "50s")
         return Caller(call.url, self.folder / "runners.key")
 
-    def crowd(self, call: Caller, operation: str, **fields: str) -> list[http.client.HTTPConnection]:
+    def crowd(
+        self, call: Caller, operation: str, **fields: str
+    ) -> list[http.client.HTTPConnection]:
         crowd = [call.send(operation, **fields) for _ in range(OVER_A_CLIENTS_LOAD)]
         for connection in crowd:
             self.addCleanup(connection.close)

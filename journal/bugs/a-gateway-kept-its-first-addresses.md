@@ -12,3 +12,6 @@ A gateway that has never been called has no key, and the cluster can tell it not
 **Test.** `replaced_frontends.py gateways`, the new client in that script's other cases, and `TestANewClientKnowsWhatItsSiblingsHaveLearned` in Go.
 
 **Cost.** One read of the file a second, at a gateway.
+
+**What that fix missed.** An independent test cut a gateway off during the replacement. It then said that it was ready, but only its new clients had the new addresses.
+Now it gives them to all its clients, within a second. The test is `replaced_frontends.py cut-off-gateway`.

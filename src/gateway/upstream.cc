@@ -158,14 +158,18 @@ void Upstream::receive() {
     owner->second->receive(config::endpoint_of(datagram.peer), datagram.bytes, now);
   }
   if (datagrams.empty()) waker_.clear();
-  if (socket_.poll()) {
-    for (const auto& [bearer, pool] : pools_) {
-      for (PooledClient& client : pool->clients) {
-        client.set_known_frontends(socket_.frontends(), now);
-      }
-    }
-  }
+  if (socket_.poll()) spread_frontends(now);
   wake();
+}
+
+// A client that was cut off may know none of the frontends that the process has learned since.
+void Upstream::spread_frontends(Instant now) {
+  client::KnownFrontends known = socket_.frontends();
+  if (known == spread_) return;
+  spread_ = std::move(known);
+  for (const auto& [bearer, pool] : pools_) {
+    for (PooledClient& client : pool->clients) client.set_known_frontends(spread_, now);
+  }
 }
 
 // The step comes after the requests that are ready now, so those share datagrams.
@@ -200,6 +204,7 @@ void Upstream::forget_unused_pools(Instant now) {
     return entry.second.use_count() == 1 &&
            (!pool.clients.front().is_connected() || pool.used_at < oldest_kept);
   });
+  spread_frontends(now);
   sweeper_.set(now + kPoolSweepInterval);
 }
 

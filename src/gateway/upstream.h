@@ -58,6 +58,7 @@ class Upstream {
   void await_end_of_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
                          leases::ClientId identity);
   void receive();
+  void spread_frontends(Instant now);
   void wake();
   void step();
   void forget_unused_pools(Instant now);
@@ -68,6 +69,7 @@ class Upstream {
   TokenFloors& floors_;
   nopaxos::Group group_;
   client::Settings settings_;
+  client::KnownFrontends spread_;  // What every client has been given.
   net::Inbox inbox_;
   net::Waker waker_;
   net::Poller poller_;

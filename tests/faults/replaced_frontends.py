@@ -49,6 +49,17 @@ if CASE == "gateways":
               for port in (7481, 7482) for path in ("/readyz", "/v1/get?name=x")]
     verdict(all(served), f"ready and serving: {served}")
 
+if CASE == "cut-off-gateway":
+    gateway = cluster.spawn("gateway", "--listen", "127.0.0.1:7481", "--threads", 1, "--timeout", "1s", log="gateway")
+    need(within(30, lambda: ask_gateway(7481, "/v1/get?name=x")), "the key is not served")
+    gateway.send_signal(signal.SIGSTOP)  # Or it would get around the cut with a new port.
+    cut(need(re.findall(rf":(\d+) .*pid={gateway.pid},", shell("ss -Huanp")), "the gateway has no port"))
+    replace(2)
+    heal()
+    gateway.send_signal(signal.SIGCONT)
+    served = within(20, lambda: ask_gateway(7481, "/v1/get?name=x"))
+    verdict(served, f"the key that was in use is {'served' if served else 'not served'}")
+
 quiet = tidelock.Client(first_file)
 if ROLE == "proxy":
     own = re.findall(r":(\d+) .*pid=1,", shell("ss -Huanp"))  # A firewall keeps it from the sequencers.

@@ -1,9 +1,10 @@
-"""What becomes of a request whose caller half-closes, leaves or reads slowly, or that is drained."""
+"""What becomes of a request that is drained, or whose caller half-closes, leaves or is slow."""
 
 import http.client
 import json
 import socket
 import time
+from typing import ClassVar
 
 from calling import LONG, Answer, Caller, WithGateway, refuses_connections
 from running import eventually, get
@@ -70,7 +71,7 @@ class Departures(WithJob):
 
 
 class SlowReaders(WithJob):
-    NAMES = [f"{number:0250}" for number in range(4000)]
+    NAMES: ClassVar = [f"{number:0250}" for number in range(4000)]
 
     def begin_long_answer(self, call: Caller) -> http.client.HTTPResponse:
         """Small segments and a small window keep the kernel from taking the whole answer."""

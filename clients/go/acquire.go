@@ -81,20 +81,27 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		}
 		asked := acquire{name, randomOpaque(), w.options.terms(), wait}
 		var op operation = asked
-		if w.preempts {
+		// A second preempt that names no victim would revoke whoever has been granted the name since.
+		revokes := w.preempts && (w.victim != nil || w.effect == effectNone)
+		if revokes {
+			c.outwaitOwnPlace(ctx, name)
 			op = preempt{asked, w.victim}
+		} else if w.effect == effectMaybe {
+			return nil, w.lostTurn
 		}
 		leases, place, err := w.ask(ctx, newWrite(op))
+		if revokes {
+			w.effect = most(w.effect, effectOf(err))
+		}
 		if place != nil {
-			w.hadPlace = true
-			leases, err = w.standInLine(ctx, *place)
+			leases, err = w.standInLine(ctx, name, *place)
 		}
 		if err == nil {
 			return leases[0], nil
 		}
 		// It is in its own way, or missed its turn, or heard of its grant too late.
 		missed := errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate)
-		if w.preempts && place == nil && errors.Is(err, ErrBusy) {
+		if revokes && place == nil && errors.Is(err, ErrBusy) {
 			missed = false // The name is cordoned, or the victim has gone.
 		}
 		if isQuarantine(err) {
@@ -134,14 +141,14 @@ func (c *Client) TryAcquireAll(ctx context.Context, names []string, options Opti
 // Redeem takes over a transferred lease, with a new token and the limit that it had.
 func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*Lease, error) {
 	leases, _, err := c.ask(ctx, newWrite(redeem{ticket, randomOpaque(), options.terms().TTL, options.Value}), options)
-	return only(leases, err)
+	return only(leases, effectOf(err).report(err))
 }
 
 type waiter struct {
 	client   *Client
 	options  Options
 	preempts bool
-	hadPlace bool
+	effect   effect
 	victim   *Token
 	// A turn that it won too late, or may have won. If it then gets nothing, this is how it ends,
 	// since any other failure would say that it had never held the name.

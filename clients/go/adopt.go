@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"errors"
 	"strings"
 )
 
@@ -56,19 +57,21 @@ func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) 
 	}
 	for op := (adopt{saved.handle, randomOpaque()}); ; {
 		t, pause := newWrite(op).on(options.IfHeld), pollInterval
-		t.waits = op.Handle != saved.handle // It has a ticket.
+		// Even the first step may spend the handle, so it is resolved through any outage.
+		hasTicket := op.Handle != saved.handle
+		t.waits = true
 		r, firstSent, err := c.session.run(ctx, t)
 		pending, isPending := r.(adoptionPending)
 		switch {
 		case err == nil && !isPending:
 			leases, _, err := c.take(ctx, t, r, firstSent, options)
-			if err != nil && t.waits {
+			if err != nil && (hasTicket || errors.Is(err, ErrTooLate)) {
 				err = halfDone(err)
 			}
 			return only(leases, err)
 		case err == nil:
 			op.Handle, pause = Handle{pending.Ticket, op.Secret}, least(pending.Remaining, pending.TTL/3)
-		case !t.waits:
+		case !hasTicket:
 			return nil, err
 		case !isSilence(err):
 			return nil, halfDone(err)

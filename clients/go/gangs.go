@@ -101,6 +101,7 @@ type gangCall struct {
 	digest       opaque
 	parts        []gangAdd
 	hasBegun     bool
+	isInLine     bool // The service's last word was that the gang waits, or that its wait has ended.
 	mayBeGranted bool
 }
 
@@ -127,9 +128,7 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 
 // attempt returns no error only once the gang is held.
 func (g *gangCall) attempt(ctx context.Context, size int) (gangState, error) {
-	waitIsOver := func() error {
-		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "some of the gang's names were still busy when the wait was over"}
-	}
+	waitIsOver := func() error { return &Error{Code: ErrNotExecuted, cause: ctx.Err(), Message: "the wait was over"} }
 	begin := gangBegin{uint32(size), g.wait}
 	state, err := g.send(ctx, begin, g.condition)
 	for ; err == nil && state.Stage >= gangEnding; state, err = g.send(ctx, begin, g.condition) {
@@ -145,6 +144,9 @@ func (g *gangCall) attempt(ctx context.Context, size int) (gangState, error) {
 	}
 	for err == nil {
 		state, err = g.send(ctx, gangConfirm{}, g.condition)
+		if err == nil {
+			g.isInLine = state.Stage == gangWaiting || state.Stage >= gangEnding
+		}
 		if state.Stage == gangGranting || state.Stage == gangHeld {
 			g.condition, g.mayBeGranted = Condition{}, true
 		}
@@ -175,8 +177,8 @@ func (g *gangCall) giveUp(ctx context.Context, failure *Error) error {
 	switch {
 	case g.mayBeGranted: // A lease that is gone may have passed on, with its gang.
 		return &Error{Code: ErrUnknown, cause: failure.cause, Message: "the lease may have its gang: " + failure.Message}
-	case isSilence && g.hasBegun && g.wait > 0 && ctx.Err() != nil:
-		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "the gang was not granted before the wait was over"}
+	case isSilence && g.isInLine:
+		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "some of the gang's names were still busy when the wait was over"}
 	case isSilence:
 		return &Error{Code: ErrNotExecuted, cause: failure.cause, Message: "the gang was not granted: no answer came in time"}
 	}

@@ -180,7 +180,7 @@ func (s *session) finishWrite(t *task, r result) {
 		s.end(t, reply{silence: ErrNotExecuted})
 	case t.replied:
 		if !confirmed || !stillQueued { // Such a place is the waiter's to give up.
-			s.giveBack(handlesWon(t.op, r))
+			s.leaveLine(t.leaves, handlesWon(t.op, r))
 		}
 		s.end(t, reply{})
 	default:

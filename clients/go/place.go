@@ -56,7 +56,7 @@ func (p *place) rejoin(due Instant) {
 	p.fallDueAt(due)
 }
 
-func (w *waiter) standInLine(ctx context.Context, queued placeInLine) ([]*Lease, error) {
+func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLine) ([]*Lease, error) {
 	s := w.client.session
 	s.unfinished.Add(1)
 	defer s.unfinished.Add(-1)
@@ -91,8 +91,19 @@ func (w *waiter) standInLine(ctx context.Context, queued placeInLine) ([]*Lease,
 			return leases, err
 		}
 	}
-	s.do(func() { s.giveBack([]Handle{queued.Handle}) })
+	s.do(func() { s.leaveLine(name, []Handle{queued.Handle}) })
 	return nil, waitIsOver(ctx)
+}
+
+// outwaitOwnPlace returns once no wait that has ended may still have a place in the name's line. The
+// service refuses a preemptor that has a place, just as it does for a cordon.
+func (c *Client) outwaitOwnPlace(ctx context.Context, name string) {
+	for pause, places := firstPause, 0; ; pause = least(2*pause, longestPause) {
+		c.session.do(func() { places = c.session.leaving[name] })
+		if places == 0 || !c.rest(ctx, pause) {
+			return
+		}
+	}
 }
 
 // enterLane waits until a waiter may confirm: when it must poll or at its turn, and when there is room.

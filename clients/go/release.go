@@ -18,8 +18,13 @@ func (s *session) releaseAgain(t *task, refusal result) {
 	s.tell(t, reply{err: &Error{Code: ErrUnknown, Message: errorOf(refusal).(*Error).Message}})
 }
 
-func (s *session) giveBack(handles []Handle) {
+func (s *session) giveBack(handles []Handle) { s.leaveLine("", handles) }
+
+// leaveLine gives back handles that may be places in the line of that name, unless it is empty.
+func (s *session) leaveLine(name string, handles []Handle) {
 	for _, handle := range handles {
-		s.submit(newWrite(release{handle}))
+		t := newWrite(release{handle})
+		t.leaves = name
+		s.submit(t)
 	}
 }

@@ -21,16 +21,13 @@ type CordonState struct {
 func (c *Client) Preempt(ctx context.Context, name string, victim Token, options Options) (*Lease, error) {
 	w := waiter{client: c, options: options, preempts: true, victim: optional(victim)}
 	lease, err := w.wait(ctx, name)
-	if err != nil && w.hadPlace {
-		err = halfDone(err)
-	}
-	return lease, err
+	return lease, w.effect.report(err)
 }
 
 // halfDone is for a preemption or an adoption that fails late. Every other code would say that no lease has changed.
 func halfDone(err error) error {
 	failure := err.(*Error)
-	if failure.Code == ErrStaleGrant || failure.Code == ErrTooLate {
+	if failure.Code == ErrStaleGrant {
 		return err
 	}
 	return &Error{Code: ErrUnknown, cause: failure.cause,

@@ -21,6 +21,7 @@ type session struct {
 	keepAlives keepAlives
 	renewals   map[renew]*task // Those that wait in the window.
 	givingUp   map[Token]int   // The releases and transfers that may yet take effect.
+	leaving    map[string]int  // For each name, the tasks that are taking a place out of its line.
 
 	registration *registration // Nil unless one has been sent, and has given no identity yet.
 	identity     *identity     // Nil while it has none.
@@ -32,7 +33,7 @@ type session struct {
 }
 
 func newSession(c *connection) *session {
-	s := &session{connection: c, renewals: map[renew]*task{}, givingUp: map[Token]int{}}
+	s := &session{connection: c, renewals: map[renew]*task{}, givingUp: map[Token]int{}, leaving: map[string]int{}}
 	s.keepAlives = keepAlives{session: s, refusedAt: never}
 	s.window.flowsUntil, s.window.pausedUntil = longAgo, longAgo
 	s.mailboxes, c.dispatcher.onPulled = map[uint64]*mailbox{}, s.onPulled
@@ -93,6 +94,16 @@ func (s *session) count(t *task, change int) {
 		if s.givingUp[token] += change; s.givingUp[token] == 0 {
 			delete(s.givingUp, token)
 		}
+	}
+	s.countLeaving(t.leaves, change)
+}
+
+func (s *session) countLeaving(name string, change int) {
+	if name == "" {
+		return
+	}
+	if s.leaving[name] += change; s.leaving[name] == 0 {
+		delete(s.leaving, name)
 	}
 }
 
@@ -265,6 +276,10 @@ func (s *session) abandon(t *task) {
 	if t.who == nil && !t.releases() {
 		s.end(t, t.silent())
 		return
+	}
+	if op, ok := t.op.(acquire); ok {
+		t.leaves = op.Name
+		s.countLeaving(t.leaves, 1)
 	}
 	t.expiresAt, t.urgentAt = never, never
 	s.setTimer(t)

@@ -12,6 +12,7 @@ type task struct {
 	urgentAt  Instant // When a renewal falls due. Otherwise never.
 	safeUntil Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
 	waits     bool    // It is a waiter's, and is resolved for as long as its context lasts.
+	leaves    string  // The name whose line it takes a place out of, if any.
 
 	// A task has one reply, and may go on after it. Either of the first two may be nil.
 	onReply func(reply) // Runs inside the loop.
@@ -72,7 +73,21 @@ func newRead(r request) *task {
 }
 
 func newWrite(op operation) *task {
-	return &task{op: op, body: encode(op), work: workOf(op), urgentAt: never, safeUntil: never}
+	return &task{op: op, body: encode(op), work: workOf(op), urgent: keepsWhatWasWon(op), urgentAt: never, safeUntil: never}
+}
+
+// keepsWhatWasWon is true of a write without which a ticket, a gang's places or a lease that nothing
+// renews would lapse behind a backlog. Renewals and a waiter's polls have their own pacing.
+func keepsWhatWasWon(op operation) bool {
+	switch op := op.(type) {
+	case handOff:
+		return true
+	case adopt:
+		return op.Handle == Handle{op.Handle.Token, op.Secret} // It presents its own ticket.
+	case gangStep:
+		return op.Action == gangConfirm{}
+	}
+	return false
 }
 
 func newUrgentWrite(op operation) *task {

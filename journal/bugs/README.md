@@ -78,6 +78,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-cancelled-job-hid-its-doubt](a-cancelled-job-hid-its-doubt.md): a doubted Python block let out a bare `CancelledError`.
 - [a-late-job-passed-for-a-clean-up](a-late-job-passed-for-a-clean-up.md): jobs that a stalled Python block queued began beside the next holder.
 - [a-process-pool-fetched-ahead](a-process-pool-fetched-ahead.md): a pool of processes began a block's queued jobs after the doubt.
+- [an-adoption-in-an-outage](an-adoption-in-an-outage.md): an outage of over 10 s during `adopt` gave the lease to a rival.
+- [a-preemptor-revoked-twice](a-preemptor-revoked-twice.md): a preemptor that joined the line again revoked again.
+- [too-late-after-a-revocation](too-late-after-a-revocation.md): `preempt` said that nothing was done after it had revoked the holder.
+- [a-preemptor-in-its-own-way](a-preemptor-in-its-own-way.md): `preempt` was busy because of its caller's cancelled wait.
+- [a-ticket-given-back](a-ticket-given-back.md): a gateway released an adopter's ticket.
+- [upkeep-behind-a-backlog](upkeep-behind-a-backlog.md): a backlog cost gangs their places, and let rivals into adoptions.
+- [go-called-silence-busy](go-called-silence-busy.md): Go said that a gang of unused names was busy.
 
 ## Gateway and Java
 

@@ -127,9 +127,6 @@ Failure to_failure(const client::Reply& reply, const Engine& engine) {
 
 Failure to_failure(const client::Acquired& acquired, const Engine& engine) {
   using enum client::Acquired::Ending;
-  if (acquired.ending == kTooLate) {
-    return {Code::kTooLate, "the grant took longer than its TTL to arrive; try a longer TTL"};
-  }
   if (acquired.ending == kStaleGrant) {
     return {
         Code::kStaleGrant,
@@ -141,7 +138,10 @@ Failure to_failure(const client::Acquired& acquired, const Engine& engine) {
       acquired.ending == kWaitOver && acquired.reply.outcome == client::Outcome::kDone;
   Failure failure = is_over ? Failure{Code::kBusy, "the name was still busy when the wait was over"}
                             : to_failure(acquired.reply, engine);
-  if (!acquired.half_done) return failure;
+  if (acquired.ending == kTooLate) {
+    failure = {Code::kTooLate, "the grant took longer than its TTL to arrive; try a longer TTL"};
+  }
+  if (acquired.effect != client::Effect::kDone) return failure;
   // Every other code would say that no lease has changed.
   return {Code::kUnknown, "the old holder can no longer renew, but the lease was not granted (" +
                               failure.message + ")"};

@@ -16,6 +16,7 @@ bool is_denial(const Reply& reply) {
 
 Acquirer::Wait Acquirer::adopt(leases::Handle lease, Instant now, Claim claim) {
   const auto attempt = begin({}, {}, std::move(claim));
+  attempt->wait_until = kNever;
   ask(attempt, leases::Adopt{lease, new_secret()}, now);
   return &*attempt;
 }
@@ -44,11 +45,9 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply) {
   if (pending != nullptr) {
     auto& next = std::get<leases::Adopt>(attempt->operation);
     next.handle = {pending->ticket, next.secret};
-    if (!attempt->stopped) attempt->wait_until = kNever;
     attempt->last_reply = reply;
-    attempt->half_done = true;
     pause = pending->pause();
-  } else if (reply.outcome == Outcome::kDone || !attempt->half_done) {
+  } else if (reply.outcome == Outcome::kDone || attempt->effect != Effect::kDone) {
     return end(attempt, {.reply = reply});
   } else if (reply.abandoned || is_denial(reply)) {
     return give_up(reply.ended);

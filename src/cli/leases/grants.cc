@@ -152,7 +152,6 @@ struct Granting {
   // Lets a successor adopt a lease that is held. Off, since a holder's output often goes to a log.
   // Use it for a runner that restarts. There is no gain to measure. See journal/adoption.md.
   bool shows_handle = false;
-  bool spends_ticket = false;
   Access access;
 
   void declare_terms(CLI::App& app) {
@@ -200,10 +199,6 @@ struct Granting {
     }
     const auto abandoned = [keeper] { return keeper != nullptr && keeper->abandoned(); };
     Result<T> result = doorbell.await(ask(*client, asked), kNever, abandoned);
-    if (!result && spends_ticket && result.failure().code == Failure::Code::kTooLate) {
-      return report(options, {Failure::Code::kUnknown,
-                              "the ticket is spent: its lease came too late, and is given back"});
-    }
     if (!result) return report(options, result.failure());
 
     std::vector<Lease> leases = as_list(std::move(result).value());
@@ -273,7 +268,6 @@ struct Redeem : Granting {
   Handle ticket;
 
   void declare(CLI::App& app) {
-    spends_ticket = true;
     add_handle(app, "ticket", ticket, "What transfer printed");
     declare_terms(app);
   }
@@ -288,7 +282,6 @@ struct Adopt : Granting {
   Handle saved;
 
   void declare(CLI::App& app) {
-    spends_ticket = true;
     add_handle(app, "handle", saved, "Unless it was handed off, this waits for its deadline");
     add_condition(app, terms.if_held);
     declare_holding(app);

@@ -94,6 +94,95 @@ TEST_F(Successors, AVictimHearsAtOnceAndItsPreemptorPassesTheLine) {
   EXPECT_FALSE(waiter->has_value());
 }
 
+TEST_F(Successors, AnAdoptionWhoseFirstAnswerIsLostForLongKeepsItsLease) {
+  const auto old = ada.hold("a", 60s);
+  const auto waiter = cat.acquire("a", 1s, kForever);
+  old->hand_off(world.now, {});
+  world.run_for(10ms);
+  bob.deaf = true;
+  const auto adoption = adopt(bob, old->handle());
+  world.run_for(25s);
+  bob.deaf = false;
+  world.run_for(10s);
+  EXPECT_EQ(world.await(adoption).holdings.size(), 1);
+  EXPECT_FALSE(waiter->has_value());
+}
+
+TEST_F(Successors, AnUnknownPollLeavesTheTicketToItsCaller) {
+  const auto old = ada.hold("a", 60s);
+  ada.deaf = ada.mute = true;
+  const leases::Secret secret{7};
+  const Reply first = world.await(bob.write(leases::Adopt{old->handle(), secret}));
+  const leases::Adopt poll{{first.as<leases::AdoptionPending>()->ticket, secret}, secret};
+  world.run_for(55s);
+  bob.deaf = true;
+  EXPECT_EQ(world.await(bob.write(poll)).outcome, Outcome::kUnknown);
+  bob.deaf = false;
+  world.run_for(10s);
+  EXPECT_TRUE(world.await(bob.write(poll)).as<leases::Adopted>());
+}
+
+TEST_F(Successors, WhatKeepsATicketAGangsPlaceOrAHandedOffLeaseIsUrgent) {
+  const auto old = ada.hold("a", 3s);
+  const auto adoption = adopt(bob, old->handle());
+  world.run_for(10ms);
+  bob.calls = {};
+  const auto adopted = world.await(adoption).holdings.at(0);
+  world.await(bob.write(leases::GangStep{adopted->handle(), {}, leases::GangStep::Confirm{}}));
+  world.await(bob.write(leases::HandOff{adopted->handle()}));
+  EXPECT_EQ(bob.calls.ordinary.size(), 0);
+}
+
+TEST_F(Successors, APreemptorThatJoinsTheLineAgainRevokesNobody) {
+  const auto victim = ada.hold("a", 10s);
+  const auto first = preempt(bob);
+  world.run_for(10ms);
+  const auto second = preempt(cat);
+  world.run_for(10ms);
+  victim->release(world.now, {});
+  const auto won = world.await(first).holdings.at(0);
+  world.await(ada.write(leases::ClearLine{"a"}));
+  world.run_for(5s);
+  EXPECT_EQ(won->standing(world.now), Standing::kHeld);
+  won->release(world.now, {});
+  EXPECT_EQ(world.await(second).holdings.size(), 1);
+}
+
+TEST_F(Successors, APreemptorThatJoinsTheLineAgainIsStillFirst) {
+  const auto victim = ada.hold("a", 60s);
+  const auto preemption = preempt(bob);
+  world.run_for(10ms);
+  bob.mute = true;
+  world.await(ada.write(leases::ClearLine{"a"}));
+  const auto waiter = cat.acquire("a", 10s, kForever);
+  world.run_for(10ms);
+  bob.mute = false;
+  world.run_for(5s);
+  victim->release(world.now, {});
+  world.run_for(1s);
+  ASSERT_NE(preemption->has_value(), waiter->has_value());
+  KNOWN_ISSUE(preemption->has_value());
+}
+
+TEST_F(Successors, APreemptionWhoseGrantCameTooLateHasHadItsEffect) {
+  bob.deaf = true;
+  const auto preemption = preempt(bob);
+  world.run_for(12s);
+  bob.deaf = false;
+  EXPECT_EQ(world.await(preemption).effect, Effect::kDone);
+}
+
+TEST_F(Successors, APreemptorOutwaitsItsClientsCancelledWait) {
+  const auto victim = ada.hold("a", 3s);
+  const auto wait = std::make_shared<std::optional<Acquired>>();
+  Claim claim = bob.claim(wait);
+  claim.outwaits_itself = true;
+  bob.acquirer.acquire("a", {10s}, kForever, world.now, claim);
+  world.run_for(10ms);
+  bob.acquirer.stop_waiting(world.now);
+  EXPECT_EQ(world.await(preempt(bob)).holdings.size(), 1);
+}
+
 TEST_F(Successors, APreemptorDoesNotWaitForACordon) {
   world.await(ada.write(leases::Cordon{"a"}));
   EXPECT_TRUE(world.await(preempt(bob)).reply.as<leases::Busy>());

@@ -1,0 +1,114 @@
+package tidelock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestAnAdoptionWhoseFirstAnswerIsLostForLongKeepsItsLease(t *testing.T) {
+	old, config := connect(t, patient(t)), patient(t)
+	c, network := behindRelay(t, config)
+	lease := must(old.Acquire(ctx, t.Name(), forAnHour))
+	failsAs(t, lease.HandOff(ctx), nil)
+	watch := must(old.Watch(ctx, t.Name()))
+	network.loseAnswers.Store(true)
+	adopted := later(func() (*Lease, error) { return c.Adopt(ctx, lease.Handle(), Options{}) })
+	must(watch.Next(ctx))
+	c.session.do(func() { // Both RetryFor and ResolveFor pass.
+		for _, write := range c.session.window.all() {
+			for write.expiresAt != never {
+				c.session.expire(write)
+			}
+		}
+	})
+	network.loseAnswers.Store(false)
+	failsAs(t, errOf(adopted()), nil)
+}
+
+func TestAPreemptorThatJoinsTheLineAgainRevokesNobody(t *testing.T) {
+	runner, first, second := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
+	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
+	sooner := later(func() (*Lease, error) { return first.Preempt(ctx, t.Name(), 0, forAnHour) })
+	awaitCounts(t, runner, 1, 1)
+	last := later(func() (*Lease, error) { return second.Preempt(ctx, t.Name(), 0, forAnHour) })
+	awaitCounts(t, runner, 1, 2)
+	failsAs(t, victim.Release(ctx), nil)
+	won := must(sooner())
+	var place Handle
+	eventually(t, func() bool {
+		second.session.do(func() {
+			for _, p := range second.session.waiters {
+				place = p.handle
+			}
+		})
+		return place != Handle{}
+	})
+	failsAs(t, second.Release(ctx, place), nil)
+	awaitCounts(t, runner, 1, 1)
+	failsAs(t, won.Renew(ctx, 0), nil)
+	failsAs(t, won.Release(ctx), nil)
+	must(last())
+}
+
+func TestAPreemptorOutwaitsItsClientsCancelledWait(t *testing.T) {
+	runner := connect(t, patient(t))
+	c, network := behindRelay(t, patient(t))
+	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
+	impatient, cancel := context.WithCancel(ctx)
+	waited := later(func() (*Lease, error) { return c.Acquire(impatient, t.Name(), forAnHour) })
+	awaitCounts(t, runner, 1, 1)
+	network.loseRequests.Store(true)
+	cancel()
+	equal(t, errOf(waited()) != nil, true)
+	c.session.do(func() { // The place's release is held up, as if it had been lost.
+		for _, write := range c.session.window.all() {
+			if write.releases() {
+				write.rested = true
+				c.session.releaseAgain(write, failed{})
+			}
+		}
+	})
+	network.loseRequests.Store(false)
+	preempted := later(func() (*Lease, error) { return c.Preempt(ctx, t.Name(), victim.Token(), forAnHour) })
+	eventually(t, func() bool { return errors.Is(victim.Renew(ctx, 0), ErrRevoked) })
+	failsAs(t, victim.Release(ctx), nil)
+	must(preempted())
+}
+
+func TestARedemptionThatCameTooLateIsUnknown(t *testing.T) {
+	other := connect(t, patient(t))
+	c, network := behindRelay(t, patient(t))
+	ticket := must(must(other.Acquire(ctx, t.Name(), forAnHour)).Transfer(ctx))
+	network.loseAnswers.Store(true)
+	redeemed := later(func() (*Lease, error) { return c.Redeem(ctx, ticket, Options{TTL: 100 * time.Millisecond}) })
+	awaitCounts(t, other, 0, 0)
+	network.loseAnswers.Store(false)
+	failsAs(t, errOf(redeemed()), ErrUnknown)
+}
+
+func TestACancelledGangOfFreeNamesIsNeverBusy(t *testing.T) {
+	c := connect(t, patient(t))
+	for round := 0; round < 30; round++ {
+		lease := must(c.Acquire(ctx, fmt.Sprint(t.Name(), round), forAnHour))
+		names := make([]string, 200)
+		for i := range names {
+			names[i] = fmt.Sprint(t.Name(), round, "/", i)
+		}
+		impatient, cancel := context.WithTimeout(ctx, time.Duration(round*round)*50*time.Microsecond)
+		equal(t, errors.Is(errOf(lease.AcquireGang(impatient, names)), ErrBusy), false)
+		cancel()
+		failsAs(t, lease.Release(ctx), nil)
+	}
+}
+
+func TestWhatKeepsATicketAGangsPlaceOrAHandedOffLeaseIsUrgent(t *testing.T) {
+	for op, urgent := range map[operation]bool{
+		handOff{}: true, adopt{Handle{1, 2}, 2}: true, gangStep{Action: gangConfirm{}}: true,
+		adopt{Handle{1, 2}, 3}: false, gangStep{Action: gangBegin{}}: false,
+	} {
+		equal(t, newWrite(op).urgent, urgent)
+	}
+}

@@ -4,7 +4,7 @@ import "errors"
 
 // An effect says whether a call has revoked a holder, or spent a handle or a ticket. No release undoes
 // those, so a call's effect only rises. See "Calls of several steps" in docs/protocol.md.
-type effect uint8
+type effect int
 
 const (
 	effectNone effect = iota

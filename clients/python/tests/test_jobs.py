@@ -98,6 +98,27 @@ def test_a_job_that_is_submitted_in_doubt_has_as_long_as_its_task(
     assert bool(began) == (shielded or when in ("safe", "clean-up"))
 
 
+@pytest.mark.parametrize("shielded", [False, True])
+def test_a_late_job_in_wait_for_runs_only_if_that_is_shielded(
+    name: str, pool: ThreadPoolExecutor, shielded: bool
+) -> None:
+    async def story() -> None:
+        async with doubted_block(name) as lease:
+            lease._ttl = 0  # That leaves no time to wind down.
+            believe_until(lease, now())
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(LONG)
+            job = asyncio.get_running_loop().run_in_executor(pool, began.append, 1)
+            waiter = asyncio.create_task(asyncio.wait_for(job, LONG))
+            await (asyncio.shield(waiter) if shielded else waiter)
+        await asyncio.wait([job, waiter])
+        assert job.cancelled() == waiter.cancelled() != shielded
+
+    began: list[int] = []
+    asyncio.run(story())
+    assert bool(began) == shielded
+
+
 def test_a_job_that_is_no_clean_up_does_not_begin_after_safe_until(
     name: str, pool: ThreadPoolExecutor
 ) -> None:

@@ -22,6 +22,7 @@ from ._introspection import (
     generators_and_stacks,
     inside_wait_for,
     is_shielded,
+    waiter_of,
     withhold_result,
     would_swallow_a_cancellation,
 )
@@ -336,11 +337,19 @@ class Gate:
         if not (job := Job(blocks, self.caller())).is_stopped():
             return job.submit(self._run_in_executor, executor, func, *args)
 
-        # It is too late for this job, unless its caller is about to shield it. So the job waits in
-        # a task, which the gate lets begin only in that case.
+        # It is too late for this job, unless its caller is about to shield it, or a new task that
+        # waits for it, such as `wait_for`. So the job waits in a task until that is known.
         async def submit() -> Any:
-            late = Job(blocks, self.caller())
-            return await late.submit(self._run_in_executor, executor, func, *args)
+            job.shielded = is_shielded(task)
+            if not job.shielded:
+                await asyncio.sleep(0)  # The caller's new tasks take their first step.
+                waiter = self.member(waiter_of(task))
+                job.shielded = bool(waiter and not self.doubted_scope(waiter) and waiter.shielded)
+            if job.is_stopped():
+                raise asyncio.CancelledError
+            return await job.submit(self._run_in_executor, executor, func, *args)
 
         job.wake_blocks()
-        return asyncio.Task(submit(), loop=self.loop)
+        with outside():
+            task: Task = asyncio.Task(submit(), loop=self.loop)
+        return task

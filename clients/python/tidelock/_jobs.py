@@ -21,7 +21,7 @@ class Job:
 
     _future: asyncio.Future[Any] | None = None
     _process_call: ProcessCall | None = None
-    _shielded = False
+    shielded = False
 
     def __init__(self, blocks: list["Block"], creator: Member | None) -> None:
         self._blocks, self._creator, self._submitted_at = blocks, creator, now()
@@ -80,12 +80,12 @@ class Job:
         """For any thread. A job that is submitted in doubt has as long as its task had then."""
         # A `shield` leaves no trace once its caller has been cancelled.
         if is_shielded(self._future):
-            self._shielded = True
+            self.shielded = True
         if self._follows_doubt:
             is_due = now() >= (block.limit if self._cleans_up else block.safe_until)
         else:
             is_due = block.doubted_since(self._submitted_at)
-        if self._shielded or not is_due:
+        if self.shielded or not is_due:
             return False
         return block in self._creators_own or not (self._creator and self._creator.is_spared())
 

@@ -74,7 +74,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-gateway-kept-its-first-addresses](a-gateway-kept-its-first-addresses.md): a gateway's new clients knew only the removed sequencers.
 - [calls-silenced-a-clients-watches](calls-silenced-a-clients-watches.md): pulls had no share of a connection's rate.
 - [observers-missed-a-new-value](observers-missed-a-new-value.md): observers compared only tokens.
-- [a-backoff-outlasted-the-time-to-doubt](a-backoff-outlasted-the-time-to-doubt.md): with a short TTL, `run` stopped its job after an outage of 40%.
+- [a-backoff-outlasted-the-time-to-doubt](a-backoff-outlasted-the-time-to-doubt.md): open; with a short TTL, `run` stopped its job after an outage of 40%.
 - [a-cancelled-job-hid-its-doubt](a-cancelled-job-hid-its-doubt.md): a doubted Python block let out a bare `CancelledError`.
 - [a-late-job-passed-for-a-clean-up](a-late-job-passed-for-a-clean-up.md): jobs that a stalled Python block queued began beside the next holder.
 - [a-process-pool-fetched-ahead](a-process-pool-fetched-ahead.md): a pool of processes began a block's queued jobs after the doubt.
@@ -85,6 +85,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-ticket-given-back](a-ticket-given-back.md): a gateway released an adopter's ticket.
 - [upkeep-behind-a-backlog](upkeep-behind-a-backlog.md): a backlog cost gangs their places, and let rivals into adoptions.
 - [go-called-silence-busy](go-called-silence-busy.md): Go said that a gang of unused names was busy.
+- [a-shielded-wait-for-lost-its-late-job](a-shielded-wait-for-lost-its-late-job.md): a Python clean-up job under a shielded `wait_for` never ran.
 
 ## Gateway and Java
 

@@ -10,4 +10,4 @@
 
 **Cost.** Such a preemption begins a round trip later.
 
-**Tests.** `Successors.APreemptorOutwaitsItsClientsCancelledWait`, and Go's test of that name.
+**Tests.** `Successors.APreemptorOutwaitsItsClientsCancelledWait`. Go's test of that name passed without the fix too, in the one run that we made.

@@ -87,7 +87,6 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   void end(Standing how, Instant now);
   void set_timer(Instant now);
   [[nodiscard]] Instant doubt_at() const { return belief_.until - ttl_ / 4; }
-  [[nodiscard]] Instant next_hurry(Instant now) const;
   void plan_renewal();
 
   Client& client_;

@@ -104,11 +104,7 @@ func TestACancelledGangOfFreeNamesIsNeverBusy(t *testing.T) {
 	}
 }
 
-func TestWhatKeepsATicketAGangsPlaceOrAHandedOffLeaseIsUrgent(t *testing.T) {
-	for op, urgent := range map[operation]bool{
-		handOff{}: true, adopt{Handle{1, 2}, 2}: true, gangStep{Action: gangConfirm{}}: true,
-		adopt{Handle{1, 2}, 3}: false, gangStep{Action: gangBegin{}}: false,
-	} {
-		equal(t, newWrite(op).urgent, urgent)
-	}
+func TestWhatKeepsATicketIsUrgent(t *testing.T) {
+	equal(t, newWrite(adopt{Handle{1, 2}, 2}).urgent, true)
+	equal(t, newWrite(adopt{Handle{1, 2}, 3}).urgent, false)
 }

@@ -73,21 +73,13 @@ func newRead(r request) *task {
 }
 
 func newWrite(op operation) *task {
-	return &task{op: op, body: encode(op), work: workOf(op), urgent: keepsWhatWasWon(op), urgentAt: never, safeUntil: never}
+	return &task{op: op, body: encode(op), work: workOf(op), urgent: presentsTicket(op), urgentAt: never, safeUntil: never}
 }
 
-// keepsWhatWasWon is true of a write without which a ticket, a gang's places or a lease that nothing
-// renews would lapse behind a backlog. Renewals and a waiter's polls have their own pacing.
-func keepsWhatWasWon(op operation) bool {
-	switch op := op.(type) {
-	case handOff:
-		return true
-	case adopt:
-		return op.Handle == Handle{op.Handle.Token, op.Secret} // It presents its own ticket.
-	case gangStep:
-		return op.Action == gangConfirm{}
-	}
-	return false
+// presentsTicket is true of an adopter's poll, without which the ticket would lapse behind a backlog.
+func presentsTicket(op operation) bool {
+	poll, ok := op.(adopt)
+	return ok && poll.Handle == Handle{poll.Handle.Token, poll.Secret}
 }
 
 func newUrgentWrite(op operation) *task {

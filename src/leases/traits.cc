@@ -23,9 +23,7 @@ struct TraitsOf {
   Traits operator()(const HandOff& hand_off) const { return {kGivesUp, hand_off.lease}; }
 
   Traits operator()(const SetValue& set) const { return {kNewWork, set.lease}; }
-  Traits operator()(const GangStep& step) const {
-    return {std::holds_alternative<GangStep::Confirm>(step.step) ? kKeeps : kNewWork, step.lease};
-  }
+  Traits operator()(const GangStep& step) const { return {kNewWork, step.lease}; }
 
   Traits operator()(const Acquire&) const { return {}; }
   Traits operator()(const AcquireAll&) const { return {}; }

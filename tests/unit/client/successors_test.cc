@@ -122,14 +122,12 @@ TEST_F(Successors, AnUnknownPollLeavesTheTicketToItsCaller) {
   EXPECT_TRUE(world.await(bob.write(poll)).as<leases::Adopted>());
 }
 
-TEST_F(Successors, WhatKeepsATicketAGangsPlaceOrAHandedOffLeaseIsUrgent) {
+TEST_F(Successors, WhatKeepsATicketIsUrgent) {
   const auto old = ada.hold("a", 3s);
   const auto adoption = adopt(bob, old->handle());
   world.run_for(10ms);
   bob.calls = {};
-  const auto adopted = world.await(adoption).holdings.at(0);
-  world.await(bob.write(leases::GangStep{adopted->handle(), {}, leases::GangStep::Confirm{}}));
-  world.await(bob.write(leases::HandOff{adopted->handle()}));
+  ASSERT_EQ(world.await(adoption).holdings.size(), 1);
   EXPECT_EQ(bob.calls.ordinary.size(), 0);
 }
 

@@ -20,3 +20,6 @@ A first version failed about one run in twenty under load. It sent no route whil
 **Test.** `replaced_frontends.py`, and `TestAQuietClientChecksInAfterAFarewellAndThenRegularly` in Go.
 
 **Cost.** An idle client exchanges two datagrams in 10 s, and an idle Go client now reads its clock every 100 ms, as one with a lease does. A frontend keeps 8 more bytes for each connection, and takes at least 80 ms to stop. It still stops after 2 s, however large its table.
+
+**Still open: a replacement soon after a crash.** `replaced_frontends.py restarted` passed 20 of 20 runs, and then failed in a full run of the tests on a busy machine. The quiet client had had 12 s to check in.
+That is not traced, so the case is expected to fail.

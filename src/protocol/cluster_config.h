@@ -18,7 +18,8 @@ namespace tidelock::nopaxos {
 using ClusterVersion = std::uint32_t;
 inline constexpr ClusterVersion kVersion1 = 1;  // Its log has no ClusterConfig.
 inline constexpr ClusterVersion kVersion2 = 2;
-inline constexpr ClusterVersion kLatestVersion = kVersion2;
+inline constexpr ClusterVersion kVersion3 = 3;
+inline constexpr ClusterVersion kLatestVersion = kVersion3;
 
 using ConfigNumber = Ordinal<struct ConfigNumberTag>;
 

@@ -18,6 +18,7 @@ Annals Annals::rewound() const {
 void Annals::begin_slot(Duration lease_time) { slot_before_ = std::exchange(now_, lease_time); }
 
 void Annals::on_write(const Operation& operation, const Result& result) {
+  judge_turns(operation, result);
   on_schedulers_write(operation, result);
   const Overloaded note{
       [&](const Acquire& ask, const Queued& queued) { waiters_[queued.place] = ask; },
@@ -113,6 +114,9 @@ void Annals::begin(Token token, Stake stake, Token replaces) {
                       replaces,
                       stake.terms.value});
   stakes_[token] = stake;
+  if (auto gang = gangs_.extract(replaces); gang && gang.mapped().granted) {
+    gangs_[token] = std::move(gang.mapped());
+  }
   if (stake.name.starts_with(kMemberPrefix)) outside_gangs_.insert(token);
   std::set<Token>& holders = by_name_[stake.name];
   holders.insert(token);

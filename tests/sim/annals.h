@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "leases/operations.h"
+#include "protocol/cluster_config.h"
 #include "sim/probes.h"
 
 namespace tidelock::sim {
@@ -14,7 +15,8 @@ namespace tidelock::sim {
 inline constexpr std::string_view kMemberPrefix = "g/";  // Of the names that gangs may have.
 
 // What became of every lease and ticket, worked out from the saved writes and their results alone.
-// It holds keep-alives, transfers, adoptions, revocations, cordons and watches to their rules.
+// It holds keep-alives, transfers, adoptions, revocations, cordons, gangs and watches to their
+// rules.
 class Annals {
  public:
   explicit Annals(Probes& probes) : probes_(probes) {}
@@ -22,6 +24,7 @@ class Annals {
   [[nodiscard]] Annals rewound() const;
 
   void begin_slot(Duration lease_time);
+  void on_config(const nopaxos::ClusterConfig& config) { version_ = config.version; }
   void on_write(const leases::Operation& operation, const leases::Result& result);  // Once each.
   // Every copy, since this works out for itself which may take effect.
   void on_keep_alive(const leases::KeepAlive& request, const leases::KeptAlive& answer);
@@ -48,6 +51,26 @@ class Annals {
     Bytes answer;
     std::map<leases::Seat, leases::Handle> seats;
   };
+  // A gang can end with no result to show it, so this has bounds where it cannot have facts. Writes
+  // are numbered in the order of the log.
+  struct GangAttempt {
+    decltype(leases::GangStep::digest) digest;
+    std::uint64_t first_begin = 0;  // Its rank is that of a write between these two.
+    std::uint64_t last_begin = 0;
+    std::map<Bytes, std::uint64_t> joined;  // The write that brought each name.
+    std::uint64_t sure_from = 0;            // Names that came before this write may have left.
+    Duration surely_waits_until{};
+    Duration may_wait_until{};
+    bool granted = false;
+    bool is_judged = false;  // It began at cluster version 3 or later.
+    bool met_somebody = false;
+    bool was_hindered = true;  // At or since its last Confirm.
+    Duration last_hindered{};
+  };
+  struct LoneWait {
+    std::uint64_t write = 0;
+    Duration may_last_until{};
+  };
   // Where a watch has got to.
   struct Place {
     std::size_t next_change = 0;
@@ -72,6 +95,13 @@ class Annals {
   void on_pending(const leases::Adopt& adopt, const leases::AdoptionPending& pending);
   void on_adopted(const leases::Adopt& adopt, const leases::Adopted& adopted);
   void admit(leases::Token token, const leases::Acquire& asked, bool preempts = false);
+  // These six are in annals_gangs.cc.
+  void judge_turns(const leases::Operation& operation, const leases::Result& result);
+  void on_gang_step(const leases::GangStep& step, const leases::Result& result);
+  void on_gang_state(const leases::GangStep& step, GangAttempt& gang, leases::GangStage stage);
+  void hinder_gangs_at(const Bytes& name, leases::Token gangs_lease = {});
+  void require_no_gang_waits(const Bytes& name, std::uint64_t arrival, bool is_gang) const;
+  [[nodiscard]] bool may_be_in_use(const Bytes& name, leases::Token gangs_lease = {}) const;
   [[nodiscard]] std::optional<Place> place_of(const leases::Watch& watch) const;
   void check_revisions(const leases::Watch& watch, const leases::Changes& page);
   [[nodiscard]] std::size_t index_of(leases::Change change, std::size_t from) const;
@@ -82,6 +112,10 @@ class Annals {
   Probes& probes_;
   Duration now_{};
   Duration slot_before_{};
+  nopaxos::ClusterVersion version_ = nopaxos::kVersion1;
+  std::uint64_t writes_ = 0;
+  std::map<leases::Token, GangAttempt> gangs_;  // By their leases' tokens.
+  std::map<Bytes, std::map<leases::Token, LoneWait>> lone_waits_;
   std::map<leases::Token, leases::Acquire> waiters_;
   // Of those, the preemptors. Each is sure to be in line until this time.
   std::map<leases::Token, Duration> reserved_;

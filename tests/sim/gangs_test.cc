@@ -11,6 +11,69 @@ std::vector<Bytes> every_member(std::size_t step) {
   return names;
 }
 
+std::vector<Bytes> largest_gang(std::string_view group) {
+  std::vector<Bytes> names(leases::kMaxGang);
+  for (std::size_t i = 0; i < names.size(); ++i)
+    names[i] = fmt::format("{}{}/{:05}", kMemberPrefix, group, i);
+  return names;
+}
+
+TEST(GangsInLine, ALaterWaiterPassesNoneThoughAnotherIsBeingEnded) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
+  ClientHost& cat = cluster.add_client();
+  const CallPtr large = cluster.await(ada.acquire("large", {.ttl = 1h}));
+  cluster.await(ada.acquire_gang(large->holding(), largest_gang("large"), {}));
+  const CallPtr held = cluster.await(ada.acquire("g/1", {.ttl = 1h}));
+  const CallPtr job = cluster.await(bob.acquire("job", {.ttl = 1h}));
+  cluster.await(ada.release(large->holding()));
+  const CallPtr gang = bob.acquire_gang(job->holding(), {"g/1", "g/2"}, {.wait = 10s});
+  cluster.run_for(20ms);
+  const CallPtr lone = cat.acquire("g/1", {.ttl = 1h, .wait = 10s});
+  cluster.run_for(200ms);
+  ada.release(held->holding());
+  EXPECT_TRUE(cluster.await(gang)->gang);
+  EXPECT_FALSE(lone->ended());
+}
+
+TEST(GangsInLine, ANameIsNotBusyOnceItsGangsHaveEnded) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
+  const std::vector names = largest_gang("large");
+  const CallPtr holder = cluster.await(ada.acquire("holder", {.ttl = 1h}));
+  const CallPtr waiter = cluster.await(ada.acquire("waiter", {.ttl = 1h}));
+  cluster.await(ada.acquire_gang(holder->holding(), names, {}));
+  ada.acquire_gang(waiter->holding(), names, {.wait = 10s});
+  cluster.run_for(1s);
+  cluster.await(ada.release(holder->holding()));
+  cluster.await(ada.release(waiter->holding()));
+  EXPECT_TRUE(cluster.await(bob.acquire(names.back(), {}))->as<leases::Granted>());
+}
+
+// Loss mixes their parts, so each comes first in some of the lines.
+TEST(GangsInLine, ThoseThatAskAtOnceAreNeverAllStuckOrAllBusy) {
+  for (const leases::Millis wait : {0ms, 20'000ms}) {
+    Cluster cluster;
+    cluster.world().network.set_weather({.loss = 0.05});
+    std::vector<ClientHost*> clients;
+    std::vector<CallPtr> leases;
+    std::vector<CallPtr> gangs;
+    for (std::size_t i = 0; i < 3; ++i) {
+      ClientHost& client = *clients.emplace_back(&cluster.add_client());
+      leases.push_back(cluster.await(client.acquire(fmt::format("job/{}", i), {.ttl = 1h})));
+    }
+    gangs.reserve(clients.size());
+    for (std::size_t i = 0; i < clients.size(); ++i) {
+      gangs.push_back(
+          clients[i]->acquire_gang(leases[i]->holding(), every_member(1), {.wait = wait}));
+    }
+    cluster.run_for(5s);
+    EXPECT_EQ(std::ranges::count_if(gangs, [](auto& call) { return call->gang.has_value(); }), 1);
+  }
+}
+
 TEST(GangsInFaults, OverlappingOnesAreAllGrantedInTurnThoughServersAndAHolderDie) {
   Cluster cluster;
   cluster.world().network.set_weather({.loss = 0.01});

@@ -7,7 +7,13 @@
 
 namespace tidelock::leases {
 
-enum class SideTable : std::uint8_t { kActions, kGangs, kGangParts, kLast = kGangParts };
+enum class SideTable : std::uint8_t {
+  kActions,
+  kGangs,
+  kGangParts,
+  kGangsWithOrigins,  // Marks a longer row of kGangs, from cluster version 3 on.
+  kLast = kGangsWithOrigins
+};
 
 template <class Row>
   requires requires { Row::kSideTable; }

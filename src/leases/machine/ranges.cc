@@ -84,6 +84,7 @@ class NameScan {
     HolderRecord record{.name = name.text};
     if (oldest != name.holders.end() && remaining(**oldest, state_.claims, now) > 0ms) {
       record = record_of(**oldest, state_.witness);
+      record.revoked = state_.claims.is_revoked(**oldest);
       record.remaining = remaining(**oldest, state_.claims, now);
       record.holder_count = static_cast<std::uint32_t>(name.live_holders(now));
     }
@@ -173,7 +174,11 @@ ByteView encode_answer(const ReadRange& range, const State& state, Bytes& out) {
   static const Bytes tag = wire::encode(Result(Piece{}).index());
   std::vector<Bytes> pieces;
   PieceWriter writer({1, nopaxos::kMaxOutputBody, tag}, {}, state.history.newest(), pieces);
-  if (read_range(range, state, writer)) {
+  if (range.subject == Subject::kChanges && range.after.empty() && !range.until.empty() &&
+      state.claims.gangs().may_owe_changes(range.prefix, revision_at(range.until))) {
+    writer.finish(position_of(state.history.newest()), /*more=*/true);
+    out = pieces.front();
+  } else if (read_range(range, state, writer)) {
     out = pieces.front();
   } else {
     encode_result(Result(HistoryGone{state.history.forgotten(), state.history.newest()}), out);

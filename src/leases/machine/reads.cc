@@ -67,7 +67,7 @@ void list_holders(auto& lease, const Name& name, const ClaimTable& claims, Lease
                              .remaining = remaining(*claim, claims, now),
                              .limit = claim->limit,
                              .in_transfer = claim->is_ticket(),
-                             .revoked = claim->revoked,
+                             .revoked = claims.is_revoked(*claim),
                              .value = Text(claim->value.view())});
   }
 }

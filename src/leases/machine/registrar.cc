@@ -72,10 +72,7 @@ Token Registrar::grant_unused(const Applicant& who, const ShortWrite& acquire) {
 }
 
 Result Registrar::enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait) {
-  if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
-  if (claims_.waiters_by_owner().of(who.principal()) >= who.quota.waiters) {
-    return over_quota("waiters", who.quota.waiters);
-  }
+  if (auto failure = lack_of_places(who, 1, /*is_gang=*/false)) return *failure;
   wait = std::min({wait, who.quota.wait, limits_.max_wait});
   const bool reserved = place.reserved();
   const Token token = issue(name, std::move(place), Stage::kWaiting, wait);
@@ -243,7 +240,9 @@ std::optional<Failed> Registrar::lack_of_room(const Applicant& who, std::size_t 
 
 std::optional<Failed> Registrar::lack_of_rows(const Applicant& who, std::size_t claims) const {
   if (claims == 0) return std::nullopt;  // Like a Confirm, even under a quota that was lowered.
-  if (claims_.size() + gangs_.promised().total() + claims > limits_.max_leases)
+  const std::size_t promised =
+      version_ >= nopaxos::kVersion3 ? gangs_.unjoined() : gangs_.promised().total();
+  if (claims_.size() + promised + claims > limits_.max_leases)
     return full("leases", limits_.max_leases);
   if (leases_of(who) + claims <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);
@@ -278,7 +277,7 @@ Token Registrar::reissue(const Claim& old, ClaimState state, Stage stage) {
   const Token replaces = old.granted() ? old.token : Token{};
   const bool has_gang = old.provenance.has_gang();
   const Duration lifetime = old.in_gang() ? kMembersDeadline - now_ : ttl;
-  if (has_gang) move_gang(old, revision_.next(), state.owner);
+  if (has_gang) move_gang(old, revision_.next(), state.owner, stage);
   claims_.remove(old);
   const Token token = issue(name, std::move(state), stage, lifetime, replaces);
   if (has_gang) claims_.set_provenance(*claims_.find(token), witness_.provenance(), true);

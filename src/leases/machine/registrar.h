@@ -31,7 +31,11 @@ class Registrar {
         history_(history),
         lines_(lines),
         now_(now),
-        limits_(limits) {}
+        limits_(limits) {
+    gangs_.set_source_of_causes([this] { return present_cause(); });
+  }
+  Registrar(const Registrar&) = delete;
+  Registrar& operator=(const Registrar&) = delete;
 
   // The operation must be valid and permitted.
   Result apply(const Applicant& who, const Operation& operation,
@@ -42,7 +46,7 @@ class Registrar {
   Token grant_unused(const Applicant& who, const ShortWrite& acquire);
   void release_live(const Claim& claim);
 
-  // Takes about `steps` members of gangs into their lines, to their grants, or away.
+  // Takes about `steps` members of gangs to their grants, or away.
   void work_on_gangs(std::size_t steps);
 
   [[nodiscard]] Token revision() const { return revision_; }
@@ -81,19 +85,31 @@ class Registrar {
   // These are in registrar_gangs.cc,
   Result gang_step(const Applicant& who, const GangStep& request);
   Result begin_gang(const Applicant& who, const Claim& lease, const GangStep& request);
+  Result begin_again(const Applicant& who, const Gang& gang, Millis wait);
   Result add_members(const Gang& gang, const GangStep::Add& add);
   Result confirm_gang(const Gang& gang);
   Result advance_gang(const Gang& gang);
+  [[nodiscard]] std::optional<Failed> lack_of_places(const Applicant& who, std::size_t places,
+                                                     bool is_gang) const;
   [[nodiscard]] std::size_t claims_with(const Claim& lease) const;  // Itself, and its gang's.
-  void move_gang(const Claim& lease, Token successor, PrincipalId owner);
-  // and these in registrar_members.cc.
+  void move_gang(const Claim& lease, Token successor, PrincipalId owner, Stage stage);
+  void grant_members(const Gang& gang, GangCause::Kind cause);
+  [[nodiscard]] GangCause present_cause() const;
+  // these in registrar_members.cc,
   std::size_t work_on(const Gang& gang);
   std::size_t dissolve_some(const Gang& gang);
   void join_line(const Gang& gang, const Claim& lease, ByteView name);
-  void follow_lease(const Claim& member, const Claim& lease);
-  void drop_member(const Gang& gang, const Claim& member);
+  Token take_place(const Gang& gang, const Claim& lease, ByteView name);
+  void follow_lease(const Gang& gang, const Claim& member, const Claim& lease);
+  const Claim& follow_holder(const Gang& gang, const Claim& member, const Claim& lease);
+  void drop_member(const Claim& member);
   void catch_up(const Operation& operation);
   void catch_up_on(ByteView name);
+  // and these in registrar_version_2.cc.
+  void join_line_late(const Gang& gang, const Claim& lease, ByteView name);
+  [[nodiscard]] std::optional<Failed> lack_of_places_in_version_2(const Applicant& who,
+                                                                  std::size_t places,
+                                                                  bool is_gang) const;
 
   template <class AnyTerms = Terms>
   [[gnu::always_inline]] static ClaimState draft(const Applicant& who, Secret secret,
@@ -128,6 +144,7 @@ class Registrar {
   Lines& lines_;
   const LeaseTime& now_;
   const Limits& limits_;
+  const nopaxos::ClusterVersion& version_ = lines_.version();
   Token revision_;
   LeaseTime grants_from_;
   Millis ended_ttl_{};

@@ -17,6 +17,9 @@ Result Registrar::hand_off(const HandOff& request) {
     state.client = {};
     state.deadline = std::max(state.deadline, now_ + state.ttl);
   });
+  // Nobody can confirm or cancel a gang that still waits.
+  const Gang* gang = version_ >= nopaxos::kVersion3 ? gangs_.of_lease(lease->token) : nullptr;
+  if (gang != nullptr && gang->is_pending()) gangs_.end(*gang, GangEnding::kLapsed);
   return HandedOff{};
 }
 
@@ -44,7 +47,7 @@ Result Registrar::adopt(const Applicant& who, const Adopt& request) {
     return adopted;
   }
   next.stage = Stage::kAdopted;
-  if (old->provenance.has_gang()) move_gang(*old, old->token, next.owner);
+  if (old->provenance.has_gang()) move_gang(*old, old->token, next.owner, Stage::kHeld);
   claims_.rewrite(*old, [&](ClaimState& lease) { lease = std::move(next); });
   claims_.set_provenance(*old, witness_.provenance(), old->provenance.has_gang());
   history_.record(Change::Kind::kGranted, *old, old->token);

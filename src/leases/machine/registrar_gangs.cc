@@ -11,8 +11,7 @@ namespace tidelock::leases {
 namespace {
 
 constexpr std::uint64_t kFirstGangId = std::uint64_t{1} << 62;  // No client's id is that high.
-constexpr std::size_t kMembersAtOnce =
-    32;  // A gang that is no larger is joined or granted by its request.
+constexpr std::size_t kMembersAtOnce = 32;  // The requests of a gang no larger do all its work.
 constexpr Millis kWorkingPause = 4ms;
 constexpr Millis kWaitingPause = 50ms;
 constexpr std::size_t kGangsPerMillisecond = 10;  // That all the pending ones may ask.
@@ -35,6 +34,9 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
 
   const Gang* gang = gangs_.of_lease(lease->token);
   if (gang == nullptr || gang->digest != request.digest) return GangState{.pause = kWaitingPause};
+  // An abandoned call must not end the wait of the retry that has taken over.
+  if (cancels && gang->is_pending() && gang->caller != ClientId{} && gang->caller != who.client)
+    return GangState{.pause = kWaitingPause};
   if (gang->is_pending()) {
     gangs_.change(*gang, [&](Gang& heard) { heard.lapses_at = now_ + kGangSilence; });
     if (cancels) gangs_.end(*gang, GangEnding::kLapsed);
@@ -44,34 +46,62 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
 }
 
 Result Registrar::begin_gang(const Applicant& who, const Claim& lease, const GangStep& request) {
+  const auto [size, wait] = std::get<GangStep::Begin>(request.step);
   const Gang* old = gangs_.of_lease(lease.token);
   if (old != nullptr && old->stage != GangStage::kEnded) {
-    if (old->is_over() || old->digest == request.digest) return advance_gang(*old);
+    if (old->is_over() || old->digest == request.digest) return begin_again(who, *old, wait);
     return invalid_step(
         "this lease has or awaits a gang of other names; a lease can have one gang");
   }
-  const auto [size, wait] = std::get<GangStep::Begin>(request.step);
+  const bool waits = wait > 0ms;
   if (auto failure = lack_of_room(who, size)) return *failure;
-  const Usage& promised = gangs_.promised();
-  if (wait > 0ms && claims_.waiters() + promised.total() + size > limits_.max_waiters) {
-    return full("waiters", limits_.max_waiters);
-  }
-  const std::size_t waiters = claims_.waiters_by_owner().of(lease.owner);
-  if (wait > 0ms && waiters + promised.of(lease.owner) + size > who.quota.waiters) {
-    return over_quota("waiters", who.quota.waiters);
-  }
+  if (auto failure = waits ? lack_of_places(who, size, /*is_gang=*/true) : std::nullopt)
+    return *failure;
   if (old != nullptr) gangs_.remove(*old);
   claims_.set_provenance(lease, lease.provenance, /*has_gang=*/true);
+  const Token rank = ++revision_;
   return advance_gang(
-      gangs_.add({.id = {kFirstGangId + (++revision_).value},
-                  .lease = lease.token,
-                  .digest = request.digest,
-                  .owner = lease.owner,
-                  .waits = wait > 0ms,
-                  .size = size,
-                  .promised = size,
-                  .wait_ends = now_ + std::min({wait, who.quota.wait, limits_.max_wait}),
-                  .lapses_at = now_ + kGangSilence}));
+      gangs_.add({{.id = {kFirstGangId + rank.value},
+                   .lease = lease.token,
+                   .digest = request.digest,
+                   .owner = lease.owner,
+                   .waits = waits,
+                   .size = size,
+                   .promised = size,
+                   .wait_ends = now_ + std::min({wait, who.quota.wait, limits_.max_wait}),
+                   .lapses_at = now_ + kGangSilence},
+                  version_ >= nopaxos::kVersion3 ? GangOrigins{rank, who.client} : GangOrigins{}}));
+}
+
+// A retry takes over a pending gang and its places. It can begin a wait, but it cannot prolong one,
+// or it would evade the limits on waits.
+Result Registrar::begin_again(const Applicant& who, const Gang& gang, Millis wait) {
+  if (!gang.is_pending() || version_ < nopaxos::kVersion3) return advance_gang(gang);
+  const bool begins_wait = wait > 0ms && !gang.waits;
+  if (auto failure = begins_wait ? lack_of_places(who, gang.size, /*is_gang=*/true) : std::nullopt)
+    return *failure;
+  gangs_.change(gang, [&](Gang& retried) {
+    retried.caller = who.client;
+    retried.lapses_at = now_ + kGangSilence;
+    if (!begins_wait) return;
+    retried.waits = true;
+    retried.wait_ends = now_ + std::min({wait, who.quota.wait, limits_.max_wait});
+  });
+  return advance_gang(gang);
+}
+
+// A gang that may wait counts in full from its first request to its grant, and no other counts.
+std::optional<Failed> Registrar::lack_of_places(const Applicant& who, std::size_t places,
+                                                bool is_gang) const {
+  if (version_ < nopaxos::kVersion3) return lack_of_places_in_version_2(who, places, is_gang);
+  const Usage& all = claims_.waiters_by_owner();
+  const Usage& members = claims_.members_in_line();
+  if (all.total() - members.total() + gangs_.waiters().total() + places > limits_.max_waiters)
+    return full("waiters", limits_.max_waiters);
+  const PrincipalId owner = who.principal();
+  if (all.of(owner) - members.of(owner) + gangs_.waiters().of(owner) + places > who.quota.waiters)
+    return over_quota("waiters", who.quota.waiters);
+  return std::nullopt;
 }
 
 // A caller that tries again may send a part that has come already.
@@ -89,16 +119,30 @@ Result Registrar::add_members(const Gang& gang, const GangStep::Add& add) {
         "that part overlaps another, is out of order, or ends beyond the gang's size");
   }
   gangs_.counts_of(gang).named += count;
-  if (gang.named == gang.size) gangs_.begin_work(gang, GangStage::kJoining);
+  if (gang.rank == Token{}) {  // It began at version 2.
+    if (gang.named == gang.size) gangs_.begin_work(gang, GangStage::kJoining);
+    return advance_gang(gang);
+  }
+  for (const Bytes& name : gangs_.names().from(gang.id, add.first)) {
+    if (!gang.is_over()) join_line(gang, *claims_.find(gang.lease), name);
+  }
+  if (gang.named == gang.size && !gang.is_over()) gangs_.end_work(gang, GangStage::kWaiting);
   return advance_gang(gang);
 }
 
 // This is the moment of the grant. From here on, nothing but the end of the lease takes a member
 // away.
 Result Registrar::confirm_gang(const Gang& gang) {
+  if (version_ >= nopaxos::kVersion3 && gang.stage == GangStage::kWaiting &&
+      gang.size <= kMembersAtOnce) {
+    for (std::uint32_t index = 0; index < gang.size && gang.ready < gang.size; ++index) {
+      const std::span names = gangs_.names().from(gang.id, index);
+      if (!names.empty()) catch_up_on(names.front());
+    }
+  }
   advance_gang(gang);
   if (gang.stage == GangStage::kWaiting && gang.ready == gang.size) {
-    gangs_.begin_work(gang, GangStage::kGranting);
+    grant_members(gang, GangCause::Kind::kHeld);
   } else if (gang.stage == GangStage::kWaiting && gang.wait_ends <= now_) {
     gangs_.end(gang, GangEnding::kLapsed);
   }
@@ -114,7 +158,10 @@ Result Registrar::confirm_gang(const Gang& gang) {
 }
 
 Result Registrar::advance_gang(const Gang& gang) {
-  while (gang.size <= kMembersAtOnce && gangs_.first_at_work() == &gang) work_on(gang);
+  while (gang.size <= kMembersAtOnce && gang.turn != 0 &&
+         (version_ >= nopaxos::kVersion3 || gangs_.first_at_work() == &gang)) {
+    work_on(gang);
+  }
   const Millis pause = gang.turn != 0 ? kWorkingPause : kWaitingPause;
   const Millis crowd(gangs_.pending() / kGangsPerMillisecond);
   return GangState{
@@ -124,11 +171,11 @@ Result Registrar::advance_gang(const Gang& gang) {
 
 std::size_t Registrar::claims_with(const Claim& lease) const {
   const Gang* gang = gangs_.of_lease(lease.token);
-  return gang != nullptr && !gang->is_pending() && !gang->is_over() ? 1 + gang->size : 1;
+  return gang != nullptr && gang->is_granted() ? 1 + gang->size : 1;
 }
 
 // Only its holder confirms a gang, so one that is not granted yet does not pass on.
-void Registrar::move_gang(const Claim& lease, Token successor, PrincipalId owner) {
+void Registrar::move_gang(const Claim& lease, Token successor, PrincipalId owner, Stage stage) {
   const Gang* gang = gangs_.of_lease(lease.token);
   if (gang == nullptr) return;
   gangs_.change(*gang, [&](Gang& moved) { moved.lease = successor; });
@@ -137,7 +184,21 @@ void Registrar::move_gang(const Claim& lease, Token successor, PrincipalId owner
   gangs_.change(*gang, [&](Gang& moved) {
     if (std::exchange(moved.owner, owner) != owner) moved.promised = moved.size;
   });
-  gangs_.begin_work(*gang, GangStage::kGranting);
+  using enum GangCause::Kind;
+  grant_members(*gang, stage == Stage::kHeld ? kHeld : kInTransfer);
+}
+
+void Registrar::grant_members(const Gang& gang, GangCause::Kind cause) {
+  version_ >= nopaxos::kVersion3 ? gangs_.add_cause(gang, cause)
+                                 : gangs_.begin_work(gang, GangStage::kGranting);
+}
+
+GangCause Registrar::present_cause() const {
+  return {.principal = witness_.principal(),
+          .host = Bytes(witness_.host()),
+          .date = witness_.date(),
+          .token = revision_,
+          .revision = history_.newest()};
 }
 
 }  // namespace tidelock::leases

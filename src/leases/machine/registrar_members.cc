@@ -1,7 +1,7 @@
 // The part of Registrar that moves the members of gangs, a few in each slot.
 //
-// It works on one gang at a time. So of two gangs, one has the lower place in every line that they
-// share, and no gangs can wait for each other in a circle.
+// The request that causes a change decides its rank, date and actor, and this only copies them. So
+// it can work on the gangs in any order.
 #include <utility>
 
 #include "base/overloaded.h"
@@ -20,6 +20,12 @@ const Claim* claim_of(const ClaimTable& claims, const Gang& gang, ByteView text)
 }
 
 std::size_t steps_for(ByteView name) { return 1 + name.size() / 96; }
+
+// Version 2 kept no causes. Its members' changes are made now, by whoever has the lease.
+Witness::Reenacting reenact(Witness& witness, const GangCause* cause, const Claim& lease) {
+  if (cause != nullptr) return {witness, cause->principal, cause->host, cause->date};
+  return {witness, lease.owner, lease.provenance.host().view(), witness.date()};
+}
 
 }  // namespace
 
@@ -44,17 +50,15 @@ std::size_t Registrar::work_on(const Gang& gang) {
   } else if (lease->expired(now_)) {
     lines_.sweep_one(*lease);
   } else if (names.empty()) {
-    gangs_.change(gang, [](Gang& done) {
-      done.stage = done.stage == GangStage::kJoining ? GangStage::kWaiting : GangStage::kHeld;
-      done.turn = done.promised = 0;
-    });
+    gangs_.end_work(gang, gang.is_pending() ? GangStage::kWaiting : GangStage::kHeld);
   } else {
     ++gangs_.counts_of(gang).next;
     if (gang.stage == GangStage::kJoining) {
-      join_line(gang, *lease, names.front());
+      join_line_late(gang, *lease, names.front());
     } else if (const Claim* member = claim_of(claims_, gang, names.front())) {
-      follow_lease(*member, *lease);
+      follow_lease(gang, *member, *lease);
     }
+    gangs_.note_visit(gang);
     return steps_for(names.front());
   }
   return 1;
@@ -65,16 +69,14 @@ std::size_t Registrar::dissolve_some(const Gang& gang) {
   if (part == nullptr && !gang.has_lease()) {
     gangs_.remove(gang);
   } else if (part == nullptr) {
-    gangs_.change(gang, [](Gang& done) {
-      done.stage = GangStage::kEnded;
-      done.turn = done.promised = 0;
-    });
+    gangs_.end_work(gang, GangStage::kEnded);
   } else if (gang.next >= part->names.size()) {
     gangs_.names().remove(*part);
     gangs_.counts_of(gang).next = 0;  // Here it counts within a part.
   } else {
     const Bytes& name = part->names[gangs_.counts_of(gang).next++];
-    if (const Claim* member = claim_of(claims_, gang, name)) drop_member(gang, *member);
+    if (const Claim* member = claim_of(claims_, gang, name)) drop_member(*member);
+    gangs_.note_visit(gang);
     return steps_for(name);
   }
   return 1;
@@ -83,56 +85,68 @@ std::size_t Registrar::dissolve_some(const Gang& gang) {
 void Registrar::join_line(const Gang& gang, const Claim& lease, ByteView name) {
   catch_up_on(name);
   lines_.begin_request();
-  if (!gang.waits && lines_.obstacle(name, gang.id, kExclusive).name != nullptr) {
-    gangs_.counts_of(gang).blocker = name;
-    return gangs_.end(gang, GangEnding::kBusy);
-  }
-  const Witness::Acting acting(witness_, lease.owner, lease.provenance.host());
+  const Claim* place = claims_.find(take_place(gang, lease, name));
+  if (!gang.waits && place != nullptr && place->stage != Stage::kCalled) gangs_.refuse(gang, name);
+}
+
+Token Registrar::take_place(const Gang& gang, const Claim& lease, ByteView name) {
   Name& joined = claims_.names().find_or_add(name);
   gangs_.keep_promise(gang);
-  issue(joined,
-        {.owner = lease.owner,
-         .connection = lease.connection,
-         .client = gang.id,
-         .value = lease.name->text.view()},
-        Stage::kWaiting, kMembersDeadline - now_);
+  const Token place = issue(joined,
+                            {.secret = Line::secret_for(gang.rank),
+                             .owner = lease.owner,
+                             .connection = lease.connection,
+                             .client = gang.id,
+                             .value = lease.name->text.view()},
+                            Stage::kWaiting, kMembersDeadline - now_);
   lines_.settle(joined);
+  return place;
+}
+
+void Registrar::follow_lease(const Gang& gang, const Claim& member, const Claim& lease) {
+  if (member.stage == Stage::kWaiting) return;  // By a damaged snapshot.
+  const Claim& holder =
+      gang.stage == GangStage::kGranting ? follow_holder(gang, member, lease) : member;
+  const GangCause* revocation = gang.last_cause(GangCause::Kind::kRevoked);
+  if (revocation == nullptr || holder.revoked || !holder.granted()) return;
+  const Witness::Reenacting acting = reenact(witness_, revocation, lease);
+  claims_.revoke(holder);
+  history_.record(Change::Kind::kRevoked, holder);
 }
 
 // A member is a lease or a ticket as its gang's lease is, and has a later token than that. It goes
 // through the stages in their usual order, so that watchers see nothing new.
-void Registrar::follow_lease(const Claim& member, const Claim& lease) {
-  if (member.stage == Stage::kWaiting) return;  // By a damaged snapshot.
-  const Witness::Acting acting(witness_, lease.owner, lease.provenance.host());
+const Claim& Registrar::follow_holder(const Gang& gang, const Claim& member, const Claim& lease) {
+  using enum GangCause::Kind;
   lines_.begin_request();
-  if (const Gang* gang = member.owner != lease.owner ? gangs_.find(member.client) : nullptr) {
-    gangs_.keep_promise(*gang);
-  }
+  if (member.owner != lease.owner) gangs_.keep_promise(gang);
   const Claim* claim = &member;
   while (!claim->granted() || claim->token < lease.token ||
          claim->is_ticket() != lease.is_ticket()) {
+    const bool is_held = claim->stage == Stage::kHeld;
+    const GangCause* cause = is_held ? gang.transfer_that_ended(claim->token) : nullptr;
+    if (cause == nullptr) cause = gang.last_cause(is_held ? kInTransfer : kHeld);
+    const Witness::Reenacting acting = reenact(witness_, cause, lease);
     ClaimState next = *claim;
     next.owner = lease.owner;
-    const Stage stage = claim->stage == Stage::kHeld ? Stage::kInTransfer : Stage::kHeld;
-    claim = claims_.find(reissue(*claim, std::move(next), stage));
+    claim =
+        claims_.find(reissue(*claim, std::move(next), is_held ? Stage::kInTransfer : Stage::kHeld));
   }
-  if (lease.is_ticket()) return;
+  if (lease.is_ticket()) return *claim;
   // These differ only after an adoption that kept the token.
-  if (claim->owner == lease.owner &&
-      claim->provenance.host().view() == lease.provenance.host().view())
-    return;
+  const Witness::Reenacting acting = reenact(witness_, gang.last_cause(kHeld), lease);
+  if (claim->owner == lease.owner && claim->provenance.host().view() == witness_.host())
+    return *claim;
   claims_.rewrite(*claim, [&](ClaimState& state) { state.owner = lease.owner; });
   claims_.set_provenance(*claim, witness_.provenance(), /*has_gang=*/false);
   history_.record(Change::Kind::kGranted, *claim, claim->token);
+  return *claim;
 }
 
-void Registrar::drop_member(const Gang& gang, const Claim& member) {
-  const Witness::Acting acting(witness_, member.owner, member.provenance.host());
+void Registrar::drop_member(const Claim& member) {
   lines_.begin_request();
   Name& name = *member.name;
-  const bool released = gang.ending == GangEnding::kReleased;
-  history_.record(released ? Change::Kind::kReleased : Change::Kind::kExpired, member);
-  claims_.remove(member);
+  lines_.drop_member(member);
   lines_.settle(name);
 }
 
@@ -157,12 +171,18 @@ void Registrar::catch_up_on(ByteView name) {
   if (member == nullptr && found->line) member = found->line->called_member();
   const Gang* gang = member != nullptr && member->in_gang() ? gangs_.find(member->client) : nullptr;
   if (gang == nullptr) return;
+  if (lines_.is_left_over(*member)) {
+    lines_.begin_request();
+    return lines_.refresh(*member->name);
+  }
   const Claim* lease = claims_.find(gang->lease);
   if (lease != nullptr && (lease->in_gang() || !lease->granted()))
     return;  // By a damaged snapshot.
+  // Only at version 2 can a gang have ended here.
   if (lease != nullptr && lease->expired(now_)) lines_.sweep_one(*std::exchange(lease, nullptr));
-  if (gang->is_over()) return drop_member(*gang, *member);
-  if (lease != nullptr && gang->stage == GangStage::kGranting) follow_lease(*member, *lease);
+  if (gang->is_over()) return drop_member(*member);
+  if (lease != nullptr && gang->is_granted() && gang->turn != 0)
+    follow_lease(*gang, *member, *lease);
 }
 
 }  // namespace tidelock::leases

@@ -375,10 +375,18 @@ bool SnapshotReader::read_side_shape(wire::Cursor& in) {
 bool SnapshotReader::read_side_row(Position position, wire::Cursor& in) {
   SideTable which{};
   wire::get(in, which);
+  const bool has_origins = which == SideTable::kGangsWithOrigins;
+  if (has_origins && state_.config.version < nopaxos::kVersion3) return false;
+  if (has_origins) which = SideTable::kGangs;
   return state_.each_side_table([&]<class Side>(Side& side) {
     if (which != Side::Row::kSideTable) return true;
     typename Side::Row row;
-    wire::get(in, row);
+    if constexpr (std::same_as<Side, GangTable>) {
+      wire::get(in, static_cast<GangBasics&>(row));
+      if (has_origins) wire::get(in, static_cast<GangOrigins&>(row));
+    } else {
+      wire::get(in, row);
+    }
     return in.ok() && (skims_ || side.restore(position, std::move(row)));
   });
 }

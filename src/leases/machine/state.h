@@ -77,7 +77,7 @@ struct State {
   Witness witness{principals, config.version};
   ActionLog actions;
   History history{limits.max_changes, config.version};
-  Lines lines{claims, history, clock.now, limits.confirm_within, config.version};
+  Lines lines{claims, history, witness, clock.now, limits.confirm_within, config.version};
   Registrar registrar{principals, witness, claims, history, lines, clock.now, limits};
   Keeper keeper{clients, groups, claims, lines, clock.now};
   Lookahead lookahead{clients, groups, claims};

@@ -75,6 +75,7 @@ const Claim& ClaimTable::index(const Claim& claim) {
   }
   if (claim.alarm != kNoAlarm) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
   waiters_by_owner_.add(claim.owner);
+  if (claim.in_gang()) members_in_line_.add(claim.owner);
   if (!name.line) name.line = std::make_unique<Line>();
   name.line->insert(claim);
   places_.insert(claim);
@@ -109,6 +110,7 @@ void ClaimTable::remove(const Claim& claim) {
     name.line->erase(claim);
     if (name.line->unused()) name.line.reset();
     waiters_by_owner_.remove(claim.owner);
+    if (claim.in_gang()) members_in_line_.remove(claim.owner);
     if (claim.alarm != kNoAlarm) alarms_.erase({claim.alarm, claim.token});
   }
   if (claim.unrecorded) unrecorded_.erase(Table<Claim>::position_of(claim));

@@ -63,6 +63,11 @@ class ClaimTable {
     const Gang* gang = gangs_.find(claim.client);
     return gang != nullptr ? find(gang->lease) : nullptr;
   }
+  // A member is revoked with its gang's lease, though its own change may come later.
+  [[nodiscard]] bool is_revoked(const Claim& holder) const {
+    const Claim* governor = version_ >= nopaxos::kVersion3 ? governor_of(holder) : nullptr;
+    return holder.revoked || (governor != nullptr && governor->revoked);
+  }
   // The name of `claim`, or of a member of its gang, that `policy` gives no such right to.
   [[nodiscard]] std::optional<ByteView> denied_name(const Claim& claim, const Policy& policy,
                                                     Right right = Right::kHold) const {
@@ -99,6 +104,7 @@ class ClaimTable {
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
+  [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
   [[nodiscard]] GangTable& gangs() { return gangs_; }
   [[nodiscard]] const GangTable& gangs() const { return gangs_; }
   [[nodiscard]] NameIndex& names() { return names_; }
@@ -144,7 +150,7 @@ class ClaimTable {
   HashIndex<Token, const Claim, &Claim::token> by_token_;
   HashIndex<Party, const Claim, &party_of> places_;
   NameIndex names_;
-  GangTable gangs_;
+  GangTable gangs_{version_};
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
@@ -153,6 +159,7 @@ class ClaimTable {
   Rows prefetched_unrecorded_;
   Usage by_owner_;
   Usage waiters_by_owner_;
+  Usage members_in_line_;
 };
 
 }  // namespace tidelock::leases

@@ -1,10 +1,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -12,6 +15,7 @@
 #include "leases/containers/side_table.h"
 #include "leases/containers/table.h"
 #include "leases/tables/usage.h"
+#include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
 
@@ -25,7 +29,8 @@ enum class GangEnding : std::uint8_t {
   kLast = kCleared
 };
 
-struct Gang {
+// What a gang has at every cluster version.
+struct GangBasics {
   static constexpr SideTable kSideTable = SideTable::kGangs;
 
   ClientId id;  // The `client` of its members' claims. Each attempt has a new one.
@@ -40,15 +45,44 @@ struct Gang {
   std::uint32_t promised = 0;  // Members with no claim of its owner's, which count even so.
   std::uint32_t ready = 0;     // Members whose turn has come.
   std::uint32_t next = 0;      // The member for the next step of work.
-  std::uint64_t turn = 0;      // In the order of work, or zero if it has none to do.
+  std::uint64_t turn = 0;      // The round of its next work, or zero if it has none to do.
   LeaseTime wait_ends;
   LeaseTime lapses_at;  // Unless it is granted by then.
   Bytes blocker;        // The name that made it busy.
 
   [[nodiscard]] bool is_pending() const { return stage <= GangStage::kWaiting; }
   [[nodiscard]] bool is_over() const { return stage >= GangStage::kEnding; }
+  [[nodiscard]] bool is_granted() const { return !is_pending() && !is_over(); }
   [[nodiscard]] bool has_lease() const { return ending > GangEnding::kReleased; }
 };
+
+// Something that has happened to a granted gang. Each member's change copies its actor and date.
+struct GangCause {
+  enum class Kind : std::uint8_t { kHeld, kInTransfer, kRevoked, kEnded, kLast = kEnded };
+  Kind kind = Kind::kHeld;
+  std::optional<PrincipalId> principal;
+  Bytes host;
+  WallTime date;
+  Token token;                // The highest that had been issued.
+  Revision revision;          // Of the newest change.
+  std::uint64_t done_at = 0;  // Every member has followed it once the gang has `visited` so many.
+};
+
+// What cluster version 3 adds. A gang that has none of it is saved as at version 2.
+struct GangOrigins {
+  Token rank;  // Of its places in every line. Zero if it began at version 2 and has not joined.
+  ClientId caller;                // Of the latest Begin. Nobody else can cancel it.
+  std::uint64_t visited = 0;      // How many steps of work it has had.
+  std::vector<GangCause> causes;  // That some members have yet to follow, oldest first.
+};
+
+struct Gang : GangBasics, GangOrigins {
+  // Each gives null if there is none.
+  [[nodiscard]] const GangCause* last_cause(GangCause::Kind kind) const;
+  [[nodiscard]] const GangCause* transfer_that_ended(Token member) const;
+};
+
+void save(Bytes& out, Position position, const Gang& gang);
 
 // The names of all gangs' members, as their parts came.
 class GangNames {
@@ -66,6 +100,8 @@ class GangNames {
   // The names from `index` to the end of its part. None if that has not come.
   [[nodiscard]] std::span<const Bytes> from(ClientId gang, std::uint32_t index) const;
   [[nodiscard]] const Row* first_part(ClientId gang) const;
+  // False only if none of its names starts with `prefix`.
+  [[nodiscard]] bool may_have_under(const Gang& gang, ByteView prefix) const;
   void remove(const Row& part);
   // A member of `gang` that `policy` gives no such right to, if it has all its names and any is.
   [[nodiscard]] const Bytes* first_denied(const Gang& gang, const Policy& policy,
@@ -88,6 +124,10 @@ class GangTable {
   using Row = Gang;
   static constexpr std::size_t kMostRows = kHighestCountLimit;
 
+  explicit GangTable(const nopaxos::ClusterVersion& version) : version_(version) {}
+  // `present` tells who is acting, and when. It must be set before any gang changes.
+  void set_source_of_causes(std::function<GangCause()> present) { present_ = std::move(present); }
+
   const Gang& add(Gang gang) { return index(rows_.add(std::move(gang))); }
   void remove(const Gang& gang);
   void change(const Gang& gang, const auto& edit) {
@@ -95,14 +135,20 @@ class GangTable {
     edit(rows_.edit(gang));
     index(gang);
   }
-  // For `named`, `ready`, `next` and `blocker`, which no index has.
+  // For `named`, `ready`, `next`, `blocker` and `rank`, which no index has.
   Gang& counts_of(const Gang& gang) { return rows_.edit(gang); }
   void keep_promise(const Gang& gang);         // A member has got its claim.
   void note_turn(ClientId id, bool has_come);  // Of one member.
 
-  // These two start from the first member. A gang that has work left keeps its turn when it ends.
-  void begin_work(const Gang& gang, GangStage stage);
+  // Every member of this granted gang is to follow what the present request has done.
+  void add_cause(const Gang& gang, GangCause::Kind kind);
   void end(const Gang& gang, GangEnding ending);
+  void refuse(const Gang& gang, ByteView blocker);  // Ends a gang that may not wait for that name.
+  // Must follow each step of work on a member. It ends the gang's turn, or its work, when due.
+  void note_visit(const Gang& gang);
+  void end_work(const Gang& gang, GangStage stage);
+  // Starts from the first member. A gang that has work left keeps its turn when it ends.
+  void begin_work(const Gang& gang, GangStage stage);
 
   // Each gives null if there is none.
   [[nodiscard]] const Gang* find(ClientId id) const { return found_in(by_id_, id); }
@@ -112,9 +158,16 @@ class GangTable {
   }
   [[nodiscard]] const Gang* lapsed(LeaseTime now) const;
 
+  // Whether some request up to the change `through` may yet cause a change under `prefix`.
+  [[nodiscard]] bool may_owe_changes(ByteView prefix, Revision through) const;
+
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t pending() const { return pending_.size(); }
   [[nodiscard]] const Usage& promised() const { return promised_; }
+  // How many members of pending gangs have no claim yet.
+  [[nodiscard]] std::size_t unjoined() const { return unjoined_; }
+  // All the members of the pending gangs that may wait.
+  [[nodiscard]] const Usage& waiters() const { return waiters_; }
   [[nodiscard]] GangNames& names() { return names_; }
   [[nodiscard]] const GangNames& names() const { return names_; }
 
@@ -122,7 +175,8 @@ class GangTable {
   [[nodiscard]] bool restore(Position position, Gang gang);
   bool dismantle() {
     return dismantle_tree(by_id_) && dismantle_tree(by_lease_) && dismantle_tree(at_work_) &&
-           dismantle_tree(pending_) && rows_.dismantle() && names_.dismantle();
+           dismantle_tree(turns_) && dismantle_tree(owing_) && dismantle_tree(pending_) &&
+           rows_.dismantle() && names_.dismantle();
   }
 
  private:
@@ -132,14 +186,21 @@ class GangTable {
   }
   const Gang& index(const Gang& gang);
   void unindex(const Gang& gang);
+  [[nodiscard]] std::uint64_t next_turn(PrincipalId owner) const;
 
+  const nopaxos::ClusterVersion& version_;
+  std::function<GangCause()> present_;
   Table<Gang> rows_;
   GangNames names_;
   absl::btree_map<ClientId, const Gang*> by_id_;
   absl::btree_map<Token, const Gang*> by_lease_;
-  absl::btree_map<std::uint64_t, const Gang*> at_work_;
+  absl::btree_map<std::pair<std::uint64_t, ClientId>, const Gang*> at_work_;  // By `turn`.
+  absl::btree_set<std::tuple<PrincipalId, std::uint64_t, ClientId>> turns_;
+  absl::btree_map<std::pair<Revision, ClientId>, const Gang*> owing_;  // By their oldest causes.
   absl::btree_map<std::pair<LeaseTime, ClientId>, const Gang*> pending_;
   Usage promised_;
+  Usage waiters_;
+  std::size_t unjoined_ = 0;
 };
 
 }  // namespace tidelock::leases

@@ -6,15 +6,16 @@ namespace tidelock::leases {
 
 void Line::insert(const Claim& place) {
   const bool called = place.stage == Stage::kCalled;
-  (called ? called_ : waiting_)
-      .emplace(std::pair(place.active_until, rank(place.token, place.reserved())), &place);
+  (called ? called_ : waiting_).emplace(std::pair(place.active_until, rank(place)), &place);
+  if (place.in_gang() && !called) waiting_members_.emplace(place.token, &place);
   if (place.reserved()) ++reserved_;
   if (called) limits_.insert(place.limit);
 }
 
 void Line::erase(const Claim& place) {
   const bool called = place.stage == Stage::kCalled;
-  (called ? called_ : waiting_).erase({place.active_until, rank(place.token, place.reserved())});
+  (called ? called_ : waiting_).erase({place.active_until, rank(place)});
+  if (place.in_gang()) waiting_members_.erase(place.token);
   if (place.reserved()) --reserved_;
   if (called) limits_.erase(place.limit);
 }
@@ -29,6 +30,10 @@ const Claim* Line::first_active(LeaseTime now) const {
 
 bool Line::overrules(const Claim& called, LeaseTime now) const {
   if (cordon_ != nullptr) return true;
+  if (called.in_gang()) {
+    const auto rival = waiting_.lower_bound({kMembersDeadline, Token{}});
+    if (rival != waiting_.end() && rival->first.second < rank(called)) return true;
+  }
   if (reserved_ == 0 || called.reserved()) return false;
   const Claim* first = first_active(now);
   return first != nullptr && first->reserved();
@@ -58,19 +63,25 @@ std::uint16_t Line::ahead_of(Token place, LeaseTime now, bool reserved) const {
 std::vector<const Claim*> Line::oldest_after(Token after, std::size_t most, LeaseTime now) const {
   if (after >= rank({}, false)) return {};
   std::vector<std::pair<Token, const Claim*>> found;
-  const auto add = [&](const Places::value_type& entry) {
-    const Token place{entry.first.second.value & ~rank({}, false).value};
-    if (place > after) found.emplace_back(place, entry.second);
+  const auto add = [&](const auto& entry) {
+    if (entry.second->token > after) found.emplace_back(entry.second->token, entry.second);
   };
   std::ranges::for_each(called_, add);
-  for (auto run = run_after(now - kSkippedPlaceLasts); run != waiting_.end();) {
+  auto member = waiting_members_.upper_bound(after);
+  for (std::size_t left = most; left > 0 && member != waiting_members_.end(); --left)
+    add(*member++);
+  for (auto run = run_after(now - kSkippedPlaceLasts);
+       run != waiting_.end() && run->first.first < kMembersDeadline;) {
     const LeaseTime time = run->first.first;
     const auto ordinary = waiting_.lower_bound({time, rank({}, false)});
     run = run_after(time);
     for (const bool reserved : {true, false}) {
       auto next = waiting_.upper_bound({time, rank(after, reserved)});
       const auto end = reserved ? ordinary : run;
-      for (std::size_t left = most; left > 0 && next != end; --left) add(*next++);
+      for (std::size_t left = most; left > 0 && next != end; --left, ++next) {
+        // A lone place's rank has its token, so its row need not be read.
+        found.emplace_back(Token{next->first.second.value & ~rank({}, false).value}, next->second);
+      }
     }
   }
   std::vector<const Claim*> oldest(std::min(most, found.size()));

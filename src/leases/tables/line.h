@@ -14,7 +14,8 @@
 namespace tidelock::leases {
 
 // The places in one name's line. Waiters are served in token order, but only those that are active.
-// Reserved places come first. The name's cordon is here too, so other names pay nothing for it.
+// Reserved places come first, and a gang's place ranks by its gang's first request. The name's
+// cordon is here too, so other names pay nothing for it.
 //
 // Places are sorted by `active_until` first. That is a whole second, so the active places form at
 // most three runs at the end, each in token order, and any number of dead waiters are skipped with
@@ -33,6 +34,9 @@ class Line {
         now + std::clamp(place.ttl, kWaiterSilence, kLongestReservedSilence));
   }
 
+  // A gang's place has no handle, so its secret holds its rank. Zero means that of its own token.
+  static Secret secret_for(Token rank) { return {rank.value}; }
+
   // Neither its stage nor its `active_until` may change while a place is here.
   void insert(const Claim& place);
   void erase(const Claim& place);
@@ -40,7 +44,8 @@ class Line {
   void set_cordon(const Claim* cordon) { cordon_ = cordon; }
   [[nodiscard]] const Claim* cordon() const { return cordon_; }
   [[nodiscard]] bool unused() const { return size() == 0 && cordon_ == nullptr; }
-  // Whether a cordon or a reservation has come since this place was called, and takes its turn.
+  // Whether a cordon or a reservation has come since this place was called, and takes its turn. So
+  // does an earlier gang from a later one, or they could each keep a name that the other needs.
   [[nodiscard]] bool overrules(const Claim& called, LeaseTime now) const;
 
   [[nodiscard]] std::size_t size() const { return waiting_.size() + called_.size(); }
@@ -72,13 +77,18 @@ class Line {
   static Token rank(Token place, bool reserved) {
     return {reserved ? place.value : place.value | std::uint64_t{1} << 63};
   }
+  static Token rank(const Claim& place) {
+    const bool is_ranked = place.in_gang() && place.secret != Secret{};
+    return rank(is_ranked ? Token{place.secret.value} : place.token, place.reserved());
+  }
   [[nodiscard]] Places::const_iterator run_after(LeaseTime time) const {
     return waiting_.lower_bound({time + 1ns, Token{}});
   }
 
   Places waiting_;
   Places called_;
-  SortedBag<std::uint16_t> limits_;  // Of the called.
+  absl::btree_map<Token, const Claim*> waiting_members_;  // Of gangs, by their own tokens.
+  SortedBag<std::uint16_t> limits_;                       // Of the called.
   const Claim* cordon_ = nullptr;
   std::uint32_t reserved_ = 0;  // How many places are.
 };

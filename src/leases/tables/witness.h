@@ -48,6 +48,25 @@ class Witness {
     PackedHost host_;
   };
 
+  // The same for a change that was put off, which also has the date of the request that caused it.
+  class Reenacting {
+   public:
+    Reenacting(Witness& witness, std::optional<PrincipalId> principal, ByteView host, WallTime date)
+        : acting_(witness, principal, PackedHost(host)),
+          witness_(witness),
+          date_(std::exchange(witness.state_.date, date)) {}
+    Reenacting(const Reenacting&) = delete;
+    Reenacting& operator=(const Reenacting&) = delete;
+    ~Reenacting() { witness_.state_.date = date_; }
+
+   private:
+    Acting acting_;
+    Witness& witness_;
+    WallTime date_;  // The true one.
+  };
+
+  [[nodiscard]] std::optional<PrincipalId> principal() const { return principal_; }
+  [[nodiscard]] ByteView host() const { return host_.view(); }
   [[nodiscard]] bool names_actors() const { return version_ >= nopaxos::kVersion2; }
   [[nodiscard]] WallTime date() const { return state_.date; }
   [[nodiscard]] Provenance provenance() const;  // Of a claim that is made now.

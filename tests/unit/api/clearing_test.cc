@@ -2,7 +2,6 @@
 #include <deque>
 
 #include "api/administrator.h"
-#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -27,7 +26,7 @@ TEST_F(ClearingALongLine, EndsAGangsWaitThoughLiveWaitersJoinAgain) {
     return step;
   });
   ASSERT_GT(cleared.value(), waiters.size());
-  KNOWN_ISSUE(is<Failed>(settle(job)));
+  EXPECT_TRUE(is<Failed>(settle(job)));
 }
 
 }  // namespace

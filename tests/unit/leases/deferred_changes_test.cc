@@ -2,7 +2,6 @@
 #include <deque>
 
 #include "leases/streams.h"
-#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -63,7 +62,7 @@ TEST_F(DeferredChanges, AGangKeepsItsTurnThoughOthersAreAtWork) {
   ASSERT_EQ(stage(early), kWaiting);
   ASSERT_TRUE(is<Queued>(bob.write(Confirm{later})));
   cat.release(held);
-  KNOWN_ISSUE(is<Queued>(bob.write(Confirm{later})) && stage(early) == kHeld);
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{later})) && stage(early) == kHeld);
 }
 
 TEST_F(DeferredChanges, ADeadHoldersGangPassesOnInTimeBesideAdoptions) {
@@ -81,7 +80,7 @@ TEST_F(DeferredChanges, ADeadHoldersGangPassesOnInTimeBesideAdoptions) {
     ASSERT_LT(service.clock, deadline + 30s);
     service.pass(5ms);
   }
-  KNOWN_ISSUE(service.clock <= deadline + 100ms);
+  EXPECT_TRUE(service.clock <= deadline + 100ms);
 }
 
 TEST_F(DeferredChanges, AGangOfFreeNamesDoesNotWaitForAnotherPrincipalsAdoptions) {
@@ -90,7 +89,7 @@ TEST_F(DeferredChanges, AGangOfFreeNamesDoesNotWaitForAnotherPrincipalsAdoptions
   const Duration asked = service.clock;
   Job small(ada, "small", {"a", "b"});
   ASSERT_EQ(win(small, "small").size(), 2);
-  KNOWN_ISSUE(service.clock <= asked + 100ms);
+  EXPECT_TRUE(service.clock <= asked + 100ms);
 }
 
 TEST_F(DeferredChanges, ANameIsFreeOnceTheGangsThatHeldAndAwaitedItHaveEnded) {
@@ -103,7 +102,7 @@ TEST_F(DeferredChanges, ANameIsFreeOnceTheGangsThatHeldAndAwaitedItHaveEnded) {
   ASSERT_TRUE(is<Released>(bob.write(Release{waiter.lease})));
   const Result result = cat.try_acquire("m/999");
   ASSERT_FALSE(is<Failed>(result));
-  KNOWN_ISSUE(is<Granted>(result));
+  EXPECT_TRUE(is<Granted>(result));
 }
 
 // A mirror's sync waits for the newest revision, and for nothing else.
@@ -117,7 +116,7 @@ TEST_F(DeferredChanges, TheNewestRevisionCoversAReleaseThatAReadHasShown) {
   service.pass(1s);
   const std::vector in_the_end = events_of("m/999", member, before);
   ASSERT_THAT(in_the_end, ElementsAre(Event::kReleased));
-  KNOWN_ISSUE(synced == in_the_end);
+  EXPECT_TRUE(synced == in_the_end);
 }
 
 TEST_F(DeferredChanges, AMembersReleaseHasTheDateOfItsGangs) {
@@ -130,7 +129,7 @@ TEST_F(DeferredChanges, AMembersReleaseHasTheDateOfItsGangs) {
   service.machine.note_date(date + 20ms);
   service.pass(1s);
   ASSERT_EQ(releaser_of("job").time, date);
-  KNOWN_ISSUE(releaser_of("m/999").time == date);
+  EXPECT_TRUE(releaser_of("m/999").time == date);
 }
 
 TEST_F(DeferredChanges, AMembersReleaseNamesWhoeverReleasedItsGang) {
@@ -139,7 +138,7 @@ TEST_F(DeferredChanges, AMembersReleaseNamesWhoeverReleasedItsGang) {
   ada.release(job.lease);
   service.pass(1s);
   ASSERT_EQ(releaser_of("job").principal, "operator");
-  KNOWN_ISSUE(releaser_of("a").principal == "operator");
+  EXPECT_TRUE(releaser_of("a").principal == "operator");
 }
 
 TEST_F(DeferredChanges, EveryMemberOfARevokedGangShowsAsRevoked) {
@@ -148,7 +147,7 @@ TEST_F(DeferredChanges, EveryMemberOfARevokedGangShowsAsRevoked) {
   ASSERT_TRUE(is<Revoked>(cat.write(Revoke{"a"})));
   service.pass(2s);
   ASSERT_TRUE(service.get("job").holders.at(0).revoked);
-  KNOWN_ISSUE(service.get("b").holders.at(0).revoked);
+  EXPECT_TRUE(service.get("b").holders.at(0).revoked);
 }
 
 TEST_F(DeferredChanges, ARevokedSharerThatReleasesAtOnceIsShownAsRevoked) {
@@ -160,7 +159,7 @@ TEST_F(DeferredChanges, ARevokedSharerThatReleasesAtOnceIsShownAsRevoked) {
   service.pass(1s);
   const std::vector told = events_of("pool", last.token, before);
   ASSERT_THAT(told, testing::Contains(Event::kReleased));
-  KNOWN_ISSUE(told.front() == Event::kRevoked);
+  EXPECT_TRUE(told.front() == Event::kRevoked);
 }
 
 TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
@@ -172,7 +171,7 @@ TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
   ASSERT_EQ(reason(job.step(GangStep::Confirm{})), Reason::kGone);
   job.step(GangStep::Cancel{});
   service.pass(100ms);
-  KNOWN_ISSUE(is<Granted>(cat.try_acquire("b")));
+  EXPECT_TRUE(is<Granted>(cat.try_acquire("b")));
 }
 
 }  // namespace

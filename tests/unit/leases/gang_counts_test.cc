@@ -1,5 +1,4 @@
 // J4: a gang counts against each limit exactly once.
-#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -14,7 +13,7 @@ TEST_F(GangCounts, OneThatMayNotWaitTakesNoRoomFromWaiters) {
   job.ask(0ms);
   const Result wait = small.write(Acquire{"printer", small.new_secret(), {1s}, 1min});
   ASSERT_EQ(stage(job), kHeld);
-  KNOWN_ISSUE(is<Queued>(wait));
+  EXPECT_TRUE(is<Queued>(wait));
 }
 
 TEST_F(GangCounts, LoneWaitersCannotUseTheRoomOfOneThatIsJoining) {
@@ -26,7 +25,7 @@ TEST_F(GangCounts, LoneWaitersCannotUseTheRoomOfOneThatIsJoining) {
   small.write(Acquire{"printer", small.new_secret(), {1s}, 1min});
   job.ask();
   ASSERT_EQ(stage(job), kWaiting);
-  KNOWN_ISSUE(service.machine.census().waiters <= 10);
+  EXPECT_TRUE(service.machine.census().waiters <= 10);
 }
 
 TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
@@ -37,7 +36,7 @@ TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
   ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
   ASSERT_TRUE(is<Granted>(bob.try_acquire("before")));
   ASSERT_TRUE(is<Adopted>(heir.write(Adopt{job.lease, heir.new_secret()})));
-  KNOWN_ISSUE(is<Granted>(bob.try_acquire("after")));
+  EXPECT_TRUE(is<Granted>(bob.try_acquire("after")));
 }
 
 }  // namespace

@@ -94,10 +94,9 @@ TEST_F(Gangs, OverlappingOnesWhosePartsComeMixedAreAllGrantedInTurn) {
     for (const GangStep::Add& part : job.plan.parts) parts.emplace_back(&job, part);
   }
   std::ranges::shuffle(parts, random);
+  for (const auto& [job, part] : parts) as<GangState>(job->step(part));
   std::vector<Job*> arrivals;
-  for (const auto& [job, part] : parts) {
-    if (as<GangState>(job->step(part)).stage != kFilling) arrivals.push_back(job);
-  }
+  for (Job& job : jobs) arrivals.push_back(&job);
   for (; !arrivals.empty(); arrivals.erase(arrivals.begin())) {
     service.pass(2 * kTick);
     for (std::size_t i = arrivals.size() - 1; i > 0; --i) ASSERT_EQ(stage(*arrivals[i]), kWaiting);

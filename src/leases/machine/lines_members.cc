@@ -1,0 +1,79 @@
+// The part of Lines that takes gangs' members out of the way.
+#include <algorithm>
+
+#include "leases/machine/lines.h"
+
+namespace tidelock::leases {
+namespace {
+
+// A member is exclusive, so at most one holds the name or has it kept.
+const Claim* member_with(const Name& name) {
+  if (const Claim* holder = name.holders.front()) return holder->in_gang() ? holder : nullptr;
+  return name.line ? name.line->called_member() : nullptr;
+}
+
+}  // namespace
+
+bool Lines::is_left_over(const Claim& claim) const {
+  if (!claim.in_gang() || version_ < nopaxos::kVersion3) return false;
+  const Gang* gang = claims_.gangs().find(claim.client);
+  if (gang == nullptr) return false;  // By a damaged snapshot.
+  const Claim* lease = claims_.find(gang->lease);
+  return gang->is_over() || (lease != nullptr && lease->expired(now_));
+}
+
+void Lines::drop_member(const Claim& member) {
+  using enum GangCause::Kind;
+  const Gang& gang = *claims_.gangs().find(member.client);
+  // A member that has not followed a transfer ended then, whatever became of the gang afterwards.
+  const GangCause* transfer = gang.transfer_that_ended(member.token);
+  const auto record = [&](Change::Kind kind, const GangCause& cause) {
+    const WallTime date = (transfer != nullptr ? *transfer : cause).date;
+    const Witness::Reenacting acting(witness_, cause.principal, cause.host, date);
+    history_.record(kind, member);
+  };
+  if (const GangCause* cause = gang.last_cause(kRevoked); cause != nullptr && !member.revoked)
+    record(Change::Kind::kRevoked, *cause);
+  const auto kind =
+      gang.ending == GangEnding::kReleased ? Change::Kind::kReleased : Change::Kind::kExpired;
+  if (const GangCause* cause = gang.last_cause(kEnded)) {
+    record(kind, *cause);
+  } else {  // Version 2 kept no causes.
+    const Witness::Acting acting(witness_, member.owner, member.provenance.host());
+    history_.record(kind, member);
+  }
+  claims_.remove(member);
+}
+
+// It drops at most one member, so it need not wait for a step.
+void Lines::make_room_of_gangs(Name& name) {
+  const Claim* member = member_with(name);
+  const Gang* gang = member != nullptr ? claims_.gangs().find(member->client) : nullptr;
+  if (gang == nullptr) return;
+  if (is_left_over(*member)) {
+    take_step(name);
+    // Watchers hear of the lease's end before any member's. Its own waiters have their alarm.
+    if (const Claim* lease =
+            member->granted() && !gang->is_over() ? claims_.find(gang->lease) : nullptr) {
+      Name& leases_name = *lease->name;
+      expire(*lease);
+      if (&leases_name != &name) claims_.forget_if_unused(leases_name);
+    }
+    return drop_member(*member);
+  }
+  // A granted gang's member is no longer a waiter, though it may have yet to get its token.
+  if (member->granted() || !gang->is_pending() || !name.line->overrules(*member, now_)) return;
+  claims_.move_in_line(*member, Stage::kWaiting, kMembersDeadline);
+  if (!gang->waits && version_ >= nopaxos::kVersion3) claims_.gangs().refuse(*gang, name.text);
+}
+
+// A lone waiter does not depend on the work on a dead holder's gang. A waiting gang does, or its
+// thousands of alarms would ring in every TTL.
+LeaseTime Lines::next_vacancy(const Name& name, const Claim& waiter) const {
+  const Claim* holder = name.first_to_expire();
+  if (holder != nullptr && !waiter.in_gang() && version_ >= nopaxos::kVersion3)
+    holder = claims_.governor_of(*holder);
+  return holder != nullptr ? holder->deadline : kNoAlarm;
+}
+
+}  // namespace tidelock::leases

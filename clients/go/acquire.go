@@ -17,6 +17,9 @@ const (
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 	// A whole fleet may be waiting for a new cluster to begin granting.
 	longestPauseInQuarantine = time.Second
+
+	// With this victim, a preemptor whose place has ended gets another, and revokes nobody.
+	noNewVictim = ^Token(0)
 )
 
 // Options are the terms of a lease. The zero value is an exclusive one of 10 s that renews itself.
@@ -88,10 +91,15 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 			op = preempt{asked, w.victim}
 		} else if w.effect == effectMaybe {
 			return nil, w.lostTurn
+		} else if w.preempts {
+			op = preempt{asked, optional(noNewVictim)}
 		}
 		leases, place, err := w.ask(ctx, newWrite(op))
 		if revokes {
 			w.effect = most(w.effect, effectOf(err))
+		} else if w.preempts && errors.Is(err, ErrBusy) {
+			// Cluster version 2 reserves no second place, so there the preemptor goes to the back.
+			leases, place, err = w.ask(ctx, newWrite(asked))
 		}
 		if place != nil {
 			leases, err = w.standInLine(ctx, name, *place)

@@ -37,20 +37,42 @@ func TestAPreemptorThatJoinsTheLineAgainRevokesNobody(t *testing.T) {
 	awaitCounts(t, runner, 1, 2)
 	failsAs(t, victim.Release(ctx), nil)
 	won := must(sooner())
+	endPlaceOf(t, second)
+	awaitCounts(t, runner, 1, 1)
+	failsAs(t, won.Renew(ctx, 0), nil)
+	failsAs(t, won.Release(ctx), nil)
+	must(last())
+}
+
+func endPlaceOf(t *testing.T, c *Client) {
 	var place Handle
 	eventually(t, func() bool {
-		second.session.do(func() {
-			for _, p := range second.session.waiters {
+		c.session.do(func() {
+			for _, p := range c.session.waiters {
 				place = p.handle
 			}
 		})
 		return place != Handle{}
 	})
-	failsAs(t, second.Release(ctx, place), nil)
-	awaitCounts(t, runner, 1, 1)
-	failsAs(t, won.Renew(ctx, 0), nil)
-	failsAs(t, won.Release(ctx), nil)
-	must(last())
+	failsAs(t, c.Release(ctx, place), nil)
+}
+
+func TestAPreemptorThatJoinsTheLineAgainIsStillFirst(t *testing.T) {
+	runner, preemptor, waiter := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
+	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
+	briefly := func(lease *Lease, err error) (Token, error) {
+		if err != nil {
+			return 0, err
+		}
+		return lease.Token(), lease.Release(ctx)
+	}
+	waited := later(func() (Token, error) { return briefly(waiter.Acquire(ctx, t.Name(), forAnHour)) })
+	preempted := later(func() (Token, error) { return briefly(preemptor.Preempt(ctx, t.Name(), 0, forAnHour)) })
+	awaitCounts(t, runner, 1, 2)
+	endPlaceOf(t, preemptor)
+	awaitCounts(t, runner, 1, 2)
+	failsAs(t, victim.Release(ctx), nil)
+	equal(t, must(preempted()) < must(waited()), true)
 }
 
 func TestAPreemptorOutwaitsItsClientsCancelledWait(t *testing.T) {

@@ -44,9 +44,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
 
   void start() {
     if (idempotency_) idempotency_->derive_salt(caller_.pool->key.secret);
-    idempotency_ ? idempotency_->derive_secrets(operation_, idempotency_->key().salt)
-                 : draw_secrets(operation_);
-    send(operation_, arrived_at_);
+    ask(arrived_at_);
   }
 
  private:
@@ -58,6 +56,13 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
                            [self = shared_from_this(), step](const auto& event) { step(event); });
   }
 
+  void ask(Instant now) {
+    place_.reset();
+    idempotency_ ? idempotency_->derive_secrets(operation_, idempotency_->key().salt)
+                 : draw_secrets(operation_);
+    send(operation_, now);
+  }
+
   // A Relay names the caller's host, and makes each acquire a contender of its own. But the client
   // has rules for a bare renewal or release, so those get one only for a key or a condition.
   void send(const leases::LeaseOperation& operation, Instant now) {
@@ -66,7 +71,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
         std::holds_alternative<leases::Renew>(operation) ||
         leases::traits_of(operation).purpose == leases::Traits::Purpose::kGivesUp;
     const bool is_relayed = idempotency_ || condition_ || !may_be_bare;
-    const std::optional key = idempotency_ ? std::optional(idempotency_->key()) : std::nullopt;
+    std::optional key = idempotency_ ? std::optional(idempotency_->key()) : std::nullopt;
+    if (key && std::holds_alternative<leases::Confirm>(operation)) key->salt = leases::kNoSalt;
     client->write(
         is_relayed ? leases::Relay{operation, key, condition_, host_} : leases::widen(operation),
         now, later([this, client](const client::Reply& reply) { on_reply(*client, reply); }));
@@ -82,6 +88,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (const auto* refused = reply.as<leases::KeyRefused>()) {
       return answer(response_for(refusal_for(*refused)));
     }
+    // The place has ended and the wait has not. See leases::Relay.
+    if (reply.failed_as(leases::Failed::Reason::kGone)) return ask(reply.ended);
     if (const auto* failed = reply.as<leases::Failed>())
       return refuse(gateway::refusal_for(*failed));
     const auto* recorded = reply.as<leases::Recorded>();
@@ -89,6 +97,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (!result) return refuse(unexpected_answer());
     replayed_ = recorded->replayed;
     if (replayed_) idempotency_->derive_secrets(operation_, recorded->salt);
+    if (replayed_ && recorded->salt != leases::kNoSalt) note_place();
     // Another attempt may have been granted the lease at any time since the caller's first send.
     on_result(client, *result, replayed_ ? Duration{} : waited);
   }
@@ -96,7 +105,10 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   void on_result(PooledClient& client, const leases::Result& result, Duration waited) {
     const client::Handles won = client::handles_won(leases::widen(operation_), result);
     if (const auto* queued = std::get_if<leases::Queued>(&result); queued && !won.empty()) {
-      if (!place_) place_.emplace(upstream_, caller_, won.front(), replayed_ ? nullptr : &client);
+      if (!place_ || place_->handle() != won.front()) {
+        place_.emplace(upstream_, caller_, won.front(), replayed_ ? nullptr : &client);
+      }
+      note_place();
       has_waited_ = true;
       const Instant confirm_at = net::now() + (replayed_ ? 0s : kConfirmInterval);
       return place_->sleep(queued->ahead, asked_at_, std::min(confirm_at, arrived_at_ + wait()),
@@ -106,18 +118,13 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
         failed != nullptr && wait() > 0s && leases::is_quarantined(*failed)) {
       return sit_out(*failed);
     }
-    // A preemptor that has had a place has revoked the holders.
-    const bool half_done =
-        std::holds_alternative<leases::Preempt>(operation_) && (place_ || replayed_);
     if (wait() > 0s && ends_a_wait(result)) {
-      if (may_join_again()) {
-        place_.reset();
-        return send(operation_, net::now());
-      }
-      return answer(response_for(Refusal{kBusy, "the wait ended before the name was free",
-                                         half_done ? Outcome::kUnknown : Outcome::kNotExecuted}));
+      if (may_join_again()) return join_again();
+      const Outcome outcome = may_have_revoked_ ? Outcome::kUnknown : Outcome::kNotExecuted;
+      return answer(
+          response_for(Refusal{kBusy, "the wait ended before the name was free", outcome}));
     }
-    if (const auto* failed = std::get_if<leases::Failed>(&result); failed != nullptr && half_done) {
+    if (const auto* failed = std::get_if<leases::Failed>(&result); failed && may_have_revoked_) {
       return refuse(gateway::refusal_for(*failed));
     }
     if (is_grant(result) && !won.empty() && is_stale(client, won.front().token)) {
@@ -129,6 +136,16 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
       return give_back(won.front());
     }
     answer(response_for(result, won, waited));
+  }
+
+  // This attempt or another has had a place in line, or may have.
+  void note_place() { may_have_revoked_ = std::holds_alternative<leases::Preempt>(operation_); }
+
+  void join_again() {
+    if (auto* preempt = std::get_if<leases::Preempt>(&operation_)) {
+      preempt->victim = preempt->victim.value_or(leases::kNoNewVictim);
+    }
+    ask(net::now());
   }
 
   // The cluster is new, and will begin to grant by itself.
@@ -165,18 +182,18 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     answer(response_for(stale_grant()));
   }
 
-  static bool ends_a_wait(const leases::Result& result) {
+  [[nodiscard]] bool ends_a_wait(const leases::Result& result) const {
     const auto* failed = std::get_if<leases::Failed>(&result);
     return std::holds_alternative<leases::Released>(result) ||
+           (!idempotency_ && may_have_revoked_ && std::holds_alternative<leases::Busy>(result)) ||
            (failed != nullptr && failed->reason == leases::Failed::Reason::kGone);
   }
 
   // A place that lapsed because the cluster did not hear from us has not ended the caller's wait.
-  // But a key's recorded result is final, and a second preemption would revoke the next holder too.
+  // With a key, the cluster decides that for all attempts.
   [[nodiscard]] bool may_join_again() const {
     const Instant now = net::now();
-    return !idempotency_ && std::holds_alternative<leases::Acquire>(operation_) && place_ &&
-           place_->may_have_lapsed(now) && now < arrived_at_ + wait();
+    return !idempotency_ && place_ && place_->may_have_lapsed(now) && now < arrived_at_ + wait();
   }
 
   // A caller with a key may come back for its place. Until then it is a silent waiter, whom the
@@ -196,9 +213,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
 
   // Unless it has the key's recorded result, the gateway cannot speak for the other attempts.
   void refuse(Refusal refusal) {
-    if (idempotency_ || (place_ && std::holds_alternative<leases::Preempt>(operation_))) {
-      refusal.outcome = Outcome::kUnknown;
-    }
+    if (idempotency_ || may_have_revoked_) refusal.outcome = Outcome::kUnknown;
     if (!idempotency_ && place_) give_back(place_->handle());
     replayed_ = false;
     answer(response_for(refusal));
@@ -221,6 +236,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   Instant asked_at_;           // When the write with the latest result was first sent.
   bool replayed_ = false;      // The latest result is that of another attempt.
   bool has_waited_ = false;    // In line, or for the end of the quarantine.
+  bool may_have_revoked_ = false;
   std::optional<Place> place_;
 };
 

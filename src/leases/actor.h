@@ -34,7 +34,6 @@ struct Action {
 };
 
 inline constexpr std::size_t kMaxActions = 4096;  // Older ones are forgotten.
-inline constexpr std::size_t kMaxActionDetail = 600;
 inline constexpr std::size_t kMaxHost = 32;
 inline constexpr std::size_t kMaxActor = 112;  // Encoded.
 

@@ -67,6 +67,7 @@ std::size_t work_of(const Request& request) {
                         [](const RegisterFrom&) -> std::size_t { return 2; },
                         [](const Inspect& ask) -> std::size_t { return ask.only_waiters ? 10 : 2; },
                         [](const ListActions&) -> std::size_t { return 10; },
+                        [](const ListOlderActions&) -> std::size_t { return 10; },
                         [](const ReadGang&) -> std::size_t { return 8; },
                         [](const List&) -> std::size_t { return 16; },
                         [](const Watch&) -> std::size_t { return 10; },

@@ -251,8 +251,9 @@ struct Failed {
 };
 
 struct Recorded {
-  Nonce salt;             // Of the key's first attempt.
-  bool replayed = false;  // This write ran nothing.
+  // That of the call's secrets. It is kNoSalt only if a Preempt has ended and revoked nobody.
+  Nonce salt;
+  bool replayed = false;  // This write has changed no claim, and others may have.
   Bytes result;           // An encoded Result.
 };
 

@@ -55,6 +55,7 @@ constexpr bool is_suspended(nopaxos::Credential newest) { return serial_of(newes
 
 // Whoever has the cluster key. It may do anything, and it alone manages principals.
 inline constexpr nopaxos::Credential kOperator{0};
+inline constexpr std::string_view kOperatorsName = "operator";  // As an actor.
 
 // A new cluster has this one principal, with id 1, the right to hold any name, and kFleetQuota.
 // A cluster that began at version 1 gave it kUsualQuota.

@@ -197,6 +197,11 @@ struct Preempt {
   std::optional<Token> victim;  // By default, every holder.
 };
 
+// The victim of a preemptor that has revoked every holder, and whose place has ended. It gets a
+// reserved place again, and revokes nobody. No lease has this token, so at cluster version 2 such a
+// request is as harmless: it is Busy unless the name is free.
+inline constexpr Token kNoNewVictim{~std::uint64_t{0}};
+
 // One step in getting a gang: many names that are granted all or none, and then follow an exclusive
 // lease until it ends. Each step gives the GangState, but see Confirm. See docs/gangs.md.
 struct GangStep {
@@ -245,8 +250,11 @@ struct IdempotencyKey {
   Id id;
   nopaxos::Date date;  // When the key was made. Every attempt has the same.
   Opaque<struct RequestHashTag> request;
-  Nonce salt;  // This attempt's. The machine only records it.
+  Nonce salt;  // Of the secrets that this attempt asks for. The machine only records it.
 };
+
+// From cluster version 3 on, this salt has a meaning in a Relay of a Confirm, and in Recorded.
+inline constexpr Nonce kNoSalt{};
 
 // An operation that a gateway sends for one of its callers. An acquire counts as that of a new
 // client, so callers contend with each other. With no key, the result is the operation's own.
@@ -254,6 +262,9 @@ struct IdempotencyKey {
 // With a key it is Recorded or KeyRefused, and the operation runs only if the key is new. But while
 // the recorded result is Queued, a Confirm or a Release of that place runs too, and replaces it.
 // So does an acquire with a wait, while the result is that the cluster grants nothing yet.
+//
+// From cluster version 3 on, the acquire also runs again if its place has ended and its wait has
+// not. A Confirm with kNoSalt asks to be told of that: it then fails as kGone, and records nothing.
 struct Relay {
   LeaseOperation operation;
   std::optional<IdempotencyKey> key;
@@ -341,6 +352,12 @@ struct ListActions {  // Actions, whose numbers are above `after`.
   std::uint64_t after = 0;
 };
 
+// Actions, as for a ListActions, but those of the cluster key that it no longer gives. Their
+// numbers have gaps where other principals' actions were.
+struct ListOlderActions {
+  std::uint64_t after = 0;
+};
+
 struct List {  // Page, of the names in use that start with `prefix` and sort after `after`.
   Bytes prefix;
   Bytes after;
@@ -380,6 +397,6 @@ struct ReadRange {
 
 using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals, Watch,
                              RegisterHolder, KeepAlive, ReadRange, RegisterFrom, Inspect,
-                             ListActions, ReadGang>;
+                             ListActions, ReadGang, ListOlderActions>;
 
 }  // namespace tidelock::leases

@@ -74,41 +74,64 @@ std::optional<Failure> Recorder::read_all() {
   // It reads the last action again, to see that the cluster goes on from there.
   Result<leases::Actions> page = source_.actions(std::max<std::uint64_t>(progress_.action, 1) - 1);
   if (!page) return page.failure();
+  Result<Missed> missed = read_missed(page.value());
+  if (!missed) return missed.failure();
   if (!std::exchange(has_begun_, true)) {
     progress_.revision = page->revision.value;
     progress_.time = page->date;
   }
   if (files_.number() == 0) begin_file();
   const std::uint64_t gaps = gaps_;
-  add_actions(page.value());
+  if (missed->follows_a_gap) mark_gap_in_actions();
+  add_actions(missed->older.empty() ? page->actions : missed->older);
   if (auto failure = read_changes(page.value(), was_idle)) return failure;
   if (listing_ && listing_->has_all) {
     end_listing_after(page->revision.value);
   } else if (auto failure = listing_due_ || listing_ ? read_names() : std::nullopt) {
     return failure;
   }
-  caught_up_ =
-      !page->more && !listing_ && gaps == gaps_ && progress_.revision >= page->revision.value;
+  caught_up_ = !page->more && missed->older.empty() && !listing_ && gaps == gaps_ &&
+               progress_.revision >= page->revision.value;
   return std::nullopt;
 }
 
-void Recorder::add_actions(const leases::Actions& page) {
-  const leases::Action* first = page.actions.empty() ? nullptr : &page.actions.front();
+Result<Recorder::Missed> Recorder::read_missed(const leases::Actions& page) {
+  Missed missed;
+  if (page.actions.empty() || page.actions.front().number <= progress_.action + 1) return missed;
+  const std::uint64_t first = page.actions.front().number;
+  Result<leases::Actions> older = source_.older_actions(progress_.action);
+  if (!older) return older.failure();
+  missed.older = std::move(older->actions);
+  std::erase_if(missed.older, [&](const leases::Action& action) { return action.number >= first; });
+  if (!has_begun_ || progress_.action > 0) return missed;
+  // With no number to go by, it may have missed some if the cluster has no room for more.
+  Result<leases::Actions> last = source_.actions(first + leases::kMaxActions - 2);
+  if (!last) return last.failure();
+  missed.follows_a_gap = !last->actions.empty();
+  return missed;
+}
+
+void Recorder::add_actions(const std::vector<leases::Action>& actions) {
   const std::uint64_t last = progress_.action;
-  const bool goes_on =
-      first != nullptr && (first->number == last + 1 ||
-                           (first->number == last && first->by.time == progress_.action_time));
-  if (last > 0 && !goes_on) {
-    ++gaps_;
+  const bool is_another_history =
+      actions.empty() ||
+      (actions.front().number == last && actions.front().by.time != progress_.action_time);
+  if (last > 0 && is_another_history) {
     progress_.action = 0;  // So the next step begins with the oldest that the cluster has.
-    return mark(kGapInActions, std::exchange(progress_.action_time, {}));
+    return mark_gap_in_actions();
   }
-  for (const leases::Action& action : page.actions) {
+  for (const leases::Action& action : actions) {
     if (action.number == last) continue;
+    if (progress_.action > 0 && action.number > progress_.action + 1) mark_gap_in_actions();
     add_action(lines_, action);
     progress_.action = action.number;
     progress_.action_time = action.by.time;
   }
+}
+
+void Recorder::mark_gap_in_actions() {
+  ++gaps_;
+  mark(kGapInActions, progress_.action_time);
 }
 
 std::optional<Failure> Recorder::read_changes(const leases::Actions& present, bool may_wait) {

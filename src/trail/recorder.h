@@ -4,6 +4,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "leases/operations.h"
 #include "trail/files.h"
@@ -17,6 +18,8 @@ class Source {
   virtual ~Source() = default;
 
   virtual Result<leases::Actions> actions(std::uint64_t after) = 0;
+  // The cluster key's actions that actions() no longer gives. Cluster version 2 has none.
+  virtual Result<leases::Actions> older_actions(std::uint64_t after) = 0;
   // If there are none yet and it `may_wait`, it waits a moment for some.
   virtual Result<Changes> changes(Revision after, bool may_wait) = 0;
   virtual Result<Page> names(const std::string& after) = 0;  // With all their holders.
@@ -50,10 +53,17 @@ class Recorder {
     bool has_all = false;
     Revision ends_at = std::numeric_limits<Revision>::max();
   };
+  // What is known of the actions between the last one in the files and a page's first.
+  struct Missed {
+    std::vector<leases::Action> older;  // The cluster key's first few.
+    bool follows_a_gap = false;         // The files have none yet, and some may be missing.
+  };
 
   void resume();
   [[nodiscard]] std::optional<Failure> read_all();
-  void add_actions(const leases::Actions& page);
+  [[nodiscard]] Result<Missed> read_missed(const leases::Actions& page);
+  void add_actions(const std::vector<leases::Action>& actions);
+  void mark_gap_in_actions();
   [[nodiscard]] std::optional<Failure> read_changes(const leases::Actions& present, bool may_wait);
   [[nodiscard]] std::optional<Failure> read_names();
   void end_listing_after(Revision newest);

@@ -5,7 +5,6 @@ import re
 import struct
 import subprocess
 import time
-import unittest
 
 from calling import LONG, Caller, WithGateway, new_key
 from running import ROOT, eventually
@@ -168,6 +167,18 @@ class RefusedPreemption(WithGateway):
         self.first, self.retry = (admin("preempt", key, **terms) for _ in range(2))
         self.assertEqual(self.first.verdict, (412, "condition_failed", "not_executed"))
 
-    @unittest.expectedFailure  # A known issue: a receipt does not say whether anybody was revoked.
     def test_the_retry_of_a_refused_preemption_gets_the_first_outcome(self) -> None:
         self.assertEqual(self.retry.verdict, self.first.verdict)
+        self.assertTrue(self.retry.replayed)
+
+    def test_one_that_has_revoked_a_holder_stays_unknown(self) -> None:
+        admin, key = Caller(self.call.url, self.folder / "admin.key"), new_key()
+        victim = self.call.must("acquire", name="a", ttl_ms=LONG)
+        term = self.call.must("acquire", name="scheduler", ttl_ms=LONG)
+        terms = {"name": "a", "if_held_name": "scheduler", "if_held_token": term["token"]}
+        first = self.background.submit(admin, "preempt", key, **terms)
+        self.call.await_waiters("a", 1)
+        for lease in term, victim:
+            self.call.must("release", handle=lease["handle"])
+        for answer in first.result(60), admin("preempt", key, **terms):
+            self.assertEqual(answer.verdict, (412, "condition_failed", "unknown"))

@@ -84,12 +84,20 @@ class Waits(WithGateway):
 
     def test_a_wait_whose_place_lapsed_while_its_gateway_was_paused_joins_again(self) -> None:
         process, call = self.start_gateway()
-        held = call.must("acquire", name="a", ttl_ms=LONG)
-        self.addCleanup((wait := call.send("acquire", name="a", wait_ms=LONG)).close)
-        self.call.await_waiters("a", 1)
+        self.caller_for("admin", "--admin", "")
+        call = Caller(call.url, self.folder / "admin.key")
+        ways = [(path, key) for path in ("acquire", "preempt") for key in (None, new_key())]
+        held, waits = {}, []
+        for name, way in zip("abcd", ways, strict=True):
+            held[name] = call.must("acquire", name=name, ttl_ms=LONG)
+            waits.append(call.send(*way, name=name, ttl_ms=2000, wait_ms=LONG))
+            self.addCleanup(waits[-1].close)
+            self.call.await_waiters(name, 1)
         process.send_signal(signal.SIGSTOP)
         self.addCleanup(process.send_signal, signal.SIGCONT)
-        self.call.must("release", handle=held["handle"])
-        self.call.await_waiters("a", 0)
+        for lease in held.values():
+            self.call.must("release", handle=lease["handle"])
+        for name in held:
+            self.call.await_waiters(name, 0)
         process.send_signal(signal.SIGCONT)
-        self.assertEqual(Answer(wait.getresponse()).status, 200)
+        self.assertEqual([Answer(wait.getresponse()).status for wait in waits], [200] * 4)

@@ -24,6 +24,14 @@ class ClusterSource final : public trail::Source {
         .wait();
   }
 
+  Result<leases::Actions> older_actions(std::uint64_t after) override {
+    const leases::Request request = leases::ListOlderActions{after};
+    Result<leases::Actions> page = api::plain_call<leases::Actions>(*engine_, request).wait();
+    // Only a server that does not know this request can find it invalid.
+    if (!page && page.failure().code == Failure::Code::kInvalid) return leases::Actions{};
+    return page;
+  }
+
   Result<Changes> changes(Revision after, bool may_wait) override {
     if (!watch_ || watch_->revision() != after) {
       Result<Watch> watch = client_.watch(prefix_, {.after = after}).wait();

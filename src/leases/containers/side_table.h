@@ -7,7 +7,14 @@
 
 namespace tidelock::leases {
 
-enum class SideTable : std::uint8_t { kActions, kGangs, kGangParts, kLast = kGangParts };
+enum class SideTable : std::uint8_t {
+  kActions,
+  kGangs,
+  kGangParts,
+  kReservations,
+  kOlderActions,
+  kLast = kOlderActions
+};
 
 template <class Row>
   requires requires { Row::kSideTable; }

@@ -10,7 +10,8 @@
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
 //   kEndedTtl Registrar::ended_ttl(), unless that is zero
 //   kReceiptShapes   the TableShapes of the next two, before those; only if there was a receipt
-//   kReceipt         a Position and a Receipt
+//   kReceipt         a Position and a PlainReceipt
+//   kWaitsReceipt    a Position and a Receipt that has a wait; only from cluster version 3 on
 //   kForgottenDates  a Position and a ForgottenDates
 //   kGroupShape      the TableShape of the next, before those; only if there was a group
 //   kGroup           a Position and a SeatGroup
@@ -55,7 +56,8 @@ enum class RecordKind : std::uint8_t {
   kWitness,
   kSideShape,
   kSideRow,
-  kLast = kSideRow
+  kWaitsReceipt,
+  kLast = kWaitsReceipt
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

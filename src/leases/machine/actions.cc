@@ -154,10 +154,23 @@ void note_action(State& state, const Operation& operation, const Result& result)
   }
 }
 
-bool preempts(const Operation& operation) {
+// Null unless `operation` is such a request, or wraps one.
+template <class Asked>
+const Asked* as(const Operation& operation) {
   const LeaseOperation* wrapped = wrapped_in(operation);
-  return wrapped != nullptr ? std::holds_alternative<Preempt>(*wrapped)
-                            : std::holds_alternative<Preempt>(operation);
+  return wrapped != nullptr ? std::get_if<Asked>(wrapped) : std::get_if<Asked>(&operation);
+}
+
+// Whether `operation` is about to revoke only holders that are revoked already.
+bool revokes_in_vain(const State& state, const Operation& operation) {
+  const auto* revoke = as<Revoke>(operation);
+  const auto* preempt = as<Preempt>(operation);
+  if (revoke == nullptr && preempt == nullptr) return false;
+  const Name* name =
+      state.claims.names().find(revoke != nullptr ? revoke->name : preempt->acquire.name);
+  return name == nullptr || std::ranges::all_of(name->holders, [&](const Claim* holder) {
+           return holder->revoked || holder->expired(state.clock.now);
+         });
 }
 
 PackedHost host_of(const State& state, const Write& write) {
@@ -173,10 +186,13 @@ Result run_witnessed(State& state, PrincipalId principal, const Write& write,
                      const Operation& operation, absl::FunctionRef<Result()> apply) {
   if (state.config.version < nopaxos::kVersion2) return apply();
   const Witness::Acting acting(state.witness, principal, host_of(state, write));
+  if (state.config.version >= nopaxos::kVersion3 && revokes_in_vain(state, operation)) {
+    return apply();
+  }
   Result result = apply();
   if (std::holds_alternative<Revoked>(result) || std::holds_alternative<LineCleared>(result) ||
       std::holds_alternative<Principal>(result) || std::holds_alternative<WaitLeft>(result) ||
-      preempts(operation)) {
+      as<Preempt>(operation) != nullptr) {
     note_action(state, unwrap(operation), result);
   }
   return result;

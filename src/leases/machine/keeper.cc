@@ -40,7 +40,7 @@ Result Keeper::apply(const nopaxos::Caller& caller, const Policy& policy,
   group.answer.sum = 0;
   join(group, request.joins);
   renew(group, policy, request.leases);
-  hear_from(group, policy, request.places);
+  hear_from(group, caller.credential, policy, request.places);
   return group.answer;
 }
 
@@ -98,7 +98,8 @@ void Keeper::renew(SeatGroup& group, const Policy& policy, ByteView mask) {
   }
 }
 
-void Keeper::hear_from(SeatGroup& group, const Policy& policy, ByteView mask) {
+void Keeper::hear_from(SeatGroup& group, nopaxos::Credential key, const Policy& policy,
+                       ByteView mask) {
   const std::span named = fetch(group, mask, /*with_names=*/true);
   const auto each_line = [&](auto use) {
     for (const Named& each : named) {
@@ -115,6 +116,7 @@ void Keeper::hear_from(SeatGroup& group, const Policy& policy, ByteView mask) {
     const Claim* place = claims_.by_token().find(group.seats[each.seat], each.hash);
     if (place == nullptr || place->granted() || place->expired(now_)) continue;
     if (!policy.allows(Right::kHold, place->name->text)) continue;
+    if (place->reserved()) claims_.reservations().note_key(place->token, key);
     lines_.keep(*place);
     if (place->stage == Stage::kCalled) add_seat(group.answer.called, each.seat);
     if (named.size() == 1 && pause < kLongestWaitersPause) {  // Counting a line is slow.

@@ -37,7 +37,7 @@ class Keeper {
   void join(SeatGroup& group, std::span<const KeepAlive::Join> joins) const;
   std::span<const Named> fetch(const SeatGroup& group, ByteView mask, bool with_names);
   void renew(SeatGroup& group, const Policy& policy, ByteView mask);
-  void hear_from(SeatGroup& group, const Policy& policy, ByteView mask);
+  void hear_from(SeatGroup& group, nopaxos::Credential key, const Policy& policy, ByteView mask);
 
   ClientTable& clients_;
   GroupTable& groups_;

@@ -63,6 +63,7 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
     Name& name = lines_.enter(request.name, who.client);
     return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
   }
+  if (auto failure = lack_of_place(who)) return *failure;
   return enqueue(who, *taken, std::move(state), request.wait);
 }
 
@@ -71,11 +72,7 @@ Token Registrar::grant_unused(const Applicant& who, const ShortWrite& acquire) {
   return issue(name, draft(who, acquire.handle.secret, acquire), Stage::kHeld, acquire.ttl);
 }
 
-Result Registrar::enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait) {
-  if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
-  if (claims_.waiters_by_owner().of(who.principal()) >= who.quota.waiters) {
-    return over_quota("waiters", who.quota.waiters);
-  }
+Queued Registrar::enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait) {
   wait = std::min({wait, who.quota.wait, limits_.max_wait});
   const bool reserved = place.reserved();
   const Token token = issue(name, std::move(place), Stage::kWaiting, wait);
@@ -106,12 +103,17 @@ Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
 Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   const Claim* place = find_live(request.place);
   if (place == nullptr || place->granted()) return gone();
+  if (place->reserved()) claims_.reservations().note_key(place->token, who.caller.credential);
   lines_.hear_from(*place);
   if (place->stage == Stage::kWaiting) {
     return Queued{place->token, place->name->line->ahead_of(place->token, now_, place->reserved())};
   }
   // The waiter will believe from the moment that it sent this, so the TTL starts now.
   const Millis ttl = place->ttl;
+  if (ttl > who.quota.ttl && claims_.version() >= nopaxos::kVersion3) {
+    release_live(*place);  // The quota was lowered during the wait.
+    return ttl_too_long(ttl, who.quota.ttl);
+  }
   ClaimState lease = *place;
   lease.client = who.client;
   lease.revoked = false;  // In the place, that marked a reservation.
@@ -247,6 +249,12 @@ std::optional<Failed> Registrar::lack_of_rows(const Applicant& who, std::size_t 
     return full("leases", limits_.max_leases);
   if (leases_of(who) + claims <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);
+}
+
+std::optional<Failed> Registrar::lack_of_place(const Applicant& who) const {
+  if (claims_.waiters() >= limits_.max_waiters) return full("waiters", limits_.max_waiters);
+  if (claims_.waiters_by_owner().of(who.principal()) < who.quota.waiters) return std::nullopt;
+  return over_quota("waiters", who.quota.waiters);
 }
 
 // A claim belongs to the principal that its change names: the one whose request made it.

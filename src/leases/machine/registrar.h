@@ -45,6 +45,9 @@ class Registrar {
   // Takes about `steps` members of gangs into their lines, to their grants, or away.
   void work_on_gangs(std::size_t steps);
 
+  // Has the lines skip those of the next few preemptors whose keys may no longer preempt.
+  void skip_reservations_of_ended_keys(std::size_t steps);
+
   [[nodiscard]] Token revision() const { return revision_; }
   void restore_revision(Token revision) { revision_ = revision; }
   // Nothing is granted before this time, since a holder from a lost history may still believe.
@@ -72,11 +75,13 @@ class Registrar {
   Result hand_off(const HandOff& request);
   Result adopt(const Applicant& who, const Adopt& request);
   Result await_deadline(const Claim& old, ClaimState ticket);
+  // these in registrar_preemption.cc,
+  Result preempt(const Applicant& who, const Preempt& request);
+  Result preempt_at_version_2(const Applicant& who, const Preempt& request);
   // and these in registrar_scheduling.cc.
   Result set_value(const SetValue& request);
   Result cordon(const Applicant& who, const Cordon& request);
   Result uncordon(const Uncordon& request);
-  Result preempt(const Applicant& who, const Preempt& request);
   std::optional<Failed> refuse_unless(const Condition& condition, const Operation& operation);
   // These are in registrar_gangs.cc,
   Result gang_step(const Applicant& who, const GangStep& request);
@@ -106,7 +111,7 @@ class Registrar {
             .client = who.client,
             .value = terms.value};
   }
-  Result enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait);
+  Queued enqueue(const Applicant& who, Name& name, ClaimState place, Millis wait);
 
   [[nodiscard]] std::size_t leases_of(const Applicant& who) const {
     return std::size_t{claims_.by_owner().of(who.principal())} +
@@ -115,6 +120,7 @@ class Registrar {
   [[nodiscard]] const Claim* find_live(Handle handle);
   [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;
   [[nodiscard]] std::optional<Failed> lack_of_rows(const Applicant& who, std::size_t claims) const;
+  [[nodiscard]] std::optional<Failed> lack_of_place(const Applicant& who) const;
   [[nodiscard]] std::optional<Failed> refuse_new_owner(const Applicant& who, const Claim& old,
                                                        Millis ttl) const;
   Token issue(Name& name, ClaimState state, Stage stage, Duration lifetime, Token replaces = {});

@@ -1,8 +1,5 @@
-// The part of Registrar that a scheduler needs: values that change, cordons, conditions and
-// preemption. See journal/cordons-and-preemption.md.
-#include <algorithm>
-#include <utility>
-
+// The part of Registrar that a scheduler needs: values that change, cordons and conditions.
+// See journal/cordons-and-preemption.md.
 #include "leases/failures.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
@@ -52,36 +49,6 @@ Result Registrar::uncordon(const Uncordon& request) {
   history_.record(Change::Kind::kReleased, *cordon, cordon->token);
   claims_.remove(*cordon);
   lines_.settle(*name);
-  return result;
-}
-
-// Whatever can refuse it comes before the revocation.
-Result Registrar::preempt(const Applicant& who, const Preempt& request) {
-  const Acquire& asked = request.acquire;
-  const Terms& terms = asked.terms;
-  if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
-  const auto [taken, own, skipped] = lines_.obstacle(asked.name, who.client, terms.limit);
-  if (taken != nullptr) {
-    const Claim* victim = request.victim ? claims_.find(*request.victim) : nullptr;
-    const bool misses =
-        request.victim && (victim == nullptr || victim->name != taken || !victim->granted() ||
-                           victim->expired(now_) || (own && victim->client != who.client));
-    if (misses || taken->cordon() != nullptr || claims_.find_place(*taken, who.client) != nullptr) {
-      return Busy{summarize(*taken, claims_, now_)};
-    }
-  }
-  if (auto failure = lack_of_room(who, skipped ? 0 : 1)) return *failure;
-
-  const Revoke revocation{asked.name, request.victim};
-  ClaimState state = draft(who, asked.secret, terms);
-  if (taken == nullptr) {
-    revoke(revocation);
-    Name& name = lines_.enter(asked.name, who.client);
-    return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
-  }
-  state.revoked = true;  // See ClaimState::reserved().
-  Result result = enqueue(who, *taken, std::move(state), asked.wait);
-  if (std::holds_alternative<Queued>(result)) revoke(revocation);
   return result;
 }
 

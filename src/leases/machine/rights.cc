@@ -60,6 +60,7 @@ struct Guard {
                               account.name)};
   }
   Denial operator()(const ListActions&) const { return need(Right::kRead, ""); }
+  Denial operator()(const ListOlderActions&) const { return need(Right::kRead, ""); }
   Denial operator()(const ListPrincipals&) const { return need_cluster_key(); }
 
   Denial operator()(const Acquire& acquire) const { return need(Right::kHold, acquire.name); }

@@ -255,7 +255,8 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kSideRow) return read_side_row(position, in);
   if (kind == RecordKind::kGroup) return read_group(position, in);
   if (kind == RecordKind::kBound) return read_bound(position, in);
-  if (kind == RecordKind::kReceipt) return read_receipt_row<Receipt>(position, in);
+  if (kind == RecordKind::kReceipt) return read_receipt_row<PlainReceipt>(position, in);
+  if (kind == RecordKind::kWaitsReceipt) return read_receipt_row<Receipt>(position, in);
   if (kind == RecordKind::kForgottenDates) return read_receipt_row<ForgottenDates>(position, in);
   if (kind == RecordKind::kAccount || kind == RecordKind::kCountedAccount) {
     return read_account(kind, position, in);

@@ -55,7 +55,8 @@ struct State {
 
   // Calls `use` with each, until it returns false. See side_table.h.
   bool each_side_table(const auto& use) {
-    return use(actions) && use(claims.gangs()) && use(claims.gangs().names());
+    return use(actions) && use(claims.gangs()) && use(claims.gangs().names()) &&
+           use(claims.reservations()) && use(actions.older());
   }
 
   // See dismantle.h.
@@ -70,12 +71,12 @@ struct State {
   Skimmed skimmed;
   LeaseClock clock;
   ClientTable clients{clock.now, limits, past_limits, config.version};
-  ReceiptTable receipts{clock.now, limits};
   ClaimTable claims{config.version};
   GroupTable groups{clients, claims, clock.now, limits};
   PrincipalTable principals{clients, claims, clock.now, config.version};
+  ReceiptTable receipts{claims, principals, clock.now, limits, config.version};
   Witness witness{principals, config.version};
-  ActionLog actions;
+  ActionLog actions{config.version};
   History history{limits.max_changes, config.version};
   Lines lines{claims, history, clock.now, limits.confirm_within, config.version};
   Registrar registrar{principals, witness, claims, history, lines, clock.now, limits};

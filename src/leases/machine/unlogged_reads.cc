@@ -20,7 +20,8 @@ constexpr bool kChangesNothing =
     std::same_as<Body, Get> || std::same_as<Body, List> || std::same_as<Body, Validate> ||
     std::same_as<Body, ListPrincipals> || std::same_as<Body, Watch> ||
     std::same_as<Body, ReadRange> || std::same_as<Body, Inspect> ||
-    std::same_as<Body, ListActions> || std::same_as<Body, ReadGang>;
+    std::same_as<Body, ListActions> || std::same_as<Body, ReadGang> ||
+    std::same_as<Body, ListOlderActions>;
 
 template <std::size_t... Tag>
 constexpr bool read_tags_agree(std::index_sequence<Tag...> /*tags*/) {
@@ -44,14 +45,16 @@ ByteView LeaseMachine::answer_read(const Request& request) {
     return out;
   };
   const LeaseTime now = state.clock.now;
+  const auto list_actions = [&](const auto& actions, std::uint64_t after) {
+    Actions page = actions.list(after, state.registrar.loss().value);
+    page.revision = state.history.newest();
+    page.date = state.witness.date();
+    return reply(page);
+  };
   const Overloaded cases{
       [&](const ListPrincipals& list) { return reply(state.principals.list(list)); },
-      [&](const ListActions& list) {
-        Actions page = state.actions.list(list, state.registrar.loss().value);
-        page.revision = state.history.newest();
-        page.date = state.witness.date();
-        return reply(page);
-      },
+      [&](const ListActions& list) { return list_actions(state.actions, list.after); },
+      [&](const ListOlderActions& list) { return list_actions(state.actions.older(), list.after); },
       [&](const Get& get) { return encode_answer(get, state.claims, now, out); },
       [&](const Inspect& get) { return encode_answer(get, state.claims, state.witness, now, out); },
       [&](const Watch& watch) { return reply(read_history(state, watch)); },

@@ -105,6 +105,7 @@ void ClaimTable::remove(const Claim& claim) {
   } else if (claim.granted()) {
     name.holders.remove(claim);
   } else {
+    if (claim.reserved()) reservations_.remove(claim.token);
     places_.erase(claim);
     name.line->erase(claim);
     if (name.line->unused()) name.line.reset();
@@ -166,6 +167,16 @@ void ClaimTable::move_in_line(const Claim& place, Stage stage, LeaseTime active_
   moved.active_until = active_until;
   place.name->line->insert(place);
   if (place.end() < old_end) expiries_.note(Table<Claim>::position_of(place), place.end());
+}
+
+bool ClaimTable::awaits_victim(const Claim& place) const {
+  const Reservation* reservation = place.reserved() ? reservations_.find(place.token) : nullptr;
+  if (reservation == nullptr) return false;
+  const std::optional<Token> named = reservation->victim;
+  const Claim* victim = named && named != kNoNewVictim ? find(*named) : place.name->holders.front();
+  if (victim == nullptr || victim->name != place.name || !victim->granted()) return false;
+  // An expired holder was not revoked, but until it is removed it can hide some that were.
+  return victim->token < place.token && (victim->revoked || !named);
 }
 
 const Claim* ClaimTable::ringing(LeaseTime now) const {

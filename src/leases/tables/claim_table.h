@@ -15,6 +15,7 @@
 #include "leases/tables/gang_table.h"
 #include "leases/tables/name.h"
 #include "leases/tables/name_index.h"
+#include "leases/tables/reservation_table.h"
 #include "leases/tables/usage.h"
 #include "protocol/cluster_config.h"
 
@@ -56,6 +57,8 @@ class ClaimTable {
   [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
     return places_.find({&name, client});
   }
+  // Whether this place is a preemptor's, and a holder that it revoked is still there.
+  [[nodiscard]] bool awaits_victim(const Claim& place) const;
   // The lease or ticket whose deadline `claim` has: its gang's, or else itself. Null if that is
   // gone.
   [[nodiscard]] const Claim* governor_of(const Claim& claim) const {
@@ -101,6 +104,8 @@ class ClaimTable {
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] GangTable& gangs() { return gangs_; }
   [[nodiscard]] const GangTable& gangs() const { return gangs_; }
+  [[nodiscard]] ReservationTable& reservations() { return reservations_; }
+  [[nodiscard]] nopaxos::ClusterVersion version() const { return version_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
   [[nodiscard]] Table<Claim>& rows() { return rows_; }         // For snapshots.
@@ -111,7 +116,7 @@ class ClaimTable {
     const bool rows_gone = rows_.dismantle();
     const bool names_gone = names_.dismantle();
     return gangs_.dismantle() && by_token_.dismantle() && places_.dismantle() &&
-           dismantle_tree(alarms_) && rows_gone && names_gone;
+           reservations_.dismantle() && dismantle_tree(alarms_) && rows_gone && names_gone;
   }
 
  private:
@@ -146,6 +151,7 @@ class ClaimTable {
   NameIndex names_;
   GangTable gangs_;
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
+  ReservationTable reservations_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
   Rows prefetched_due_;

@@ -44,15 +44,19 @@ void Holders::remove(const Claim& holder) {
   if (sharers_->by_token.size() < 2) sharers_.reset();
 }
 
-bool Name::admits(std::uint16_t limit) const {
-  if (cordon() != nullptr) return false;
-  if (line) limit = std::min(limit, line->lowest_called_limit());
-  if (const Sharers* sharers = holders.sharers()) {
-    limit = std::min(limit, sharers->limits.lowest_or(kShared));
-  } else if (!holders.empty()) {
-    limit = std::min(limit, holders.front()->limit);
+bool Holders::leave_room(std::uint16_t limit, std::size_t others) const {
+  if (sharers_) {
+    limit = std::min(limit, sharers_->limits.lowest_or(kShared));
+  } else if (!empty()) {
+    limit = std::min(limit, first_->limit);
   }
-  return holders.size() + (line ? line->called() : 0) < limit;
+  return size() + others < limit;
+}
+
+bool Name::admits(std::uint16_t limit) const {
+  if (!line) return holders.leave_room(limit);
+  return cordon() == nullptr &&
+         holders.leave_room(std::min(limit, line->lowest_called_limit()), line->called());
 }
 
 bool Name::is_held_by(ClientId client) const {

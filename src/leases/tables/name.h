@@ -38,6 +38,8 @@ class Holders {
   [[nodiscard]] const Claim* front() const { return first_; }
   [[nodiscard]] const Claim* const* begin() const { return all().data(); }
   [[nodiscard]] const Claim* const* end() const { return begin() + size(); }
+  // Whether one more holder, whose limit is `limit`, could join these and so many `others`.
+  [[nodiscard]] bool leave_room(std::uint16_t limit, std::size_t others = 0) const;
   [[nodiscard]] Sharers* sharers() const { return sharers_.get(); }  // Null with fewer than two.
 
  private:

@@ -30,7 +30,7 @@ PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& cla
       claims_(claims),
       now_(now),
       version_(version),
-      operator_{.name = "operator", .credential = kOperator, .policy = everything()} {
+      operator_{.name = Bytes(kOperatorsName), .credential = kOperator, .policy = everything()} {
   enroll(Bytes(kDefaultPrincipal), {{.permits = {{Right::kHold, ""}}, .quota = kUsualQuota}});
 }
 
@@ -105,6 +105,10 @@ Principals PrincipalTable::list(const ListPrincipals& request) const {
 }
 
 Result PrincipalTable::enroll(const Bytes& name, const Administer::Add& change) {
+  if (name == kOperatorsName && version_ >= nopaxos::kVersion3) {
+    return Failed{Failed::Reason::kInvalid,
+                  fmt::format("the name {} stands for the cluster key; choose another", name)};
+  }
   // Frontends use the highest id for keys that are not in force. Version 1 gave it out even so.
   const PrincipalId ids = kGeneration - (version_ >= nopaxos::kVersion2 ? 2 : 1);
   if (size() >= kMaxPrincipals) return full("principals", kMaxPrincipals);

@@ -13,20 +13,27 @@ namespace {
 constexpr std::size_t kMaxForgottenRanges = 16;
 constexpr std::size_t kMaxRecordedResult = 1024;
 
-// Whether `operation` polls or gives up the place in line that the receipt records, or is waiting
-// for the cluster to begin granting.
-bool continues_wait(const Receipt& receipt, const LeaseOperation& operation) {
-  if (wait_of(operation) > 0ms) {
-    const std::optional result = wire::decode<Result>(receipt.result);
-    const auto* failed = result ? std::get_if<Failed>(&*result) : nullptr;
-    return failed != nullptr && is_quarantined(*failed);
-  }
-  const auto* confirm = std::get_if<Confirm>(&operation);
+bool polls_or_leaves(const LeaseOperation& operation, Token place) {
+  if (const auto* confirm = std::get_if<Confirm>(&operation)) return confirm->place.token == place;
   const auto* release = std::get_if<Release>(&operation);
-  if (confirm == nullptr && release == nullptr) return false;
-  const std::optional result = wire::decode<Result>(receipt.result);
-  const auto* queued = result ? std::get_if<Queued>(&*result) : nullptr;
-  return queued != nullptr && queued->place == (confirm ? confirm->place : release->handle).token;
+  return release != nullptr && release->handle.token == place;
+}
+
+bool is_pause(const Result& result) {
+  const auto* failed = std::get_if<Failed>(&result);
+  return failed != nullptr && is_quarantined(*failed);
+}
+
+// The request with which an acquire or a preemption joins its line again, for the `rest` of its
+// wait.
+LeaseOperation second_joining(LeaseOperation operation, Millis rest) {
+  if (auto* preempt = std::get_if<Preempt>(&operation)) {
+    preempt->acquire.wait = rest;
+    preempt->victim = preempt->victim.value_or(kNoNewVictim);
+  } else {
+    std::get<Acquire>(operation).wait = rest;
+  }
+  return operation;
 }
 
 }  // namespace
@@ -53,9 +60,11 @@ void ForgottenDates::cover(nopaxos::Date date) {
 }
 
 void save(Bytes& out, Position position, const Receipt& receipt) {
-  wire::put(out, RecordKind::kReceipt);
+  const bool waits = receipt.wait.ends != LeaseTime{};
+  wire::put(out, waits ? RecordKind::kWaitsReceipt : RecordKind::kReceipt);
   wire::put(out, position);
-  wire::put(out, receipt);
+  if (waits) return wire::put(out, receipt);
+  wire::put(out, PlainReceipt{receipt.owner, receipt.key, receipt.kept_until, receipt.result});
 }
 
 void save(Bytes& out, Position position, const ForgottenDates& forgotten) {
@@ -65,7 +74,7 @@ void save(Bytes& out, Position position, const ForgottenDates& forgotten) {
 }
 
 Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay& relay,
-                              nopaxos::Date lost_at, absl::FunctionRef<Result()> execute) {
+                              nopaxos::Date lost_at, Execute execute) {
   const IdempotencyKey& key = *relay.key;
   const Receipt* found = by_id_.find({owner, key.id});
   if (found == nullptr) {
@@ -77,23 +86,89 @@ Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay
     if (size() >= limits_.max_results) return full("idempotency keys", limits_.max_results);
     if (by_owner_.of(owner) >= quota.results) return over_quota("idempotency keys", quota.results);
     index(*(found = &rows_.add({owner, key})));
-  } else if (found->key.request != key.request) {
-    return KeyRefused{KeyRefused::Reason::kReused};
-  } else if (!continues_wait(*found, relay.operation)) {
-    return Recorded{found->key.salt, /*replayed=*/true, found->result};
+    return begin(*found, relay, execute);
   }
-  Receipt& receipt = rows_.edit(*found);
-  receipt.result = wire::encode(execute());
-  receipt.kept_until = now_ + kReceiptLasts;
-  return Recorded{receipt.key.salt, /*replayed=*/false, receipt.result};
+  if (found->key.request != key.request) return KeyRefused{KeyRefused::Reason::kReused};
+  return go_on(*found, relay, execute);
 }
 
-void ReceiptTable::patrol(std::size_t steps) {
+// Only a call that waits, in line or for the cluster to begin granting, has a further step.
+Result ReceiptTable::go_on(const Receipt& receipt, const Relay& relay, Execute execute) {
+  const Result latest = wire::decode<Result>(receipt.result).value_or(NotExecuted{});
+  const bool asks_anew = wait_of(relay.operation) > 0ms;
+  if (asks_anew && is_pause(latest)) return begin(receipt, relay, execute);
+  if (const auto* queued = std::get_if<Queued>(&latest)) {
+    const bool is_out_of_line = may_join_again(receipt, queued->place);
+    if (asks_anew && is_out_of_line) return join_again(receipt, relay, execute);
+    if (polls_or_leaves(relay.operation, queued->place)) {
+      // A gateway of release 0.3.0 tells its caller that such a wait is over, so that must be
+      // final.
+      if (is_out_of_line && relay.key->salt == kNoSalt) return gone();
+      return record(receipt, execute(relay.operation));
+    }
+  }
+  return Recorded{receipt.key.salt, /*replayed=*/true, receipt.result};
+}
+
+Result ReceiptTable::begin(const Receipt& receipt, const Relay& relay, Execute execute) {
+  const Result result = execute(relay.operation);
+  if (version_ < nopaxos::kVersion3) return record(receipt, result);
+  const bool preempts = std::holds_alternative<Preempt>(relay.operation);
+  Receipt& call = rows_.edit(receipt);
+  call.key.salt = relay.key->salt;
+  if (const auto* queued = std::get_if<Queued>(&result)) {
+    const Claim* place = claims_.find(queued->place);
+    if (place != nullptr) call.wait = {place->deadline, preempts};
+  } else if (preempts && !std::holds_alternative<Granted>(result) && !is_pause(result)) {
+    call.key.salt = kNoSalt;
+  }
+  return record(receipt, result);
+}
+
+Result ReceiptTable::join_again(const Receipt& receipt, const Relay& relay, Execute execute) {
+  const Millis rest = std::chrono::ceil<Millis>(receipt.wait.ends - now_);
+  const Result result = execute(second_joining(relay.operation, rest));
+  rows_.edit(receipt).key.salt = relay.key->salt;
+  // A refusal must not look like that of a call's first step, which would have revoked nobody.
+  Recorded recorded = record(receipt, std::holds_alternative<Busy>(result) ? gone() : result);
+  recorded.replayed =
+      !std::holds_alternative<Queued>(result) && !std::holds_alternative<Granted>(result);
+  return recorded;
+}
+
+Recorded ReceiptTable::record(const Receipt& receipt, const Result& result) {
+  Receipt& call = rows_.edit(receipt);
+  call.result = wire::encode(result);
+  call.kept_until = now_ + kReceiptLasts;
+  return Recorded{call.key.salt, /*replayed=*/false, call.result};
+}
+
+// A place that ended too soon to have lapsed was cleared by an operator. That ends an acquire, but
+// not a preemption, which has already cost a holder its lease.
+bool ReceiptTable::may_join_again(const Receipt& receipt, Token place) const {
+  const Claim* claim = claims_.find(place);
+  if (now_ >= receipt.wait.ends || (claim != nullptr && !claim->expired(now_))) return false;
+  const LeaseTime latest_step = receipt.kept_until - kReceiptLasts;
+  return receipt.wait.preempts || now_ >= latest_step + kSkippedPlaceLasts;
+}
+
+void ReceiptTable::patrol(std::size_t steps, WallTime date) {
   rows_.patrol(steps, [&](const Receipt& receipt) -> std::size_t {
-    if (receipt.kept_until > now_) return 0;
+    if (receipt.kept_until > now_ || is_kept_for_its_date(receipt, date)) return 0;
     forget(receipt);
     return 1;
   });
+}
+
+// To forget a key from a clock that is ahead would refuse the keys that right clocks have yet to
+// make. But the log's date may be the wrong one, so such receipts may fill only half of the room.
+bool ReceiptTable::is_kept_for_its_date(const Receipt& receipt, WallTime date) const {
+  const WallTime in_use_until =
+      nopaxos::wall_time_of(receipt.key.date) + kReceiptLasts - kMaxKeyLead;
+  if (version_ < nopaxos::kVersion3 || date == WallTime{} || in_use_until <= date) return false;
+  const Account* account = principals_.find(receipt.owner);
+  return account != nullptr && size() <= limits_.max_results / 2 &&
+         by_owner_.of(receipt.owner) <= account->policy.quota.results / 2;
 }
 
 void ReceiptTable::forget(const Receipt& receipt) {
@@ -117,6 +192,10 @@ bool ReceiptTable::restore(Position position, Receipt receipt) {
   const Receipt* row = rows_.restore(position, std::move(receipt));
   if (row != nullptr) index(*row);
   return row != nullptr;
+}
+
+bool ReceiptTable::restore(Position position, const PlainReceipt& plain) {
+  return restore(position, Receipt{plain.owner, plain.key, plain.kept_until, Bytes(plain.result)});
 }
 
 bool ReceiptTable::restore(Position position, ForgottenDates forgotten) {

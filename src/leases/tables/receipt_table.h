@@ -8,16 +8,32 @@
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
+#include "leases/tables/claim_table.h"
+#include "leases/tables/principal_table.h"
 #include "leases/tables/usage.h"
 
 namespace tidelock::leases {
 
-// The result of a write that had an idempotency key.
+// The state of a call that has an idempotency key. The key's salt is that of the call's secrets.
 struct Receipt {
+  struct Wait {
+    LeaseTime ends;  // The deadline of the call's first place.
+    bool preempts = false;
+  };
+
   PrincipalId owner = 0;
   IdempotencyKey key;
   LeaseTime kept_until;
-  Bytes result;  // Encoded.
+  Bytes result;  // Of its latest step, encoded.
+  Wait wait;     // Zero unless the call has joined a line, at cluster version 3 or later.
+};
+
+// How a Receipt is saved if its `wait` is zero.
+struct PlainReceipt {
+  PrincipalId owner = 0;
+  IdempotencyKey key;
+  LeaseTime kept_until;
+  ByteView result;
 };
 
 // Covers the dates of all the receipts of one principal that have been dropped. It has several
@@ -44,13 +60,18 @@ void save(Bytes& out, Position position, const ForgottenDates& forgotten);
 // for safety.
 class ReceiptTable {
  public:
-  ReceiptTable(const LeaseTime& now, const Limits& limits) : now_(now), limits_(limits) {}
+  using Execute = absl::FunctionRef<Result(const LeaseOperation&)>;
+
+  ReceiptTable(const ClaimTable& claims, const PrincipalTable& principals, const LeaseTime& now,
+               const Limits& limits, const nopaxos::ClusterVersion& version)
+      : claims_(claims), principals_(principals), now_(now), limits_(limits), version_(version) {}
 
   // `relay` has a key. `lost_at` is when this history began without its predecessor's receipts.
   Result run_once(PrincipalId owner, const Quota& quota, const Relay& relay, nopaxos::Date lost_at,
-                  absl::FunctionRef<Result()> execute);
+                  Execute execute);
 
-  void patrol(std::size_t steps);  // Drops the expired receipts among the next few.
+  // Drops the expired receipts among the next few. `date` is the log's.
+  void patrol(std::size_t steps, WallTime date);
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
 
@@ -58,6 +79,7 @@ class ReceiptTable {
   [[nodiscard]] Table<Receipt>& rows() { return rows_; }
   [[nodiscard]] Table<ForgottenDates>& forgotten() { return forgotten_; }
   [[nodiscard]] bool restore(Position position, Receipt receipt);
+  [[nodiscard]] bool restore(Position position, const PlainReceipt& plain);
   [[nodiscard]] bool restore(Position position, ForgottenDates forgotten);
 
   bool dismantle() { return rows_.dismantle() && by_id_.dismantle(); }
@@ -74,11 +96,20 @@ class ReceiptTable {
   };
   static Id id_of(const Receipt& receipt) { return {receipt.owner, receipt.key.id}; }
 
+  Result go_on(const Receipt& receipt, const Relay& relay, Execute execute);
+  Result begin(const Receipt& receipt, const Relay& relay, Execute execute);
+  Result join_again(const Receipt& receipt, const Relay& relay, Execute execute);
+  Recorded record(const Receipt& receipt, const Result& result);
+  [[nodiscard]] bool may_join_again(const Receipt& receipt, Token place) const;
+  [[nodiscard]] bool is_kept_for_its_date(const Receipt& receipt, WallTime date) const;
   void index(const Receipt& receipt);
   void forget(const Receipt& receipt);
 
+  const ClaimTable& claims_;
+  const PrincipalTable& principals_;
   const LeaseTime& now_;
   const Limits& limits_;
+  const nopaxos::ClusterVersion& version_;
   Table<Receipt> rows_;
   HashIndex<Id, const Receipt, &id_of> by_id_;
   Usage by_owner_;

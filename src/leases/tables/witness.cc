@@ -47,9 +47,14 @@ ByteView Witness::note_change(Change::Kind kind, const Claim& claim, Token repla
   return encode(name_of(claim.owner), claim.provenance.host().view(), state_.date, claim.in_gang());
 }
 
-// No principal's name has a space.
+// No principal's name has a space. One that was added before cluster version 3 can have the name
+// that stands for the cluster key.
 ByteView Witness::name_of(PrincipalId id) const {
-  if (const Account* account = principals_.find(id)) return account->name;
+  const Account* account = principals_.find(id);
+  const bool is_clear =
+      account != nullptr && (account->name != kOperatorsName || account->credential == kOperator ||
+                             version_ < nopaxos::kVersion3);
+  if (is_clear) return account->name;
   return removed_name_ = fmt::format("(number {})", id);
 }
 

@@ -159,7 +159,7 @@ TEST_F(Successors, APreemptorThatJoinsTheLineAgainIsStillFirst) {
   victim->release(world.now, {});
   world.run_for(1s);
   ASSERT_NE(preemption->has_value(), waiter->has_value());
-  KNOWN_ISSUE(preemption->has_value());
+  EXPECT_TRUE(preemption->has_value());
 }
 
 TEST_F(Successors, APreemptionWhoseGrantCameTooLateHasHadItsEffect) {

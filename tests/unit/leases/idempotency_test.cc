@@ -2,8 +2,7 @@
 #include "leases/logged_limits.h"
 #include "leases/tables/receipt_table.h"
 #include "leases/versions.h"
-#include "support/known_issue.h"
-#include "unit/leases/harness.h"
+#include "unit/leases/finalizing.h"
 
 namespace tidelock::leases {
 namespace {
@@ -21,6 +20,13 @@ T recorded_as(const Result& result) {
   return as<T>(wire::decode<Result>(as<Recorded>(result).result).value());
 }
 
+// The Confirm of a gateway that joins the line again if it is told to.
+Relay poll_of(Token place, const Relay& call) {
+  Relay poll{Confirm{{place, {1}}}, call.key};
+  poll.key->salt = kNoSalt;
+  return poll;
+}
+
 bool is_too_old(const Result& result) {
   return is<KeyRefused>(result) && as<KeyRefused>(result).reason == KeyRefused::Reason::kTooOld;
 }
@@ -33,6 +39,12 @@ class Relayed : public Story {
 
   Result share(User& user, std::optional<IdempotencyKey> key) {
     return user.write(Relay{Acquire{"s", user.new_secret(), {10min, kShared}}, key});
+  }
+  void pass_with_dates(Duration time) {
+    for (; time > 0s; time -= 1s) {
+      service.machine.note_date(nopaxos::wall_time_of(date_at(service.clock)));
+      service.pass(1s);
+    }
   }
 };
 
@@ -76,7 +88,7 @@ TEST_F(Relayed, AReceiptHasTheSaltOfTheAttemptThatRan) {
   waits.key->salt = {99};
   ASSERT_EQ(recorded_as<Granted>(user.write(waits)).ttl, 10s);
   const bool replay_has_its_salt = as<Recorded>(user.write(waits)).salt == waits.key->salt;
-  KNOWN_ISSUE(replay_has_its_salt);
+  EXPECT_TRUE(replay_has_its_salt);
 }
 
 TEST_F(Relayed, AKeyedWaitWhosePlaceLapsedInSilenceJoinsAgain) {
@@ -86,10 +98,10 @@ TEST_F(Relayed, AKeyedWaitWhosePlaceLapsedInSilenceJoinsAgain) {
   cat.release(held);
   service.pass(40s);
   ASSERT_EQ(service.get("a").waiter_count, 0);
-  bob.write(Relay{Confirm{{place, {1}}}, waits.key});
+  EXPECT_EQ(reason(bob.write(poll_of(place, waits))), Reason::kGone);
   bob.write(waits);
   const bool is_granted = service.get("a").holder_count == 1;
-  KNOWN_ISSUE(is_granted);
+  EXPECT_TRUE(is_granted);
 }
 
 TEST_F(Relayed, AKeyRunsOnceWhicheverClientSendsIt) {
@@ -181,11 +193,93 @@ TEST_F(Relayed, ItsTtlCountsTowardsTheWaitAfterALoss) {
 TEST_F(Relayed, AKeyFromAClockThatIsMinutesAheadBlocksNoOtherCallersKey) {
   const Duration ahead = kReceiptLasts + 1min;
   ASSERT_TRUE(is<Recorded>(share(ada, key_numbered(1, ahead))));
-  service.pass(ahead);
+  pass_with_dates(ahead);
   User dan(service);
   ASSERT_TRUE(is<Recorded>(share(dan, key_numbered(2, ahead - 1s))));
   const bool new_key_runs = is<Recorded>(share(dan, key_numbered(3, ahead)));
-  KNOWN_ISSUE(new_key_runs);
+  EXPECT_TRUE(new_key_runs);
+}
+
+TEST_F(Relayed, AKeyFromAClockThatIsAheadIsForgottenOnceItsDateHasPassed) {
+  ASSERT_TRUE(is<Recorded>(share(ada, key_numbered(1, 2min))));
+  pass_with_dates(2min + kReceiptLasts);
+  User dan(service);
+  EXPECT_TRUE(is_too_old(share(dan, key_numbered(1, 2min))));
+}
+
+TEST_F(Relayed, ALogWhoseDateIsBehindLeavesRoomForNewKeys) {
+  for (int i = 0; i < 100; ++i) share(ada, key_numbered(i, 24h));
+  pass_with_dates(kReceiptLasts + 1s);
+  User dan(service);
+  for (int i = 100; i < 150; ++i) EXPECT_TRUE(is<Recorded>(share(dan, key_numbered(i, 25h))));
+}
+
+// A gateway of release 0.3.0 has told its caller that nothing was executed.
+TEST_F(Relayed, AWaitWhoseEndWasRecordedNeverJoinsAgain) {
+  cat.hold("a");
+  const Relay waits{Acquire{"a", {1}, {10s}, 10min}, key_numbered(1)};
+  const Token place = recorded_as<Queued>(ada.write(waits)).place;
+  service.pass(40s);
+  const Relay old_poll{Confirm{{place, {1}}}, waits.key};
+  for (const Relay& step : {old_poll, poll_of(place, waits), waits}) {
+    EXPECT_EQ(recorded_as<Failed>(bob.write(step)).reason, Reason::kGone);
+  }
+}
+
+TEST_F(Relayed, AWaitThatJoinsAgainHasItsNewSaltAndItsOldEnd) {
+  cat.hold("a", {10min});
+  Relay waits{Acquire{"a", {1}, {10s}, 45s}, key_numbered(1)};
+  const Token first = recorded_as<Queued>(ada.write(waits)).place;
+  service.pass(40s);
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  waits.key->salt = {99};
+  const Token second = recorded_as<Queued>(bob.write(waits)).place;
+  const Result late = ada.write(poll_of(first, waits));
+  EXPECT_EQ(recorded_as<Queued>(late).place, second);
+  EXPECT_EQ(as<Recorded>(late).salt, waits.key->salt);
+  service.pass(5s);
+  EXPECT_EQ(recorded_as<Failed>(bob.write(poll_of(second, waits))).reason, Reason::kGone);
+}
+
+TEST_F(Relayed, ClearingTheLineEndsAnAcquireButNotAPreemption) {
+  const Handle victim = cat.hold("a");
+  const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
+  const Relay preempts{Preempt{{"a", {1}, {10s}, 1min}}, key_numbered(2)};
+  const Token waiter = recorded_as<Queued>(ada.write(waits)).place;
+  const Token preemptor = recorded_as<Queued>(ada.write(preempts)).place;
+  cat.write(ClearLine{"a"});
+  cat.release(victim);
+  const Handle next = cat.hold("a");
+  EXPECT_EQ(recorded_as<Failed>(ada.write(poll_of(waiter, waits))).reason, Reason::kGone);
+  EXPECT_EQ(reason(ada.write(poll_of(preemptor, preempts))), Reason::kGone);
+  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).place, preemptor);
+  EXPECT_TRUE(is<Renewed>(cat.write(Renew{next})));
+}
+
+TEST_F(Relayed, AReceiptTellsWhetherAFailedPreemptionRevokedAnybody) {
+  const Handle victim = cat.hold("a");
+  const Preempt preempt{{"a", {1}, {10s}, 1min}, victim.token};
+  recorded_as<Queued>(ada.write(Relay{preempt, key_numbered(1)}));
+  cat.write(ClearLine{"a"});
+  cat.release(victim);
+  cat.hold("a");
+  const Result has_revoked = bob.write(Relay{preempt, key_numbered(1)});
+  EXPECT_EQ(recorded_as<Failed>(has_revoked).reason, Reason::kGone);
+  EXPECT_TRUE(as<Recorded>(has_revoked).replayed);
+  EXPECT_NE(as<Recorded>(has_revoked).salt, kNoSalt);
+  EXPECT_EQ(as<Recorded>(bob.write(Relay{preempt, key_numbered(2)})).salt, kNoSalt);
+}
+
+TEST_F(Finalizing, KeepsAKeyedWaitAndItsSalt) {
+  const Handle held = cat.hold("a");
+  const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
+  const Token place = recorded_as<Queued>(ada.write(waits)).place;
+  EXPECT_EQ(recorded_as<Queued>(ada.write(poll_of(place, waits))).place, place);
+  finalize();
+  cat.release(held);
+  const Token token = recorded_as<Granted>(ada.write(poll_of(place, waits))).token;
+  EXPECT_EQ(recorded_as<Granted>(bob.write(waits)).token, token);
+  EXPECT_EQ(as<Recorded>(bob.write(waits)).salt, waits.key->salt);
 }
 
 TEST(ForgottenDates, AKeyFromAClockThatWasFarAheadBlocksNoCurrentKey) {

@@ -1,5 +1,5 @@
 // H1 and H2: the record has each of an operator's actions, whole, and with its true actor.
-#include "support/known_issue.h"
+#include "unit/leases/finalizing.h"
 #include "unit/leases/version_2.h"
 
 namespace tidelock::leases {
@@ -29,7 +29,7 @@ TEST_F(RecordedActions, NoPrincipalPassesForTheClusterKey) {
   const Bytes cluster_key = shown_as(kOperator, "a");
   ASSERT_EQ(cluster_key, "operator");
   const Result added = add(cluster_key, {{{Right::kHold, ""}}});
-  KNOWN_ISSUE(is<Failed>(added) || shown_as(as<Principal>(added).credential, "b") != cluster_key);
+  EXPECT_TRUE(is<Failed>(added) || shown_as(as<Principal>(added).credential, "b") != cluster_key);
 }
 
 TEST_F(RecordedActions, RevocationsThatChangeNothingPushNoneOut) {
@@ -41,7 +41,7 @@ TEST_F(RecordedActions, RevocationsThatChangeNothingPushNoneOut) {
   for (std::size_t i = 0; i < kMaxActions; ++i) {
     ASSERT_TRUE(is<Revoked>(team.write(Revoke{"team/pool"})));
   }
-  KNOWN_ISSUE(action_on("team").has_value());
+  EXPECT_TRUE(action_on("team").has_value());
 }
 
 TEST_F(RecordedActions, ShowAnAdminRightAfterManyLongPrefixes) {
@@ -53,7 +53,49 @@ TEST_F(RecordedActions, ShowAnAdminRightAfterManyLongPrefixes) {
   ASSERT_TRUE(is<Principal>(add("runners", policy)));
   const Bytes detail = action_on("runners").value().detail;
   ASSERT_THAT(detail, HasSubstr("hold=aaa"));
-  KNOWN_ISSUE(detail.find("admin=*") != Bytes::npos);
+  EXPECT_TRUE(detail.find("admin=*") != Bytes::npos);
+}
+
+TEST_F(RecordedActions, HaveAllOfTheLargestPolicy) {
+  Policy policy{.quota = {.clients = kUnlimited - 1}};
+  for (std::size_t i = 0; i < kMaxPermits; ++i) {
+    const Bytes prefix((kMaxPermitBytes + i) / kMaxPermits, static_cast<char>('a' + i));
+    policy.permits.push_back({Right::kAdmin, prefix});
+  }
+  ASSERT_TRUE(is<Principal>(add(Bytes(kMaxPrincipalName, 'p'), policy)));
+  Bytes details;
+  for (const std::uint64_t after : {1, 2}) {
+    details += as<Actions>(service.send(ListActions{after})).actions.at(0).detail;
+  }
+  for (const Permit& permit : policy.permits) {
+    EXPECT_THAT(details, HasSubstr("admin=" + permit.prefix + "*"));
+  }
+}
+
+TEST_F(RecordedActions, OfTheClusterKeyOutlastAnyNumberOfAPrincipals) {
+  User team(service, as<Principal>(add("team", {{{Right::kAdmin, "team/"}}})).credential);
+  bob.hold("team/a");
+  for (const Bytes later : {"second", "third"}) {
+    for (std::size_t i = 0; i < kMaxActions; ++i) {
+      team.queue("team/a");
+      ASSERT_EQ(as<LineCleared>(team.write(ClearLine{"team/a"})).removed, 1);
+    }
+    add(later, {});
+    reload();
+  }
+  ASSERT_FALSE(action_on("second"));
+  const auto older = as<Actions>(service.send(ListOlderActions{1})).actions;
+  EXPECT_THAT(older, ElementsAre(testing::Field(&Action::subject, "team"),
+                                 testing::Field(&Action::subject, "second")));
+  EXPECT_EQ(reason(service.send(ListOlderActions{}, team.caller)), Reason::kDenied);
+}
+
+TEST_F(Finalizing, TellsAPrincipalNamedOperatorFromTheClusterKey) {
+  const Administer add{"operator", Administer::Add{{{{Right::kHold, ""}}}, fresh_serial(1, 1)}};
+  User namesake(service, as<Principal>(ada.write(add)).credential);
+  finalize();
+  namesake.hold("a");
+  EXPECT_EQ(as<Inspected>(service.send(Inspect{{"a"}})).holders.at(0).principal, "(number 2)");
 }
 
 }  // namespace

@@ -18,7 +18,8 @@ TEST_F(TermsOfAGrant, AWaiterGetsNoTtlAboveAQuotaThatWasLowered) {
   ASSERT_EQ(reason(runner.try_acquire("scanner", {10min})), Reason::kDenied);
   bob.release(held);
   const Result result = runner.write(Confirm{place});
-  KNOWN_ISSUE(!is<Granted>(result) || as<Granted>(result).ttl <= 5s);
+  EXPECT_EQ(reason(result), Reason::kDenied);
+  EXPECT_TRUE(is<Granted>(cat.try_acquire("printer")));
 }
 
 TEST_F(TermsOfAGrant, TheLargestAcquireAllMayHaveACondition) {

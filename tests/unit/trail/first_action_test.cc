@@ -1,5 +1,6 @@
 // H2 for a recorder that has seen no action yet, as after a restore.
-#include "support/known_issue.h"
+#include <gtest/gtest.h>
+
 #include "support/temp_folder.h"
 #include "trail/recorder.h"
 
@@ -18,6 +19,7 @@ struct OnlyActions final : Source {
     }
     return page;
   }
+  Result<leases::Actions> older_actions(std::uint64_t) override { return leases::Actions{}; }
   Result<Changes> changes(Revision after, bool) override { return Changes{.through = after}; }
   Result<Page> names(const std::string&) override { return Page{}; }
 
@@ -41,7 +43,7 @@ bool marks_missed_actions(std::uint64_t seen_before) {
 
 TEST(FirstAction, AGapIsMarkedThoughTheRecorderHadSeenNoAction) {
   ASSERT_TRUE(marks_missed_actions(1));
-  KNOWN_ISSUE(marks_missed_actions(0));
+  EXPECT_TRUE(marks_missed_actions(0));
 }
 
 }  // namespace

@@ -29,6 +29,10 @@ struct Cluster final : Source {
     }
     return page;
   }
+  Result<leases::Actions> older_actions(std::uint64_t after) override {
+    const auto next = std::ranges::upper_bound(older, after, {}, &leases::Action::number);
+    return next != older.end() ? leases::Actions{{*next}, true} : leases::Actions{};
+  }
   Result<Changes> changes(Revision after, bool) override {
     if (after < forgotten) return Failure{Failure::Code::kHistoryGone};
     Changes news{.through = after};
@@ -72,6 +76,7 @@ struct Cluster final : Source {
   Revision forgotten = 0;
   std::map<std::string, Holder> holders;
   std::vector<leases::Action> done;
+  std::vector<leases::Action> older;
 };
 
 class Trail : public testing::Test {
@@ -276,6 +281,23 @@ TEST_F(Trail, HasEachActionOnceAndMarksThoseThatItMissed) {
   act(4);  // Another cluster's.
   EXPECT_EQ(lines_with("gap_in_actions").size(), 2);
   EXPECT_EQ(lines_with("set-limit").size(), 4);
+}
+
+TEST_F(Trail, HasTheClusterKeysActionsFromWithinAGapOnceEach) {
+  cluster.done = {{1, "set-limit"}};
+  restart();
+  catch_up();
+  cluster.older = {{1, "set-limit"}, {2, "set-limit"}, {5, "set-limit"}, {6, "set-limit"}};
+  cluster.done = {{9, "set-limit"}};
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    ASSERT_FALSE(recorder->step());
+    restart();
+  }
+  catch_up();
+  std::vector<int> numbers;
+  for (const Json& line : lines_with("set-limit")) numbers.push_back(line["number"]);
+  EXPECT_THAT(numbers, testing::ElementsAre(1, 2, 5, 6, 9));
+  EXPECT_EQ(lines_with("gap_in_actions").size(), 2);
 }
 
 TEST_F(Trail, GoesOnFromItsNewestFileThoughAStartFoundTheDiskFull) {

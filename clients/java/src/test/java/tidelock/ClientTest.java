@@ -5,7 +5,6 @@ import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
-import static org.junit.Assume.assumeNoException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -28,7 +27,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -282,7 +280,6 @@ public final class ClientTest {
     }
   }
 
-  /** A known issue, which counts as skipped while it is there. */
   @Test(timeout = 60_000)
   public void aPreemptorWhosePlaceEndsGoesOnWaiting() throws Exception {
     Lease victim = client.acquire("java/cleared", LONG);
@@ -293,11 +290,7 @@ public final class ClientTest {
     }
     assertEquals(0, tidelock("revoke", "java/cleared", "--waiters"));
     victim.release();
-    try {
-      preemptor.get().release();
-    } catch (ExecutionException known) {
-      assumeNoException(known);
-    }
+    preemptor.get().release();
   }
 
   @Test

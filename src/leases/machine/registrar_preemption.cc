@@ -1,0 +1,117 @@
+// The part of Registrar that preempts. See journal/cordons-and-preemption.md.
+#include <utility>
+#include <vector>
+
+#include "leases/failures.h"
+#include "leases/machine/reads.h"
+#include "leases/machine/registrar.h"
+
+namespace tidelock::leases {
+namespace {
+
+// A holder of `name` that this preemptor must wait for, or null. The victims of one that has named
+// none are the oldest holders.
+const Claim* find_victim(const Preempt& request, const Name& name, const ClaimTable& claims,
+                         LeaseTime now) {
+  const Claim* oldest = name.holders.front();
+  if (!request.victim) return oldest;
+  if (request.victim == kNoNewVictim)
+    return oldest != nullptr && oldest->revoked ? oldest : nullptr;
+  const Claim* named = claims.find(*request.victim);
+  const bool holds =
+      named != nullptr && named->name == &name && named->granted() && !named->expired(now);
+  return holds ? named : nullptr;
+}
+
+bool is_refused(const Preempt& request, const Name& name, const Claim* victim, ClientId client) {
+  const bool would_hold_twice =
+      request.victim && name.is_held_by(client) && (victim == nullptr || victim->client != client);
+  if (would_hold_twice) return true;
+  if (request.victim == kNoNewVictim) return false;
+  const bool victim_was_replaced =
+      victim == nullptr && !name.holders.leave_room(request.acquire.terms.limit);
+  return victim_was_replaced || name.cordon() != nullptr;
+}
+
+}  // namespace
+
+// Whatever can refuse it comes before the revocation.
+Result Registrar::preempt(const Applicant& who, const Preempt& request) {
+  const Acquire& asked = request.acquire;
+  const Terms& terms = asked.terms;
+  if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
+  if (claims_.version() < nopaxos::kVersion3) return preempt_at_version_2(who, request);
+
+  const auto [taken, own, skipped] = lines_.obstacle(asked.name, who.client, terms.limit);
+  const Name* found = claims_.names().find(asked.name);
+  const Claim* victim = found != nullptr ? find_victim(request, *found, claims_, now_) : nullptr;
+  if (taken != nullptr && (claims_.find_place(*taken, who.client) != nullptr ||
+                           is_refused(request, *taken, victim, who.client))) {
+    return Busy{summarize(*taken, claims_, now_)};
+  }
+  const bool waits = taken != nullptr || victim != nullptr;
+  if (auto failure = lack_of_room(who, skipped ? 0 : 1)) return *failure;
+  if (auto failure = waits ? lack_of_place(who) : std::nullopt) return *failure;
+
+  if (victim != nullptr) revoke({asked.name, request.victim});
+  Name& name = lines_.enter(asked.name, who.client);
+  ClaimState state = draft(who, asked.secret, terms);
+  if (!waits) return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
+  state.revoked = true;  // See ClaimState::reserved().
+  claims_.reservations().add({revision_.next(), request.victim, who.caller.credential});
+  return enqueue(who, name, std::move(state), asked.wait);
+}
+
+// Such a place keeps a second or two, since its preemptor may be about to use a newer key.
+void Registrar::skip_reservations_of_ended_keys(std::size_t steps) {
+  const LeaseTime soon = std::chrono::floor<std::chrono::seconds>(now_ + kWaiterSilence);
+  const auto is_allowed = [&](nopaxos::Credential key, const Claim& place) {
+    const Account* account = principals_.authenticate(key);
+    return account != nullptr && account->policy.allows(Right::kAdmin, place.name->text);
+  };
+  std::vector<Token> places;  // Settling a line removes rows, so that waits for the patrol's end.
+  claims_.reservations().rows().patrol(steps, [&](const Reservation& row) -> std::size_t {
+    const Claim* place = claims_.find(row.place);
+    if (place == nullptr || place->granted() || place->in_gang()) return 0;  // A damaged snapshot.
+    if (place->active_until > soon && !is_allowed(row.key, *place)) places.push_back(row.place);
+    return 0;
+  });
+  for (const Token token : places) {
+    const Claim* place = claims_.find(token);
+    if (place == nullptr || place->active_until <= soon) continue;
+    claims_.move_in_line(*place, place->stage, soon);
+    lines_.begin_request();
+    lines_.settle(*place->name);
+  }
+}
+
+// This one waits only for room, and is busy whenever its victim has gone and the name is not free.
+Result Registrar::preempt_at_version_2(const Applicant& who, const Preempt& request) {
+  const auto& [text, secret, terms, wait] = request.acquire;
+  const auto [taken, own, skipped] = lines_.obstacle(text, who.client, terms.limit);
+  if (taken != nullptr) {
+    const Claim* victim = request.victim ? claims_.find(*request.victim) : nullptr;
+    const bool misses =
+        request.victim && (victim == nullptr || victim->name != taken || !victim->granted() ||
+                           victim->expired(now_) || (own && victim->client != who.client));
+    if (misses || taken->cordon() != nullptr || claims_.find_place(*taken, who.client) != nullptr) {
+      return Busy{summarize(*taken, claims_, now_)};
+    }
+  }
+  if (auto failure = lack_of_room(who, skipped ? 0 : 1)) return *failure;
+
+  const Revoke revocation{text, request.victim};
+  ClaimState state = draft(who, secret, terms);
+  if (taken == nullptr) {
+    revoke(revocation);
+    Name& name = lines_.enter(text, who.client);
+    return Granted{issue(name, std::move(state), Stage::kHeld, terms.ttl), terms.ttl};
+  }
+  if (auto failure = lack_of_place(who)) return *failure;
+  state.revoked = true;
+  const Queued queued = enqueue(who, *taken, std::move(state), wait);
+  revoke(revocation);
+  return queued;
+}
+
+}  // namespace tidelock::leases

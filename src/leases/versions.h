@@ -1,9 +1,10 @@
 // Which requests each cluster version has.
 //
-// A new request is a new alternative at the end of Request, Operation or Administer::change, and
-// never a new field of an old one. Below its version, the lease machine treats it as the earlier
-// release treats bytes that it cannot decode: it changes nothing and stores no result. So old and
-// new replicas keep the same state, whatever a client sends.
+// A new request is a new alternative at the end of Request, Operation, LeaseOperation,
+// GangStep::step or Administer::change, and never a new field or enumerator of an old one. Below
+// its version, the lease machine treats it as the earlier release treats bytes that it cannot
+// decode: it changes nothing and stores no result. So old and new replicas keep the same state,
+// whatever a client sends.
 #pragma once
 
 #include <string_view>
@@ -15,6 +16,11 @@ namespace tidelock::leases {
 
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Operation& operation);
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Request& request);
+
+// Decodes a logged request. Below version 3, one that needs it is malformed, as it is for release
+// 0.3.0: replicas compare a hash of their answers to all the writes that they could decode.
+[[nodiscard]] bool decode_request(ByteView bytes, nopaxos::ClusterVersion version,
+                                  Request& request);
 
 inline constexpr std::string_view kMalformedRequest = "the request is malformed";
 inline constexpr std::string_view kNeedsFinalize =

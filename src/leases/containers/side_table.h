@@ -11,6 +11,8 @@ enum class SideTable : std::uint8_t {
   kActions,
   kGangs,
   kGangParts,
+  kReservations,
+  kOlderActions,
   kGangsWithOrigins,  // Marks a longer row of kGangs, from cluster version 3 on.
   kLast = kGangsWithOrigins
 };

@@ -3,6 +3,7 @@ package tidelock
 import (
 	"context"
 	"errors"
+	"math"
 	"sort"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 const (
 	mostRecentChanges   = 100_000
 	loadsBeforeAFailure = 5
+	owedChangesPause    = 20 * time.Millisecond
 )
 
 // A Mirror is a local copy of who holds the names under a prefix, which keeps itself up to date. It has
@@ -127,7 +129,7 @@ func (m *Mirror) Next(ctx context.Context, after Revision) (MirrorUpdate, error)
 
 // Sync waits until the mirror reflects every call that had ended before this one began.
 func (m *Mirror) Sync(ctx context.Context) (Revision, error) {
-	newest, err := expect[piece](m.client.session.read(ctx, readRange{Prefix: m.prefix}))
+	newest, err := m.awaitOwedChanges(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -138,6 +140,20 @@ func (m *Mirror) Sync(ctx context.Context) (Revision, error) {
 	}
 	err = m.await(ctx, func() bool { return m.revision >= newest.Newest })
 	return m.revision, err
+}
+
+// awaitOwedChanges reads the newest revision, once the service has made the changes that earlier calls
+// left for later. Later calls do not count, so it ends however busy the gangs are.
+func (m *Mirror) awaitOwedChanges(ctx context.Context) (piece, error) {
+	for through := Revision(math.MaxUint64); ; time.Sleep(owedChangesPause) {
+		newest, err := expect[piece](m.client.session.read(ctx, readRange{Prefix: m.prefix, Until: positionOf(through)}))
+		if err != nil || !newest.More {
+			return newest, err
+		}
+		if newest.Newest < through {
+			through = newest.Newest
+		}
+	}
 }
 
 // await is called with mu held, and frees it while it waits.

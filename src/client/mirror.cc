@@ -1,6 +1,7 @@
 #include "client/mirror.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace tidelock::client {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr std::size_t kChangesPerStep = 2048;  // Then the client's renewals have their turn.
 constexpr std::size_t kMostRecentChanges = 100'000;
+constexpr Duration kOwedChangesPause = 20ms;
 constexpr unsigned kLoadsBeforeAFailure = 5;
 
 Duration pause_after(const Reply& failure) {
@@ -25,13 +27,24 @@ void Mirror::start(Instant now, Handler on_loaded) {
 }
 
 void Mirror::sync(Instant now, Handler on_end) {
-  client_.read(leases::ReadRange{leases::Subject::kChanges, prefix_}, now,
-               [self = shared_from_this(), on_end = std::move(on_end)](const Reply& reply) {
-                 const auto* piece = reply.as<leases::Piece>();
-                 if (piece == nullptr) return on_end(&reply);
-                 self->syncs_.emplace(piece->newest, on_end);
-                 self->timer_.set(self->follow_at_ = reply.ended);
-               });
+  ask_what_is_owed({{std::numeric_limits<std::uint64_t>::max()}, std::move(on_end)}, now);
+}
+
+// Later requests do not count, so a sync ends however busy the gangs are.
+void Mirror::ask_what_is_owed(OwedSync sync, Instant now) {
+  const leases::ReadRange owed{
+      leases::Subject::kChanges, prefix_, {}, leases::position_of(sync.through)};
+  client_.read(owed, now, [self = shared_from_this(), sync = std::move(sync)](const Reply& reply) {
+    const auto* piece = reply.as<leases::Piece>();
+    if (piece == nullptr) return sync.on_end(&reply);
+    if (piece->more) {
+      self->owed_syncs_.emplace(reply.ended + kOwedChangesPause,
+                                OwedSync{std::min(sync.through, piece->newest), sync.on_end});
+    } else {
+      self->syncs_.emplace(piece->newest, sync.on_end);
+    }
+    self->timer_.set(self->follow_at_ = reply.ended);
+  });
 }
 
 void Mirror::await_change(leases::Revision after, Instant until, Instant now, Handler on_end) {
@@ -95,6 +108,10 @@ void Mirror::step(Instant now) {
         {.until = hurries ? now : now + 1s, .ends_with_read = hurries, .takes_old_reads = false},
         now, in_this_load(&Mirror::on_changes));
   }
+
+  while (!owed_syncs_.empty() && owed_syncs_.begin()->first <= now)
+    ask_what_is_owed(std::move(owed_syncs_.extract(owed_syncs_.begin()).mapped()), now);
+  if (!owed_syncs_.empty()) next = std::min(next, owed_syncs_.begin()->first);
 
   answer(now);
   timer_.set(waits_.empty() ? next : std::min(next, waits_.begin()->first));
@@ -170,6 +187,7 @@ void Mirror::apply_some() {
 
 void Mirror::fail(const Reply& reply) {
   for (const auto& [until, wait] : std::exchange(waits_, {})) wait.second(&reply);
+  for (const auto& [when, sync] : std::exchange(owed_syncs_, {})) sync.on_end(&reply);
   for (const auto& [revision, on_end] : std::exchange(syncs_, {})) on_end(&reply);
 }
 

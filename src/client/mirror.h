@@ -40,6 +40,13 @@ class Mirror : public std::enable_shared_from_this<Mirror> {
     Bytes name;
   };
 
+  // A sync that pauses until the service has made the changes that it owes.
+  struct OwedSync {
+    leases::Revision through;  // The newest change when it began.
+    Handler on_end;
+  };
+
+  void ask_what_is_owed(OwedSync sync, Instant now);
   [[nodiscard]] ReplyHandler in_this_load(void (Mirror::*handle)(const Reply&));
   void step(Instant now);
   void load_anew(Instant when);
@@ -73,6 +80,7 @@ class Mirror : public std::enable_shared_from_this<Mirror> {
   std::optional<nopaxos::StreamId> following_;
   Instant follow_at_;
 
+  std::multimap<Instant, OwedSync> owed_syncs_;
   std::multimap<leases::Revision, Handler> syncs_;
   std::multimap<Instant, std::pair<leases::Revision, Handler>> waits_;
 };

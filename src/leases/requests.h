@@ -388,6 +388,9 @@ enum class Subject : std::uint8_t {
 
 // Piece, or HistoryGone: the first records under `prefix` whose positions are after `after`, and
 // not after `until`. It is also the query of a stream's pulls. See streams.h.
+//
+// A read of changes with an `until` and no `after` has no records. Its `more` says that a request
+// up to that change may yet cause some, as when a gang's members have not all followed its lease.
 struct ReadRange {
   Subject subject = Subject::kChanges;
   Bytes prefix;

@@ -24,16 +24,31 @@ class DeferredChanges : public Gangs {
       ASSERT_TRUE(is<Adopted>(neighbour.write(Adopt{job.lease, neighbour.new_secret()})));
     }
   }
-  // It throws if the name's last change is not a release.
-  Actor releaser_of(const Bytes& name) {
-    const auto piece = as<Piece>(service.send(ReadRange{Subject::kChanges, name, position_of({})}));
-    std::optional<Actor> by;
-    for_each_record(piece.records, [&](ByteView record) {
-      const auto decoded = decode_change(record).value();
-      by.reset();
-      if (event_of(decoded.change) == Event::kReleased) by = decode_actor(decoded.who);
-    });
-    return by.value();
+  struct Told {
+    Event event;
+    Bytes principal;
+    WallTime time;
+  };
+  std::vector<Told> told_of(const Bytes& name) {
+    std::vector<Told> all;
+    for (Piece piece{.through = position_of({}), .more = true}; piece.more;) {
+      piece = as<Piece>(service.send(ReadRange{Subject::kChanges, name, piece.through}));
+      for_each_record(piece.records, [&](ByteView record) {
+        const auto decoded = decode_change(record).value();
+        const Actor by = decode_actor(decoded.who);
+        all.push_back({event_of(decoded.change), by.principal, by.time});
+      });
+    }
+    return all;
+  }
+  Told releaser_of(const Bytes& name) {
+    const std::vector all = told_of(name);
+    EXPECT_EQ(all.at(all.size() - 1).event, Event::kReleased);
+    return all.back();
+  }
+  bool owes(const Bytes& prefix, Revision through) {
+    return as<Piece>(service.send(ReadRange{Subject::kChanges, prefix, {}, position_of(through)}))
+        .more;
   }
   Revision newest() { return as<Changes>(service.send(Watch{})).through; }
   // What a watcher learns of one token, up to the newest revision.
@@ -105,18 +120,93 @@ TEST_F(DeferredChanges, ANameIsFreeOnceTheGangsThatHeldAndAwaitedItHaveEnded) {
   EXPECT_TRUE(is<Granted>(result));
 }
 
-// A mirror's sync waits for the newest revision, and for nothing else.
-TEST_F(DeferredChanges, TheNewestRevisionCoversAReleaseThatAReadHasShown) {
+TEST_F(DeferredChanges, AReleaseThatAReadHasShownIsOwedUntilARevisionCoversIt) {
   Job job(ada, "job", machines(5000));
   const Token member = win(job, "job").at("m/999");
   const Revision before = newest();
   ada.release(job.lease);
   ASSERT_EQ(service.get("m/999").holder_count, 0);
+  const Revision began = newest();
+  EXPECT_FALSE(owes("a", began));
+  EXPECT_FALSE(owes("n", began));
+  for (int ticks = 0; owes("m/999", began); service.pass(1ms)) ASSERT_LT(++ticks, 100);
   const std::vector synced = events_of("m/999", member, before);
   service.pass(1s);
   const std::vector in_the_end = events_of("m/999", member, before);
   ASSERT_THAT(in_the_end, ElementsAre(Event::kReleased));
   EXPECT_TRUE(synced == in_the_end);
+}
+
+TEST_F(DeferredChanges, WhatIsOwedIsPaidThoughTheGangKeepsChangingHands) {
+  Job job(ada, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const auto pass_on = [&] {
+    const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+    job.lease = {as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token, {10}};
+  };
+  pass_on();
+  const Revision began = newest();
+  for (int ticks = 0; owes("m/", began); service.pass(1ms)) {
+    ASSERT_LT(++ticks, 100);
+    pass_on();
+  }
+  EXPECT_THAT(told_of("m/999"),
+              testing::Contains(testing::Field(&Told::event, Event::kTransferred)));
+}
+
+TEST_F(DeferredChanges, EachChangeOfAMemberHasTheActorAndDateOfItsCause) {
+  using testing::FieldsAre;
+  const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  service.machine.note_date(date);
+  Job job(neighbour, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const Bytes holder = told_of("job").at(0).principal;
+  service.machine.note_date(date + 1ms);
+  const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+  service.machine.note_date(date + 2ms);
+  as<Granted>(neighbour.write(Redeem{{ticket, {9}}, {10}, 1min}));
+  service.machine.note_date(date + 3ms);
+  as<Revoked>(ada.write(Revoke{"job"}));
+  EXPECT_TRUE(service.get("m/999").holders.at(0).revoked);
+  service.machine.note_date(date + 4ms);
+  reload();
+  service.pass(1s);
+  EXPECT_THAT(told_of("m/999"), ElementsAre(FieldsAre(Event::kGranted, holder, date),
+                                            FieldsAre(Event::kTransferred, "operator", date + 1ms),
+                                            FieldsAre(Event::kGranted, holder, date + 2ms),
+                                            FieldsAre(Event::kRevoked, "operator", date + 3ms)));
+}
+
+TEST_F(DeferredChanges, ARevokedGangThatIsReleasedAtOnceShowsEveryMemberAsRevoked) {
+  Job job(ada, "job", machines(5000));
+  const Token member = win(job, "job").at("m/999");
+  const Revision before = newest();
+  as<Revoked>(cat.write(Revoke{"m/0"}));
+  ada.release(job.lease);
+  service.pass(1s);
+  EXPECT_THAT(events_of("m/999", member, before), ElementsAre(Event::kRevoked, Event::kReleased));
+}
+
+TEST_F(DeferredChanges, ALoneWaiterGetsTheLastNameOfADeadGangAtItsDeadline) {
+  const Duration deadline = service.clock + 1s;
+  Job dead(ada, "dead", machines(kMaxGang), 1s);
+  ASSERT_EQ(win(dead, "dead").size(), kMaxGang);
+  const Handle place = bob.queue("m/9999");
+  service.pass(deadline - 1ms - service.clock);
+  ASSERT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  service.pass(1ms);
+  EXPECT_EQ(told_of("m/9999").back().event, Event::kExpired);
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+}
+
+TEST_F(DeferredChanges, APrincipalWithManyGangsGetsNoMoreTimeThanAnother) {
+  ASSERT_NO_FATAL_FAILURE(grant_large_gangs());
+  Job job(ada, "job", machines(5000, 4 * kMaxGang));
+  job.ask(0ms);
+  ASSERT_NO_FATAL_FAILURE(adopt_large_gangs());
+  ASSERT_EQ(job.confirm(), kGranting);
+  service.pass(45ms);  // Alone, it would take 20 ms.
+  EXPECT_EQ(job.confirm(), kHeld);
 }
 
 TEST_F(DeferredChanges, AMembersReleaseHasTheDateOfItsGangs) {

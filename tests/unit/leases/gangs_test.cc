@@ -124,6 +124,31 @@ TEST_F(Gangs, OneThatWaitsEndsBySilenceByItsWaitByACancelOrWithAClearedLine) {
   EXPECT_EQ(claims(), 2);
 }
 
+TEST_F(Gangs, ARetryTakesOverWithItsOwnWaitAndOnlyItsCallerCanCancel) {
+  Job job(ada, "job", {"a", "b"});
+  const auto retry = [&](decltype(GangStep::step) step) {
+    return as<GangState>(bob.write(GangStep{job.lease, job.plan.digest, std::move(step)})).stage;
+  };
+  cat.hold("a", {1min});
+  job.begin(0ms);
+  ASSERT_EQ(retry(GangStep::Begin{2, 1min}), kFilling);
+  retry(job.plan.parts.at(0));
+  EXPECT_EQ(as<GangState>(job.step(GangStep::Cancel{})).stage, kEnded);
+  EXPECT_EQ(retry(GangStep::Confirm{}), kWaiting);
+  EXPECT_EQ(retry(GangStep::Cancel{}), kEnded);
+  EXPECT_EQ(claims(), 2);
+}
+
+TEST_F(Gangs, OneThatMayNotWaitNamesWhatAnEarlierOneHasTakenFromIt) {
+  Job early(ada, "early", {"b"});
+  Job late(bob, "late", {"a", "b"});
+  early.begin(0ms);
+  late.ask(0ms);
+  early.ask(0ms);
+  EXPECT_EQ(as<Busy>(settle(late)).lease.name, "b");
+  EXPECT_EQ(stage(early), kHeld);
+}
+
 TEST_F(Gangs, NothingButTheEndOfItsLeaseTakesAGrantedMemberAway) {
   Job job(ada, "job", machines(3000));
   job.ask();

@@ -53,6 +53,23 @@ func TestAListAndAMirrorHaveEveryName(t *testing.T) {
 	equal(t, mirror.Get(prefix+"008").HolderCount, 0)
 }
 
+func TestASyncWaitsForTheMembersOfAReleasedGang(t *testing.T) {
+	c, prefix := connect(t, patient(t)), fmt.Sprint("go/mirror/", randomOpaque(), "/")
+	names := make([]string, 8192)
+	for i := range names {
+		names[i] = fmt.Sprintf("%s%0200d", prefix, i) // Long names take longer to end.
+	}
+	last := names[len(names)-1]
+	job := must(c.TryAcquire(ctx, prefix+"job", long))
+	must(job.TryAcquireGang(ctx, names))
+	mirror := must(c.Mirror(ctx, last))
+	defer mirror.Close()
+	equal(t, mirror.Get(last).HolderCount, 1)
+	must(0, job.Release(ctx))
+	must(mirror.Sync(ctx))
+	equal(t, mirror.Get(last).HolderCount, 0)
+}
+
 func TestAPullerGivesEachRangeOnceAndInOrderUnderLossCopiesAndReordering(t *testing.T) {
 	const newest = 5000
 	type sent struct {

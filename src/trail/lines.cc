@@ -113,6 +113,7 @@ void add_mark(std::string& out, std::string_view kind, const Progress& progress,
       .text("mark", kind)
       .time("from", gap_from)
       .time("time", progress.time)
+      .time("read_at", progress.read_at > progress.time ? progress.read_at : WallTime{})
       .text("prefix", progress.prefix)
       .number("revision", progress.revision)
       .number("last_action", progress.action)
@@ -130,7 +131,8 @@ Progress progress_in(const Json& mark) {
           .action = number("last_action"),
           .action_time = time_in(mark, "last_action_time"),
           .listed_from = number("listed_from"),
-          .listed_to = number("listed_to")};
+          .listed_to = number("listed_to"),
+          .read_at = time_in(mark, "read_at")};
 }
 
 WallTime time_in(const Json& line, const char* key) {

@@ -37,6 +37,8 @@ struct Progress {
   WallTime action_time;           // and its time, which tells it from another cluster's.
   std::uint64_t listed_from = 0;  // The files of the last whole listing since a gap, or zero.
   std::uint64_t listed_to = 0;
+  WallTime
+      read_at;  // No change up to `revision` is later, so a trail that begins here begins then.
 };
 
 void add_change(std::string& out, const Change& change);

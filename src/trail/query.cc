@@ -45,7 +45,7 @@ class HistoryBuilder {
       run_->span.to = std::max(run_->span.to, time_in(mark, "from"));
       end_run();
     }
-    if (!run_) run_ = Run{{progress.time, progress.time}};
+    if (!run_) run_ = Run{{std::max(progress.time, progress.read_at), progress.time}};
     run_->span.to = std::max(run_->span.to, progress.time);
     run_->is_listed = run_->is_listed || (kind == kListingEnds && run_->began_listing);
     run_->began_listing = run_->began_listing || kind == kListingBegins;
@@ -183,6 +183,7 @@ Json Tenure::json() const {
 std::vector<Tenure> NameHistory::at(WallTime time) const {
   std::vector<Tenure> found;
   std::ranges::copy_if(tenures, std::back_inserter(found), [&](const Tenure& tenure) {
+    if (tenure.surely_until < tenure.surely_from) return false;  // It ended before its run began.
     return tenure.surely_from == time || (tenure.surely_from < time && time < tenure.surely_until);
   });
   return found;

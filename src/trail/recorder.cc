@@ -43,7 +43,6 @@ void Recorder::resume() {
     });
     if (const Json change = Json::parse(last_change, nullptr, false); change.is_object()) {
       progress_.revision = change.value("revision", progress_.revision);
-      progress_.time = time_in(change);
     }
     std::error_code error;
     if (!has_begun_) remove(file, error);
@@ -80,6 +79,7 @@ std::optional<Failure> Recorder::read_all() {
     progress_.revision = page->revision.value;
     progress_.time = page->date;
   }
+  progress_.read_at = page->date;
   if (files_.number() == 0) begin_file();
   const std::uint64_t gaps = gaps_;
   if (missed->follows_a_gap) mark_gap_in_actions();
@@ -142,18 +142,40 @@ std::optional<Failure> Recorder::read_changes(const leases::Actions& present, bo
     progress_.revision = present.revision.value;
     progress_.listed_from = progress_.listed_to = 0;
     listing_.reset();
+    milestone_.reset();
     listing_due_ = true;
     mark(kGapInChanges, std::exchange(progress_.time, present.date));
     return std::nullopt;
   }
-  for (const Change& change : news->changes) add_change(lines_, change);
+  for (const Change& change : news->changes) {
+    add_change(lines_, change);
+    progress_.read_at = std::max(progress_.read_at, change.by.time);
+  }
   progress_.revision = news->through;
   const Change* last = news->changes.empty() ? nullptr : &news->changes.back();
-  if (last != nullptr) progress_.time = last->by.time;
   const Revision dated = present.revision.value;
-  if (news->through >= dated && (last == nullptr || last->revision <= dated)) {
-    progress_.time = present.date;
+  if (news->through >= dated && (last == nullptr || last->revision <= dated))
+    return advance_time(present.date);
+  return last != nullptr ? advance_time(std::max(last->by.time, progress_.time)) : pass_milestone();
+}
+
+std::optional<Failure> Recorder::advance_time(WallTime read_up_to) {
+  if (auto failure = pass_milestone(); failure || milestone_) return failure;
+  milestone_ = {read_up_to, progress_.revision};
+  return pass_milestone();
+}
+
+std::optional<Failure> Recorder::pass_milestone() {
+  if (!milestone_) return std::nullopt;
+  auto& [time, through, covered_by] = *milestone_;
+  if (!covered_by) {
+    Result<std::optional<Revision>> answer = source_.revision_covering(through);
+    if (!answer) return answer.failure();
+    covered_by = answer.value();
   }
+  if (!covered_by || progress_.revision < covered_by) return std::nullopt;
+  progress_.time = time;
+  milestone_.reset();
   return std::nullopt;
 }
 

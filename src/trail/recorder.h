@@ -22,6 +22,9 @@ class Source {
   virtual Result<leases::Actions> older_actions(std::uint64_t after) = 0;
   // If there are none yet and it `may_wait`, it waits a moment for some.
   virtual Result<Changes> changes(Revision after, bool may_wait) = 0;
+  // A revision that covers every change that the requests up to `through` cause. There is none yet
+  // while the cluster owes some, as those of a gang's members.
+  virtual Result<std::optional<Revision>> revision_covering(Revision through) = 0;
   virtual Result<Page> names(const std::string& after) = 0;  // With all their holders.
 };
 
@@ -58,6 +61,13 @@ class Recorder {
     std::vector<leases::Action> older;  // The cluster key's first few.
     bool follows_a_gap = false;         // The files have none yet, and some may be missing.
   };
+  // A change that was put off has the date of its cause. So the trail is whole up to `time` only
+  // once it has all that the requests up to the revision `through` cause.
+  struct Milestone {
+    WallTime time;
+    Revision through = 0;
+    std::optional<Revision> covered_by;
+  };
 
   void resume();
   [[nodiscard]] std::optional<Failure> read_all();
@@ -65,6 +75,8 @@ class Recorder {
   void add_actions(const std::vector<leases::Action>& actions);
   void mark_gap_in_actions();
   [[nodiscard]] std::optional<Failure> read_changes(const leases::Actions& present, bool may_wait);
+  [[nodiscard]] std::optional<Failure> advance_time(WallTime read_up_to);
+  [[nodiscard]] std::optional<Failure> pass_milestone();
   [[nodiscard]] std::optional<Failure> read_names();
   void end_listing_after(Revision newest);
   void mark(std::string_view kind, WallTime gap_from = {});
@@ -79,6 +91,7 @@ class Recorder {
   bool caught_up_ = false;
   bool listing_due_ = false;
   std::optional<Listing> listing_;
+  std::optional<Milestone> milestone_;
   WallTime synced_at_;
   std::uint64_t gaps_ = 0;
   std::string lines_;  // Yet to be written.

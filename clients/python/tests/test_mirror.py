@@ -35,6 +35,19 @@ def test_a_mirror_loads_and_follows_its_prefix() -> None:
     client.close()
 
 
+def test_a_sync_waits_for_the_members_of_a_released_gang() -> None:
+    client, name = Client(patient()), f"python/mirror/{uuid.uuid4()}"
+    members = [f"{name}/{index:0200}" for index in range(8192)]  # Long names take longer to end.
+    job = client.acquire(name, ttl=LONG)
+    job.acquire_gang(members)
+    mirror = client.mirror(members[-1])
+    assert mirror.get(members[-1]).holders
+    job.release()
+    mirror.sync()
+    assert mirror.get(members[-1]).holders == []
+    client.close()
+
+
 def test_a_cancelled_wait_loses_no_update() -> None:
     name = f"python/mirror/{uuid.uuid4()}"
 

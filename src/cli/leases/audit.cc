@@ -7,6 +7,7 @@
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
 #include "cli/output.h"
+#include "leases/streams.h"
 #include "leases/validation.h"
 #include "trail/query.h"
 #include "trail/recorder.h"
@@ -39,6 +40,14 @@ class ClusterSource final : public trail::Source {
       watch_ = std::move(watch).value();
     }
     return watch_->next(may_wait ? 500ms : 20ms).wait();
+  }
+
+  Result<std::optional<Revision>> revision_covering(Revision through) override {
+    const leases::Request request =
+        leases::ReadRange{leases::Subject::kChanges, prefix_, {}, leases::position_of({through})};
+    Result<leases::Piece> piece = api::plain_call<leases::Piece>(*engine_, request).wait();
+    if (!piece) return piece.failure();
+    return piece->more ? std::nullopt : std::optional(piece->newest.value);
   }
 
   Result<Page> names(const std::string& after) override {

@@ -21,6 +21,9 @@ struct OnlyActions final : Source {
   }
   Result<leases::Actions> older_actions(std::uint64_t) override { return leases::Actions{}; }
   Result<Changes> changes(Revision after, bool) override { return Changes{.through = after}; }
+  Result<std::optional<Revision>> revision_covering(Revision through) override {
+    return std::optional(through);
+  }
   Result<Page> names(const std::string&) override { return Page{}; }
 
   std::uint64_t newest = kOrigin;

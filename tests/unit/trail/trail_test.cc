@@ -41,6 +41,9 @@ struct Cluster final : Source {
     }
     return news;
   }
+  Result<std::optional<Revision>> revision_covering(Revision) override {
+    return owes_changes ? std::nullopt : std::optional(history.size());
+  }
   Result<Page> names(const std::string& after) override {
     const auto next = holders.upper_bound(after);
     if (next == holders.end()) return Page{};
@@ -74,6 +77,7 @@ struct Cluster final : Source {
   WallTime now = kStart;
   std::vector<Change> history;
   Revision forgotten = 0;
+  bool owes_changes = false;
   std::map<std::string, Holder> holders;
   std::vector<leases::Action> done;
   std::vector<leases::Action> older;
@@ -193,6 +197,26 @@ TEST_F(Trail, AListingThatIsAheadOfTheChangesSaysNothingOfEarlierTimes) {
   catch_up();
   EXPECT_EQ(check_answers("went"), 0);
   EXPECT_EQ(check_answers("came"), 0);
+}
+
+TEST_F(Trail, CoversNoTimeWhoseChangesAreStillOwed) {
+  cluster.flip("member");
+  restart();
+  catch_up();
+  const WallTime released = cluster.now += 2s;
+  cluster.owes_changes = true;
+  cluster.flip("other");
+  ASSERT_FALSE(recorder->step());
+  restart();
+  catch_up();
+  EXPECT_FALSE(history_of(directory, "member").covers(released + 1s));
+
+  cluster.flip("member");
+  cluster.history.back().by.time = released;
+  cluster.owes_changes = false;
+  catch_up();
+  EXPECT_TRUE(history_of(directory, "member").covers(released + 1s));
+  EXPECT_THAT(history_of(directory, "member").at(released + 1s), testing::IsEmpty());
 }
 
 TEST_F(Trail, WhoeverSetsAValueDoesNotBecomeTheHolder) {

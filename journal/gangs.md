@@ -1,5 +1,7 @@
 # Gangs of thousands
 
+[Later work](causes-decide.md) changed how gangs join their lines, and the order of their work.
+
 ## The problem
 
 `acquire_all` takes 16 names of 700 bytes in all, so 14 ordinary host names were refused. It cannot wait, and each member needs its own renewals and transfer.

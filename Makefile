@@ -113,6 +113,7 @@ lint: all
 	@tools/install lint
 	@tools/layers
 	@tools/docs
+	@tools/known-issues
 	@tools/lint
 
 format:

@@ -387,8 +387,8 @@ tidelock_handle tidelock_lease_detach(tidelock_lease* lease);
  * when this returns: as TIDELOCK_GONE unless the lease is held, as TIDELOCK_INVALID in process 1,
  * and as TIDELOCK_FULL if the kernel has no timer left.
  *
- * Only a release, a transfer, a detach and the next function lower the fence. Call one once the
- * work has stopped. Freeing the lease or its client leaves the fence up. */
+ * Only a release, a transfer, a hand-off, a detach and the next function lower the fence. Call one
+ * once the work has stopped. Freeing the lease or its client leaves the fence up. */
 tidelock_call* tidelock_lease_fence(tidelock_lease* lease);
 void tidelock_lease_lower_fence(tidelock_lease* lease);
 
@@ -445,7 +445,7 @@ tidelock_call* tidelock_waiters(tidelock_client* client, const char* name, uint6
  * which may be "". Pass the result's `after` for the next page, until that is NULL. */
 tidelock_call* tidelock_list(tidelock_client* client, const char* prefix, const char* after);
 /* The same, and several times as fast for many names, since it reads ahead. A page after the first
- * may have been read a few seconds before. */
+ * reflects every call that had ended before the first began, and may be a few seconds old. */
 tidelock_call* tidelock_scan(tidelock_client* client, const char* prefix, const char* after);
 
 /* Does that token hold the name? It fills `current` and remaining_ms. */

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <set>
 
@@ -22,9 +23,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// These two differ only in the cluster version of their snapshots.
-constexpr std::string_view kFormat = "tidelock backup 8\n";
-constexpr std::string_view kVersion1Format = "tidelock backup 7\n";
+// One for each cluster version, from 1. They differ only in the version of their snapshots.
+constexpr std::array<std::string_view, nopaxos::kLatestVersion> kFormats{
+    "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n"};
+constexpr std::string_view kFormat = kFormats.back();
+static_assert(!kFormat.empty());
 // It only lacks key ids, some addresses and some kinds of record, so it can still be restored.
 constexpr std::string_view kOldestFormat = "tidelock backup 6\n";
 constexpr Duration kDonorSurveyPatience = 200ms;
@@ -103,6 +106,14 @@ std::optional<Backup> parse(BackupFile& file, const OnProgress& on_progress) {
   return backup;
 }
 
+std::string_view backup_format(nopaxos::ClusterVersion version) {
+  if (version < nopaxos::kVersion1 || version > nopaxos::kLatestVersion) {
+    throw Error("this release lacks cluster version {}; take the backup with the servers' release",
+                version);
+  }
+  return kFormats[version - nopaxos::kVersion1];
+}
+
 void write_backup(const net::Descriptor& out, std::string_view action, ByteView labels,
                   Download& download, std::uint64_t bytes_per_second,
                   const OnProgress& on_progress) {
@@ -115,7 +126,7 @@ void write_backup(const net::Descriptor& out, std::string_view action, ByteView 
   download.copy(bytes_per_second, on_progress, [&](ByteView piece) {
     if (!std::exchange(has_begun, true)) {
       // Until an upgrade is finalized, the earlier release must be able to restore it.
-      write(nopaxos::snapshot_version(piece) == nopaxos::kVersion1 ? kVersion1Format : kFormat);
+      write(backup_format(nopaxos::snapshot_version(piece)));
       write(labels);
     }
     write(piece);
@@ -223,8 +234,8 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
 Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
   BackupFile opened(file);
   const ByteView contents = opened.piece(0, opened.size());
-  if (!contents.starts_with(kFormat) && !contents.starts_with(kVersion1Format) &&
-      !contents.starts_with(kOldestFormat)) {
+  const ByteView format = contents.substr(0, kFormat.size());
+  if (format != kOldestFormat && std::ranges::count(kFormats, format) == 0) {
     throw Error(
         "{} is not a backup that this release can read, which would begin with \"{}\"; if another "
         "release took it, use that release",

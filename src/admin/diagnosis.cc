@@ -6,6 +6,7 @@
 
 #include "admin/proxy_diagnosis.h"
 #include "admin/spare_diagnosis.h"
+#include "admin/upgrade.h"
 #include "config/table.h"
 
 namespace tidelock::server {
@@ -45,6 +46,7 @@ class Diagnosis {
       return std::move(findings_);
     }
     check_charters();
+    check_releases();
     if (!status_.serving_as_reported()) explain_outage();
     note_absences();
     note_foreign_disks();
@@ -70,6 +72,18 @@ class Diagnosis {
       if (!process || agrees_with(process->charter, config_)) continue;
       add(fmt::format("{} runs with another configuration than this one", member.name()),
           std::string(kCharterRule));
+    }
+  }
+
+  void check_releases() {
+    const std::optional<UpgradeStatus> upgrade = upgrade_status(status_, config_);
+    if (!upgrade) return;
+    for (const Member member : members_of(config_)) {
+      const ProcessReport* process = status_.process(member);
+      if (!process || !is_shut_out(member, process->build, upgrade->version)) continue;
+      add(fmt::format("{} runs release {}, which lacks cluster version {}", member.name(),
+                      process->build.release, upgrade->version),
+          "restart it on the release of the other servers");
     }
   }
 

@@ -347,7 +347,7 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   }
   const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
   storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
-                  nopaxos::kLatestVersion);
+                  keyring.least_version());
   if (before_keys) disk.note_unused(*before_keys);
   note_disk(config, replica);
   return true;

@@ -41,23 +41,28 @@ bool is_logged_form_of(nopaxos::ClusterConfig logged, const nopaxos::ClusterConf
 
 }  // namespace
 
-nopaxos::ClusterConfig read_config(Operator& admin) {
+ConfigReport leaders_config(Operator& admin) {
   for (const Instant end = net::now() + kChangePatience; net::now() < end;
        std::this_thread::sleep_for(kChangePause)) {
     const ClusterStatus status = admin.survey(admin.survey_patience());
     const std::optional<std::uint8_t> leader = status.leader();
     if (!leader) continue;
-    if (status.replicas[*leader]->config.version == nopaxos::kVersion1) {
-      throw ChangeFailed(ChangeFailed::Kind::kRefused,
-                         "this is not supported until every server is upgraded and you have run "
-                         "`tidelock upgrade finalize`; nothing was changed");
-    }
-    const std::optional<ConfigReport> report = admin.ask_about_config(*leader, ReadConfig{});
-    if (!report || report->config.version == nopaxos::kVersion1) continue;
-    if (!report->settled) throw refusal_of_change(ConfigRefusal::kUnderWay);
-    return report->config;
+    // A leader of release 0.2.0 cannot be asked.
+    if (status.replicas[*leader]->config.version == nopaxos::kVersion1) return {};
+    if (auto report = admin.ask_about_config(*leader, ReadConfig{})) return std::move(*report);
   }
   throw refusal_of_change(ConfigRefusal::kNotLeader);
+}
+
+nopaxos::ClusterConfig read_config(Operator& admin) {
+  const ConfigReport report = leaders_config(admin);
+  if (report.config.version == nopaxos::kVersion1) {
+    throw ChangeFailed(ChangeFailed::Kind::kRefused,
+                       "this is not supported until every server is upgraded and you have run "
+                       "`tidelock upgrade finalize`; nothing was changed");
+  }
+  if (!report.settled) throw refusal_of_change(ConfigRefusal::kUnderWay);
+  return report.config;
 }
 
 // The order can be repeated freely: once its number is taken, every copy is refused.

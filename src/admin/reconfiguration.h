@@ -29,6 +29,8 @@ using Objection = std::function<std::optional<std::string>(const ClusterStatus&)
 
 // These throw ChangeFailed.
 
+// The latest configuration in the leader's log, saved or not.
+[[nodiscard]] ConfigReport leaders_config(Operator& admin);
 // The configuration in force. It is refused at version 1, and while a change is under way.
 [[nodiscard]] nopaxos::ClusterConfig read_config(Operator& admin);
 // Returns once `next` is saved. Its number must be one more than that of the configuration in

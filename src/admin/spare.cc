@@ -216,6 +216,22 @@ std::vector<std::uint8_t> spares_without(seal::Fingerprint keys, const ClusterSt
   return lacking;
 }
 
+std::vector<std::uint8_t> unheard_spares(const ClusterStatus& status,
+                                         const config::Config& config) {
+  std::uint16_t heard = 0;
+  for (const std::optional<ReplicaReport>& report : status.replicas) {
+    if (!report || !report->spares) continue;
+    heard |= report->spares->with_its_keys | report->spares->with_other_keys;
+  }
+  std::vector<std::uint8_t> unheard;
+  for (std::size_t index = 0; index < config.spares.size(); ++index) {
+    const config::Spare& spare = config.spares[index];
+    if (spare.vacant() || replica_at(spare.machine.address, config)) continue;
+    if ((heard >> index & 1) == 0) unheard.push_back(index);
+  }
+  return unheard;
+}
+
 nopaxos::MemberList remembered_members(const config::Replica& spare) {
   if (!holds_data(spare)) return {};
   std::ostringstream bytes;

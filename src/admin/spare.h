@@ -19,6 +19,10 @@ void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Set
                                                        const ClusterStatus& status,
                                                        const config::Config& config);
 
+// The file's idle spares that no replica has just heard. Each is down, or of release 0.3.0.
+[[nodiscard]] std::vector<std::uint8_t> unheard_spares(const ClusterStatus& status,
+                                                       const config::Config& config);
+
 // The members as of when a spare of this machine last started its replica. Empty if it has not.
 [[nodiscard]] nopaxos::MemberList remembered_members(const config::Replica& spare);
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "admin/reconfiguration.h"
+#include "admin/spare.h"
 #include "leases/logged_limits.h"
 
 namespace tidelock::server {
@@ -39,39 +40,61 @@ std::string describe_obstacles(const UpgradeStatus& upgrade) {
                      fmt::join(upgrade.obstacles, ", "));
 }
 
+// `reports` are those of the cluster's own history.
+bool has_changed_over(const std::vector<const ReplicaReport*>& reports,
+                      const config::Config& config) {
+  bool is_saved = false;
+  for (const ReplicaReport* replica : reports) {
+    if (replica->process.build.cluster_version < nopaxos::kLatestVersion) continue;
+    if (replica->status.end == nopaxos::Slot{}) continue;  // It has nothing of an old version.
+    if (replica->config.version < nopaxos::kLatestVersion) return false;
+    if (replica->process.charter != identity_of(config)) return false;
+    is_saved = is_saved || replica->config.durable != nopaxos::ConfigNumber{};
+  }
+  return is_saved;
+}
+
 }  // namespace
+
+bool is_shut_out(Member member, const BuildInfo& build, nopaxos::ClusterVersion version) {
+  if (build.cluster_version == 0 || build.cluster_version >= version) return false;
+  return member.role == Member::Role::kReplica || build.cluster_version == nopaxos::kVersion1;
+}
 
 std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
                                             const config::Config& config) {
   using enum UpgradeStatus::Stage;
-  std::optional<UpgradeStatus> upgrade;
-  bool all_changed_over = true;
+  UpgradeStatus upgrade;
+  std::vector<const ReplicaReport*> reports;
   for (const std::optional<ReplicaReport>& replica : status.replicas) {
     if (!replica || replica->status.standing.origin != status.history()) continue;
-    if (!upgrade) upgrade = UpgradeStatus{};
-    upgrade->version = std::max(upgrade->version, replica->config.version);
-    if (replica->process.build.cluster_version < nopaxos::kLatestVersion) continue;
-    all_changed_over = all_changed_over && replica->process.charter == identity_of(config);
+    reports.push_back(&*replica);
+    upgrade.version = std::max(upgrade.version, replica->config.version);
   }
-  if (!upgrade) return std::nullopt;
+  if (reports.empty()) return std::nullopt;
   bool an_old_one_serves = false;
   for (const Member member : members_of(config)) {
     const ProcessReport* process = status.process(member);
     const auto obstacle = obstacle_to_upgrade(member, process, config);
-    if (obstacle) upgrade->obstacles.push_back(*obstacle);
-    if (process == nullptr || process->build.cluster_version < upgrade->version) continue;
+    if (obstacle) upgrade.obstacles.push_back(*obstacle);
+    if (process == nullptr || process->build.cluster_version == 0) continue;
+    if (is_shut_out(member, process->build, upgrade.version)) continue;
     an_old_one_serves = an_old_one_serves || is_earlier_release(process->build);
   }
-  if (upgrade->version < nopaxos::kLatestVersion) {
+  if (upgrade.version < nopaxos::kLatestVersion) {
     for (const Member member : status.unlisted()) {
-      upgrade->obstacles.push_back(
+      upgrade.obstacles.push_back(
           fmt::format("{} runs, and this configuration lacks it", member.name()));
     }
-    upgrade->stage = upgrade->obstacles.empty() ? kReady : kRolling;
-  } else if (!all_changed_over) {
-    upgrade->stage = kFinalizing;
+    // An old spare would join as a learner that never catches up, and so keep other spares out.
+    for (const std::uint8_t index : unheard_spares(status, config)) {
+      upgrade.obstacles.push_back(fmt::format("spare {} is silent or runs an old release", index));
+    }
+    upgrade.stage = upgrade.obstacles.empty() ? kReady : kRolling;
+  } else if (!has_changed_over(reports, config)) {
+    upgrade.stage = kFinalizing;
   } else {
-    upgrade->stage = an_old_one_serves ? kRolling : kFinalized;
+    upgrade.stage = an_old_one_serves ? kRolling : kFinalized;
   }
   return upgrade;
 }
@@ -93,15 +116,19 @@ bool finalize_upgrade(Operator& admin, const config::Config& config) {
     throw ChangeFailed(ChangeFailed::Kind::kRefused,
                        describe_obstacles(*upgrade) + "; nothing was changed");
   }
-  // Every server's charter is this file's, so these are the limits that are in force already.
-  const nopaxos::ClusterConfig first = leases::first_config(config.limits);
   const auto objection = [&](const ClusterStatus& status) -> std::optional<std::string> {
     const std::optional<UpgradeStatus> now = upgrade_status(status, config);
-    if (!now || now->stage != kRolling) return std::nullopt;
+    if (!now || now->obstacles.empty()) return std::nullopt;
     return describe_obstacles(*now);
   };
-  if (upgrade->stage == kReady) change_config(admin, first, objection);
-  await_every_replica(admin, first.number, kFirstSnapshotPatience,
+  // An earlier attempt may have reached only a deposed leader, so the present one's log decides.
+  // At version 1 every server's charter is this file's, so its limits are in force already.
+  const ConfigReport latest = leaders_config(admin);
+  const bool is_logged = latest.config.version >= nopaxos::kLatestVersion;
+  const nopaxos::ClusterConfig next =
+      is_logged ? latest.config : leases::upgraded_config(latest.config, config.limits);
+  if (!is_logged || !latest.saved) change_config(admin, next, is_logged ? Objection() : objection);
+  await_every_replica(admin, next.number, kFirstSnapshotPatience,
                       "see `tidelock upgrade status`, and run this again");
   return true;
 }

@@ -13,7 +13,7 @@ struct UpgradeStatus {
   enum class Stage : std::uint8_t {
     kRolling,     // Some server is old or silent.
     kReady,       // It can be finalized, and any server can still go back.
-    kFinalizing,  // The new version is logged, and some replica has yet to snapshot it.
+    kFinalizing,  // The new version is logged, and some replica has yet to change over.
     kFinalized,
   };
 
@@ -21,6 +21,11 @@ struct UpgradeStatus {
   nopaxos::ClusterVersion version = nopaxos::kVersion1;
   std::vector<std::string> obstacles;  // One for each server that is old or silent.
 };
+
+// Whether a server of that build can take no part in a cluster of that version. A sequencer or a
+// proxy executes no request, so from version 2 on an old one goes on serving.
+[[nodiscard]] bool is_shut_out(Member member, const BuildInfo& build,
+                               nopaxos::ClusterVersion version);
 
 // Nothing if no replica answered.
 [[nodiscard]] std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,

@@ -25,4 +25,11 @@ nopaxos::ClusterConfig founding_config(const Limits& limits) {
   return config_number_1(limits, true);
 }
 
+nopaxos::ClusterConfig upgraded_config(nopaxos::ClusterConfig present, const Limits& in_file) {
+  if (present.version == nopaxos::kVersion1) return first_config(in_file);
+  present.version = nopaxos::kLatestVersion;
+  ++present.number;
+  return present;
+}
+
 }  // namespace tidelock::leases

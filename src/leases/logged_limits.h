@@ -25,5 +25,8 @@ struct LoggedLimits {
 [[nodiscard]] nopaxos::ClusterConfig first_config(const Limits& limits);
 // The one with which a cluster from `init` begins.
 [[nodiscard]] nopaxos::ClusterConfig founding_config(const Limits& limits);
+// What follows `present` when an upgrade is finalized. `in_file` counts only at version 1.
+[[nodiscard]] nopaxos::ClusterConfig upgraded_config(nopaxos::ClusterConfig present,
+                                                     const Limits& in_file);
 
 }  // namespace tidelock::leases

@@ -20,6 +20,15 @@ Key new_cluster_secret(Roles roles) {
   return secret;
 }
 
+// Likewise, the last word of the naming key of a cluster that begins at version 3.
+constexpr std::uint64_t kVersion3Mark = 0x336e'6f69'7372'6576;
+
+Key new_naming_key(Roles roles) {
+  Key naming = random_key();
+  if (roles == Roles::kWith) naming.back() = {kVersion3Mark};
+  return naming;
+}
+
 }  // namespace
 
 bool ClusterKey::has_roles() const { return secret.back().value == kRolesMark; }
@@ -37,7 +46,7 @@ Keyring Keyring::generate(Roles roles) {
   require_algorithms();
   return {.keys = {{.epoch = 1, .secret = new_cluster_secret(roles)}},
           .current = 1,
-          .naming = random_key(),
+          .naming = new_naming_key(roles),
           .made_at = floor<std::chrono::seconds>(std::chrono::system_clock::now())};
 }
 
@@ -57,6 +66,11 @@ std::vector<KeyId> Keyring::lineage() const {
   for (const ClusterKey& key : keys) ids.push_back(id_of(key.share().sequencers));
   if (ids.size() > kMaxFormer) ids.erase(ids.begin(), ids.end() - kMaxFormer);
   return ids;
+}
+
+nopaxos::ClusterVersion Keyring::least_version() const {
+  if (naming.back().value == kVersion3Mark) return nopaxos::kVersion3;
+  return keys.back().has_roles() ? nopaxos::kVersion2 : nopaxos::kVersion1;
 }
 
 void Keyring::add_key() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/batch.h"
+#include "protocol/cluster_config.h"
 #include "seal/crypto.h"
 #include "seal/role_keys.h"
 
@@ -65,6 +66,9 @@ struct Keyring {
   [[nodiscard]] std::vector<KeyId> lineage() const;  // What `former` would be with no key left.
   [[nodiscard]] Fingerprint fingerprint() const;
   [[nodiscard]] Fingerprint cluster() const;  // Tells clusters apart. No rotation changes it.
+  // The cluster has at least this version. On its first day, it is that of the release that made
+  // these keys.
+  [[nodiscard]] nopaxos::ClusterVersion least_version() const;
 
   // The three changes.
   void add_key();  // It has roles if the last one has.

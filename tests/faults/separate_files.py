@@ -98,7 +98,9 @@ class Machine:
 class Site:
     """Running and healthy. `desk` is the operator's machine."""
 
-    def __init__(self, replicas: int = 3, proxies: int = 0, spares: int = 0, max_ttl: str = "10m", program: Path = BINARY) -> None:
+    def __init__(self, replicas: int = 3, proxies: int = 0, spares: int = 0, max_ttl: str = "10m", program: Path = BINARY,
+                 keys_by: Path | None = None) -> None:
+        """`keys_by` is the program of the first `init`, if that is another."""
         self.replicas, self.sequencers, self.proxies, self.spares = (
             [Machine(role, index, program) for index in range(count)]
             for role, count in (("replica", replicas), ("sequencer", 2), ("proxy", proxies), ("spare", spares)))
@@ -114,7 +116,9 @@ class Site:
         first.config.write_text(text)
         for each in self.replicas[1:]:
             first.edit(f'"{each.address}"\ndata = "data"', f'"{each.address}"\ndata = "unused/{each.index}"')
+        first.program = keys_by or program
         first.must("init", "--first")
+        first.program = program
         first.config.write_text(text)
         shutil.rmtree(first.folder / "unused")
         self.desk = Machine().copy_from(first)

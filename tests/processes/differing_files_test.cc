@@ -131,8 +131,7 @@ TEST_F(DifferingFiles, InitMakesAMissingDiskAtTheVersionOfTheOthers) {
   const storage::PosixDisk::Options options = disk_options(config, 0);
   storage::PosixDisk disk(options);
   storage::Storage storage(disk, options.owner, net::system_entropy, config.layout);
-  const nopaxos::ClusterVersion version = storage.take_recovered().disk_version;
-  KNOWN_ISSUE(version == nopaxos::kVersion1);
+  EXPECT_EQ(storage.take_recovered().disk_version, nopaxos::kVersion1);
 }
 
 TEST_F(DifferingFiles, AFirstStartUnderWrongLimitsKeepsTheMarkerOfThePreviousRelease) {

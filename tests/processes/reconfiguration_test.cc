@@ -48,15 +48,15 @@ TEST_F(Reconfiguring, FinalizeNamesASilentServerAndThenTurnsOnTheNewVersion) {
   EXPECT_EQ(back_up("before"), "tidelock backup 7");
   stop({3});
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(1, "replica 3 is silent"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 1 of 2; rolling"));
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 1 of 3; rolling"));
   run({3});
   await_health();
 
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "is now finalized"));
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "was already finalized"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 2 of 2; finalized"));
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 3 of 3; finalized"));
   EXPECT_THAT(tidelock("set-limit max_leases 5"), Exits(0, "max_leases is now 5"));
-  EXPECT_EQ(back_up("after"), "tidelock backup 8");
+  EXPECT_EQ(back_up("after"), "tidelock backup 9");
   EXPECT_EQ(client->get("held").wait()->holder_count, 1);
 }
 
@@ -129,7 +129,7 @@ TEST_F(Reconfiguring, AnAcceptedLossKeepsTheLimitsAndWaitsOutTheHighestMaxTtl) {
   EXPECT_THAT(accept_loss(), Exits(0, "has served for 1h41m"));
   // Replica 0 made the new history's first snapshot, and the others fetched it.
   const ClusterStatus after = cluster->await(&ClusterStatus::serving, 60s);
-  EXPECT_EQ(after.replicas[0].value().config.version, nopaxos::kVersion2);
+  EXPECT_EQ(after.replicas[0].value().config.version, nopaxos::kVersion3);
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_ttl_ms":1000,)"));
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_leases":25000000,)"));
   EXPECT_THAT(tidelock("principals --json"), Exits(0, R"("max_leases":22000000,)"));
@@ -139,7 +139,7 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   config.limits.max_ttl = 1min;
   start();
   ASSERT_THAT(tidelock("set-limit max_waiters 77"), Exits(0, ""));
-  ASSERT_EQ(back_up("backup"), "tidelock backup 8");
+  ASSERT_EQ(back_up("backup"), "tidelock backup 9");
   ASSERT_THAT(tidelock("set-limit max_ttl 100m"), Exits(0, ""));
   client.reset();
   cluster.reset();

@@ -1,6 +1,5 @@
 """A cluster that an earlier release made, in which each server can run that release or this code."""
 import json
-import re
 import signal
 from pathlib import Path
 from typing import NamedTuple
@@ -37,9 +36,7 @@ class MixedServers(Servers):
         builds = {program: lab.shell(f"{program} --version") for program in (self.old, NEW)}
         self.release_of = {program: build.split()[0] for program, build in builds.items()}
         lab.need(self.release_of[self.old] != self.release_of[NEW], "both programs are of one release")
-        # Release 0.2.0 names no cluster version.
-        old_version, new_version = (re.findall(r"cluster version \d+", build) for build in builds.values())
-        self.needs_finalize = old_version != new_version
+        self.logs_limits = "cluster version" in builds[self.old]  # Release 0.2.0 names none.
         self.sequencers, self.program = [("sequencer", 0), ("sequencer", 1)], NEW
 
     def program_of(self, server):

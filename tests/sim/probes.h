@@ -20,6 +20,7 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "stopped by its disk",
     "loss abandoned",
     "upgrade finalized",
+    "version 2 is being left",
     "configuration changed",
     "operator trusted the disks",
 

@@ -42,8 +42,24 @@ TEST(Reconfiguration, FinalizingKeepsTheLeaderTheSessionAndEveryLease) {
   }
 }
 
+TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) {
+  Cluster cluster({.version = nopaxos::kVersion2});
+  const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
+  ASSERT_EQ(cluster.leader().set_limits({.max_leases = 1}), std::nullopt);
+  run_until_all_have_config(cluster, {2});
+  ASSERT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion2);
+
+  const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
+  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
+  run_until_all_have_config(cluster, {3});
+  EXPECT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion3);
+  EXPECT_TRUE(still_held(cluster, held));
+  EXPECT_FALSE(is_granted_now(cluster, "scanner"));
+}
+
 TEST(Reconfiguration, ALimitOutlivesAnEmptyDiskAndAPowerCutOfAll) {
-  for (const nopaxos::ClusterVersion version : {nopaxos::kVersion1, nopaxos::kVersion2}) {
+  for (const nopaxos::ClusterVersion version :
+       {nopaxos::kVersion1, nopaxos::kVersion2, nopaxos::kVersion3}) {
     Cluster cluster({.version = version});
     if (version == nopaxos::kVersion1) cluster.leader().set_limits({});
     run_until_all_have_config(cluster, {1});
@@ -123,7 +139,7 @@ TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
   cluster.trap(touching(leader));
   run_until_deposed(cluster, leader);
   EXPECT_TRUE(is_granted_now(cluster, "scanner"));
-  ASSERT_EQ(leader.replica().config().version, nopaxos::kVersion2);
+  ASSERT_EQ(leader.replica().config().version, nopaxos::kLatestVersion);
   cluster.heal();
   cluster.settle();
   EXPECT_EQ(leader.replica().config().version, nopaxos::kVersion1);

@@ -53,8 +53,8 @@ struct Upgrade {
          "controller and then send the sequencer SIGTERM"},
         {"ready", "run `tidelock upgrade finalize`; until then any server can go back"},
         {"finalizing",
-         "no server can go back to a release without this version; a replica has yet to write its "
-         "first new snapshot"},
+         "no server can go back to a release without this version; a replica has yet to change "
+         "over, so if this lasts, run `tidelock upgrade finalize` again"},
         {"finalized", "no server can go back to a release without this version"},
     }};
     const std::optional<server::UpgradeStatus> upgrade = upgrade_status(status, config);
@@ -77,7 +77,7 @@ struct Upgrade {
       row["supports"] = process->build.cluster_version;
       text += fmt::format("release {}, supports version {}", process->build.release,
                           process->build.cluster_version);
-      if (process->build.cluster_version < upgrade->version)
+      if (is_shut_out(member, process->build, upgrade->version))
         text += "; shut out until it is upgraded";
     }
     return answer(options,

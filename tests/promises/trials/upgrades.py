@@ -122,14 +122,15 @@ class Upgrade:
             self.is_refused(("upgrade", "finalize"), label(silent))
             self.servers.start([silent])
             self.succeeds("wait-healthy")
-            self.is_refused(("set-limit", "max_ttl", "48h"), "upgrade finalize")
+            if not self.servers.logs_limits:
+                self.is_refused(("set-limit", "max_ttl", "48h"), "upgrade finalize")
 
     def finalize(self):
-        self.expect_stage("ready" if self.servers.needs_finalize else "finalized")
-        if self.servers.needs_finalize:
-            self.try_to_finalize_too_early()
+        self.expect_stage("ready")
+        self.try_to_finalize_too_early()
         with self.stage("the upgrade is finalized"), self.losing_a_server():
             self.succeeds("upgrade", "finalize")
+        self.expect_stage("finalized")
 
     def raise_limit(self):
         self.succeeds("set-principal", "default", "--max-ttl", "48h")
@@ -208,6 +209,10 @@ def upgrade_under_schedulers(trial: Trial) -> None:
     fleet = Fleet(trial, gateways)
     upgrade.forward_back_and_forward()
     upgrade.finalize()
+    with upgrade.stage("every replica replays its log across the change of version"):
+        for replica in trial.servers.replicas:
+            trial.expect("upgradeGoesThrough", trial.servers.restart(replica, NEW), f"{label(replica)} is not back")
+            upgrade.succeeds("wait-healthy")
     fleet.stop()
     upgrade.expect_equal_fingerprints()
 

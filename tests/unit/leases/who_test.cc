@@ -157,7 +157,7 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
     all.push_back(action.by.principal + " " + action.kind + " " + action.subject + " " +
                   action.detail);
   }
-  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=2",
+  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=3",
                                "operator add-principal oncall admin=*", "oncall revoke m waiters=1",
                                "operator set-limit  max_waiters=5"));
   User narrow = user_with({{{Right::kAdmin, "m"}}});

@@ -1,0 +1,163 @@
+"""U1: a cluster of 0.3.0 can go back until `upgrade finalize`, and that release does no harm afterwards."""
+import json
+import signal
+import sys
+from pathlib import Path
+from typing import Any
+
+from lab import BINARY, FOLDER, ROOT, finish, last_line, need, verdict, within
+from separate_files import Machine, Site
+
+OLD = ROOT / "build-released-0.3.0/build/tidelock"
+if not OLD.exists():
+    finish(77, "skipped: run tests/released/build --release 0.3.0 tidelock")
+
+
+def expect(holds: object, otherwise: str) -> None:
+    if not holds:
+        verdict(False, otherwise)
+
+
+def new_desk(site: Site) -> Machine:
+    """Gives the operator's old machine, which keeps the old command."""
+    old, site.desk = site.desk, Machine().copy_from(site.desk)
+    return old
+
+
+def upgrade_status(site: Site) -> dict[str, Any]:
+    return json.loads(site.desk.must("upgrade", "status", "--json"))
+
+
+def expect_stage(site: Site, version: int, stage: str) -> None:
+    reached = within(15, lambda: (it := upgrade_status(site))["cluster_version"] == version and it["stage"] == stage)
+    expect(reached, f"it is not {stage} at version {version}: {upgrade_status(site)}")
+
+
+def switch(machines: list[Machine], program: Path) -> None:
+    for machine in machines:
+        machine.stop()
+    for machine in machines:
+        machine.program = program
+        machine.start()
+
+
+def expect_way_back(site: Site) -> None:
+    switch(site.servers(), OLD)
+    run = site.desk.cli("wait-healthy", "--timeout", "25s")
+    expect(run.returncode == 0, f"it cannot go back: {[last_line(each.log.read_text()) for each in site.replicas]}")
+    expect_stage(site, 2, "rolling")
+
+
+def going_back() -> None:
+    """This release changes a limit and the members, and a spare replaces a replica. Finalize later keeps all that."""
+    site = Site(spares=1, program=OLD)
+    new_desk(site)
+    site.restart(site.servers())
+    token = json.loads(site.desk.must("acquire", "printer", "--ttl", "10m", "--json"))["token"]
+    site.desk.must("set-limit", "max_waiters", 77)
+    site.proxies.append(site.desk.add("proxy").start())
+    site.replicas.pop(0).stop()
+    need(site.spares[0].says("replacement finished"), "the spare did not step in")
+    expect_way_back(site)
+    site.restart(site.servers())
+    site.desk.must("upgrade", "finalize")
+    expect_stage(site, 3, "finalized")
+    site.desk.must("validate", "printer", token)
+    kept = json.loads(site.desk.must("limits", "--json"))["max_waiters"], [*site.desk.members("replica")], [*site.desk.members("proxy")]
+    expect(kept == (77, [1, 2, 3], [0]), f"max_waiters, the replicas and the proxies are {kept}")
+    action = last_line(site.desk.must("audit"))
+    verdict("upgrade" in action and "cluster_version=3" in action, f"it went back and forward, and the last action is: {action}")
+
+
+def finalized() -> None:
+    site = Site(proxies=1, program=OLD)
+    old_desk = new_desk(site)
+    site.restart(site.servers())
+    site.desk.must("upgrade", "finalize")
+
+    switch(site.sequencers + site.proxies, OLD)
+    site.desk.must("wait-healthy")
+    expect_stage(site, 3, "rolling")
+    token = json.loads(old_desk.must("acquire", "printer", "--ttl", "10m", "--json"))["token"]
+    old_desk.must("set-limit", "max_waiters", 77)
+    backup = FOLDER / "backup"
+    expect(old_desk.cli("backup", backup).returncode != 0 and not backup.exists(), "the old command left a backup")
+    site.restart(site.sequencers + site.proxies)
+    expect_stage(site, 3, "finalized")
+
+    replica = site.replicas[0]
+    replica.stop(signal.SIGTERM)
+    files = {file: file.stat().st_mtime_ns for file in replica.data.iterdir()}
+    replica.program = OLD
+    run = replica.cli("replica", 0)
+    expect(run.returncode == 2 and "is in format 13" in run.stderr, f"the old replica exited {run.returncode} {last_line(run.stderr)}")
+    expect(files == {file: file.stat().st_mtime_ns for file in replica.data.iterdir()}, "the old replica changed its directory")
+
+    replica.lose_disk()
+    replica.start()
+    told = within(20, lambda: "of a later release" in replica.log.read_text() or "lacks cluster version 3" in site.desk.cli("status").stdout)
+    expect(told, "nothing says why an empty old replica does not catch up")
+    site.restart([replica])
+    code = site.desk.persist("validate", "printer", token).returncode
+    verdict(code == 0, f"old frontends served, old replicas were refused, and validate exited {code}")
+
+
+def old_spare() -> None:
+    site = Site(spares=1, program=OLD)
+    new_desk(site)
+    site.restart(site.replicas + site.sequencers)
+    run = site.desk.cli("upgrade", "finalize")
+    expect(run.returncode == 1 and "spare 0" in run.stderr, f"finalize exited {run.returncode} {last_line(run.stderr)}")
+    site.restart(site.spares)
+    code = site.desk.persist("upgrade", "finalize").returncode
+    verdict(code == 0, f"finalize was refused, and with a new spare exited {code}")
+
+
+def first_start() -> None:
+    """The old release makes the keys and one disk. This one makes the other disks, and is the first to run them."""
+    site = Site(keys_by=OLD)
+    expect_way_back(site)
+    verdict(True, "the cluster began at version 2")
+
+
+def loss() -> None:
+    site = Site(max_ttl="1s", program=OLD)
+    new_desk(site)
+    site.restart(site.servers())
+    for replica in site.replicas[1:]:
+        replica.lose_power()
+        replica.lose_disk()
+    for replica in site.replicas[1:]:
+        replica.start()
+    site.accept_loss()
+    expect_stage(site, 2, "ready")
+    switch(site.servers(), OLD)
+    run = site.desk.persist("confirm-principal", "default")
+    verdict(run.returncode == 0, f"with the old servers, confirm-principal exited {run.returncode} {last_line(run.stderr)}")
+
+
+def backups() -> None:
+    """Each is restored by every release that has its cluster version."""
+    site = Site(program=OLD)
+    old_desk = new_desk(site)
+    old_desk.must("add-principal", "scripts", FOLDER / "scripts.key", "--hold", "scripts/")
+    old_desk.must("backup", FOLDER / "old")
+    site.restart(site.servers())
+    site.desk.must("backup", FOLDER / "ready")
+    site.desk.must("upgrade", "finalize")
+    site.desk.must("backup", FOLDER / "finalized")
+    for server in site.servers():
+        server.stop()
+    run = old_desk.cli("check-backup", FOLDER / "finalized")
+    expect("another release" in run.stderr, f"the old check-backup exited {run.returncode} {last_line(run.stderr)}")
+    for name, program in (("old", BINARY), ("ready", OLD), ("finalized", BINARY)):
+        machine = Machine(program=program)
+        machine.must("restore", FOLDER / name)
+        machine.process = machine.spawn("up")
+        expect("scripts" in machine.must("principals"), f"the backup `{name}` lost a principal")
+        machine.stop(signal.SIGTERM)
+    verdict(True, "all three were restored")
+
+
+{"going-back": going_back, "finalized": finalized, "old-spare": old_spare, "first-start": first_start, "loss": loss,
+ "backups": backups}[sys.argv[1]]()

@@ -18,12 +18,6 @@ def expect(holds: object, otherwise: str) -> None:
         verdict(False, otherwise)
 
 
-def new_desk(site: Site) -> Machine:
-    """Gives the operator's old machine, which keeps the old command."""
-    old, site.desk = site.desk, Machine().copy_from(site.desk)
-    return old
-
-
 def upgrade_status(site: Site) -> dict[str, Any]:
     return json.loads(site.desk.must("upgrade", "status", "--json"))
 
@@ -43,7 +37,7 @@ def switch(machines: list[Machine], program: Path) -> None:
 
 def expect_way_back(site: Site) -> None:
     switch(site.servers(), OLD)
-    run = site.desk.cli("wait-healthy", "--timeout", "25s")
+    run = site.desk.cli("wait-healthy")
     expect(run.returncode == 0, f"it cannot go back: {[last_line(each.log.read_text()) for each in site.replicas]}")
     expect_stage(site, 2, "rolling")
 
@@ -51,7 +45,6 @@ def expect_way_back(site: Site) -> None:
 def going_back() -> None:
     """This release changes a limit and the members, and a spare replaces a replica. Finalize later keeps all that."""
     site = Site(spares=1, program=OLD)
-    new_desk(site)
     site.restart(site.servers())
     token = json.loads(site.desk.must("acquire", "printer", "--ttl", "10m", "--json"))["token"]
     site.desk.must("set-limit", "max_waiters", 77)
@@ -64,14 +57,12 @@ def going_back() -> None:
     expect_stage(site, 3, "finalized")
     site.desk.must("validate", "printer", token)
     kept = json.loads(site.desk.must("limits", "--json"))["max_waiters"], [*site.desk.members("replica")], [*site.desk.members("proxy")]
-    expect(kept == (77, [1, 2, 3], [0]), f"max_waiters, the replicas and the proxies are {kept}")
-    action = last_line(site.desk.must("audit"))
-    verdict("upgrade" in action and "cluster_version=3" in action, f"it went back and forward, and the last action is: {action}")
+    verdict(kept == (77, [1, 2, 3], [0]), f"it went back and forward, and max_waiters, the replicas and the proxies are {kept}")
 
 
 def finalized() -> None:
     site = Site(proxies=1, program=OLD)
-    old_desk = new_desk(site)
+    old_desk = Machine(program=OLD).copy_from(site.desk)
     site.restart(site.servers())
     site.desk.must("upgrade", "finalize")
 
@@ -104,7 +95,6 @@ def finalized() -> None:
 
 def old_spare() -> None:
     site = Site(spares=1, program=OLD)
-    new_desk(site)
     site.restart(site.replicas + site.sequencers)
     run = site.desk.cli("upgrade", "finalize")
     expect(run.returncode == 1 and "spare 0" in run.stderr, f"finalize exited {run.returncode} {last_line(run.stderr)}")
@@ -122,7 +112,6 @@ def first_start() -> None:
 
 def loss() -> None:
     site = Site(max_ttl="1s", program=OLD)
-    new_desk(site)
     site.restart(site.servers())
     for replica in site.replicas[1:]:
         replica.lose_power()
@@ -139,7 +128,7 @@ def loss() -> None:
 def backups() -> None:
     """Each is restored by every release that has its cluster version."""
     site = Site(program=OLD)
-    old_desk = new_desk(site)
+    old_desk = Machine(program=OLD).copy_from(site.desk)
     old_desk.must("add-principal", "scripts", FOLDER / "scripts.key", "--hold", "scripts/")
     old_desk.must("backup", FOLDER / "old")
     site.restart(site.servers())

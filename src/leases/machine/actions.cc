@@ -188,12 +188,13 @@ void note_reconfiguration(State& state, const nopaxos::ClusterConfig& before) {
       state.actions.record(kind, {}, details.text(), state.witness.actor());
   };
   const std::optional old = logged_limits(before);
-  if (!old) {
+  if (before.version != state.config.version) {
     Details details;
     details.add("cluster_version", state.config.version);
-    const bool is_new = logged_limits(state.config).value_or(LoggedLimits{}).new_cluster;
-    return record(is_new ? "init" : "upgrade", details);
+    const bool is_new = !old && logged_limits(state.config).value_or(LoggedLimits{}).new_cluster;
+    record(is_new ? "init" : "upgrade", details);
   }
+  if (!old) return;
   record("set-limit", changed_limits(old->in_force, state.limits));
   if (before.members == state.config.members) return;
   record("members", changed_members(before.members, state.config.members));

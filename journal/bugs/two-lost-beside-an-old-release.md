@@ -9,11 +9,16 @@
 **The fix.** The two rules differ in one case: f disks are lost, and one of the others is unproven. The old rule then needs every replica's promise, so any one replica can prevent it.
 A replica now ignores every candidate while the pre-votes that it has heard since its last view show that case, until the operator's order reaches it.
 
-**The cost.** No format changes. `trust-disks` must now reach the empty replicas too, and the command already sent it to all.
+That left a replica that cannot hear an empty one. To a verified replica, the candidate's question then looks like an ordinary election across a broken link, in which it must promise.
+We first took that for the end of it. But the view's start says what the candidate counted: its witnesses are the verified disks, and its roster has the unproven ones.
+So a replica with data now refuses a view whose count is a bare majority with an untrusted disk in it, and without its vote nothing is saved.
+An empty replica has no vote to withhold. It withholds its promise until the pre-votes that it has heard are a quorum by the new rule.
+Both rules hold only at cluster version 1. An empty disk learns that the version is higher from any peer's echo, so they block no recovery in a finalized cluster.
 
-**What is left.** A replica that cannot hear an empty one does not know of the case. If that holds for every upgraded replica, an old candidate still resumes.
-To a verified replica, that looks like an ordinary election across a broken link, in which it must promise. An unverified one could withhold until it had heard enough to rule the case out.
-We did not build that: an empty disk cannot know the cluster's version, so one broken link could then block recoveries in finalized clusters too.
-A pre-vote also does not show that a disk has been replaced, or is a superseded copy, so such a disk counts here as what it takes itself for.
+**The cost.** No format changes. `trust-disks` must now reach every replica, and the command already sent it to all.
+At version 1, a recovery that needs an empty replica's promise now also needs that replica to hear the others.
 
-**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, and with one empty one. With `DEAF=1` it is expected to fail.
+**What is left.** A pre-vote does not show that a disk is from a second `init`, or has been replaced, so such a disk counts as what it takes itself for.
+That matters only while all three replicas with the data still run 0.2.0.
+
+**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, and with one empty one. `DEAF=1` breaks the link. `4 INIT=1` is expected to fail.

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "admin/old_key_record.h"
 #include "net/descriptor.h"
 #include "seal/key_file.h"
 #include "storage/posix/directory.h"
@@ -32,7 +33,7 @@ bool has_ended_keys(const config::Config& config) {
   // Release 0.2.0 kept a record instead, in which each line begins with the cluster's number.
   const std::string ours =
       fmt::format("{} ", seal::read_keyring(config.cluster_key).cluster().value);
-  std::ifstream record(config.cluster_key.string() + ".revoked");
+  std::ifstream record(OldKeyRecord::file_of(config));
   for (std::string line; std::getline(record, line);) {
     if (line.starts_with(ours)) return true;
   }

@@ -87,5 +87,48 @@ def shared_file() -> None:
     verdict(run.returncode == 0, f"with the file that add-proxy wrote, the old command exited {run.returncode} {last_line(run.stderr)}")
 
 
-{"unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(True),
+def empty_all_but_the_first(site: Site) -> None:
+    for replica in site.replicas[1:]:
+        replica.lose_power()
+        replica.lose_disk()
+
+
+def ended_keys() -> None:
+    """This release ends two keys, and fails to end a third. The cluster goes back, and loses those writes."""
+    site = Site(program=OLD)
+    keys = {name: site.desk.folder / f"{name}.key" for name in ("revoked", "rotated", "refused")}
+    for name, key in keys.items():
+        site.desk.must("add-principal", name, key, "--read", "printer")
+    site.restart(site.servers())
+    site.replicas[0].stop()
+    site.desk.must("revoke-principal", "revoked")
+    site.desk.must("rotate-principal", "rotated", site.desk.folder / "next.key", "--grace", "0s")
+    site.desk.must("rotate-principal", "refused", site.desk.folder / "other.key", "--grace", "1h")
+    run = site.desk.persist("rotate-principal", "refused", site.desk.folder / "other.key", "--grace", "1s")
+    need(run.returncode == 2, f"a rotation that would cut a grace short exited {run.returncode}")
+    empty_all_but_the_first(site)
+    for machine in [*site.replicas, site.desk]:
+        machine.program = OLD
+    for replica in site.replicas:
+        replica.start()
+    site.accept_loss()
+    codes = {name: site.desk.persist("get", "printer", "--key", key).returncode for name, key in keys.items()}
+    verdict(codes == {"revoked": 2, "rotated": 2, "refused": 0}, f"with the first keys, get exited {codes}")
+
+
+def suspended_key() -> None:
+    site = Site(program=OLD)
+    site.restart(site.servers())
+    empty_all_but_the_first(site)
+    for replica in site.replicas[1:]:
+        replica.start()
+    site.accept_loss()
+    old = Machine(program=OLD).copy_from(site.desk)
+    old.must("write-principal-key", "default", old.folder / "written.key")
+    code = site.desk.persist("get", "printer", "--key", old.folder / "written.key").returncode
+    verdict(code == 2, f"with the key that the old command wrote for a suspended principal, get exited {code}")
+
+
+{"ended-keys": ended_keys, "suspended-key": suspended_key,
+ "unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(True),
  "late-holder": lambda: quiet_holder(False), "refused-spare": refused_spare, "shared-file": shared_file}[sys.argv[1]]()

@@ -1,6 +1,7 @@
 """D26: after a power cut, two empty disks wait for `trust-disks`, though some replicas still run release 0.2.0.
 
 The arguments name the replicas that run this code. With DEAF=1, those cannot hear the empty replica 3.
+With INIT=1, a second `init` makes the disk of replica 3.
 """
 import lab
 from lab import *
@@ -17,6 +18,10 @@ kill_all()
 forget_memory()
 for disk in cluster.disks[3:]:
     shell(f"find {disk} -mindepth 1 -delete")
+if os.environ.get("INIT"):
+    for note in cluster.config.parent.glob("*.disks*"):
+        note.unlink()
+    cluster.must("init", "--replica", "3")
 if os.environ.get("DEAF"):
     drop(ports[3], set().union(*(ports[index] for index in upgraded)))
 for server in cluster.servers:

@@ -8,6 +8,7 @@
 
 #include "admin/ended_keys.h"
 #include "admin/members.h"
+#include "admin/old_key_record.h"
 #include "api/administrator.h"
 #include "base/error.h"
 #include "cli/flags.h"
@@ -122,15 +123,28 @@ struct AdminSession {
     });
   }
 
-  // The note comes first, since the change may be made though no answer comes. A key that has
+  // The notes come first, since the change may be made though no answer comes. A key that has
   // leaked must end even if this machine's disk is full.
-  Result<leases::Principal> end_key(const Administer& request) {
-    try {
-      server::note_ended_key(config);
-    } catch (const Error& error) {
-      warn("tidelock: {}; so a second `init` here could revive this key\n", error.what());
+  Result<leases::Principal> end_key(const leases::Principal& seen, const auto& change) {
+    const auto attempt = [](const auto& write, std::string_view risk) {
+      try {
+        write();
+        return true;
+      } catch (const Error& error) {
+        warn("tidelock: {}; so {}\n", error.what(), risk);
+        return false;
+      }
+    };
+    const Administer request = based_on(seen, change);
+    const server::OldKeyRecord record(config, keyring, request, seen);
+    attempt([&] { server::note_ended_key(config); }, "a second `init` here could revive this key");
+    const bool recorded =
+        attempt([&] { record.add(); }, "the `accept-loss` of 0.2.0 could revive this key");
+    Result<leases::Principal> changed = administrator.change(request);
+    if (recorded && !changed && changed.failure().code != Failure::Code::kUnknown) {
+      attempt([&] { record.withdraw(); }, "the `accept-loss` of 0.2.0 would make this change");
     }
-    return administrator.change(request);
+    return changed;
   }
 
   Exit conclude(Result<leases::Principal> principal, const fs::path& key_file = {}) {
@@ -261,7 +275,7 @@ struct RotatePrincipal : Target {
       if (leases::is_suspended(seen.credential)) {  // The suspended key ends at once.
         change = {.serial = leases::serial_after(leases::serial_of(seen.previous), change.serial)};
       }
-      return session.end_key(based_on(seen, change));
+      return session.end_key(seen, change);
     };
     return session.conclude(
         update_principal(session.administrator, found.value(), rotate, Administer::Rotate{}),
@@ -336,7 +350,7 @@ struct RevokePrincipal : Target {
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     const auto remove = [&](const leases::Principal& seen) {
-      return session.end_key(based_on(seen, Administer::Remove{}));
+      return session.end_key(seen, Administer::Remove{});
     };
     return session.conclude(update_principal(session.administrator, found.value(), remove));
   }

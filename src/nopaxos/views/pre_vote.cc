@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "nopaxos/views/trust_count.h"
-
 namespace tidelock::nopaxos {
 namespace {
 
@@ -75,7 +73,7 @@ void PreVote::forget_trust() {
 }
 
 // A peer falls silent while it answers a candidate, so its last word counts, however old.
-bool PreVote::shows_need_of_order(Trust own) const {
+TrustCount PreVote::count_last_words(Trust own, bool unheard_are_lost) const {
   const Membership& group = context_.newest_group();
   TrustCount tally;
   const auto count = [&](ReplicaIndex place, Trust trust, Incarnation process) {
@@ -84,9 +82,22 @@ bool PreVote::shows_need_of_order(Trust own) const {
   count(context_.self, own, context_.incarnation);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Heard& heard = heard_[peer];
-    if (heard.since_last_view) count(peer, heard.suspicion.trust, heard.suspicion.incarnation);
+    if (heard.since_last_view) {
+      count(peer, heard.suspicion.trust, heard.suspicion.incarnation);
+    } else if (unheard_are_lost) {
+      count(peer, Trust::kLost, {});
+    }
   });
-  return tally.needs_order(group);
+  return tally;
+}
+
+bool PreVote::shows_need_of_order(Trust own) const {
+  return count_last_words(own, /*unheard_are_lost=*/false).needs_order(context_.newest_group());
+}
+
+bool PreVote::rules_out_need_of_order() const {
+  return count_last_words(Trust::kLost, /*unheard_are_lost=*/true)
+      .is_quorum(context_.newest_group());
 }
 
 std::vector<ReplicaIndex> PreVote::absent() const {

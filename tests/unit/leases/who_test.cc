@@ -164,6 +164,19 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
   EXPECT_EQ(reason(service.send(ListActions{}, narrow.caller)), Reason::kDenied);
 }
 
+TEST(Upgrade, FromVersion2IsRecordedAsAnAction) {
+  Service service;
+  nopaxos::ClusterConfig config = founding_config({});
+  config.version = nopaxos::kVersion2;
+  service.machine.configure(config);
+  service.machine.configure(upgraded_config(config, {.max_waiters = 5}));
+  std::vector<std::string> all;
+  for (const Action& action : as<Actions>(service.send(ListActions{})).actions) {
+    all.push_back(action.kind + " " + action.detail);
+  }
+  EXPECT_THAT(all, ElementsAre("init cluster_version=2", "upgrade cluster_version=3"));
+}
+
 TEST_F(Who, KeepsOnlyTheLatestActionsAndEachFitsAnAnswer) {
   Policy policy{.quota = kUsualQuota};
   for (char c = 'a'; c < 'e'; ++c) policy.permits.push_back({Right::kRead, Bytes(175, c)});

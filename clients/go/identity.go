@@ -27,11 +27,17 @@ type identity struct {
 	holdsUntil         Instant         // The latest deadline of any lease that it was granted or renewed.
 	brokenFloor        Token           // The tokenFloor of a write that got a stale grant, or zero.
 	refreshing         bool
+	hasStreamed        bool // Since the last refresh, so the service may keep many results.
 }
+
+// The last results of a stream count against a quota until a later request acknowledges them.
+const refreshAfterAStream = 5 * time.Second
 
 // A write under an identity that was evicted, for idleness or with its key, would end as unknown.
 func (who *identity) mayBeEvicted(now, keyChangedAt Instant) bool {
-	return who.last == who.acknowledged && (now.Sub(who.lastSeen) > who.IdleLimit/2 || who.lastSeen <= keyChangedAt)
+	idle := now.Sub(who.lastSeen)
+	return who.last == who.acknowledged &&
+		(idle > who.IdleLimit/2 || who.lastSeen <= keyChangedAt || (who.hasStreamed && idle > refreshAfterAStream))
 }
 
 func (s *session) canNumber() bool {
@@ -49,7 +55,7 @@ func (s *session) number(t *task) {
 // refused by the quota, and then nothing could be renewed.
 func (s *session) keepIdentity() Instant {
 	who, needed := s.identity, s.inStage[stageUnnumbered] > 0
-	holds := who != nil && s.now < who.holdsUntil
+	holds := who != nil && (s.now < who.holdsUntil || who.hasStreamed)
 	switch {
 	case who != nil && (needed || holds) && who.mayBeEvicted(s.now, s.keyChangedAt):
 		s.refresh(who)
@@ -71,7 +77,7 @@ func (s *session) keepIdentity() Instant {
 // Resolving an unused number changes nothing, but counts as a write. Renewals wait for it, so it is urgent.
 func (s *session) refresh(who *identity) {
 	who.last++
-	who.refreshing = true
+	who.refreshing, who.hasStreamed = true, false
 	s.dispatcher.call(encodeWrite(who.Client, who.last, who.acknowledged, resolveBody), true, func(r result) {
 		who.refreshing = false
 		s.acknowledge(who, who.last)
@@ -166,6 +172,7 @@ func (s *session) mayFit(t *task) bool {
 }
 
 func (s *session) finishWrite(t *task, r result) {
+	t.who.hasStreamed = t.who.hasStreamed || t.who.last-t.who.acknowledged > maxInFlight
 	s.acknowledge(t.who, t.number)
 	s.noteAnswer(t.who, t.firstSent, r, ttlIn(r))
 	_, barred := r.(notExecuted)

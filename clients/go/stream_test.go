@@ -104,3 +104,14 @@ func TestAStreamThatWasMadeUrgentStillLeavesNumbersForARenewal(t *testing.T) {
 	s.letOut()
 	equal(t, renewal.stage, stageSent)
 }
+
+func TestAClientThatIdlesAfterAStreamAcknowledgesItsResults(t *testing.T) {
+	s := newStreamer(true)
+	equal(t, s.answer(12_000, released{}), 0)
+	equal(t, s.keepIdentity() != never, true)
+	s.now = s.now.Add(time.Minute)
+	s.keepIdentity()
+	equal(t, len(s.dispatcher.calls), 1)
+	s.answer(1, notExecuted{})
+	equal(t, s.keepIdentity(), never)
+}

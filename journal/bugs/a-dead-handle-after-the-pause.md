@@ -8,7 +8,7 @@
 
 **Fix.** The salt now derives from the idempotency key and the principal's key, so all attempts have the same. Other principals still cannot compute it, and a replay still uses the recorded one. An attempt that ran keeps its own secrets.
 
-**Still open.** If the two attempts have different principal's keys, or the first went through a gateway of 0.3.0, a third attempt gets a dead handle. The receipt must hold the salt of the attempt that ran, which changes a logged result: `Relayed.AReceiptHasTheSaltOfTheAttemptThatRan`.
+That left a third attempt with a dead handle if the first two had different principal's keys, or the first went through a gateway of 0.3.0. So at cluster version 3 the receipt takes the salt of each attempt that runs: `Relayed.AReceiptHasTheSaltOfTheAttemptThatRan`.
 
 **Test.** `test_a_wait_that_is_retried_after_the_pause…` in `retries_test.py`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A call has one effect, which only rises. A preemptor that names no victim sends `Preempt` only while that is none, and `Acquire` afterwards.
 
-**Cost.** It then waits at the back of the line. To stay first takes a new logged request, so `Successors.APreemptorThatJoinsTheLineAgainIsStillFirst` is expected to fail.
+It then waited at the back of the line. So it now joins again with a `Preempt` whose victim is a token that no lease has. At cluster version 3 that reserves a place and revokes nobody. At version 2 it is `Busy`, and `Acquire` follows. A new operation would not have passed a frontend of 0.3.0.
 
-**Tests.** `Successors.APreemptorThatJoinsTheLineAgainRevokesNobody`, and Go's test of that name.
+**Cost.** One more round trip at version 2. The preemptor goes behind other preemptors, and a waiter can get in while it has no place.
+
+**Tests.** `Successors.APreemptorThatJoinsTheLineAgainRevokesNobody` and `…IsStillFirst`, and Go's tests of those names.

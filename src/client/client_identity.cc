@@ -12,6 +12,8 @@ namespace {
 using leases::Write;
 
 constexpr Duration kRegisterBackoff = 1s;
+// The last results of a stream count against a quota until a later request acknowledges them.
+constexpr Duration kRefreshAfterAStream = 5s;
 
 Duration ttl_in(const leases::Result& result) {
   return std::visit(
@@ -95,7 +97,9 @@ void Client::on_new_key(Instant now) {
 }
 
 Instant Client::refresh_time() const {
-  return last_seen_ < key_changed_at_ ? key_changed_at_ : last_seen_ + idle_limit_ / 2;
+  if (last_seen_ < key_changed_at_) return key_changed_at_;
+  return last_seen_ +
+         std::min(idle_limit_ / 2, has_streamed_ ? kRefreshAfterAStream : Duration::max());
 }
 
 // A write under an identity that was evicted for idleness would end as unknown.
@@ -109,6 +113,7 @@ bool Client::may_be_evicted(Instant now) const {
 // for the answer, so the call is urgent.
 void Client::send_refresh(Instant now) {
   if (registering_ != nopaxos::CallId{}) return;
+  has_streamed_ = false;
   const leases::RequestNumber finished = last_number_;
   registering_ = connection_.call(
       Write{identity_, ++last_number_, finished, leases::Resolve{}}, now,
@@ -128,6 +133,7 @@ void Client::send_refresh(Instant now) {
 void Client::note_seen(Instant sent, const leases::Result& result, Instant now) {
   last_seen_ = std::max(last_seen_, sent);
   holds_until_ = std::max(holds_until_, now + ttl_in(result));
+  has_streamed_ |= lead(last_number_, acknowledged()) > leases::kMaxInFlight;
   plan_refresh(now);
 }
 
@@ -135,7 +141,8 @@ void Client::note_seen(Instant sent, const leases::Result& result, Instant now) 
 // it.
 void Client::plan_refresh(Instant now) {
   const Instant due = refresh_time();
-  if (std::max(due, now) < holds_until_ && due < identity_timer_at_) set_identity_timer(due);
+  const bool is_needed = has_streamed_ || std::max(due, now) < holds_until_;
+  if (is_needed && due < identity_timer_at_) set_identity_timer(due);
 }
 
 // A write that is in flight sets the timer again when it ends.

@@ -32,7 +32,7 @@ TEST(Leftovers, AClientThatIdlesAfterAStreamKeepsFewResults) {
   world.run_until([&] { return ada.client.idle(); });
   world.run_for(1min);
   ASSERT_EQ(world.service.census().leases, 12'000);
-  KNOWN_ISSUE(world.service.census().results <= leases::kMaxInFlight);
+  EXPECT_LE(world.service.census().results, leases::kMaxInFlight);
 }
 
 }  // namespace

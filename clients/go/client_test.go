@@ -222,6 +222,20 @@ func TestAnEvictedClientDoesNotRepeatItsWrite(t *testing.T) {
 	must(c.TryAcquire(ctx, t.Name(), long))
 }
 
+func TestWhatAnUnknownCallWonIsGivenBackThoughItsClientWasEvicted(t *testing.T) {
+	c, network := behindRelay(t, patient(t))
+	observer := connect(t, patient(t))
+	network.loseAnswers.Store(true)
+	later(func() (*Lease, error) { return c.TryAcquire(ctx, t.Name(), forAnHour) })
+	awaitCounts(t, observer, 1, 0)
+	c.session.do(func() { // A real eviction would take minutes.
+		call := c.session.window.outIn(stageSent)[0].call
+		c.session.dispatcher.remove(call).onAnswer(failed{Reason: failedUnknownClient})
+	})
+	network.loseAnswers.Store(false)
+	awaitCounts(t, observer, 0, 0)
+}
+
 func TestAnOutageCausesNoStorm(t *testing.T) {
 	c, network := behindRelay(t, patient(t))
 	network.loseRequests.Store(true)

@@ -175,6 +175,9 @@ func (s *session) finishWrite(t *task, r result) {
 	t.who.hasStreamed = t.who.hasStreamed || t.who.last-t.who.acknowledged > maxInFlight
 	s.acknowledge(t.who, t.number)
 	s.noteAnswer(t.who, t.firstSent, r, ttlIn(r))
+	if failedAs(r, failedUnknownClient) {
+		s.giveBackUnresolved(t)
+	}
 	_, barred := r.(notExecuted)
 	_, confirmed := t.op.(confirm)
 	_, stillQueued := r.(queued)

@@ -28,3 +28,37 @@ func (s *session) leaveLine(name string, handles []Handle) {
 		s.submit(t)
 	}
 }
+
+// giveBackUnresolved is for a write whose result the service has forgotten. What it won is known only
+// by name and secret. A confirm is left out, since a later one may win a lease with that secret.
+func (s *session) giveBackUnresolved(t *task) {
+	var asked []member
+	switch op := t.op.(type) {
+	case acquire:
+		asked = []member{{op.Name, op.Secret}}
+	case preempt:
+		asked = []member{{op.Acquire.Name, op.Acquire.Secret}}
+	case acquireAll:
+		asked = op.Members
+	}
+	for _, one := range asked {
+		s.releaseBySecret(one, t.tokenFloor)
+	}
+}
+
+// A release with another holder's token has the wrong secret, and changes nothing.
+func (s *session) releaseBySecret(asked member, after Token) {
+	read, began := newRead(get{asked.Name, after}), s.now
+	read.onReply = func(r reply) {
+		page, _ := r.result.(NameInfo)
+		for _, holder := range page.Holders {
+			after = holder.Token
+			s.giveBack([]Handle{{holder.Token, asked.Secret}})
+		}
+		timedOut := r.silence != "" && s.now > began // A closed session refuses the read at once.
+		if timedOut || len(page.Holders) > 0 {
+			s.releaseBySecret(asked, after)
+		}
+	}
+	s.submit(read)
+}

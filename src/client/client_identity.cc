@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/overloaded.h"
 #include "client/client.h"
+#include "leases/relay.h"
 #include "leases/traits.h"
 
 namespace tidelock::client {
@@ -172,8 +174,42 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
   start_queued(now);
   for (Task& task : lost) {
     if (task.persistent) write(std::get<Write>(task.request).operation, now, {});
+    give_back_unresolved(task, now);
     report(task, Outcome::kUnknown, result, now);
   }
+}
+
+// The service has forgotten this write's result, so what it won is known only by name and secret.
+// A Confirm is left out, since a later one may win a lease with that secret, and be believed.
+void Client::give_back_unresolved(const Task& task, Instant now) {
+  const leases::Operation& operation = std::get<Write>(task.request).operation;
+  const auto* relay = std::get_if<leases::Relay>(&operation);
+  if (relay != nullptr && relay->key) return;  // Its receipt keeps the result for a retry.
+  const auto release = [&](const Bytes& name, leases::Secret secret) {
+    release_by_secret({name, task.token_floor}, secret, now);
+  };
+  const Overloaded cases{
+      [&](const leases::Acquire& one) { release(one.name, one.secret); },
+      [&](const leases::Preempt& one) { release(one.acquire.name, one.acquire.secret); },
+      [&](const leases::AcquireAll& all) {
+        for (const auto& [name, secret] : all.members) release(name, secret);
+      },
+      [](const auto&) {}};
+  std::visit(cases, leases::unwrap(operation));
+}
+
+// A release with another holder's token has the wrong secret, and changes nothing.
+void Client::release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now) {
+  read(holders, now, [=, this](const Reply& reply) {
+    if (reply.abandoned) return;
+    if (reply.outcome == Outcome::kUnknown) return release_by_secret(holders, secret, reply.ended);
+    const auto* page = reply.as<leases::Lease>();
+    if (page == nullptr || page->holders.empty()) return;
+    for (const leases::Holder& holder : page->holders) {
+      write(leases::Release{{holder.token, secret}}, reply.ended, {});
+    }
+    release_by_secret({holders.name, page->holders.back().token}, secret, reply.ended);
+  });
 }
 
 void Client::leave(Instant now) {

@@ -129,7 +129,7 @@ class Callers : private nopaxos::OutputSink {
       case 1:
         return RegisterFrom{{below(8)}, handle(), Bytes(4 << below(3), '\xe0')};
       case 2:
-        return ListActions{below(8)};
+        return below(2) == 0 ? Request(ListActions{below(8)}) : ListOlderActions{below(8)};
       case 3:
         return ReadGang{name(), static_cast<std::uint32_t>(below(3))};
       default:

@@ -22,7 +22,40 @@ TEST(Leftovers, WhatAnUnknownCallWonIsGivenBackThoughItsClientWasEvicted) {
     return is_free();
   };
   ASSERT_TRUE(is_given_back_after(10s));
-  KNOWN_ISSUE(is_given_back_after(2min));
+  EXPECT_TRUE(is_given_back_after(2min));
+}
+
+TEST(Leftovers, AnEvictedClientGivesBackItsOwnShareAndNoOther) {
+  World world({.client_idle = 1min});
+  World::User& ada = world.user();
+  World::User& bob = world.user();
+  ada.deaf = true;
+  ada.write(leases::Acquire{"pool", {1}, {10min, 2}});
+  world.run_until([&] { return world.service.census().leases == 1; });
+  ada.mute = true;
+  const Reply other = world.await(bob.write(leases::Acquire{"pool", {2}, {10min, 2}}));
+  world.run_for(2min);
+  ada.deaf = ada.mute = false;
+  world.run_for(30s);
+  const auto left = world.await(bob.get("pool")).as<leases::Lease>()->holders;
+  ASSERT_EQ(left.size(), 1);
+  EXPECT_EQ(left.front().token, other.as<leases::Granted>()->token);
+}
+
+TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
+  World world({.client_idle = 1min});
+  World::User& ada = world.user();
+  const auto first = world.user().hold("printer", 10min);
+  const auto wait = ada.acquire("printer", 10min, 30s);
+  world.run_for(1s);
+  first->release(world.now, {});
+  world.run_until([&] { return world.service.census().waiters == 0; });
+  ada.deaf = ada.mute = true;
+  world.run_for(2min);
+  ASSERT_EQ(world.await(wait).reply.outcome, Outcome::kUnknown);
+  ada.deaf = ada.mute = false;
+  world.run_for(30s);
+  KNOWN_ISSUE(world.service.census().leases == 0);
 }
 
 TEST(Leftovers, AClientThatIdlesAfterAStreamKeepsFewResults) {

@@ -13,7 +13,8 @@ enum class SideTable : std::uint8_t {
   kGangParts,
   kReservations,
   kOlderActions,
-  kLast = kOlderActions
+  kGangsWithOrigins,  // Marks a longer row of kGangs, from cluster version 3 on.
+  kLast = kGangsWithOrigins
 };
 
 template <class Row>

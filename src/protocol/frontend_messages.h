@@ -58,13 +58,13 @@ struct FrontendHeartbeat {
   // The `sent_at` of the recipient's last HeartbeatReply, plus the time since the frontend read it,
   // up to one heartbeat_interval. Nothing if no reply has come lately.
   std::optional<Instant> echo;
-  Bytes padding;  // It begins with a HeartbeatExtension.
+  Bytes padding;  // It begins with a HeartbeatExtension and a SecondExtension.
 };
 
 // Release 0.2 sends zeros in its place, and ignores it.
 struct HeartbeatExtension {
   std::uint8_t threads = 0;  // How many frontends its process has.
-  bool loses_calls = false;  // A call that it has in flight has been lost twice or more.
+  bool loses_calls = false;  // A renewal in flight has been lost twice. In release 0.3, any call.
   bool stalled = false;      // No call has been answered for Timing::outage.
 };
 
@@ -73,6 +73,21 @@ inline HeartbeatExtension extension_of(const FrontendHeartbeat& heartbeat) {
   wire::Cursor padding(heartbeat.padding);
   wire::get(padding, extension);
   return extension;
+}
+
+// Releases 0.2 and 0.3 send zeros in its place, and ignore it.
+struct SecondExtension {
+  bool loses_large_calls = false;  // As `loses_calls`, of those that say nothing about renewals.
+  bool leaving = false;            // It is stopping, and sends its clients to the other frontends.
+};
+
+inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {
+  HeartbeatExtension first;
+  SecondExtension second;
+  wire::Cursor padding(heartbeat.padding);
+  wire::get(padding, first);
+  wire::get(padding, second);
+  return second;
 }
 
 struct Upstream {

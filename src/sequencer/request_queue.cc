@@ -22,14 +22,16 @@ bool RequestQueue::push(Priority priority, ByteView requests, Confinement confin
   return valid == requests.size();
 }
 
-RequestCounts RequestQueue::pop(Bytes& batch) {
+RequestCounts RequestQueue::pop(Bytes& batch, std::size_t room) {
   std::array order = kUrgentFirst;
   if (++batches_ % ordinary_first_every_ == 0) std::ranges::reverse(order);
 
   RequestCounts popped;
-  std::size_t room = kMaxPackedRequests;
   for (const Priority priority : order) {
     Lane& lane = lanes_[priority];
+    if (popped.urgent + popped.ordinary == 0 && !lane.sizes.empty()) {
+      room = std::max<std::size_t>(room, lane.sizes.front());
+    }
     std::size_t bytes = 0;
     for (; !lane.sizes.empty() && bytes + lane.sizes.front() <= room; lane.sizes.pop_front()) {
       bytes += lane.sizes.front();

@@ -24,8 +24,8 @@ class RequestQueue {
   // `requests` is a concatenation of Requests. False if it is malformed or refused, or the queue is
   // full; then any or all of them may have been dropped.
   [[nodiscard]] bool push(Priority priority, ByteView requests, Confinement confinement = {});
-  // Appends to `batch` the next requests that fit one datagram, and counts them.
-  RequestCounts pop(Bytes& batch);
+  // Appends to `batch` the next requests that fit `room`, or else one, and counts them.
+  RequestCounts pop(Bytes& batch, std::size_t room = kMaxPackedRequests);
 
   [[nodiscard]] const RequestCounts& pushed() const { return pushed_; }  // Since the start.
   [[nodiscard]] bool empty() const { return count() == 0; }

@@ -9,6 +9,9 @@
 namespace tidelock::nopaxos {
 namespace {
 
+// A cold start may take a few sessions. No lease is near its end in a log that is this short.
+constexpr Slot kColdStart{16};
+
 // Anything larger would not fit the datagrams that repeat it.
 bool is_valid(const FrontendHeartbeat& heartbeat) {
   return heartbeat.endpoint.valid() && heartbeat.demands.size() <= kMaxDemands;
@@ -127,7 +130,10 @@ void Sequencer::receive_from_frontend(Node from, const Upstream& message, std::o
       },
       [&](FrontendHeartbeat heartbeat) {
         if (!is_valid(heartbeat)) return events_.count(Event::kMessageDropped);
-        if (via) heartbeat.echo.reset();  // It is of the standby's clock.
+        if (via) {
+          heartbeat.echo.reset();  // It is of the standby's clock.
+          directory_.pace().note_heard_elsewhere(now);
+        }
         directory_.pace().set_hears_majority(hears_majority());
         directory_.record(*frontend, heartbeat, now);
         unanswered_[{*frontend, via}] =
@@ -195,7 +201,7 @@ Instant Sequencer::advance() {
     links_->flush(stamper_->reads().finished());
     fetches_->deliver();
     stamper_->set_clock_slowdown(directory_.pace().slowdown(now), now);
-    stamper_->set_calls_are_lost(directory_.pace().calls_are_lost());
+    stamper_->set_lost_calls(directory_.pace().lost_calls());
     stamper_->set_frontends_round_trip(directory_.longest_round_trip());
     if (date_ != Date{}) stamper_->set_date(wall_time_of(date_));
     stamper_->size_window(allows_wide_window_, now);
@@ -274,6 +280,7 @@ void Sequencer::learn(const Session& session, Instant now) {
     stamper_.emplace(settings_, session, network_, *links_, now);
     fetches_.emplace(settings_, session.number, network_, *links_, stamper_->relay(),
                      stamper_->reads());
+    if (session.opened_at <= kColdStart) directory_.pace().note_new_cluster();
     if (follows_no_stall) {
       stamper_->expect_backlog_after(directory_.longest_round_trip_if_none_late(now));
     }

@@ -55,6 +55,7 @@ void Stamper::receive(const Results& results, Instant now) {
   if (const Bytes* batch = find_recent(results.slot)) {
     results.parts == 0 ? lost_.note_lost(results.slot, batch->size(), now)
                        : lost_.note_executed(batch->size());
+    results.parts == 0 ? room_.note_lost(batch->size(), now) : room_.note_executed(batch->size());
   }
   note_answers(now);
 }
@@ -94,6 +95,8 @@ Duration Stamper::tick_interval() const {
 // An outage is over only once the calls that it held up are answered. A session's first ticks show
 // nothing: they also pass a link that loses every large datagram.
 void Stamper::note_answers(Instant now) {
+  const bool has_news = counted_ < relay_.answered();
+  if (has_news) clock_.note_answer(now);
   while (counted_ < relay_.answered()) {
     if (const Bytes* batch = find_recent(++counted_)) window_.note_answered(batch->size());
   }
@@ -102,12 +105,14 @@ void Stamper::note_answers(Instant now) {
     after_backlog_.reset();
     calm_round_trip_.reset();
   }
-  if (has_served() && answered() > answers_.answered()) {
+  // A frontend's report also moves renewed(), but the answers that it passes are old by then.
+  if (has_served() && renewed() > clocked_ && (has_news || !lost_calls_.spare_renewals())) {
     // What the clock loses to each such save would add up over a TTL.
     if (reads_.idle() && clock_.awaits_save(now))
       ticks_often_until_ = now + kNoIdleTicksAfterLateSave;
     clock_.note_save(now);
   }
+  clocked_ = std::max(clocked_, renewed());
   answers_.observe(relay_.stamped(), answered(), now);
 }
 
@@ -136,6 +141,9 @@ void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches)
   lost_.postpone_until_saved(now - loss_interval_ / 2, relay_.answered());
   lost_.forget_if_none_since(now - loss_interval_, relay_.answered());
   note_answers(now);
+  // Replicas that have fallen silent are not waiting for their disks.
+  const bool awaits_disks = relay_.saves_slowly(now) && relay_.group().is_majority(reaches);
+  clock_.expect_saves_in(awaits_disks ? relay_.time_to_sync() : 0ns, now);
   const auto next_round_at = [&] {
     if (!queue_.empty()) return std::max(stamped_at_ + linger(), backpressure_.next_stamp_at());
     const Instant tick_at = stamped_at_ + tick_interval();
@@ -200,7 +208,7 @@ void Stamper::stamp(Instant now, Events& events, const ReplicaSet& reaches) {
   Bytes& batch = recent_.emplace_back(queue_.empty() ? Bytes() : std::move(spare_batch_));
   batch.clear();
   wire::put(batch, header);
-  const RequestCounts requests = queue_.pop(batch);
+  const RequestCounts requests = queue_.pop(batch, room_.at(now));
   if (date_ != stamped_date_ && reads_.offered() && batch.size() + kMaxBatchDate <= kMaxBatch) {
     wire::put(batch, stamped_date_ = date_);
   }

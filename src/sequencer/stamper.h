@@ -4,6 +4,7 @@
 
 #include "nopaxos/answer_timer.h"
 #include "sequencer/backpressure.h"
+#include "sequencer/batch_room.h"
 #include "sequencer/lease_time/lost_calls.h"
 #include "sequencer/lease_time/service_clock.h"
 #include "sequencer/lost_batches.h"
@@ -29,7 +30,7 @@ class Stamper {
 
   void size_window(bool may_widen, Instant now) { window_.advance(may_widen, now); }
   void set_clock_slowdown(std::uint32_t factor, Instant now) { clock_.set_slowdown(factor, now); }
-  void set_calls_are_lost(bool at_a_frontend) { lost_calls_.note_report(at_a_frontend); }
+  void set_lost_calls(LostCalls::Report report) { lost_calls_.note_report(report); }
   void set_date(WallTime date) { date_ = date; }
   void set_frontends_round_trip(Duration longest) { frontends_round_trip_ = longest; }
   // For a session that follows no stall. Its clock starts without the usual margin.
@@ -54,7 +55,11 @@ class Stamper {
   [[nodiscard]] Duration heartbeat_interval() const;
   [[nodiscard]] const Bytes* find_recent(Slot slot) const;
   [[nodiscard]] Duration time_for_backlog() const;
-  [[nodiscard]] bool has_served() const { return after_backlog_ && answered() >= *after_backlog_; }
+  // Every renewal up to here is answered.
+  [[nodiscard]] Slot renewed() const {
+    return lost_calls_.spare_renewals() ? relay_.answered() : answered();
+  }
+  [[nodiscard]] bool has_served() const { return after_backlog_ && renewed() >= *after_backlog_; }
   [[nodiscard]] bool may_tick_rarely() const;
   [[nodiscard]] Duration tick_interval() const;
   void note_answers(Instant now);
@@ -75,9 +80,11 @@ class Stamper {
   ReadPath reads_;
   Window window_{settings_, began_at_};
   Slot counted_ = relay_.answered();  // The window knows of the answers up to here.
+  Slot clocked_ = counted_;           // The clock knows of the renewals up to here.
   Backpressure backpressure_{settings_};
   std::deque<Bytes> recent_;  // The batches up to the last one stamped.
   Bytes spare_batch_;         // Kept for its capacity.
+  BatchRoom room_;
   LostBatches lost_;
   LostCalls lost_calls_{settings_.frontend_timeout(), began_at_};
   AnswerTimer answers_;

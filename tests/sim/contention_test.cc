@@ -374,18 +374,7 @@ TEST(SlowDisks, DelayAHandoverOnlyByAFewCallsWhileEveryHolderIsServed) {
   const Holders holders(cluster, 60);
   slow_all_disks(cluster, 150ms);
   cluster.run_for(2s);
-  const bool on_time = Handover(cluster).is_done_within(1s);
-  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
-  KNOWN_ISSUE(on_time);
-}
-
-// The clock runs for 95 ms after each save, so a TTL of 3 s takes 4.7 s. Two calls follow.
-TEST(SlowDisks, DelayAHandoverOnlyByTheWaitsForSaves) {
-  Cluster cluster;
-  const Holders holders(cluster, 60);
-  slow_all_disks(cluster, 150ms);
-  cluster.run_for(2s);
-  EXPECT_TRUE(Handover(cluster).is_done_within(2500ms));
+  EXPECT_TRUE(Handover(cluster).is_done_within(1s));
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
@@ -436,7 +425,7 @@ TEST(BlinkingLink, DelaysAHandoverOnlyByItsOutages) {
   const bool on_time = handover.is_done_within(3500ms);
   ASSERT_TRUE(handover.is_done_within(60s));
   ASSERT_LT(holders.worst_standing(), Standing::kLost);
-  KNOWN_ISSUE(on_time);
+  EXPECT_TRUE(on_time);
 }
 
 }  // namespace

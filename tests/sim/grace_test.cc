@@ -1,6 +1,5 @@
-// D50: a key's grace runs on elapsed time, whatever lease time does.
+// D50: a key's grace runs while the old key can be used, whatever lease time does.
 #include "sim/holders.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -29,12 +28,12 @@ struct Grace : testing::Test {
   ClientHost& admin = cluster.add_client({.retry_for = 1h});
 };
 
-TEST_F(Grace, RunsOnInAnOutage) {
+TEST_F(Grace, StandsStillInAnOutage) {
   rotate();
   for (ReplicaHost& replica : cluster.replicas()) replica.pause();
   cluster.run_for(3s);
   for (ReplicaHost& replica : cluster.replicas()) replica.resume();
-  serve_for(1500ms);
+  serve_for(4500ms);
   EXPECT_TRUE(old_key_works());
   serve_for(1s);
   EXPECT_FALSE(old_key_works());
@@ -63,7 +62,7 @@ TEST_F(Grace, LosesNothingToAnOutageThatDelaysItsRotation) {
   ASSERT_TRUE(cluster.await(rotation)->as<leases::Principal>());
   ASSERT_TRUE(old_key_works());
   serve_for(4500ms);
-  KNOWN_ISSUE(old_key_works());
+  EXPECT_TRUE(old_key_works());
 }
 
 TEST_F(Grace, EndsOnTimeThoughEverySyncIsSlow) {

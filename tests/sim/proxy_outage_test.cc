@@ -280,7 +280,7 @@ TEST(ProxyOutage, AFirstWaiterThatStillSearchesAfterAnOutageKeepsItsTurn) {
   int lost = 0;
   for (std::uint64_t seed = 1; seed <= 6; ++seed) lost += turns_lost(seed, 120ms);
   ASSERT_EQ(turns_lost(5, 1500ms), 0);
-  KNOWN_ISSUE(lost == 0);
+  EXPECT_EQ(lost, 0);
 }
 
 TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsTurnHoldsInTime) {
@@ -327,6 +327,59 @@ TEST(ProxyOutage, ASearchAmongManyProxiesSendsEachSequencerLittle) {
   cluster.run_for(5s);
   EXPECT_GT(sent, 0);
   EXPECT_LE(sent, 10);
+}
+
+// Three proxies serve holders that cannot reach the sequencers.
+struct DrainedProxies : testing::Test {
+  DrainedProxies() {
+    firewall_the_sequencers(cluster);
+    holders.emplace(cluster, 30);
+  }
+  void stop(std::initializer_list<int> proxies) {
+    for (const int index : proxies) cluster.proxies()[index].drain();
+    cluster.run_for(1s);
+    for (const int index : proxies) cluster.proxies()[index].crash();
+  }
+  Standing worst_standing_after_an_outage() {
+    for (int i = 0; i < 10; ++i, cluster.run_for(1s)) visitor.read(leases::Get{"printer"});
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(3s);
+    return holders->worst_standing();
+  }
+
+  Cluster cluster{{.proxies = 3}};
+  ClientHost& visitor = cluster.add_client();
+  std::optional<Holders> holders;
+};
+
+TEST_F(DrainedProxies, DelayNoHandoverWhileOneStays) {
+  const Handover handover(cluster);
+  stop({0, 1});
+  EXPECT_TRUE(handover.is_done_within(100ms));
+  EXPECT_EQ(holders->worst_standing(), Standing::kHeld);
+}
+
+TEST_F(DrainedProxies, AreNotAwaitedAfterEachSequencerHasRestarted) {
+  stop({0, 1});
+  for (int i = 0; i < 2; ++i, cluster.run_for(1s)) {
+    SequencerHost& sequencer = cluster.sequencer();
+    sequencer.crash();
+    cluster.run_for(1s);
+    sequencer.start();
+  }
+  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+}
+
+TEST_F(DrainedProxies, AreAwaitedIfNoneStays) {
+  stop({0, 1, 2});
+  EXPECT_EQ(worst_standing_after_an_outage(), Standing::kLapsed);
+}
+
+TEST_F(DrainedProxies, TheOneThatStayedIsAwaitedIfItDies) {
+  stop({0, 1});
+  cluster.run_for(1s);
+  cluster.proxies()[2].crash();
+  EXPECT_EQ(worst_standing_after_an_outage(), Standing::kLapsed);
 }
 
 // The proxies are gone for good, and the sequencers serve every client.

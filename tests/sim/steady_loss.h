@@ -3,12 +3,22 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
-#include "protocol/batch.h"
+#include "leases/operations.h"
 #include "protocol/entry.h"
+#include "protocol/parse_batch.h"
 #include "sim/timeline.h"
 
 namespace tidelock::sim {
+
+inline bool is_renewal(const nopaxos::Request& request) {
+  const auto decoded = wire::decode<leases::Request>(request.body);
+  if (!decoded) return false;
+  const auto* write = std::get_if<leases::Write>(&*decoded);
+  return write != nullptr ? std::holds_alternative<leases::Renew>(write->operation)
+                          : std::holds_alternative<leases::KeepAlive>(*decoded);
+}
 
 // One loss is bad luck. An outage begins with a second, of a batch that was stamped after the first
 // was saved. It ends when a batch as large is saved, or when none is lost for `longest_gap`.
@@ -17,17 +27,24 @@ class SteadyLoss {
   explicit SteadyLoss(Duration longest_gap) : longest_gap_(longest_gap) {}
 
   // `saved` is where the saved log ended when the batch was stamped.
-  void note_lost(nopaxos::Slot slot, std::size_t bytes, TrueTime stamped_at, nopaxos::Slot saved) {
+  void note_lost(nopaxos::Slot slot, ByteView batch, TrueTime stamped_at, nopaxos::Slot saved) {
+    if (harms_no_holder(batch)) {
+      last_harmless_ = slot;
+      return;
+    }
     if (!run_ || stamped_at - run_->last_at > longest_gap_) run_ = Run{.first = slot};
     if (!run_->outage_from && saved >= run_->first) run_->outage_from = slot;
     run_->last_at = stamped_at;
-    least_bytes_ = std::min(least_bytes_, bytes);
+    least_bytes_ = std::min(least_bytes_, batch.size());
   }
   void note_saved(std::size_t bytes) {
-    if (bytes >= least_bytes_) end();
+    if (bytes < least_bytes_) return;
+    run_.reset();
+    least_bytes_ = nopaxos::kMaxRequestBody;
   }
   void end() { *this = SteadyLoss(longest_gap_); }
 
+  [[nodiscard]] nopaxos::Slot last_harmless() const { return last_harmless_; }
   // Whether `slot` is in an outage that still lasts at `time`.
   [[nodiscard]] bool covers(nopaxos::Slot slot, TrueTime time) const {
     return run_ && run_->outage_from && slot >= *run_->outage_from &&
@@ -41,7 +58,23 @@ class SteadyLoss {
     TrueTime last_at{};
   };
 
+  // A large request explains the loss, and no renewal has been lost with one before.
+  bool harms_no_holder(ByteView batch) {
+    bool has_large = false;
+    bool loses_again = false;
+    nopaxos::parse_batch(batch, [&](const nopaxos::Request& request) {
+      if (is_renewal(request)) {
+        loses_again |= !lost_renewals_.insert(wire::encode(request)).second;
+      } else {
+        has_large |= wire::encode(request).size() > 128;
+      }
+    });
+    return has_large && !loses_again;
+  }
+
   Duration longest_gap_;
+  nopaxos::Slot last_harmless_;
+  std::set<Bytes> lost_renewals_;
   std::optional<Run> run_;
   std::size_t least_bytes_ = nopaxos::kMaxRequestBody;
 };

@@ -22,7 +22,7 @@ TEST(WholeOutage, UsesUpNoGrace) {
     return cluster.await(runner.read(leases::Get{"printer"}))->as<leases::Lease>() != nullptr;
   };
   ASSERT_TRUE(old_key_works_after(0s));
-  KNOWN_ISSUE(old_key_works_after(4s));
+  EXPECT_TRUE(old_key_works_after(4s));
 }
 
 TEST(WholeOutage, TheMajorityThatStoppedFirstResumesAfterASlowShutdown) {
@@ -78,7 +78,59 @@ std::ptrdiff_t late_renewals_lost(std::size_t prompt) {
 
 TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughHalfOfTheProxiesStayDown) {
   ASSERT_EQ(late_renewals_lost(8), 0);
-  KNOWN_ISSUE(late_renewals_lost(4) == 0);
+  EXPECT_EQ(late_renewals_lost(4), 0);
+}
+
+// The holders are in the zone of one proxy of three, and each has a second of its leases left when
+// the servers fail. Their renewals then need over 2 s to pass that proxy, while the others are
+// idle.
+std::ptrdiff_t lost_behind_a_backlog(std::uint64_t seed, bool frontends_die_too) {
+  Cluster cluster({.seed = seed, .settings = {.flow = {.window = {16, 16}}}, .proxies = 3});
+  cluster.trap(with_clients() && !touching(cluster.proxies()[0]));
+  std::vector<ClientHost*> hosts;
+  while (hosts.size() < 200) {
+    hosts.push_back(&cluster.add_client({.retry_for = 1h}));
+    hosts.back()->acquire(fmt::format("host/{}", hosts.size()), {.ttl = 1h});
+  }
+  cluster.run_for(2s);
+  std::vector<std::pair<ClientHost*, CallPtr>> held;
+  for (std::size_t i = 0; i < 1200; ++i) {
+    ClientHost* host = hosts[i % hosts.size()];
+    const bool by_the_library = i % 10 == 0;
+    held.emplace_back(
+        host, host->acquire(fmt::format("job/{}", i), {.ttl = 3s, .auto_renew = by_the_library}));
+  }
+  cluster.run_for(2s);
+  std::vector<Server*> servers;
+  for (ReplicaHost& replica : cluster.replicas()) servers.push_back(&replica);
+  if (frontends_die_too) {
+    for (SequencerHost& sequencer : cluster.sequencers()) servers.push_back(&sequencer);
+    for (ProxyHost& proxy : cluster.proxies()) servers.push_back(&proxy);
+  }
+  for (Server* server : servers) server->crash();
+  std::vector<CallPtr> renewals;
+  for (std::size_t i = 0; i < held.size(); ++i) {
+    if (i % 10 != 0) renewals.push_back(held[i].first->renew(held[i].second->holding()));
+  }
+  cluster.run_for(3s);
+  for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(20ms);
+  for (Server* server : servers) server->start();
+  const auto by_hand = std::ranges::count_if(renewals, [&](const CallPtr& renewal) {
+    return cluster.await(renewal)->as<leases::Renewed>() == nullptr;
+  });
+  return std::max(by_hand, std::ranges::count_if(held, [](const auto& each) {
+                    return each.second->worst_standing == client::Standing::kLost;
+                  }));
+}
+
+TEST(WholeOutage, TwentyPowerCutsLoseNoLeaseBehindOneProxysBacklog) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(lost_behind_a_backlog(seed, /*frontends_die_too=*/true), 0) << seed;
+  }
+}
+
+TEST(WholeOutage, OfTheReplicasLosesNoLeaseBehindOneProxysBacklog) {
+  EXPECT_EQ(lost_behind_a_backlog(1, /*frontends_die_too=*/false), 0);
 }
 
 }  // namespace

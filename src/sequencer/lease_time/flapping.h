@@ -22,20 +22,30 @@ class Flapping {
     if (!linked) {
       outages_ = now - returned_at_ < kSettlesIn ? outages_ + 1 : 1;
       lost_at_ = now - noticed_after_;
+      longest_hold_ = kSettlesIn;
     } else {
       returned_at_ = now;
     }
+  }
+
+  // A client has reached a frontend since `time`. Frontends keep such calls through the outage, so
+  // they need only a moment to forward them.
+  void note_client_since(Instant time) {
+    if (!linked_ && time > lost_at_ + noticed_after_) longest_hold_ = kForwardsIn;
   }
 
   // From the second of two outages in quick succession, until the link has held for as long as it
   // was down, or for kSettlesIn. So this at most doubles what an outage costs a waiter.
   [[nodiscard]] bool goes_on(Instant now) const {
     return outages_ > 1 &&
-           (!linked_ || now - returned_at_ < std::min(returned_at_ - lost_at_, kSettlesIn));
+           (!linked_ || now - returned_at_ < std::min(returned_at_ - lost_at_, longest_hold_));
   }
 
  private:
+  static constexpr Duration kForwardsIn = 100ms;
+
   Duration noticed_after_;
+  Duration longest_hold_ = kSettlesIn;
   bool linked_ = false;
   Instant lost_at_;
   Instant returned_at_;

@@ -1,6 +1,7 @@
 #include "sequencer/lease_time/pace.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "sequencer/lease_time/service_clock.h"
@@ -31,13 +32,23 @@ void Pace::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Insta
   if (heartbeat.has_clients && heartbeat.in_service && hears_majority_ && !extension.stalled) {
     client_at_ = now;
   }
+  if (heartbeat.has_clients) flapping_.note_client_since(now - settings_.failure_timeout);
+  const bool may_have_holders = !is_new_cluster_ || remembers(frontend);
   Frontend& entry = frontends_[frontend];
-  set_loses_calls(entry, extension.loses_calls);
+  const SecondExtension second = second_extension_of(heartbeat);
+  using enum LostCalls::Report;
+  const auto loses = extension.loses_calls      ? kRenewals
+                     : second.loses_large_calls ? kLargeCalls
+                                                : kNothing;
+  if (std::exchange(entry.loses, loses) != loses) sum_up_lost_calls();
   if (entry.silent) {
     // One that is there when we start may have run for days.
     const bool was_there = now - started_at_ <= settings_.frontend_timeout();
     const Duration unspent = std::max(entry.needed_until, now) - now;
     entry.heard_since = now - (was_there ? kLongestOutage : unspent);
+    if (may_have_holders && (was_there || most_proxies_are_silent_)) {
+      note_return(heartbeat.in_service, now);
+    }
   }
   // A proxy that keeps crashing counts for no longer than it ran. Its clients came from elsewhere.
   if (heartbeat.in_service) {
@@ -47,6 +58,31 @@ void Pace::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Insta
   entry.heard_at = now;
   entry.silent = false;
   entry.serves = heartbeat.in_service && !heartbeat.urgent_late;
+  entry.late = heartbeat.in_service && heartbeat.urgent_late;
+  entry.leaving = second.leaving;
+}
+
+// While the frontends were gone, nothing kept the holders' calls, so those have yet to come. But a
+// frontend that returns in service shows that only this sequencer was away.
+void Pace::note_return(bool in_service, Instant now) {
+  if (in_service) {
+    note_heard_elsewhere(now);
+    recovery_.end();
+  } else if (heard_elsewhere_at_ < now - settings_.frontend_timeout()) {
+    recovery_.begin(/*clients_search=*/true);
+  }
+}
+
+void Pace::note_new_cluster() {
+  is_new_cluster_ = true;
+  recovery_.end();
+}
+
+void Pace::observe_replicas(bool linked, Instant now) {
+  flapping_.observe(linked, now);
+  if (linked && std::exchange(linked_at_, now) < now - settings_.timing().outage) {
+    recovery_.begin(/*clients_search=*/false);
+  }
 }
 
 // The stamping sequencer's wait goes on while ours stands still, as when we are paused.
@@ -60,30 +96,65 @@ void Pace::end_wait_by(Instant end, bool is_fresh) {
   }
 }
 
-void Pace::set_loses_calls(Frontend& entry, bool loses) {
-  if (std::exchange(entry.loses_calls, loses) == loses) return;
-  loses ? ++losing_frontends_ : --losing_frontends_;
+void Pace::sum_up_lost_calls() {
+  lost_calls_ = LostCalls::Report::kNothing;
+  for (const auto& [frontend, entry] : frontends_) lost_calls_ = std::max(lost_calls_, entry.loses);
 }
 
 void Pace::forget(FrontendId frontend) {
-  if (auto gone = frontends_.extract(frontend)) set_loses_calls(gone.mapped(), false);
+  frontends_.erase(frontend);
+  sum_up_lost_calls();
 }
 
 void Pace::update(bool sequencers_frontends_fail, Instant now) {
+  bool any_serves = false;
+  bool any_late = false;
   for (auto& [frontend, entry] : frontends_) {
     entry.silent = now - entry.heard_at > settings_.frontend_timeout();
-    if (entry.silent) set_loses_calls(entry, false);
+    if (entry.silent) entry.loses = LostCalls::Report::kNothing;
+    any_serves |= !entry.silent && entry.serves;
+    any_late |= !entry.silent && entry.late;
   }
+  sum_up_lost_calls();
   start(now);
+  // A pause of this process serves nobody.
+  const Duration elapsed = std::min(now - std::min(updated_at_, now), settings_.failure_timeout);
+  judge_goodbyes();
   judge_proxies(now);
   absl::erase_if(frontends_, [&](const auto& each) {
     return each.second.silent && now >= std::max(each.second.needed_until, awaited_until_);
   });
   renewals_unserved_ = failing_since_ != kNever || sequencers_frontends_fail;
+  if (recovery_.goes_on() && hears_majority_ && (any_serves || any_late)) {
+    recovery_.advance(elapsed, any_late || renewals_unserved_,
+                      Recovery::search_past(dead_addresses()));
+  }
+}
+
+// Where there are proxies, clients need not be able to reach the sequencers.
+std::size_t Pace::dead_addresses() const {
+  std::set<Node> live;
+  for (const auto& [frontend, entry] : frontends_) {
+    const bool counts = settings_.proxies == 0 || frontend.node().role == Role::kProxy;
+    if (counts && !entry.silent && (entry.serves || entry.late)) live.insert(frontend.node());
+  }
+  const std::size_t all =
+      settings_.proxies + std::ranges::count(settings_.listed_sequencers(), true);
+  return all - std::min(all, live.size());
+}
+
+// A proxy that stops cleanly is not awaited, as long as its clients have another to go to.
+void Pace::judge_goodbyes() {
+  const bool one_stays = std::ranges::any_of(frontends_, [](const auto& each) {
+    return each.first.node().role == Role::kProxy && !each.second.silent && !each.second.leaving;
+  });
+  for (auto& [frontend, entry] : frontends_) {
+    entry.left = one_stays && (entry.silent ? entry.left : entry.leaving);
+  }
 }
 
 std::uint32_t Pace::slowdown(Instant now) const {
-  if (deserted()) return ServiceClock::kStopped;
+  if (deserted() || recovery_.goes_on()) return ServiceClock::kStopped;
   return is_slow(now) ? settings_.flow.lease_time_slowdown : 1;
 }
 
@@ -108,8 +179,10 @@ void Pace::judge_proxies(Instant now) {
   std::size_t heard = 0;
   std::size_t needed = 0;
   std::size_t failing = 0;
+  std::size_t silent = 0;
   Instant latest = now;
-  const auto count = [&](bool fails, Instant until) {
+  const auto count = [&](bool is_silent, bool fails, Instant until) {
+    silent += now < until && is_silent ? 1 : 0;
     needed += now < until ? 1 : 0;
     failing += now < until && fails ? 1 : 0;
     if (fails) latest = std::max(latest, until);
@@ -118,15 +191,18 @@ void Pace::judge_proxies(Instant now) {
     if (frontend.node().role != Role::kProxy) continue;
     ++heard;
     prolong(entry.needed_until);
+    if (entry.left) continue;
     // Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
     const bool overdue = now - entry.heard_at > 7 * settings_.heartbeat_interval;
-    count(entry.silent || !entry.serves || overdue, std::max(entry.needed_until, awaited_until_));
+    count(entry.silent, entry.silent || !entry.serves || overdue,
+          std::max(entry.needed_until, awaited_until_));
   }
   // After a power cut the proxies may start last, and one by one.
   for (std::size_t unheard = heard; unheard < settings_.proxies; ++unheard) {
-    count(true, awaited_until_);
+    count(true, true, awaited_until_);
   }
   failing_since_ = 2 * failing > needed ? std::min(failing_since_, now) : kNever;
+  most_proxies_are_silent_ = 2 * silent > needed;
   awaits_proxies_for_.reset();
   // A minority that died long ago must not cut short a successor's wait for the others.
   if (2 * (needed - failing) < std::max<std::size_t>(needed, settings_.proxies)) {

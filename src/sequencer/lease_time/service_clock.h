@@ -22,16 +22,28 @@ class ServiceClock {
  public:
   // Several ticks, so that a late save does not stop the clock.
   static constexpr Duration kRunsAfterSave = 95ms;
-  static constexpr std::uint32_t kStopped = ~0U;  // A slowdown that leaves nothing of a turn.
+  static constexpr Duration kSlowestSave = 300ms;  // Slower disks make renewals late.
+  static constexpr std::uint32_t kStopped = ~0U;   // A slowdown that leaves nothing of a turn.
 
   ServiceClock(Duration least_pause, Instant now)
-      : least_pause_(least_pause), began_at_(now), since_(now), runs_until_(now) {}
+      : least_pause_(least_pause), since_(now), runs_until_(now), answers_until_(now) {}
 
   [[nodiscard]] Duration read(Instant now) const { return reading_ + served(now) / slowdown_; }
   [[nodiscard]] bool awaits_save(Instant now) const { return now > runs_until_; }
   void note_save(Instant now) {
     restart(now);
     runs_until_ = now + kRunsAfterSave;
+    note_answer(now);
+  }
+  // Some slot is answered, though perhaps renewals are not.
+  void note_answer(Instant now) {
+    restart(now);
+    answers_until_ = now + kRunsAfterSave;
+  }
+  // How long the next save should take. A slow disk is no outage until its save is overdue.
+  void expect_saves_in(Duration time, Instant now) {
+    restart(now);
+    patience_ = std::max(time - kRunsAfterSave, 0ns);
   }
   // Call it at every turn. 1 is full speed.
   void set_slowdown(std::uint32_t slowdown, Instant now) {
@@ -40,11 +52,12 @@ class ServiceClock {
   }
   [[nodiscard]] std::uint32_t slowdown() const { return slowdown_; }
 
-  // For the next batch: the elapsed time that neither this clock nor an earlier batch has counted.
-  // Small amounts wait, since each makes work for the state machine.
+  // For the next batch: the time in which keys could be used, and that neither this clock nor an
+  // earlier batch has counted. Small amounts wait, since each makes work for the state machine.
   [[nodiscard]] std::chrono::milliseconds take_withheld(Instant now) {
     const Duration reading = read(now);
-    const auto owed = floor<std::chrono::milliseconds>(now - began_at_ - reading - taken_);
+    const auto owed =
+        floor<std::chrono::milliseconds>(answering_ + answering(now) - reading - taken_);
     if (owed < 10ms) return {};
     const auto taken = std::min(owed, most_withheld_beside(reading));
     taken_ += taken;
@@ -54,19 +67,26 @@ class ServiceClock {
  private:
   [[nodiscard]] Duration served(Instant now) const {
     if (now - since_ > least_pause_) return {};
-    return std::max(std::min(now, runs_until_) - since_, 0ns);
+    const Instant until = runs_until_ + std::min(patience_, kSlowestSave - kRunsAfterSave);
+    return std::max(std::min(now, until) - since_, 0ns);
+  }
+  [[nodiscard]] Duration answering(Instant now) const {
+    return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);
   }
   void restart(Instant now) {
     reading_ += served(now) / slowdown_;
+    answering_ += answering(now);
     since_ = std::max(since_, now);
   }
 
   Duration least_pause_;
-  Instant began_at_;
-  Duration reading_{};  // At `since_`.
+  Duration reading_{};    // At `since_`.
+  Duration answering_{};  // Likewise: for how long slots have been answered.
   Duration taken_{};
+  Duration patience_{};
   Instant since_;
   Instant runs_until_;
+  Instant answers_until_;
   std::uint32_t slowdown_ = 1;
 };
 

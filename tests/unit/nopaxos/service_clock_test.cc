@@ -50,15 +50,28 @@ TEST_F(LeaseTime, ASlowdownAppliesOnlyFromItsStartToItsEnd) {
   EXPECT_EQ(serve_for(1s), 1s);
 }
 
-TEST_F(LeaseTime, WithholdsAllElapsedTimeThatItDidNotCount) {
+TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {
   clock.set_slowdown(4, now);
   EXPECT_EQ(serve_for(1s), 250ms);
   clock.set_slowdown(1, now);
   EXPECT_EQ(clock.take_withheld(now), 750ms);
-  clock.note_save(now += 1min);
+  for (int i = 0; i < 3000; ++i) clock.note_answer(now += 20ms);
   Duration withheld{};
   for (int i = 0; i < 100; ++i) withheld += clock.take_withheld(now);
   EXPECT_EQ(clock.read(now) - 250ms + withheld, 1min);
+}
+
+TEST_F(LeaseTime, WithholdsNothingForAnOutage) {
+  clock.note_save(now += 1min);
+  EXPECT_EQ(clock.take_withheld(now), 0ms);
+}
+
+TEST_F(LeaseTime, RunsUntilASlowSaveIsOverdueButNotForEver) {
+  clock.expect_saves_in(150ms, now);
+  clock.note_save(now += 1min);
+  EXPECT_EQ(clock.read(now), 150ms);
+  clock.expect_saves_in(5s, now);
+  EXPECT_EQ(clock.read(now + 1min), 150ms + ServiceClock::kSlowestSave);
 }
 
 TEST_F(LeaseTime, ATickWithTheMostWithheldIsStillATick) {

@@ -57,6 +57,16 @@ std::uint64_t read_lines(const Path& file, absl::FunctionRef<void(const std::str
   return torn;
 }
 
+void sync_inherited(const Path& file) {
+  const std::string action = "sync " + file.string();
+  const int opened = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (opened < 0 && errno == ENOENT) return;  // An operator has just moved it.
+  const net::Descriptor descriptor(opened, action);
+  net::require(::fdatasync(opened), action);
+  // After a failed sync, the cache may hold pages that the disk does not.
+  ::posix_fadvise(opened, 0, 0, POSIX_FADV_DONTNEED);
+}
+
 FileWriter::FileWriter(Path directory) : directory_(std::move(directory)) {
   std::error_code error;
   create_directories(directory_, error);

@@ -22,6 +22,9 @@ using Path = std::filesystem::path;
 // part. A file that has just been deleted has no lines.
 std::uint64_t read_lines(const Path& file, absl::FunctionRef<void(const std::string&)> use);
 
+// Makes the disk and the kernel's cache agree on a file that an earlier process wrote.
+void sync_inherited(const Path& file);
+
 // The one writer of a directory.
 class FileWriter {
  public:

@@ -20,11 +20,13 @@ Recorder::Recorder(Source& source, const Path& directory, const std::string& pre
               directory.string(), progress_.prefix);
 }
 
-// Every file begins with a mark, so the last one is enough.
+// Every file begins with a mark, so the last one is enough. The next file goes on from its end, so
+// that must be on the disk first.
 void Recorder::resume() {
   for (auto numbers = file_numbers(files_.directory()); !has_begun_ && !numbers.empty();
        numbers.pop_back()) {
     const Path file = file_path(files_.directory(), numbers.back());
+    sync_inherited(file);
     std::string last_change;
     const std::uint64_t torn = read_lines(file, [&](const std::string& line) {
       if (line.starts_with(kMarkLine)) {
@@ -48,6 +50,7 @@ void Recorder::resume() {
     if (!has_begun_) remove(file, error);
     if (has_begun_ && torn > 0) resize_file(file, file_size(file) - torn, error);
     if (error) throw Error("cannot mend {}: {}", file.string(), error.message());
+    if (torn > 0) sync_inherited(file);
   }
 }
 

@@ -256,9 +256,11 @@ bool GangTable::restore(Position position, Gang gang) {
   using enum GangStage;
   const bool has_work = gang.stage == kJoining || gang.stage == kGranting ||
                         gang.stage == kEnding || !gang.causes.empty();
-  const auto is_sound = [](const GangCause& cause) { return cause.host.size() <= kMaxHost; };
+  const auto is_sound = [&](const GangCause& cause) {
+    return cause.host.size() <= kMaxHost && cause.done_at <= gang.visited + gang.size;
+  };
   if (find(gang.id) != nullptr || of_lease(gang.lease) != nullptr || has_work != (gang.turn != 0) ||
-      gang.turn >> 62 != 0 || gang.size > kMaxGang || gang.promised > gang.size ||
+      (gang.turn | gang.visited) >> 62 != 0 || gang.size > kMaxGang || gang.promised > gang.size ||
       gang.blocker.size() > kMaxName ||
       gang.causes.size() > (gang.is_pending() || gang.stage == kEnded ? 0 : kMostCauses) ||
       !std::ranges::all_of(gang.causes, is_sound)) {

@@ -6,24 +6,25 @@ namespace tidelock::leases {
 
 void Line::insert(const Claim& place) {
   const bool called = place.stage == Stage::kCalled;
-  (called ? called_ : waiting_).emplace(std::pair(place.active_until, rank(place)), &place);
-  if (place.in_gang() && !called) waiting_members_.emplace(place.token, &place);
+  (called ? called_ : waiting_).emplace(Key{place.active_until, rank(place), place.token}, &place);
+  if (place.active_until >= kMembersDeadline && !called)
+    waiting_members_.emplace(place.token, &place);
   if (place.reserved()) ++reserved_;
   if (called) limits_.insert(place.limit);
 }
 
 void Line::erase(const Claim& place) {
   const bool called = place.stage == Stage::kCalled;
-  (called ? called_ : waiting_).erase({place.active_until, rank(place)});
-  if (place.in_gang()) waiting_members_.erase(place.token);
+  (called ? called_ : waiting_).erase({place.active_until, rank(place), place.token});
+  if (place.active_until >= kMembersDeadline) waiting_members_.erase(place.token);
   if (place.reserved()) --reserved_;
   if (called) limits_.erase(place.limit);
 }
 
 const Claim* Line::first_active(LeaseTime now) const {
   auto first = run_after(now);
-  for (auto run = first; run != waiting_.end(); run = run_after(run->first.first)) {
-    if (run->first.second < first->first.second) first = run;
+  for (auto run = first; run != waiting_.end(); run = run_after(run->first.active_until)) {
+    if (run->first.rank < first->first.rank) first = run;
   }
   return first == waiting_.end() ? nullptr : first->second;
 }
@@ -32,7 +33,7 @@ bool Line::overrules(const Claim& called, LeaseTime now) const {
   if (cordon_ != nullptr) return true;
   if (called.in_gang()) {
     const auto rival = waiting_.lower_bound({kMembersDeadline, Token{}});
-    if (rival != waiting_.end() && rival->first.second < rank(called)) return true;
+    if (rival != waiting_.end() && rival->first.rank < rank(called)) return true;
   }
   if (reserved_ == 0 || called.reserved()) return false;
   const Claim* first = first_active(now);
@@ -40,8 +41,8 @@ bool Line::overrules(const Claim& called, LeaseTime now) const {
 }
 
 const Claim* Line::missed_turn(LeaseTime now) const {
-  return !called_.empty() && called_.begin()->first.first <= now ? called_.begin()->second
-                                                                 : nullptr;
+  return !called_.empty() && called_.begin()->first.active_until <= now ? called_.begin()->second
+                                                                        : nullptr;
 }
 
 const Claim* Line::longest_silent() const {
@@ -51,8 +52,8 @@ const Claim* Line::longest_silent() const {
 
 std::uint16_t Line::ahead_of(Token place, LeaseTime now, bool reserved) const {
   std::uint16_t count = 0;
-  for (auto run = run_after(now); run != waiting_.end(); run = run_after(run->first.first)) {
-    const auto end = waiting_.lower_bound({run->first.first, rank(place, reserved)});
+  for (auto run = run_after(now); run != waiting_.end(); run = run_after(run->first.active_until)) {
+    const auto end = waiting_.lower_bound({run->first.active_until, rank(place, reserved)});
     for (auto next = run; next != end; ++next) {
       if (++count == kMaxCountedAhead) return count;
     }
@@ -71,16 +72,15 @@ std::vector<const Claim*> Line::oldest_after(Token after, std::size_t most, Leas
   for (std::size_t left = most; left > 0 && member != waiting_members_.end(); --left)
     add(*member++);
   for (auto run = run_after(now - kSkippedPlaceLasts);
-       run != waiting_.end() && run->first.first < kMembersDeadline;) {
-    const LeaseTime time = run->first.first;
+       run != waiting_.end() && run->first.active_until < kMembersDeadline;) {
+    const LeaseTime time = run->first.active_until;
     const auto ordinary = waiting_.lower_bound({time, rank({}, false)});
     run = run_after(time);
     for (const bool reserved : {true, false}) {
-      auto next = waiting_.upper_bound({time, rank(after, reserved)});
+      auto next = waiting_.upper_bound({time, rank(after, reserved), after});
       const auto end = reserved ? ordinary : run;
       for (std::size_t left = most; left > 0 && next != end; --left, ++next) {
-        // A lone place's rank has its token, so its row need not be read.
-        found.emplace_back(Token{next->first.second.value & ~rank({}, false).value}, next->second);
+        found.emplace_back(next->first.place, next->second);
       }
     }
   }

@@ -56,7 +56,7 @@ class Line {
   [[nodiscard]] const Claim* first_active(LeaseTime now) const;  // Of those yet to be called.
   [[nodiscard]] const Claim* missed_turn(LeaseTime now) const;
   [[nodiscard]] const Claim* called_member() const {  // Of a gang. Its turn has no end.
-    const bool has = !called_.empty() && called_.rbegin()->first.first == kMembersDeadline;
+    const bool has = !called_.empty() && called_.rbegin()->first.active_until == kMembersDeadline;
     return has ? called_.rbegin()->second : nullptr;
   }
   [[nodiscard]] const Claim* longest_silent() const;  // The called ones come last.
@@ -72,7 +72,14 @@ class Line {
   void prefetch() const { prefetch_line(waiting_.empty() ? nullptr : &*waiting_.begin()); }
 
  private:
-  using Places = absl::btree_map<std::pair<LeaseTime, Token>, const Claim*>;  // By rank().
+  struct Key {
+    LeaseTime active_until;
+    Token rank;
+    Token place;  // It keeps keys apart even if a damaged snapshot gives two places one rank.
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+  using Places = absl::btree_map<Key, const Claim*>;
 
   static Token rank(Token place, bool reserved) {
     return {reserved ? place.value : place.value | std::uint64_t{1} << 63};

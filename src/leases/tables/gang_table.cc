@@ -169,7 +169,7 @@ std::uint64_t GangTable::next_turn(PrincipalId owner) const {
   if (version_ < nopaxos::kVersion3) return 1 + at_work_.rbegin()->second->turn;
   const auto beyond = turns_.upper_bound({owner, ~std::uint64_t{0}, ClientId{}});
   const bool has_turn = beyond != turns_.begin() && std::get<0>(*std::prev(beyond)) == owner;
-  return 1 + (has_turn ? std::get<1>(*std::prev(beyond)) : first_at_work()->turn);
+  return 1 + (has_turn ? std::get<1>(*std::prev(beyond)) : at_work_.begin()->second->turn);
 }
 
 void GangTable::begin_work(const Gang& gang, GangStage stage) {

@@ -14,6 +14,8 @@ const (
 	// Of a turn whose grant came late. A waiter that never hears in time must not keep the name.
 	maxTurnRenewals = 8
 
+	widestWait = 365 * 24 * time.Hour // No cluster allows a longer one.
+
 	firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond // Before asking again.
 	// A whole fleet may be waiting for a new cluster to begin granting.
 	longestPauseInQuarantine = time.Second
@@ -73,9 +75,9 @@ func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Le
 }
 
 func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
-	c, longest := w.client, longestPause
+	c, longest, longestWait := w.client, longestPause, widestWait
 	for pause := firstPause; ; pause = least(2*pause, longest) {
-		wait := c.session.config.MaxWait
+		wait := longestWait
 		if deadline, ok := ctx.Deadline(); ok {
 			wait = most(least(wait, time.Until(deadline)), time.Millisecond)
 		}
@@ -98,6 +100,10 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		}
 		if err == nil {
 			return leases[0], nil
+		}
+		if errors.Is(err, ErrInvalid) && wait > c.session.config.MaxWait {
+			longestWait = c.session.config.MaxWait // Cluster version 1 refuses a wait that later ones cut short.
+			continue
 		}
 		// It is in its own way, or missed its turn, or heard of its grant too late.
 		missed := errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate)
@@ -139,9 +145,14 @@ func (c *Client) TryAcquireAll(ctx context.Context, names []string, options Opti
 }
 
 // Redeem takes over a transferred lease, with a new token and the limit that it had.
+// After ErrUnknown, call it again on this Client with the same options, and it gives what it had won.
 func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*Lease, error) {
-	leases, _, err := c.ask(ctx, newWrite(redeem{ticket, randomOpaque(), options.terms().TTL, options.Value}), options)
-	return only(leases, effectOf(err).report(err))
+	t := newWrite(redeem{ticket, randomOpaque(), options.terms().TTL, options.Value})
+	leases, _, err := c.ask(ctx, t, options)
+	if _, isSpent := t.reply.result.(granted); isSpent {
+		err = c.reportSpent(t, err)
+	}
+	return only(leases, err)
 }
 
 type waiter struct {
@@ -212,9 +223,9 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 	until := believeUntil(firstSent, ttl)
 	// A late grant leaves too little time for its first renewal. A ticket or a turn in line is for one use,
 	// so a grant for one is renewed rather than given back, even if later renewals are left to the user.
-	_, spentTicket := t.op.(redeem)
-	_, spentHandle := t.op.(adopt)
-	forOneUse := spentTicket || spentHandle || (t.waits && ctx.Err() == nil)
+	_, spends := spentBy(t.op)
+	forOneUse := spends || (t.waits && ctx.Err() == nil)
+	var notRenewed error
 	now := Now()
 	if left := until.Sub(now); (!options.ManualRenewal && left < ttl*2/3) || (forOneUse && left <= 0) {
 		if t.waits {
@@ -222,14 +233,25 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 			if options.ManualRenewal {
 				inDoubt = 0
 			}
-			until = c.renewTurn(ctx, won[0], until, inDoubt)
+			until, notRenewed = c.renewTurn(ctx, won[0], until, inDoubt)
+		} else if spends {
+			var renewedUntil Instant
+			renewedUntil, notRenewed = c.Renew(ctx, won[0], 0)
+			until = most(until, renewedUntil)
 		} else {
 			until = most(until, c.renewAll(ctx, won))
 		}
 		now = Now()
 	}
 	if until <= now {
-		c.session.do(func() { c.session.giveBack(won) })
+		switch {
+		case !spends:
+			c.session.do(func() { c.session.giveBack(won) })
+		case isLoss(notRenewed):
+			return nil, nil, notRenewed
+		default:
+			c.session.leaveUnclaimed(t)
+		}
 		return nil, nil, &Error{Code: ErrTooLate, Message: "the grant took longer than its TTL to arrive; try a longer TTL"}
 	}
 	leases := make([]*Lease, len(won))
@@ -239,9 +261,9 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 	return leases, nil, nil
 }
 
-// renewTurn gives the new end of belief. Another outage may meet the renewal, so it is resolved while
-// the wait lasts, and repeated if it leaves too little time.
-func (c *Client) renewTurn(ctx context.Context, lease Handle, until Instant, tooLittle time.Duration) Instant {
+// renewTurn gives the new end of belief, and any refusal. Another outage may meet the renewal, so it is
+// resolved while the wait lasts, and repeated if it leaves too little time.
+func (c *Client) renewTurn(ctx context.Context, lease Handle, until Instant, tooLittle time.Duration) (Instant, error) {
 	for tries := 0; tries < maxTurnRenewals && ctx.Err() == nil && c.open.Err() == nil; tries++ {
 		t := newUrgentWrite(renew{Lease: lease})
 		t.waits = true
@@ -251,10 +273,10 @@ func (c *Client) renewTurn(ctx context.Context, lease Handle, until Instant, too
 			until = most(until, believeUntil(firstSent, done.TTL))
 		}
 		if until.Sub(Now()) > tooLittle || (err != nil && !isSilence(err)) {
-			break
+			return until, err
 		}
 	}
-	return until
+	return until, nil
 }
 
 // renewAll says until when all the leases are safe, or gives longAgo if a renewal failed.

@@ -2,7 +2,6 @@ package tidelock
 
 import (
 	"context"
-	"errors"
 	"strings"
 )
 
@@ -51,33 +50,41 @@ func (c *Client) HandOff(ctx context.Context, lease Handle) error {
 // stops working, so save the new one. After a HandOff this is quick, and keeps the token. Otherwise that
 // process may still believe, so Adopt waits for its deadline, through outages too, and gives a new token.
 // The lease keeps its TTL, limit and value, so only ManualRenewal and IfHeld count among the options.
+// After ErrUnknown, call it again on this Client within the TTL, and it goes on from where it was.
 func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) (*Lease, error) {
 	if !hasSafeClock {
 		return nil, errNoSafeClock()
 	}
-	for op := (adopt{saved.handle, randomOpaque()}); ; {
+	lease, spent, err := c.adopt(ctx, adopt{saved.handle, randomOpaque()}, options)
+	return lease, c.reportSpent(spent, err)
+}
+
+// adopt also gives the write that has spent the saved handle, if one has.
+func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease, spent *task, _ error) {
+	for {
 		t, pause := newWrite(op).on(options.IfHeld), pollInterval
-		// Even the first step may spend the handle, so it is resolved through any outage.
-		hasTicket := op.Handle != saved.handle
-		t.waits = true
+		t.waits = true // Even the first step may spend the handle, so it is resolved through any outage.
 		r, firstSent, err := c.session.run(ctx, t)
+		if spent == nil && err == nil && len(handlesWon(t.op, r)) > 0 {
+			spent = t
+		}
 		pending, isPending := r.(adoptionPending)
 		switch {
 		case err == nil && !isPending:
 			leases, _, err := c.take(ctx, t, r, firstSent, options)
-			if err != nil && (hasTicket || errors.Is(err, ErrTooLate)) {
-				err = halfDone(err)
-			}
-			return only(leases, err)
+			lease, err := only(leases, err)
+			return lease, spent, err
 		case err == nil:
+			op.Secret = t.op.(adopt).Secret
 			op.Handle, pause = Handle{pending.Ticket, op.Secret}, least(pending.Remaining, pending.TTL/3)
-		case !hasTicket:
-			return nil, err
-		case !isSilence(err):
-			return nil, halfDone(err)
+			if t.resumed {
+				continue // The ticket has had no poll since.
+			}
+		case spent == nil || !isSilence(err):
+			return nil, spent, err
 		}
 		if !nap(pause, c.open.Done(), ctx.Done()) || c.open.Err() != nil {
-			return nil, halfDone(waitIsOver(ctx))
+			return nil, spent, waitIsOver(ctx)
 		}
 	}
 }

@@ -30,6 +30,7 @@ type Client struct {
 	sentry  sentry
 	rivals  rivals
 	lanes   lanes
+	gangs   gangCalls
 
 	pagePieces atomic.Int32 // For the pages of a list after its first.
 }
@@ -114,10 +115,11 @@ func (c *Client) Release(ctx context.Context, handle Handle) error {
 
 // Transfer gives up a detached lease for a ticket.
 func (c *Client) Transfer(ctx context.Context, lease Handle) (Handle, error) {
-	op := transfer{lease, randomOpaque()}
-	done, err := expect[transferred](c.session.write(ctx, op))
+	t := newWrite(transfer{lease, randomOpaque()})
+	r, _, err := c.session.run(ctx, t)
+	done, err := expect[transferred](r, err)
 	if err != nil {
 		return Handle{}, err
 	}
-	return Handle{done.Ticket, op.TicketSecret}, nil
+	return Handle{done.Ticket, t.op.(transfer).TicketSecret}, nil
 }

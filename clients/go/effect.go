@@ -12,7 +12,7 @@ const (
 	effectDone
 )
 
-// effectOf gives the effect of a preempt, an adopt or a redeem that ended with err.
+// effectOf gives the effect of a preempt that ended with err.
 func effectOf(err error) effect {
 	switch {
 	case err == nil || errors.Is(err, ErrTooLate):
@@ -30,3 +30,18 @@ func (e effect) report(err error) error {
 	}
 	return halfDone(err)
 }
+
+// reportSpent gives the error with which an adoption or a redemption ends. spent is the write that has
+// spent its handle or its ticket, or nil. A retry that finds nothing left has had no effect of its own.
+func (c *Client) reportSpent(spent *task, err error) error {
+	isLost := isLoss(err)
+	if err == nil || spent == nil || (isLost && spent.resumed) {
+		return err
+	}
+	if !isLost && !errors.Is(err, ErrStaleGrant) {
+		c.session.leaveUnclaimed(spent)
+	}
+	return halfDone(err)
+}
+
+func isLoss(err error) bool { return errors.Is(err, ErrGone) || errors.Is(err, ErrRevoked) }

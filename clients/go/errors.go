@@ -30,7 +30,8 @@ const (
 	// So the cluster has lost saved writes, and somebody else may hold the name. It is being released.
 	ErrStaleGrant Code = "stale_grant"
 	// ErrUnknown means that the call may have taken effect, or may yet. Until the client is closed
-	// it goes on asking, and gives back any lease or ticket that turns out to have been granted.
+	// it goes on asking, and gives back any lease that turns out to have been granted. After Adopt,
+	// Redeem or Transfer, make the same call again, and it gets what this one won.
 	ErrUnknown Code = "unknown"
 )
 

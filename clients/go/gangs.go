@@ -69,7 +69,6 @@ const (
 
 	gangRequestsAtOnce = 32
 	gangRetryPause     = 10 * time.Millisecond
-	longestGangWait    = 365 * 24 * time.Hour
 )
 
 // AcquireGang adds up to 16,384 names to this exclusive lease, all or none, each with a token of its own.
@@ -86,7 +85,7 @@ func (l *Lease) TryAcquireGang(ctx context.Context, names []string) (Gang, error
 
 // AcquireGang is Lease.AcquireGang under the condition, which must still be met at the grant.
 func (c Conditional) AcquireGang(ctx context.Context, lease Handle, names []string) (Gang, error) {
-	return (&gangCall{Conditional: c, lease: lease, wait: longestGangWait}).acquire(ctx, names)
+	return (&gangCall{Conditional: c, lease: lease, wait: widestWait}).acquire(ctx, names)
 }
 
 // TryAcquireGang is Lease.TryAcquireGang under the condition.
@@ -100,8 +99,8 @@ type gangCall struct {
 	wait         time.Duration
 	digest       opaque
 	parts        []gangAdd
-	hasBegun     bool
-	isInLine     bool // The service's last word was that the gang waits, or that its wait has ended.
+	hasBegun     bool // The service has, or may have, a gang of this call's.
+	isBlocked    bool // The service's last word was that some member is taken.
 	mayBeGranted bool
 }
 
@@ -109,10 +108,12 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 	if g.digest, g.parts, err = planGang(names); err != nil {
 		return Gang{}, err
 	}
-	state, err := g.attempt(ctx, len(names))
-	for g.wait > 0 && (state.Stage == gangEnded || errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown)) &&
-		g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
-		state, err = g.attempt(ctx, len(names))
+	self := g.client.gangs.enter(ctx, g.lease.Token, g.digest)
+	defer self.leave()
+	state, err := g.attempt(ctx, self, len(names))
+	// A call that may not wait begins only once more, so that it ends however often it is paused.
+	for lapses := 0; g.mayTryAgain(err, lapses) && g.client.rest(ctx, most(state.Pause, gangRetryPause)); lapses++ {
+		state, err = g.attempt(ctx, self, len(names))
 	}
 	if err == nil {
 		gang, err = g.client.Gang(ctx, state.Name)
@@ -121,22 +122,38 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 		err = causeLost
 	}
 	if err != nil {
-		return Gang{}, g.giveUp(ctx, err.(*Error))
+		return Gang{}, g.giveUp(ctx, self, err.(*Error))
 	}
 	return gang, nil
 }
 
+// A call that may wait is told ErrBusy only if it took over the gang of one that might not.
+func (g *gangCall) mayTryAgain(err error, lapses int) bool {
+	if g.wait == 0 {
+		return err == errGangLapsed && lapses == 0
+	}
+	return isSilence(err) || errors.Is(err, ErrBusy)
+}
+
+// A lapse says nothing of the gang's names.
+var errGangLapsed error = &Error{Code: ErrNotExecuted, Message: "the gang lost its places"}
+
 // attempt returns no error only once the gang is held.
-func (g *gangCall) attempt(ctx context.Context, size int) (gangState, error) {
+func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (state gangState, err error) {
 	waitIsOver := func() error { return &Error{Code: ErrNotExecuted, cause: ctx.Err(), Message: "the wait was over"} }
-	begin := gangBegin{uint32(size), g.wait}
-	state, err := g.send(ctx, begin, g.condition)
-	for ; err == nil && state.Stage >= gangEnding; state, err = g.send(ctx, begin, g.condition) {
-		if !g.client.rest(ctx, state.Pause) {
+	for state.Stage = gangEnding; ; {
+		if !self.mustWait() {
+			state, err = g.send(ctx, gangBegin{uint32(size), g.wait}, g.condition)
+		}
+		if err != nil || state.Stage < gangEnding {
+			break
+		}
+		if !g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
 			return state, waitIsOver()
 		}
 	}
-	if g.hasBegun = g.hasBegun || err == nil; err == nil && state.Stage == gangFilling {
+	g.hasBegun = g.hasBegun || err == nil || errors.Is(err, ErrUnknown)
+	if err == nil && state.Stage == gangFilling {
 		err = inParallel(len(g.parts), func(i int) error {
 			_, err := g.send(ctx, g.parts[i], Condition{})
 			return err
@@ -145,7 +162,7 @@ func (g *gangCall) attempt(ctx context.Context, size int) (gangState, error) {
 	for err == nil {
 		state, err = g.send(ctx, gangConfirm{}, g.condition)
 		if err == nil {
-			g.isInLine = state.Stage == gangWaiting || state.Stage >= gangEnding
+			g.isBlocked = state.Stage == gangWaiting
 		}
 		if state.Stage == gangGranting || state.Stage == gangHeld {
 			g.condition, g.mayBeGranted = Condition{}, true
@@ -153,7 +170,13 @@ func (g *gangCall) attempt(ctx context.Context, size int) (gangState, error) {
 		if g.mayBeGranted = g.mayBeGranted || errors.Is(err, ErrUnknown); err != nil || state.Stage == gangHeld {
 			break
 		}
-		if state.Stage == gangEnded || !g.client.rest(ctx, state.Pause) {
+		if state.Stage == gangEnded || state.Stage == gangFilling { // Another call may have begun it anew.
+			return state, errGangLapsed
+		}
+		if !g.client.rest(ctx, state.Pause) {
+			return state, waitIsOver()
+		}
+		if g.isBlocked && g.wait == 0 { // It took over the gang of a call that might wait.
 			return state, waitIsOver()
 		}
 	}
@@ -165,22 +188,21 @@ func (g *gangCall) send(ctx context.Context, action gangAction, condition Condit
 }
 
 // giveUp leaves the lines. The answer to that tells whether the gang was granted after all.
-func (g *gangCall) giveUp(ctx context.Context, failure *Error) error {
-	if g.hasBegun && failure.Busy == nil && failure.Code != ErrGone {
+func (g *gangCall) giveUp(ctx context.Context, self *gangCaller, failure *Error) error {
+	if wasLast := self.giveUp(); wasLast && g.hasBegun && failure.Busy == nil && failure.Code != ErrGone {
 		briefly, cancel := context.WithTimeout(context.Background(), closingTime)
 		defer cancel()
 		if state, err := g.send(briefly, gangCancel{}, Condition{}); err == nil {
 			g.mayBeGranted = state.Stage < gangEnding
 		}
 	}
-	isSilence := failure.Code == ErrUnknown || failure.Code == ErrNotExecuted
 	switch {
 	case g.mayBeGranted: // A lease that is gone may have passed on, with its gang.
-		return &Error{Code: ErrUnknown, cause: failure.cause, Message: "the lease may have its gang: " + failure.Message}
-	case isSilence && g.isInLine:
+		return &Error{Code: ErrUnknown, cause: ctx.Err(), Message: "the lease may have its gang: " + failure.Message}
+	case isSilence(failure) && g.isBlocked:
 		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "some of the gang's names were still busy when the wait was over"}
-	case isSilence:
-		return &Error{Code: ErrNotExecuted, cause: failure.cause, Message: "the gang was not granted: no answer came in time"}
+	case isSilence(failure):
+		return &Error{Code: ErrNotExecuted, cause: ctx.Err(), Message: "the gang was not granted: no answer came in time"}
 	}
 	return failure
 }

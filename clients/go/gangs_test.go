@@ -40,3 +40,35 @@ func TestAGangIsGrantedAndPassedOnAsOne(t *testing.T) {
 	failsAs(t, <-granted, nil)
 	failsAs(t, rival.Release(ctx), nil)
 }
+
+func TestAGangOfUnusedNamesIsNeverBusy(t *testing.T) {
+	client := connect(t, patient(t))
+	for timeout := 100 * time.Microsecond; timeout < 100*time.Millisecond; timeout += timeout / 4 {
+		names := make([]string, 1000)
+		for i := range names {
+			names[i] = fmt.Sprintf("%s/%d/%d", t.Name(), timeout, i)
+		}
+		job := must(client.Acquire(ctx, t.Name(), long))
+		briefly, cancel := context.WithTimeout(ctx, timeout)
+		_, err := job.AcquireGang(briefly, names)
+		if cancel(); err != nil && !isSilence(err) {
+			t.Fatal(err)
+		}
+		equal(t, len(must(job.TryAcquireGang(ctx, names)).Members), len(names))
+		failsAs(t, job.Release(ctx), nil)
+	}
+}
+
+func TestAGangThatMayNotWaitIsBusyThoughAnotherCallWaitsForIt(t *testing.T) {
+	client, names := connect(t, patient(t)), []string{t.Name()}
+	obstacle, job := must(client.Acquire(ctx, t.Name(), long)), must(client.Acquire(ctx, t.Name()+"-job", long))
+	granted := later(func() (Gang, error) { return job.AcquireGang(ctx, names) })
+	awaitCounts(t, client, 1, 1)
+	bounded, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	failsAs(t, errOf(job.TryAcquireGang(bounded, names)), ErrBusy)
+	failsAs(t, bounded.Err(), nil)
+	failsAs(t, obstacle.Release(ctx), nil)
+	failsAs(t, errOf(granted()), nil)
+	failsAs(t, job.Release(ctx), nil)
+}

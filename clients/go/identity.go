@@ -171,6 +171,7 @@ func (s *session) finishWrite(t *task, r result) {
 	_, barred := r.(notExecuted)
 	_, confirmed := t.op.(confirm)
 	_, stillQueued := r.(queued)
+	_, spends := spentBy(t.op)
 	switch {
 	case t.releases() && failedAs(r, failedUnknownClient):
 		s.releaseAgain(t, r)
@@ -178,6 +179,11 @@ func (s *session) finishWrite(t *task, r result) {
 		s.end(t, reply{result: failed{failedInvalid, needsFinalize}})
 	case barred:
 		s.end(t, reply{silence: ErrNotExecuted})
+	case t.replied && spends:
+		if t.won = r; len(handlesWon(t.op, r)) > 0 {
+			s.unclaimed.keep(t)
+		}
+		s.end(t, reply{})
 	case t.replied:
 		if !confirmed || !stillQueued { // Such a place is the waiter's to give up.
 			s.leaveLine(t.leaves, handlesWon(t.op, r))

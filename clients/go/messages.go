@@ -278,6 +278,8 @@ func handlesWon(op operation, r result) (won []Handle) {
 		won = []Handle{{r.Place, secret}}
 	case adopted:
 		won = []Handle{{r.Token, secret}}
+	case adoptionPending:
+		won = []Handle{{r.Ticket, secret}}
 	case transferred:
 		won = []Handle{{r.Ticket, secret}}
 	case grantedAll:

@@ -22,6 +22,8 @@ type session struct {
 	renewals   map[renew]*task // Those that wait in the window.
 	givingUp   map[Token]int   // The releases and transfers that may yet take effect.
 	leaving    map[string]int  // For each name, the tasks that are taking a place out of its line.
+	spending   map[Handle]int  // The adoptions, redemptions and transfers that may yet take effect.
+	unclaimed  unclaimed
 
 	registration *registration // Nil unless one has been sent, and has given no identity yet.
 	identity     *identity     // Nil while it has none.
@@ -34,6 +36,7 @@ type session struct {
 
 func newSession(c *connection) *session {
 	s := &session{connection: c, renewals: map[renew]*task{}, givingUp: map[Token]int{}, leaving: map[string]int{}}
+	s.spending = map[Handle]int{}
 	s.keepAlives = keepAlives{session: s, refusedAt: never}
 	s.window.flowsUntil, s.window.pausedUntil = longAgo, longAgo
 	s.mailboxes, c.dispatcher.onPulled = map[uint64]*mailbox{}, s.onPulled
@@ -93,6 +96,11 @@ func (s *session) count(t *task, change int) {
 	if token, ok := t.givesUp(); ok {
 		if s.givingUp[token] += change; s.givingUp[token] == 0 {
 			delete(s.givingUp, token)
+		}
+	}
+	if handle, ok := spentBy(t.op); ok {
+		if s.spending[handle] += change; s.spending[handle] == 0 {
+			delete(s.spending, handle)
 		}
 	}
 	s.countLeaving(t.leaves, change)
@@ -230,7 +238,11 @@ func (s *session) send(t *task) {
 		default:
 			s.notePace(t)
 			s.window.noteCapacity(s.now.Sub(t.leftAt), s.dispatcher.crowded, s.now, s.config.RetryFor)
-			s.finishWrite(t, r)
+			if failedAs(r, failedGone) {
+				s.onGone(t, r)
+			} else {
+				s.finishWrite(t, r)
+			}
 		}
 	})
 }
@@ -277,8 +289,12 @@ func (s *session) abandon(t *task) {
 		s.end(t, t.silent())
 		return
 	}
-	if op, ok := t.op.(acquire); ok {
-		t.leaves = op.Name
+	op := t.op
+	if preemption, ok := op.(preempt); ok {
+		op = preemption.Acquire
+	}
+	if joins, ok := op.(acquire); ok {
+		t.leaves = joins.Name
 		s.countLeaving(t.leaves, 1)
 	}
 	t.expiresAt, t.urgentAt = never, never

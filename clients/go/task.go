@@ -42,6 +42,9 @@ type task struct {
 	resolving    bool
 	tooNew       bool // The cluster's version has refused a copy of it.
 
+	won     result // Set once it is unclaimed.
+	resumed bool   // Its operation, and the result in its reply, are those of an unclaimed write.
+
 	leader    *task // The renewal whose request it shares.
 	followers []*task
 	rested    bool // A release has had to begin again.

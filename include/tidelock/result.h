@@ -26,11 +26,11 @@ struct Failure {
     kHistoryGone,  // The service no longer has the changes that a watch needs next.
     kNotExecuted,  // The service did not answer in time. Calling again is safe.
 
-    // The grant took longer than its TTL to arrive. The client is releasing it. After redeem(), the
-    // ticket is spent.
+    // The grant took longer than its TTL to arrive. The client is releasing it.
     kTooLate,
     // It may have taken effect, or may yet. While the client lives it goes on asking, and gives
-    // back any lease or ticket that turns out to have been granted.
+    // back any lease that turns out to have been granted. After adopt(), redeem() or transfer(),
+    // make the same call again, and it gets what this one won.
     kUnknown,
     // The grant's token is not above one that this client had before it asked. So the cluster has
     // lost saved writes, and somebody else may hold the name. The client is releasing the grant.

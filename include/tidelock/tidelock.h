@@ -77,7 +77,7 @@ typedef enum tidelock_status {
   /* The grant took longer than its TTL to arrive. The client is releasing it. */
   TIDELOCK_TOO_LATE = 12,
   /* The call may have taken effect, or may yet. Until the client is closed it goes on asking, and
-   * gives back any lease or ticket that turns out to have been granted. */
+   * does with what the call won as tidelock_call_free() does. */
   TIDELOCK_UNKNOWN = 13,
   /* The grant's token is not above one that this client already had. So the cluster has lost saved
    * writes, and somebody else may hold the name. The client is releasing the grant. */
@@ -213,7 +213,9 @@ tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index);
 bool tidelock_take_ticket(tidelock_call* call, tidelock_handle* ticket);
 
 /* Frees the call, whether or not it has ended. A waiter leaves the line, and any lease or ticket
- * that was not taken is released, now or when it arrives. Any other write goes ahead. */
+ * that was not taken is released, now or when it arrives. But the lease of an adoption or a
+ * redemption is kept for a retry of that call, and so is the ticket of a transfer whose result you
+ * had not seen. Any other write goes ahead. */
 void tidelock_call_free(tidelock_call* call);
 
 /* ---- Event loops ---- */

@@ -8,8 +8,9 @@
 
 **Fix.** The gateway falls silent when a waiting gang's caller leaves, as it does for a keyed wait.
 
-**Still open.** An attempt whose caller is still connected sends `Cancel` when its own wait ends. Steps that name their attempt would change logged results.
+An attempt whose caller is still connected sends `Cancel` when its own wait ends. From cluster version 3 on, the gang notes which client began it last, and ignores any other's `Cancel`.
+A call id in each step would have needed a new request, and a second code path in every client.
 
-**Test.** `test_a_gangs_first_attempt…` in `departures_test.py`.
+**Tests.** `test_a_gangs_first_attempt…` in `departures_test.py`; `GangCalls.TheEndOfOnesWait…`.
 
 **Cost.** An abandoned gang keeps its places for 3 s. Its lease can ask for no other names in that time.

@@ -21,18 +21,31 @@ Pending<Released> release(Engine& engine, leases::Handle handle) {
   return plain_call<leases::Released>(engine, leases::Operation(leases::Release{handle}));
 }
 
-Pending<Handle> transfer(Engine& engine, leases::Handle lease, client::ReplyHandler on_reply) {
-  const auto also = std::make_shared<const client::ReplyHandler>(std::move(on_reply));
-  return engine.begin<Handle>([&engine, lease, also](const auto& meeting, Instant now) {
-    const leases::Secret secret{net::system_entropy()};
-    const auto ticket = [secret](const leases::Transferred& transferred, const client::Reply&) {
-      return to_public(leases::Handle{transferred.ticket, secret});
-    };
-    engine.client().write(leases::Transfer{lease, secret}, now,
-                          [&engine, meeting, ticket, also](const client::Reply& reply) {
-                            if (*also) (*also)(reply);
-                            expect<leases::Transferred>(engine, meeting, ticket)(reply);
-                          });
+Pending<Handle> transfer(Engine& engine, Handle lease, std::shared_ptr<Waiting> waiting,
+                         std::function<void(bool, Instant)> on_end) {
+  if (lease.saved) return invalid<Handle>(engine, kHandleIsSaved);
+  const auto end = [&engine, waiting = std::move(waiting),
+                    on_end = std::move(on_end)](client::Unclaimed::Step step) -> Result<Handle> {
+    const Instant now = step.reply.ended;
+    client::Unclaimed& unclaimed = engine.client().unclaimed();
+    if (step.reply.failed_as(leases::Failed::Reason::kGone)) {
+      step = unclaimed.take_for(step.operation).value_or(step);
+    }
+    const auto* done = step.reply.as<leases::Transferred>();
+    if (done != nullptr && waiting) {
+      waiting->leave_unclaimed = [&unclaimed, step](Instant) { unclaimed.keep(step); };
+    }
+    if (on_end) on_end(done != nullptr, now);
+    if (waiting && waiting->is_stopped) waiting->stop(engine, now);
+    if (done == nullptr) return to_failure(step.reply, engine);
+    return to_public(
+        leases::Handle{done->ticket, std::get<leases::Transfer>(step.operation).ticket_secret});
+  };
+  return engine.begin<Handle>([&engine, lease, end](const auto& meeting, Instant now) {
+    const leases::Transfer asked{to_wire(lease), {net::system_entropy()}};
+    engine.client().write(asked, now, [meeting, asked, end](const client::Reply& reply) {
+      meeting->finish(end({asked, reply}));
+    });
   });
 }
 

@@ -42,13 +42,17 @@ auto plain_write(Engine& engine, leases::Operation operation,
   return plain_call<Hoped>(engine, on_condition(to_wire(if_held), std::move(operation)));
 }
 
-// Lets a caller end one wait in line early. Part of the engine's core.
+// Lets a caller abandon a call whose result it has not taken. Part of the engine's core.
 struct Waiting {
-  void stop(Engine& engine, Instant now) const {
-    if (wait != nullptr) engine.acquirer().stop_waiting(wait, now);
+  void stop(Engine& engine, Instant now) {
+    is_stopped = true;
+    if (wait != nullptr) engine.acquirer().abandon(wait, now);
+    if (leave_unclaimed) std::exchange(leave_unclaimed, {})(now);
   }
 
   client::Acquirer::Wait wait = nullptr;  // Set while it is under way.
+  Engine::Job leave_unclaimed;            // Set once it has succeeded by spending a handle.
+  bool is_stopped = false;
 };
 
 [[nodiscard]] Pending<Lease> acquire(Engine& engine, std::string name, LeaseOptions options,
@@ -57,6 +61,8 @@ struct Waiting {
                                      std::optional<Token> victim, std::shared_ptr<Waiting> waiting);
 [[nodiscard]] Pending<Lease> adopt(Engine& engine, Handle saved, AdoptOptions options,
                                    std::shared_ptr<Waiting> waiting);
+[[nodiscard]] Pending<Lease> redeem(Engine& engine, Handle ticket, LeaseOptions options,
+                                    std::shared_ptr<Waiting> waiting);
 // It stops waiting once `*unwanted` is true, which is part of the engine's core.
 [[nodiscard]] Pending<Gang> acquire_gang(Engine& engine, leases::Handle lease,
                                          std::vector<std::string> names, const GangOptions& options,
@@ -64,8 +70,11 @@ struct Waiting {
 [[nodiscard]] Pending<Page> list(Engine& engine, const leases::List& list);
 [[nodiscard]] Pending<NameInfo> inspect(Engine& engine, leases::Inspect request);
 [[nodiscard]] Pending<Released> release(Engine& engine, leases::Handle handle);
-// `on_reply`, if any, runs on the engine's core before the caller hears.
-[[nodiscard]] Pending<Handle> transfer(Engine& engine, leases::Handle lease,
-                                       client::ReplyHandler on_reply = {});
+// `on_end`, if any, runs on the engine's core before the caller hears. It is told whether the call
+// has a ticket for its caller.
+[[nodiscard]] Pending<Handle> transfer(Engine& engine, Handle lease,
+                                       std::shared_ptr<Waiting> waiting,
+                                       std::function<void(bool, Instant)> on_end = {});
+[[nodiscard]] Pending<Handle> transfer(detail::LeaseState& lease, std::shared_ptr<Waiting> waiting);
 
 }  // namespace tidelock::api

@@ -26,6 +26,16 @@ client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
       .hears_notices = true};
 }
 
+Engine::Job leaves_unclaimed(const detail::LeaseState& lease,
+                             std::vector<client::Unclaimed::Step> steps) {
+  return [&engine = *lease.engine, weak = std::weak_ptr(lease.holding), disposal = lease.disposal,
+          steps = std::move(steps)](Instant now) {
+    if (const std::shared_ptr holding = weak.lock()) holding->detach(now);
+    disposal->done = true;
+    for (const auto& step : steps) engine.client().unclaimed().keep(step);
+  };
+}
+
 // Finishes `meeting` with one Lease or with all of them, as it expects.
 template <class T>
 client::Claim claim(Engine& engine, const LeaseOptions& options,
@@ -35,9 +45,13 @@ client::Claim claim(Engine& engine, const LeaseOptions& options,
                  waiting = std::move(waiting)](client::Acquired&& acquired) {
     if (waiting) waiting->wait = nullptr;
     if (acquired.holdings.empty()) return meeting->finish(api::to_failure(acquired, engine));
-    const auto lease_of = [&engine](auto& holding) {
-      return Lease(
-          std::make_unique<detail::LeaseState>(engine.shared_from_this(), std::move(holding)));
+    const auto lease_of = [&](auto& holding) {
+      auto state =
+          std::make_unique<detail::LeaseState>(engine.shared_from_this(), std::move(holding));
+      if (waiting && !acquired.spent.empty()) {
+        waiting->leave_unclaimed = leaves_unclaimed(*state, acquired.spent);
+      }
+      return Lease(std::move(state));
     };
     if constexpr (std::same_as<T, std::vector<Lease>>) {
       std::vector<Lease> leases;
@@ -125,6 +139,21 @@ Pending<Lease> api::adopt(Engine& engine, Handle saved, AdoptOptions options,
       });
 }
 
+Pending<Lease> api::redeem(Engine& engine, Handle ticket, LeaseOptions options,
+                           std::shared_ptr<Waiting> waiting) {
+  if (options.wait != 0ms) return refuse_to_wait<Lease>(engine);
+  const Operation redeem =
+      with_condition(leases::Redeem{.ttl = options.ttl, .value = options.value}, options);
+  return begin_if_valid<Lease>(engine, redeem,
+                               [&engine, ticket, options = std::move(options),
+                                waiting = std::move(waiting)](const auto& meeting, Instant now) {
+                                 const auto begun = engine.acquirer().redeem(
+                                     to_wire(ticket), {}, to_wire(options), now,
+                                     claim(engine, options, meeting, waiting));
+                                 if (waiting) waiting->wait = begun;
+                               });
+}
+
 Client::Client(const ClientOptions& options) : engine_(start_engine(options)) {}
 
 Client::Client(std::shared_ptr<Engine> engine) : engine_(std::move(engine)) {}
@@ -160,16 +189,7 @@ Pending<std::vector<Lease>> Client::acquire_all(std::vector<std::string> names,
 }
 
 Pending<Lease> Client::redeem(Handle ticket, LeaseOptions options) {
-  Engine& engine = *engine_;
-  if (options.wait != 0ms) return refuse_to_wait<Lease>(engine);
-  const Operation redeem =
-      with_condition(leases::Redeem{.ttl = options.ttl, .value = options.value}, options);
-  return api::begin_if_valid<Lease>(
-      engine, redeem,
-      [&engine, ticket, options = std::move(options)](const auto& meeting, Instant now) {
-        engine.acquirer().redeem(api::to_wire(ticket), {}, api::to_wire(options), now,
-                                 claim(engine, options, meeting));
-      });
+  return api::redeem(*engine_, ticket, std::move(options), {});
 }
 
 Pending<Lease> Client::adopt(Handle saved, AdoptOptions options) {
@@ -236,10 +256,7 @@ Pending<Released> Client::release(Handle handle) {
   return api::release(*engine_, api::to_wire(handle));
 }
 
-Pending<Handle> Client::transfer(Handle lease) {
-  if (lease.saved) return api::invalid<Handle>(*engine_, api::kHandleIsSaved);
-  return api::transfer(*engine_, api::to_wire(lease));
-}
+Pending<Handle> Client::transfer(Handle lease) { return api::transfer(*engine_, lease, {}); }
 
 Pending<HandedOff> Client::hand_off(Handle lease) {
   if (lease.saved) return api::invalid<HandedOff>(*engine_, api::kHandleIsSaved);

@@ -8,17 +8,22 @@ namespace {
 std::shared_ptr<client::GangCall> gang_call(api::Engine& engine,
                                             const std::shared_ptr<detail::Meeting<Gang>>& meeting,
                                             const std::shared_ptr<bool>& unwanted = {}) {
-  return std::make_shared<client::GangCall>(client::GangCall::Port{
-      .write = std::bind_front(&client::Client::write, &engine.client()),
-      .read = std::bind_front(&client::Client::read, &engine.client()),
-      .at = std::bind_front(&api::Engine::run_at, &engine),
-      .is_unwanted = [&engine, unwanted] { return engine.is_closing() || (unwanted && *unwanted); },
-      .on_list =
-          [meeting](client::GangList list) { meeting->finish(api::to_public(std::move(list))); },
-      .on_failure =
-          [&engine, meeting](const client::Reply& reply) {
-            meeting->finish(api::to_failure(reply, engine));
-          }});
+  return std::make_shared<client::GangCall>(
+      engine.client(),
+      client::GangCall::Port{
+          .write = std::bind_front(&client::Client::write, &engine.client()),
+          .read = std::bind_front(&client::Client::read, &engine.client()),
+          .at = std::bind_front(&api::Engine::run_at, &engine),
+          .is_unwanted = [&engine,
+                          unwanted] { return engine.is_closing() || (unwanted && *unwanted); },
+          .on_list =
+              [meeting](client::GangList list) {
+                meeting->finish(api::to_public(std::move(list)));
+              },
+          .on_failure =
+              [&engine, meeting](const client::Reply& reply) {
+                meeting->finish(api::to_failure(reply, engine));
+              }});
 }
 
 }  // namespace

@@ -128,19 +128,19 @@ Pending<Released> Lease::release() {
   return api::release(*state_->engine, state_->handle);
 }
 
-Pending<Handle> Lease::transfer() {
-  api::Engine& engine = *state_->engine;
-  if (const char* refusal = give_up(*state_, Way::kTransfer)) {
-    return api::invalid<Handle>(engine, refusal);
-  }
-  return api::transfer(
-      engine, state_->handle,
-      [&engine, disposal = state_->disposal, handle = state_->handle](const client::Reply& reply) {
-        --disposal->transfers;
-        disposal->done |= reply.as<leases::Transferred>() != nullptr;
-        release_if_untransferred(engine.client(), *disposal, handle, reply.ended);
-      });
+Pending<Handle> api::transfer(detail::LeaseState& lease, std::shared_ptr<Waiting> waiting) {
+  Engine& engine = *lease.engine;
+  if (const char* refusal = give_up(lease, Way::kTransfer)) return invalid<Handle>(engine, refusal);
+  auto on_end = [&engine, disposal = lease.disposal, handle = lease.handle](bool has_ticket,
+                                                                            Instant now) {
+    --disposal->transfers;
+    disposal->done |= has_ticket;
+    release_if_untransferred(engine.client(), *disposal, handle, now);
+  };
+  return transfer(engine, to_public(lease.handle), std::move(waiting), std::move(on_end));
 }
+
+Pending<Handle> Lease::transfer() { return api::transfer(*state_, {}); }
 
 Pending<HandedOff> Lease::hand_off() {
   if (const char* refusal = give_up(*state_, Way::kHandOff)) {

@@ -98,8 +98,12 @@ tidelock_call::Pointer tidelock_call::make(std::shared_ptr<api::Engine> engine) 
   return call;
 }
 
-tidelock_call::~tidelock_call() {
-  if (ticket_) std::ignore = api::release(*engine_, api::to_wire(*ticket_));
+tidelock_call::~tidelock_call() = default;
+
+std::shared_ptr<api::Waiting> tidelock_call::stopper() {
+  auto waiting = std::make_shared<api::Waiting>();
+  when_abandoned([&engine = *engine_, waiting](Instant now) { waiting->stop(engine, now); });
+  return waiting;
 }
 
 void tidelock_call::keep(const Failure& failure) {
@@ -233,7 +237,9 @@ const tidelock_result* tidelock_call::wait(std::int64_t timeout_ms) {
       if (!capi::sleep_while(progress_, seen, forever ? nullptr : &deadline) && !forever) break;
     }
   }
-  return ended() ? &result_ : nullptr;
+  if (!ended()) return nullptr;
+  is_seen_.store(true, std::memory_order_relaxed);
+  return &result_;
 }
 
 std::optional<Lease> tidelock_call::take_lease(std::size_t index) {
@@ -248,10 +254,19 @@ std::optional<Handle> tidelock_call::take_ticket() {
   return std::exchange(ticket_, std::nullopt);
 }
 
+bool tidelock_call::has_winnings() {
+  const std::scoped_lock lock(winnings_mutex_);
+  return ticket_ || (!leases_.empty() && leases_.front());
+}
+
 void tidelock_call::free() {
   if (engine_->inherited()) return;
   const Pointer last = std::move(programs_share_);
-  if (stop_ && !ended()) engine_->post(std::move(stop_));
+  // A program that knows of its ticket, and leaves it, has not cancelled the call but declined it.
+  if (const std::optional ticket = is_seen_ && stop_ ? take_ticket() : std::nullopt) {
+    std::ignore = api::release(*engine_, api::to_wire(*ticket));
+  }
+  if (stop_ && (!ended() || has_winnings())) engine_->post(std::move(stop_));
 }
 
 const tidelock_result* tidelock_wait(tidelock_call* call, int64_t timeout_ms) {

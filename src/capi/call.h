@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "api/engine.h"
+#include "api/calls.h"
 #include "tidelock/tidelock.h"
 
 namespace tidelock::capi {
@@ -69,8 +69,10 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
     result ? keep(std::move(result).value()) : keep(result.failure());
     announce();
   }
-  // `stop` runs on the engine's core if the program frees the call before it has ended.
+  // `stop` runs on the engine's core if the program frees the call before it has ended, or without
+  // taking its lease or its ticket.
   void when_abandoned(tidelock::api::Engine::Job stop) { stop_ = std::move(stop); }
+  [[nodiscard]] std::shared_ptr<tidelock::api::Waiting> stopper();  // It is stopped in that case.
 
   // For the program.
   [[nodiscard]] const tidelock_result* wait(std::int64_t timeout_ms);
@@ -109,12 +111,14 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   void keep(tidelock::Fenced) {}
   void keep(tidelock::capi::Done) {}
   void announce();
+  [[nodiscard]] bool has_winnings();
   [[nodiscard]] bool ended() const { return (progress_ & kEnded) != 0; }
 
   std::shared_ptr<tidelock::api::Engine> engine_;
   Pointer programs_share_;
   tidelock::api::Engine::Job stop_;
   std::atomic<std::uint32_t> progress_ = 0;
+  std::atomic<bool> is_seen_ = false;             // The program has been shown the result.
   std::shared_ptr<tidelock::capi::Queue> queue_;  // Set before kHasQueue.
   std::uint64_t tag_ = 0;
 

@@ -38,13 +38,6 @@ std::optional<Condition> from_c(const tidelock_condition* condition) {
   return Condition{condition->name, condition->token};
 }
 
-// Lets the program end a wait by freeing its call.
-std::shared_ptr<api::Waiting> stopped_with(tidelock_call& call, api::Engine& engine) {
-  auto waiting = std::make_shared<api::Waiting>();
-  call.when_abandoned([&engine, waiting](Instant now) { waiting->stop(engine, now); });
-  return waiting;
-}
-
 api::Setup setup_from(const tidelock_options& given, std::shared_ptr<Warnings> warnings) {
   ClientOptions options{.config_file = text_or_empty(given.config_file),
                         .address = text_or_empty(given.address),
@@ -184,7 +177,7 @@ tidelock_call* tidelock_acquire(tidelock_client* client, const char* name,
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
     api::Engine& engine = *client->engine;
     if (options.wait == 0ms) return client->client.acquire(name, std::move(options));
-    return api::acquire(engine, name, std::move(options), capi::stopped_with(call, engine));
+    return api::acquire(engine, name, std::move(options), call.stopper());
   });
 }
 
@@ -197,8 +190,8 @@ tidelock_call* tidelock_acquire_all(tidelock_client* client, const char* const* 
 
 tidelock_call* tidelock_redeem(tidelock_client* client, tidelock_handle ticket,
                                const tidelock_terms* terms) {
-  return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call&) {
-    return client->client.redeem(capi::from_c(ticket), std::move(options));
+  return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
+    return api::redeem(*client->engine, capi::from_c(ticket), std::move(options), call.stopper());
   });
 }
 
@@ -207,7 +200,7 @@ tidelock_call* tidelock_adopt(tidelock_client* client, tidelock_handle saved,
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
     return api::adopt(*client->engine, capi::from_c(saved),
                       {.auto_renew = options.auto_renew, .if_held = std::move(options.if_held)},
-                      capi::stopped_with(call, *client->engine));
+                      call.stopper());
   });
 }
 
@@ -215,8 +208,7 @@ tidelock_call* tidelock_preempt(tidelock_client* client, const char* name, const
                                 const tidelock_terms* terms) {
   const std::optional<Token> only = victim != nullptr ? std::optional(*victim) : std::nullopt;
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
-    return api::preempt(*client->engine, name, std::move(options), only,
-                        capi::stopped_with(call, *client->engine));
+    return api::preempt(*client->engine, name, std::move(options), only, call.stopper());
   });
 }
 
@@ -229,7 +221,8 @@ tidelock_call* tidelock_release(tidelock_client* client, tidelock_handle handle)
 }
 
 tidelock_call* tidelock_transfer(tidelock_client* client, tidelock_handle lease) {
-  return capi::follow(client->engine, client->client.transfer(capi::from_c(lease)));
+  const tidelock_call::Pointer call = tidelock_call::make(client->engine);
+  return capi::follow(call, api::transfer(*client->engine, capi::from_c(lease), call->stopper()));
 }
 
 tidelock_call* tidelock_revoke(tidelock_client* client, const char* name, const uint64_t* token,

@@ -1,6 +1,6 @@
 // The functions of a tidelock_lease.
+#include "api/calls.h"
 #include "api/lease_state.h"
-#include "api/translate.h"
 #include "capi/doubters.h"
 
 using namespace tidelock;
@@ -92,9 +92,10 @@ tidelock_call* tidelock_lease_release(tidelock_lease* lease) {
 }
 
 tidelock_call* tidelock_lease_transfer(tidelock_lease* lease) {
-  tidelock_call* call = capi::follow(lease->engine(), lease->lease.transfer());
+  const tidelock_call::Pointer call = tidelock_call::make(lease->engine());
+  capi::follow(call, api::transfer(lease->lease.state(), call->stopper()));
   lease->tell_doubters();
-  return call;
+  return call.get();
 }
 
 tidelock_call* tidelock_lease_hand_off(tidelock_lease* lease) {

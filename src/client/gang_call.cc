@@ -18,11 +18,23 @@ Reply done_with(leases::Result result, Instant now) {
   return {.outcome = Outcome::kDone, .result = std::move(result), .ended = now};
 }
 
+Reply out_of_time(Instant now) { return {.outcome = Outcome::kNotExecuted, .ended = now}; }
+
 }  // namespace
+
+GangCall::GangCall(Client& client, Port port)
+    : port_(std::move(port)),
+      siblings_(client.gang_calls()),
+      overtime_(client.settings().retry_for + client.settings().resolve_for) {}
+
+GangCall::~GangCall() {
+  if (among_siblings_) siblings_->erase(*among_siblings_);
+}
 
 void GangCall::acquire(GangRequest request, Instant now) {
   until_ = request.wait > leases::kWidestLimits.max_wait ? kNever : now + request.wait;
   request_ = std::move(request);
+  among_siblings_ = siblings_->emplace(request_.lease.token, this);
   begin(now);
 }
 
@@ -34,12 +46,41 @@ ReplyHandler GangCall::never_at_once(ReplyHandler on_reply) {
   };
 }
 
+// Every loop of the call passes through here, so none outlasts its caller or its time.
+void GangCall::pause_before(void (GangCall::*step)(Instant), Instant when) {
+  port_.at(when, [this, self = shared_from_this(), step](Instant now) {
+    if (now >= until_) overtime_ends_ = std::min(overtime_ends_, now + overtime_);
+    if (now < overtime_ends_ && !port_.is_unwanted()) return (this->*step)(now);
+    verdict_ ? report(now) : give_up(out_of_time(now));
+  });
+}
+
+// The service tells the calls of two clients apart, but not two calls of one client.
+bool GangCall::has_sibling(bool (GangCall::*test)(const GangCall&) const) const {
+  const auto [first, last] = siblings_->equal_range(request_.lease.token);
+  return std::any_of(first, last, [&](const auto& entry) {
+    return entry.second != this && (entry.second->*test)(*this);
+  });
+}
+
+// Its Cancel would end the later call's gang, or the service would refuse that call's other names.
+bool GangCall::is_in_the_way_of(const GangCall& later) const {
+  if (verdict_) return out_ > 0;
+  return !is_granted_ && port_.is_unwanted() && request_.plan.digest != later.request_.plan.digest;
+}
+
+bool GangCall::still_wants_gang_of(const GangCall& other) const {
+  return !verdict_ && !is_granted_ && request_.plan.digest == other.request_.plan.digest;
+}
+
+// It ends its wait by itself. If the service did, that would end the wait of a retry too.
 void GangCall::begin(Instant now) {
-  const Duration left =
-      until_ == kNever ? leases::kWidestLimits.max_wait : std::max(until_, now) - now;
+  if (has_sibling(&GangCall::is_in_the_way_of)) {
+    return pause_before(&GangCall::begin, now + kGangRetryPause);
+  }
   next_part_ = 0;
-  has_begun_ = false;
-  send(GangStep::Begin{request_.plan.size, std::chrono::ceil<leases::Millis>(left)}, now);
+  const leases::Millis wait = may_wait(now) ? leases::kWidestLimits.max_wait : 0ms;
+  send(GangStep::Begin{request_.plan.size, wait}, now);
 }
 
 void GangCall::send(Step step, Instant now) {
@@ -54,6 +95,7 @@ void GangCall::send(Step step, Instant now) {
 }
 
 void GangCall::add_parts(Instant now) {
+  if (port_.is_unwanted()) return;
   while (next_part_ < request_.plan.parts.size() && out_ < kGangRequestsAtOnce && !failure_) {
     send(request_.plan.parts[next_part_++], now);
   }
@@ -61,58 +103,79 @@ void GangCall::add_parts(Instant now) {
 
 void GangCall::on_state(const Reply& reply, bool confirms) {
   --out_;
+  const Instant now = reply.ended;
   const auto* state = reply.as<leases::GangState>();
-  if (confirms && reply.outcome == Outcome::kUnknown) may_be_granted_ = true;
-  if (state == nullptr && !failure_) failure_ = reply;
-  if (state != nullptr && state->stage == GangStage::kFilling) add_parts(reply.ended);
-  if (state != nullptr && state->stage < GangStage::kEnding) has_begun_ = true;
-  if (out_ > 0) return;
-  if (!failure_) return go_on(*state, confirms, reply.ended);
-
-  Reply failure = std::move(*failure_);
-  failure_.reset();
-  if (failure.outcome == Outcome::kDone || failure.abandoned || !may_wait(reply.ended)) {
-    return fail(std::move(failure));
+  const GangStage stage = state != nullptr ? state->stage : GangStage::kEnded;
+  has_begun_ |= stage < GangStage::kEnding || reply.outcome == Outcome::kUnknown;
+  may_be_granted_ |= confirms && reply.outcome == Outcome::kUnknown;
+  if (!is_granted_ && (stage == GangStage::kGranting || stage == GangStage::kHeld)) {
+    is_granted_ = true;
+    overtime_ends_ = kNever;
   }
-  port_.at(reply.ended + kGangRetryPause, std::bind_front(&GangCall::begin, shared_from_this()));
+  if (verdict_) {
+    if (stage != GangStage::kEnding || !port_.on_failure) return report(now);
+    return pause_before(&GangCall::confirm, now + state->pause);
+  }
+  if (state == nullptr && !failure_) failure_ = reply;
+  if (stage == GangStage::kFilling && !confirms) add_parts(now);
+  if (out_ > 0) return;
+  if (!failure_) return go_on(*state, confirms, now);
+
+  Reply failure = *std::exchange(failure_, std::nullopt);
+  failure.ended = now;
+  // A call that may wait is told Busy only if it took over the gang of one that might not.
+  const bool is_final = failure.outcome == Outcome::kDone && failure.as<leases::Busy>() == nullptr;
+  if (is_final || failure.abandoned || !may_wait(now)) return give_up(std::move(failure));
+  pause_before(&GangCall::begin, now + kGangRetryPause);
 }
 
 void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now) {
-  is_granted_ =
-      is_granted_ || state.stage == GangStage::kGranting || state.stage == GangStage::kHeld;
   if (state.stage == GangStage::kHeld) return list(state.name, now);
-  const bool has_lapsed = confirms && state.stage == GangStage::kEnded;
-  if (has_lapsed && !may_wait(now)) return fail(done_with(leases::Busy{}, now));
-  if (has_lapsed || !has_begun_) {
-    return port_.at(now + state.pause, std::bind_front(&GangCall::begin, shared_from_this()));
+  if (port_.is_unwanted()) return give_up(out_of_time(now));
+  const Instant next = now + state.pause;
+  if (!confirms) {
+    // Begin has met an earlier gang that is still leaving its lines.
+    const bool is_too_early = next_part_ == 0 && state.stage >= GangStage::kEnding;
+    return is_too_early ? pause_before(&GangCall::begin, next) : confirm(now);
   }
-  const bool is_stuck = state.stage == GangStage::kWaiting || state.stage == GangStage::kFilling;
-  if (!confirms) return send(GangStep::Confirm{}, now);
-  if (is_stuck && !may_wait(now)) return send(GangStep::Cancel{}, now);
-  port_.at(
-      is_stuck ? std::min(now + state.pause, until_) : now + state.pause,
-      [self = shared_from_this(), is_pending = state.stage <= GangStage::kWaiting](Instant then) {
-        const bool gives_up = is_pending && self->port_.is_unwanted();
-        self->send(gives_up ? Step(GangStep::Cancel{}) : GangStep::Confirm{}, then);
-      });
+  // The gang has lapsed, which says nothing of its names. Another call may have begun it anew.
+  if (state.stage == GangStage::kEnded || state.stage == GangStage::kFilling) {
+    return pause_before(&GangCall::begin, next);
+  }
+  if (state.stage != GangStage::kWaiting) return pause_before(&GangCall::confirm, next);
+  if (now >= until_) return give_up(done_with(leases::Busy{}, now));
+  pause_before(&GangCall::confirm, std::min(next, until_));
 }
 
-void GangCall::fail(Reply reply) {
-  if (request_.plan.size == 0) return port_.on_failure(reply);
-  if (has_begun_ && !is_granted_ && !reply.abandoned && reply.as<leases::Busy>() == nullptr) {
-    port_.write(GangStep{request_.lease, request_.plan.digest, GangStep::Cancel{}}, reply.ended,
-                [](const Reply&) {});
-  }
+// Every failure ends here. If the service is answering, the caller hears only once the gang is out
+// of its lines.
+void GangCall::give_up(Reply verdict) {
+  const Instant now = verdict.ended;
+  const bool is_answered = verdict.outcome == Outcome::kDone;
+  const auto* busy = verdict.as<leases::Busy>();
+  const bool is_refused = busy != nullptr && !busy->lease.name.empty();
+  const bool cancels = has_begun_ && !is_granted_ && !is_refused && !verdict.abandoned &&
+                       !has_sibling(&GangCall::still_wants_gang_of);
+  verdict_ = std::move(verdict);
+  if (cancels) send(GangStep::Cancel{}, now);
+  if (!cancels || !is_answered) report(now);
+}
+
+void GangCall::report(Instant now) {
+  const auto tell = std::exchange(port_.on_failure, {});
+  if (!tell) return;
+  Reply reply = *verdict_;
+  reply.ended = now;
   // A lease that is gone may have passed on, with its gang.
   if (is_granted_ || may_be_granted_) {
     reply.outcome = Outcome::kUnknown;
     reply.still_trying = true;
     if (reply.result && !std::holds_alternative<leases::Failed>(*reply.result))
       reply.result.reset();
-  } else if (reply.outcome == Outcome::kUnknown) {
-    reply = {.outcome = Outcome::kNotExecuted, .ended = reply.ended, .abandoned = reply.abandoned};
+  } else if (reply.outcome == Outcome::kUnknown && request_.plan.size > 0) {
+    reply = {.outcome = Outcome::kNotExecuted, .ended = now, .abandoned = reply.abandoned};
   }
-  port_.on_failure(reply);
+  tell(reply);
 }
 
 void GangCall::list(Bytes name, Instant now) {
@@ -169,13 +232,10 @@ std::uint32_t GangCall::take_in(const leases::GangPage& page, std::uint32_t firs
 }
 
 void GangCall::end_listing(Instant now) {
-  if (failure_) return fail(*failure_);
-  if (has_changed_) {
-    return port_.at(now + kGangRetryPause,
-                    std::bind_front(&GangCall::read_first_page, shared_from_this()));
-  }
+  if (failure_) return give_up(*failure_);
+  if (has_changed_) return pause_before(&GangCall::read_first_page, now + kGangRetryPause);
   const bool is_ours = list_.lease == request_.lease.token && !list_.tokens.empty();
-  if (request_.plan.size > 0 && !is_ours) return fail(done_with(leases::gone(), now));
+  if (request_.plan.size > 0 && !is_ours) return give_up(done_with(leases::gone(), now));
   port_.on_list(std::move(list_));
 }
 

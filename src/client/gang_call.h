@@ -1,4 +1,4 @@
-// The client's side of gangs. docs/protocol.md has the rules.
+// The client's side of gangs. docs/gangs.md has the rules.
 #pragma once
 
 #include <functional>
@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/reply.h"
+#include "client/client.h"
 #include "leases/gang_names.h"
 
 namespace tidelock::client {
@@ -38,10 +38,15 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
     std::function<void(Instant when, std::function<void(Instant now)>)> at;
     std::function<bool()> is_unwanted;  // From then on it waits no longer.
     std::function<void(GangList)> on_list;
-    std::function<void(const Reply&)> on_failure;  // The end of a wait is a Busy with no name.
+    // A Busy has no name if the service said only that some member was still taken.
+    std::function<void(const Reply&)> on_failure;
   };
 
-  explicit GangCall(Port port) : port_(std::move(port)) {}
+  // `port` must lead to `client`.
+  GangCall(Client& client, Port port);
+  GangCall(const GangCall&) = delete;
+  GangCall& operator=(const GangCall&) = delete;
+  ~GangCall();
 
   void acquire(GangRequest request, Instant now);
   void list(Bytes name, Instant now);
@@ -50,12 +55,19 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   using Step = decltype(leases::GangStep::step);
 
   [[nodiscard]] ReplyHandler never_at_once(ReplyHandler on_reply);
+  void pause_before(void (GangCall::*step)(Instant), Instant when);
+  [[nodiscard]] bool has_sibling(bool (GangCall::*test)(const GangCall&) const) const;
+  [[nodiscard]] bool is_in_the_way_of(const GangCall& later) const;
+  [[nodiscard]] bool still_wants_gang_of(const GangCall& other) const;
+
   void begin(Instant now);
+  void confirm(Instant now) { send(leases::GangStep::Confirm{}, now); }
   void send(Step step, Instant now);
   void add_parts(Instant now);
   void on_state(const Reply& reply, bool confirms);
   void go_on(const leases::GangState& state, bool confirms, Instant now);
-  void fail(Reply reply);
+  void give_up(Reply verdict);
+  void report(Instant now);
   [[nodiscard]] bool may_wait(Instant now) const { return now < until_ && !port_.is_unwanted(); }
 
   void read_first_page(Instant now);
@@ -65,14 +77,19 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   void end_listing(Instant now);
 
   Port port_;
+  std::shared_ptr<GangCalls> siblings_;  // A host may destroy the client before its calls.
+  std::optional<GangCalls::iterator> among_siblings_;
+  Duration overtime_;  // How long it waits for the service's own work, beyond its wait.
+  Instant overtime_ends_ = kNever;
   GangRequest request_;  // It has no names if the call only lists.
-  Instant until_;
+  Instant until_ = Instant::min();
   std::size_t next_part_ = 0;
-  bool has_begun_ = false;  // The service has shown this attempt under way.
+  bool has_begun_ = false;  // The service has, or may have, a gang of this call's.
   bool may_be_granted_ = false;
   bool is_granted_ = false;
   std::size_t out_ = 0;           // Requests with no reply yet.
   std::optional<Reply> failure_;  // The first among the others.
+  std::optional<Reply> verdict_;  // Set once it has given up, and only leaves the lines.
 
   GangList list_;
   std::optional<leases::GangPage> first_page_;

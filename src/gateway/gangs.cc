@@ -13,8 +13,8 @@ bool is_passing(leases::GangStage stage) {
 }
 
 // Connects a GangCall to its caller. If the caller leaves, or the gateway drains, while the gang
-// waits, the call is dropped and the connection closes. A Cancel would end a retry's wait as well,
-// since the cluster cannot tell two attempts apart.
+// waits, the call is dropped and the connection closes. A Cancel could come before the caller's
+// retry, which would then have lost its places.
 class GangCarrier : public std::enable_shared_from_this<GangCarrier> {
  public:
   enum class Job : std::uint8_t { kList, kTry, kWait };
@@ -30,12 +30,12 @@ class GangCarrier : public std::enable_shared_from_this<GangCarrier> {
       return http::contained(caller_.exchange, std::bind_front(method, shared_from_this()));
     };
     return std::make_shared<client::GangCall>(
-        client::GangCall::Port{.write = bound(&GangCarrier::write),
-                               .read = bound(&GangCarrier::read),
-                               .at = bound(&GangCarrier::at),
-                               .is_unwanted = [] { return false; },
-                               .on_list = bound(&GangCarrier::answer),
-                               .on_failure = bound(&GangCarrier::refuse)});
+        client_.client(), client::GangCall::Port{.write = bound(&GangCarrier::write),
+                                                 .read = bound(&GangCarrier::read),
+                                                 .at = bound(&GangCarrier::at),
+                                                 .is_unwanted = [] { return false; },
+                                                 .on_list = bound(&GangCarrier::answer),
+                                                 .on_failure = bound(&GangCarrier::refuse)});
   }
 
  private:

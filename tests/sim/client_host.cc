@@ -96,7 +96,8 @@ CallPtr ClientHost::acquire_gang(const client::Holding& lease, std::vector<Bytes
   client::GangRequest request{lease.handle(), {}, wish.wait, wish.condition};
   require(!plan_gang(std::move(names), request.plan), "a gang's names are valid");
   running_->gangs[lease.belief().token].first = lease.belief();
-  std::make_shared<client::GangCall>(gang_port(call))->acquire(std::move(request), now());
+  std::make_shared<client::GangCall>(running_->client, gang_port(call))
+      ->acquire(std::move(request), now());
   return call;
 }
 

@@ -42,3 +42,27 @@ def test_a_gang_is_granted_and_passed_on_as_one() -> None:
         assert client.list(names[7]).names[0].holders[0].by == holder.by
         assert int(watch.next()[0].by.time) == holder.by.time
         asyncio.run(wait_behind(client))
+
+
+@pytest.mark.parametrize("changes_names", [False, True])
+def test_a_gang_is_granted_just_after_a_cancelled_call(changes_names: bool) -> None:
+    prefix = f"python/gangs/again/{changes_names}"
+    names = [f"{prefix}/{i}" for i in range(2000)]
+
+    async def ask_twice(client: AsyncClient, pause: float) -> None:
+        async with await client.acquire(prefix, ttl=600, wait=math.inf) as job:
+            first = [*names, f"{prefix}/taken"] if changes_names else names
+            call = asyncio.create_task(job.acquire_gang(first, wait=math.inf))
+            await asyncio.sleep(pause)
+            call.cancel()
+            await asyncio.wait([call])
+            assert len((await job.acquire_gang(names)).members) == len(names)
+
+    async def main() -> None:
+        async with AsyncClient(patient()) as client:
+            taken = await client.acquire(f"{prefix}/taken", ttl=600)
+            for step in range(10):
+                await ask_twice(client, step / 1000)
+            await taken.release()
+
+    asyncio.run(main())

@@ -70,8 +70,9 @@ class StaleGrantError(Error):
 class UnknownError(Error):
     """The call may have taken effect, or may yet.
 
-    Until the client is closed it goes on asking, and gives back any lease or ticket that turns out
-    to have been granted. It does the same for a call that is cancelled.
+    Until the client is closed it goes on asking, and gives back any lease that turns out to have
+    been granted. After `adopt`, `redeem` or `transfer`, make the same call again, and it gets what
+    this one won. All that holds for a call that is cancelled too.
     """
 
 

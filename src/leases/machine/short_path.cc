@@ -119,8 +119,10 @@ ByteView ShortPath::renew(const nopaxos::Caller& caller, const Client& client,
                                                             const Client& client,
                                                             const ShortWrite& write) {
   const Applicant who{caller, write.client, account_->policy.quota};
+  const Millis longest_wait =
+      (state_.config.version == nopaxos::kVersion1 ? state_.limits : kWidestLimits).max_wait;
   if (client.guest || !is_valid_name(write.name) || write.value.size() > kMaxValue ||
-      write.limit < kExclusive || write.limit > kShared || write.wait > state_.limits.max_wait ||
+      write.limit < kExclusive || write.limit > kShared || write.wait > longest_wait ||
       !is_plainly_allowed(write, 0ms) ||
       (checks_names_ && !account_->policy.allows(Right::kHold, write.name)) ||
       state_.claims.names().by_text().find(write.name, write.hash) != nullptr ||

@@ -24,6 +24,9 @@ final class Call {
   private Deadline endOfWait;
   private Effect effect = Effect.NONE;
   private int attempts; // Of the latest request.
+  private Deadline firstSent; // Of the latest idempotency key.
+  private boolean resumed; // The latest key is an earlier call's.
+  private final Map<Unclaimed.Request, Unclaimed.Key> spent = new HashMap<>();
 
   Call(Gateway gateway) {
     this(gateway, Duration.ZERO);
@@ -37,6 +40,24 @@ final class Call {
 
   long waitLeftMs() {
     return Math.max(endOfWait.left().toMillis(), 0);
+  }
+
+  Deadline firstSent() {
+    return firstSent;
+  }
+
+  boolean resumed() {
+    return resumed;
+  }
+
+  /** The caller has what the call won, or nothing is left of that. */
+  void settle() {
+    spent.clear();
+  }
+
+  /** Every call that may spend a handle or a ticket ends here, however it ends. */
+  void leaveUnsettled() {
+    gateway.unclaimed.keep(spent);
   }
 
   void outlastAnyOutage() {
@@ -77,7 +98,7 @@ final class Call {
         gateway.attemptTimeout.plus(wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor);
     Map<String, Object> fields = new HashMap<>(body);
     while (true) {
-      String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
+      String key = keyFor(new Unclaimed.Request(path, Map.copyOf(body)));
       try {
         T answer = retryUntil(end,
             ()
@@ -90,6 +111,11 @@ final class Call {
         if (!neverRan) {
           note(failure);
         }
+        if (failure.is("gone") || failure.is("revoked")) {
+          settle();
+        } else if (!failure.outcomeUnknown()) {
+          spent.remove(new Unclaimed.Request(path, body)); // Its refusal would be replayed.
+        }
         boolean lostItsPlace = failure.is("busy") && endOfWait.nanosLeft() > 0;
         boolean mayAskAnew =
             neverRan || isReversible(path) && (lostItsPlace || failure.is(KEY_TOO_OLD));
@@ -100,6 +126,20 @@ final class Call {
       Thread.sleep(MAX_BACKOFF_MS);
       fields.replace("wait_ms", waitLeftMs());
     }
+  }
+
+  private String keyFor(Unclaimed.Request request) {
+    Unclaimed.Key key = gateway.unclaimed.take(request);
+    resumed = key != null;
+    if (!resumed) {
+      key = new Unclaimed.Key(
+          Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now());
+    }
+    if (Unclaimed.spendsHandle(request.path())) {
+      spent.put(request, key);
+    }
+    firstSent = key.firstSent();
+    return key.text();
   }
 
   private Deadline endOfStep() {

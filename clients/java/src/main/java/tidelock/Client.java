@@ -186,6 +186,8 @@ public final class Client {
     } catch (TidelockException failure) {
       tokens.note(failure);
       throw call.exit(failure);
+    } finally {
+      call.leaveUnsettled();
     }
   }
 
@@ -193,24 +195,30 @@ public final class Client {
   private Lease tryToHold(Call call, String path, Map<String, ?> body, boolean autoRenew)
       throws TidelockException, InterruptedException {
     long floor = tokens.floor();
-    Deadline firstSent = Deadline.now();
     Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
     while (grant.ticket() != null) {
       call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
-      Thread.sleep(grant.retryAfterMs());
-      firstSent = Deadline.now();
+      Thread.sleep(call.resumed() ? 0 : grant.retryAfterMs());
       grant = call.writeOnce(
           "adopt", withCondition(Map.of("ticket", grant.ticket())), Lease.Grant.class);
     }
-    Lease lease = new Lease(gateway, grant, firstSent);
+    Lease lease = new Lease(gateway, grant, call.firstSent());
     boolean wasHandedOff =
         body.get("handle") instanceof String old && old.startsWith(grant.token() + "-");
     if (!tokens.admit(grant.token(), wasHandedOff ? 0 : floor)) {
+      call.settle();
       lease.close();
       throw TokenOrder.refusal();
     }
     if (lease.start(call, autoRenew)) {
+      call.settle();
       return lease;
+    }
+    if (lease.hasEnded()) {
+      call.settle();
+      if (call.resumed()) {
+        throw new TidelockException("gone", false, "what an earlier call had won has expired");
+      }
     }
     if (Call.isReversible(path)) {
       gateway.begin(gateway.post("release", Map.of("handle", grant.handle())))

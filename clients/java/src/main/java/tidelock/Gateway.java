@@ -38,6 +38,7 @@ final class Gateway {
   final Duration attemptTimeout;
   /** When the latest renewal that has succeeded was sent, by System.nanoTime. */
   final AtomicLong latestRenewal = new AtomicLong(System.nanoTime());
+  final Unclaimed unclaimed = new Unclaimed();
   private final String base;
 
   Gateway(URI url, Path keyFile, HttpClient.Builder http, Duration retryFor) throws IOException {

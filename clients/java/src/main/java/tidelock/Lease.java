@@ -114,7 +114,14 @@ public final class Lease implements AutoCloseable {
   /** Ends it, even if this fails, and returns a secret ticket for {@link Client#redeem}. */
   public String transfer() throws TidelockException, InterruptedException {
     giveUp("transfer");
-    return new Call(gateway).writeOnce("transfer", handle, Transferred.class).ticket();
+    Call call = new Call(gateway);
+    try {
+      String ticket = call.writeOnce("transfer", handle, Transferred.class).ticket();
+      call.settle();
+      return ticket;
+    } finally {
+      call.leaveUnsettled();
+    }
   }
 
   /** Releases it, unless it has ended. If that fails, the lease expires. */
@@ -155,6 +162,10 @@ public final class Lease implements AutoCloseable {
       renewals.start();
     }
     return true;
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   void onRenewed(Deadline sent, long safeForMs) {

@@ -1,0 +1,19 @@
+# A cancelled adoption, redemption or transfer was released
+
+**Found by:** a review of the design, as a sibling of an adoption that met an outage.
+
+**How it showed.** A program cancelled `adopt` while a request was out. Its own client released the lease, a waiting rival got the name, and the program's retry was told `gone` (O1).
+A redemption and a transfer did the same, also after `unknown`, and so did a grant that came too late.
+
+**Cause.** Clients gave back whatever no caller had taken. That suits an acquire, which can be asked for again. These three writes spend their handle.
+
+**Fix.** A client keeps such a write and its result (`Unclaimed`, in C++, Go and Java). A retry that is told `gone` takes it over, and believes from the first write's send.
+If the first write is still unresolved, that answer waits for it. Java keeps the idempotency key instead. Only one retry gets the result, so two adopters never both succeed (O7).
+
+**Rejected.** Only leaving out the release: the retry is still told `gone`, and the rival gets in one TTL later.
+Deriving the new secret from the old handle, so that any process could go on: a retry and a second adopter would then send the same bytes, and one must get the lease while the other must not.
+For that reason the retry of a command, which is a new process, cannot go on.
+
+**Tests.** `SpentHandles.*`, and the situations `adopt`, `succeed`, `redeem` and `transfer` in `tests/clients/steps`.
+
+**Cost.** If the program neither retries nor releases the spent handle, the name is idle until its TTL ends, as after an adopter's death. D12 now says so. A client keeps up to 16,384 such results.

@@ -1,0 +1,75 @@
+// A call for a gang is busy only if the service met an obstacle, and undoes no other call's work.
+#include "sim/story.h"
+
+namespace tidelock::sim {
+namespace {
+
+class GangCalls : public testing::Test {
+ protected:
+  static std::vector<Bytes> members(std::size_t count) {
+    std::vector<Bytes> names(count);
+    for (std::size_t i = 0; i < count; ++i) names[i] = fmt::format("{}{}", kMemberPrefix, i);
+    return names;
+  }
+
+  // A call with a short wait is followed by `retrier`'s with a long one, and then by a rival.
+  void expect_the_retry_to_keep_its_turn(ClientHost& retrier) {
+    ClientHost& bob = cluster.add_client();
+    const std::vector<Bytes> names = members(3);
+    const CallPtr obstacle = cluster.await(bob.acquire(names[0], {.ttl = 1min}));
+    const CallPtr first = ada.acquire_gang(lease->holding(), names, {.wait = 1s});
+    cluster.run_for(200ms);
+    const CallPtr retry = retrier.acquire_gang(lease->holding(), names, {.wait = 20s});
+    cluster.run_for(200ms);
+    const CallPtr rival = cluster.add_client().acquire(names[0], {.ttl = 1min, .wait = 1min});
+    EXPECT_TRUE(cluster.await(first)->as<leases::Busy>());
+    cluster.run_for(1s);
+    bob.release(obstacle->holding());
+    EXPECT_TRUE(cluster.await(retry)->gang);
+    EXPECT_FALSE(rival->granted());
+  }
+
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client({.retry_for = 1h});
+  CallPtr lease = cluster.await(ada.acquire("job", {.ttl = 1min}));
+};
+
+TEST_F(GangCalls, OneOfUnusedNamesIsGrantedThoughItsCallerPausesAfterAnyRequest) {
+  for (std::uint64_t requests = 1; requests <= 20; ++requests) {
+    const std::uint64_t pauses_at = ada.calls_begun() + requests;
+    const CallPtr call = ada.acquire_gang(lease->holding(), members(200), {});
+    cluster.run_until("it is that far",
+                      [&] { return call->ended() || ada.calls_begun() >= pauses_at; });
+    ada.pause();
+    cluster.run_for(leases::kGangSilence + 1s);
+    ada.resume();
+    ASSERT_TRUE(cluster.await(call)->gang) << requests;
+    cluster.await(ada.release(lease->holding()));
+    lease = cluster.await(ada.acquire("job", {.ttl = 1min}));
+  }
+}
+
+TEST_F(GangCalls, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
+  expect_the_retry_to_keep_its_turn(ada);
+}
+
+TEST_F(GangCalls, TheEndOfOnesWaitLeavesAnotherClientsRetryInLine) {
+  expect_the_retry_to_keep_its_turn(cluster.add_client());
+}
+
+TEST_F(GangCalls, APatientOneWaitsThoughItTookOverFromAnImpatientOne) {
+  ClientHost& bob = cluster.add_client();
+  const std::vector<Bytes> names = members(1000);
+  const CallPtr obstacle = cluster.await(bob.acquire(names.back(), {.ttl = 1min}));
+  const std::uint64_t before = ada.calls_begun();
+  const CallPtr impatient = ada.acquire_gang(lease->holding(), names, {});
+  cluster.run_until("it sends the names", [&] { return ada.calls_begun() > before + 1; });
+  const CallPtr patient = ada.acquire_gang(lease->holding(), names, {.wait = 20s});
+  EXPECT_TRUE(cluster.await(impatient)->as<leases::Busy>());
+  cluster.run_for(1s);
+  bob.release(obstacle->holding());
+  EXPECT_TRUE(cluster.await(patient)->gang);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,135 @@
+// What a call wins by spending a handle or a ticket is kept for its retry, and for nobody else.
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+struct SpentHandles : ::testing::Test {
+  struct Call {
+    Later<Acquired> result = std::make_shared<std::optional<Acquired>>();
+    Acquirer::Wait wait = nullptr;
+  };
+
+  Call adopt() {
+    Call call;
+    call.wait = bob.acquirer.adopt(old->handle(), world.now, bob.claim(call.result));
+    return call;
+  }
+  Acquired redeem(leases::Handle ticket, Bytes value = {}) {
+    const Call call;
+    bob.acquirer.redeem(ticket, "a", {.ttl = 1min, .value = std::move(value)}, world.now,
+                        bob.claim(call.result));
+    return world.await(call.result);
+  }
+  leases::Handle transfer() {
+    const Reply reply = world.await(ada.write(leases::Transfer{old->handle(), {7}}));
+    return {reply.as<leases::Transferred>()->ticket, {7}};
+  }
+  void abandon_an_adoption_whose_answer_is_lost() {
+    bob.deaf = true;
+    const Call call = adopt();
+    world.run_for(1s);
+    bob.acquirer.abandon(call.wait, world.now);
+    bob.deaf = false;
+  }
+  static bool is_gone(const Acquired& acquired) {
+    return acquired.reply.failed_as(leases::Failed::Reason::kGone) &&
+           acquired.effect == Effect::kNone;
+  }
+
+  World world{Servers::kCurrent};
+  World::User& ada = world.user();
+  World::User& bob = world.user();
+  std::shared_ptr<Holding> old = ada.hold("a", 1min);
+  Later<Acquired> rival = world.user().acquire("a", 1h, kForever);
+};
+
+TEST_F(SpentHandles, OnlyOneOfTwoRetriesGetsTheLease) {
+  world.await(ada.write(leases::HandOff{old->handle()}));
+  abandon_an_adoption_whose_answer_is_lost();
+  const Call first = adopt();
+  const Call second = adopt();
+  const auto lease = world.await(first.result).holdings.at(0);
+  EXPECT_TRUE(is_gone(world.await(second.result)));
+  EXPECT_TRUE(world.await(bob.write(leases::Renew{lease->handle()})).as<leases::Renewed>());
+  EXPECT_FALSE(rival->has_value());
+}
+
+TEST_F(SpentHandles, ARetryBelievesNoLongerThanTheFirstCallWouldHave) {
+  world.await(ada.write(leases::HandOff{old->handle()}));
+  abandon_an_adoption_whose_answer_is_lost();
+  world.run_for(30s);
+  const auto lease = world.await(adopt().result).holdings.at(0);
+  world.await(rival);
+  EXPECT_FALSE(lease->believes(world.now));
+}
+
+TEST_F(SpentHandles, ARetryAfterTheLeasesEndIsToldThatItIsGone) {
+  world.await(ada.write(leases::HandOff{old->handle()}));
+  abandon_an_adoption_whose_answer_is_lost();
+  world.await(rival);
+  EXPECT_TRUE(is_gone(world.await(adopt().result)));
+}
+
+TEST_F(SpentHandles, ARetryAfterTheTicketsEndIsToldThatItIsGone) {
+  abandon_an_adoption_whose_answer_is_lost();
+  world.await(rival);
+  EXPECT_TRUE(is_gone(world.await(adopt().result)));
+}
+
+TEST_F(SpentHandles, AnUnknownRedemptionIsKeptForARetryOnTheSameTerms) {
+  const leases::Handle ticket = transfer();
+  bob.deaf = true;
+  ASSERT_EQ(redeem(ticket).reply.outcome, Outcome::kUnknown);
+  bob.deaf = false;
+  EXPECT_TRUE(is_gone(redeem(ticket, "another value")));
+  EXPECT_EQ(redeem(ticket).holdings.size(), 1);
+  EXPECT_FALSE(rival->has_value());
+}
+
+TEST_F(SpentHandles, ARedemptionThatCameTooLateIsKept) {
+  const leases::Handle ticket = transfer();
+  const Call late;
+  world.one_way = [] { return 2s; };
+  bob.acquirer.redeem(ticket, "a", {3s}, world.now, bob.claim(late.result));
+  world.run_for(2100ms);
+  world.sequencers = {Mode::kDead, Mode::kDead};
+  ASSERT_EQ(world.await(late.result).ending, Acquired::Ending::kTooLate);
+  EXPECT_TRUE(bob.client.unclaimed().take_for(leases::Redeem{.ticket = ticket, .ttl = 3s}));
+  const auto granted = world.await(late.result).reply.as<leases::Granted>()->token;
+  EXPECT_FALSE(bob.client.is_giving_up(granted));
+}
+
+TEST_F(SpentHandles, AReleaseAfterAnUnknownTransferFreesTheName) {
+  ada.deaf = true;
+  ASSERT_EQ(world.await(ada.write(leases::Transfer{old->handle(), {7}})).outcome,
+            Outcome::kUnknown);
+  ada.deaf = false;
+  ada.write(leases::Release{old->handle()});
+  world.run_for(3s);
+  EXPECT_TRUE(rival->has_value());
+}
+
+TEST(EndlessWait, KeepsItsPlaceBeyondTheMaxWaitOfItsFile) {
+  World world{Servers::kCurrent};
+  World::User& holder = world.user();
+  const auto held = holder.hold("a", 1min);
+  const auto first = world.user({.max_wait = 5s}).acquire("a", 1min, kForever);
+  world.run_for(1s);
+  const auto second = world.user().acquire("a", 1min, 1min);
+  world.run_for(10s);
+  held->release(world.now, {});
+  world.run_for(1s);
+  EXPECT_TRUE(first->has_value());
+  EXPECT_FALSE(second->has_value());
+}
+
+TEST(EndlessWait, GoesByItsFileBeforeFinalize) {
+  World world{Servers::kUnfinalized, {.max_wait = 5s}};
+  world.user().hold("a", 12s);
+  EXPECT_EQ(world.await(world.user({.max_wait = 5s}).acquire("a", 1min, kForever)).holdings.size(),
+            1);
+}
+
+}  // namespace
+}  // namespace tidelock::client

@@ -3,7 +3,7 @@ target_compile_definitions(protocol_test PRIVATE PROTOCOL="${PROJECT_SOURCE_DIR}
                                                  SCENARIOS="${CMAKE_CURRENT_SOURCE_DIR}/scenarios.txt")
 
 # For ./run, which also needs Go and Python.
-foreach(program balancer contender contest holder with_cluster)
+foreach(program balancer contender contest holder stepper with_cluster)
   add_executable(${program} ${program}.cc)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${program} PRIVATE tidelock_api tidelock_admin)

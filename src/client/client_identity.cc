@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/overloaded.h"
 #include "client/client.h"
+#include "leases/relay.h"
 #include "leases/traits.h"
 
 namespace tidelock::client {
@@ -12,6 +14,8 @@ namespace {
 using leases::Write;
 
 constexpr Duration kRegisterBackoff = 1s;
+// The last results of a stream count against a quota until a later request acknowledges them.
+constexpr Duration kRefreshAfterAStream = 5s;
 
 Duration ttl_in(const leases::Result& result) {
   return std::visit(
@@ -95,7 +99,9 @@ void Client::on_new_key(Instant now) {
 }
 
 Instant Client::refresh_time() const {
-  return last_seen_ < key_changed_at_ ? key_changed_at_ : last_seen_ + idle_limit_ / 2;
+  if (last_seen_ < key_changed_at_) return key_changed_at_;
+  return last_seen_ +
+         std::min(idle_limit_ / 2, has_streamed_ ? kRefreshAfterAStream : Duration::max());
 }
 
 // A write under an identity that was evicted for idleness would end as unknown.
@@ -109,6 +115,7 @@ bool Client::may_be_evicted(Instant now) const {
 // for the answer, so the call is urgent.
 void Client::send_refresh(Instant now) {
   if (registering_ != nopaxos::CallId{}) return;
+  has_streamed_ = false;
   const leases::RequestNumber finished = last_number_;
   registering_ = connection_.call(
       Write{identity_, ++last_number_, finished, leases::Resolve{}}, now,
@@ -128,6 +135,7 @@ void Client::send_refresh(Instant now) {
 void Client::note_seen(Instant sent, const leases::Result& result, Instant now) {
   last_seen_ = std::max(last_seen_, sent);
   holds_until_ = std::max(holds_until_, now + ttl_in(result));
+  has_streamed_ |= lead(last_number_, acknowledged()) > leases::kMaxInFlight;
   plan_refresh(now);
 }
 
@@ -135,7 +143,8 @@ void Client::note_seen(Instant sent, const leases::Result& result, Instant now) 
 // it.
 void Client::plan_refresh(Instant now) {
   const Instant due = refresh_time();
-  if (std::max(due, now) < holds_until_ && due < identity_timer_at_) set_identity_timer(due);
+  const bool is_needed = has_streamed_ || std::max(due, now) < holds_until_;
+  if (is_needed && due < identity_timer_at_) set_identity_timer(due);
 }
 
 // A write that is in flight sets the timer again when it ends.
@@ -165,8 +174,42 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
   start_queued(now);
   for (Task& task : lost) {
     if (task.persistent) write(std::get<Write>(task.request).operation, now, {});
+    give_back_unresolved(task, now);
     report(task, Outcome::kUnknown, result, now);
   }
+}
+
+// The service has forgotten this write's result, so what it won is known only by name and secret.
+// A Confirm is left out, since a later one may win a lease with that secret, and be believed.
+void Client::give_back_unresolved(const Task& task, Instant now) {
+  const leases::Operation& operation = std::get<Write>(task.request).operation;
+  const auto* relay = std::get_if<leases::Relay>(&operation);
+  if (relay != nullptr && relay->key) return;  // Its receipt keeps the result for a retry.
+  const auto release = [&](const Bytes& name, leases::Secret secret) {
+    release_by_secret({name, task.token_floor}, secret, now);
+  };
+  const Overloaded cases{
+      [&](const leases::Acquire& one) { release(one.name, one.secret); },
+      [&](const leases::Preempt& one) { release(one.acquire.name, one.acquire.secret); },
+      [&](const leases::AcquireAll& all) {
+        for (const auto& [name, secret] : all.members) release(name, secret);
+      },
+      [](const auto&) {}};
+  std::visit(cases, leases::unwrap(operation));
+}
+
+// A release with another holder's token has the wrong secret, and changes nothing.
+void Client::release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now) {
+  read(holders, now, [=, this](const Reply& reply) {
+    if (reply.abandoned) return;
+    if (reply.outcome == Outcome::kUnknown) return release_by_secret(holders, secret, reply.ended);
+    const auto* page = reply.as<leases::Lease>();
+    if (page == nullptr || page->holders.empty()) return;
+    for (const leases::Holder& holder : page->holders) {
+      write(leases::Release{{holder.token, secret}}, reply.ended, {});
+    }
+    release_by_secret({holders.name, page->holders.back().token}, secret, reply.ended);
+  });
 }
 
 void Client::leave(Instant now) {

@@ -15,6 +15,7 @@
 #include "leases/tables/gang_table.h"
 #include "leases/tables/name.h"
 #include "leases/tables/name_index.h"
+#include "leases/tables/reservation_table.h"
 #include "leases/tables/usage.h"
 #include "protocol/cluster_config.h"
 
@@ -56,12 +57,19 @@ class ClaimTable {
   [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
     return places_.find({&name, client});
   }
+  // Whether this place is a preemptor's, and a holder that it revoked is still there.
+  [[nodiscard]] bool awaits_victim(const Claim& place) const;
   // The lease or ticket whose deadline `claim` has: its gang's, or else itself. Null if that is
   // gone.
   [[nodiscard]] const Claim* governor_of(const Claim& claim) const {
     if (!claim.in_gang()) return &claim;
     const Gang* gang = gangs_.find(claim.client);
     return gang != nullptr ? find(gang->lease) : nullptr;
+  }
+  // A member is revoked with its gang's lease, though its own change may come later.
+  [[nodiscard]] bool is_revoked(const Claim& holder) const {
+    const Claim* governor = version_ >= nopaxos::kVersion3 ? governor_of(holder) : nullptr;
+    return holder.revoked || (governor != nullptr && governor->revoked);
   }
   // The name of `claim`, or of a member of its gang, that `policy` gives no such right to.
   [[nodiscard]] std::optional<ByteView> denied_name(const Claim& claim, const Policy& policy,
@@ -99,8 +107,11 @@ class ClaimTable {
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
+  [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
   [[nodiscard]] GangTable& gangs() { return gangs_; }
   [[nodiscard]] const GangTable& gangs() const { return gangs_; }
+  [[nodiscard]] ReservationTable& reservations() { return reservations_; }
+  [[nodiscard]] nopaxos::ClusterVersion version() const { return version_; }
   [[nodiscard]] NameIndex& names() { return names_; }
   [[nodiscard]] const NameIndex& names() const { return names_; }
   [[nodiscard]] Table<Claim>& rows() { return rows_; }         // For snapshots.
@@ -111,7 +122,7 @@ class ClaimTable {
     const bool rows_gone = rows_.dismantle();
     const bool names_gone = names_.dismantle();
     return gangs_.dismantle() && by_token_.dismantle() && places_.dismantle() &&
-           dismantle_tree(alarms_) && rows_gone && names_gone;
+           reservations_.dismantle() && dismantle_tree(alarms_) && rows_gone && names_gone;
   }
 
  private:
@@ -144,8 +155,9 @@ class ClaimTable {
   HashIndex<Token, const Claim, &Claim::token> by_token_;
   HashIndex<Party, const Claim, &party_of> places_;
   NameIndex names_;
-  GangTable gangs_;
+  GangTable gangs_{version_};
   absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
+  ReservationTable reservations_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
   Rows prefetched_due_;
@@ -153,6 +165,7 @@ class ClaimTable {
   Rows prefetched_unrecorded_;
   Usage by_owner_;
   Usage waiters_by_owner_;
+  Usage members_in_line_;
 };
 
 }  // namespace tidelock::leases

@@ -157,11 +157,24 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
     all.push_back(action.by.principal + " " + action.kind + " " + action.subject + " " +
                   action.detail);
   }
-  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=2",
+  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=3",
                                "operator add-principal oncall admin=*", "oncall revoke m waiters=1",
                                "operator set-limit  max_waiters=5"));
   User narrow = user_with({{{Right::kAdmin, "m"}}});
   EXPECT_EQ(reason(service.send(ListActions{}, narrow.caller)), Reason::kDenied);
+}
+
+TEST(Upgrade, FromVersion2IsRecordedAsAnAction) {
+  Service service;
+  nopaxos::ClusterConfig config = founding_config({});
+  config.version = nopaxos::kVersion2;
+  service.machine.configure(config);
+  service.machine.configure(upgraded_config(config, {.max_waiters = 5}));
+  std::vector<std::string> all;
+  for (const Action& action : as<Actions>(service.send(ListActions{})).actions) {
+    all.push_back(action.kind + " " + action.detail);
+  }
+  EXPECT_THAT(all, ElementsAre("init cluster_version=2", "upgrade cluster_version=3"));
 }
 
 TEST_F(Who, KeepsOnlyTheLatestActionsAndEachFitsAnAnswer) {

@@ -29,6 +29,10 @@ struct Cluster final : Source {
     }
     return page;
   }
+  Result<leases::Actions> older_actions(std::uint64_t after) override {
+    const auto next = std::ranges::upper_bound(older, after, {}, &leases::Action::number);
+    return next != older.end() ? leases::Actions{{*next}, true} : leases::Actions{};
+  }
   Result<Changes> changes(Revision after, bool) override {
     if (after < forgotten) return Failure{Failure::Code::kHistoryGone};
     Changes news{.through = after};
@@ -36,6 +40,9 @@ struct Cluster final : Source {
       news.changes.push_back(history[news.through++]);
     }
     return news;
+  }
+  Result<std::optional<Revision>> revision_covering(Revision) override {
+    return owes_changes ? std::nullopt : std::optional(history.size());
   }
   Result<Page> names(const std::string& after) override {
     const auto next = holders.upper_bound(after);
@@ -70,8 +77,10 @@ struct Cluster final : Source {
   WallTime now = kStart;
   std::vector<Change> history;
   Revision forgotten = 0;
+  bool owes_changes = false;
   std::map<std::string, Holder> holders;
   std::vector<leases::Action> done;
+  std::vector<leases::Action> older;
 };
 
 class Trail : public testing::Test {
@@ -190,6 +199,26 @@ TEST_F(Trail, AListingThatIsAheadOfTheChangesSaysNothingOfEarlierTimes) {
   EXPECT_EQ(check_answers("came"), 0);
 }
 
+TEST_F(Trail, CoversNoTimeWhoseChangesAreStillOwed) {
+  cluster.flip("member");
+  restart();
+  catch_up();
+  const WallTime released = cluster.now += 2s;
+  cluster.owes_changes = true;
+  cluster.flip("other");
+  ASSERT_FALSE(recorder->step());
+  restart();
+  catch_up();
+  EXPECT_FALSE(history_of(directory, "member").covers(released + 1s));
+
+  cluster.flip("member");
+  cluster.history.back().by.time = released;
+  cluster.owes_changes = false;
+  catch_up();
+  EXPECT_TRUE(history_of(directory, "member").covers(released + 1s));
+  EXPECT_THAT(history_of(directory, "member").at(released + 1s), testing::IsEmpty());
+}
+
 TEST_F(Trail, WhoeverSetsAValueDoesNotBecomeTheHolder) {
   cluster.flip("m");
   restart();
@@ -276,6 +305,23 @@ TEST_F(Trail, HasEachActionOnceAndMarksThoseThatItMissed) {
   act(4);  // Another cluster's.
   EXPECT_EQ(lines_with("gap_in_actions").size(), 2);
   EXPECT_EQ(lines_with("set-limit").size(), 4);
+}
+
+TEST_F(Trail, HasTheClusterKeysActionsFromWithinAGapOnceEach) {
+  cluster.done = {{1, "set-limit"}};
+  restart();
+  catch_up();
+  cluster.older = {{1, "set-limit"}, {2, "set-limit"}, {5, "set-limit"}, {6, "set-limit"}};
+  cluster.done = {{9, "set-limit"}};
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    ASSERT_FALSE(recorder->step());
+    restart();
+  }
+  catch_up();
+  std::vector<int> numbers;
+  for (const Json& line : lines_with("set-limit")) numbers.push_back(line["number"]);
+  EXPECT_THAT(numbers, testing::ElementsAre(1, 2, 5, 6, 9));
+  EXPECT_EQ(lines_with("gap_in_actions").size(), 2);
 }
 
 TEST_F(Trail, GoesOnFromItsNewestFileThoughAStartFoundTheDiskFull) {

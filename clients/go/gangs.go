@@ -110,13 +110,15 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 	}
 	self := g.client.gangs.enter(ctx, g.lease.Token, g.digest)
 	defer self.leave()
-	state, err := g.attempt(ctx, self, len(names))
 	// A call that may not wait begins only once more, so that it ends however often it is paused.
-	for lapses := 0; g.mayTryAgain(err, lapses) && g.client.rest(ctx, most(state.Pause, gangRetryPause)); lapses++ {
-		state, err = g.attempt(ctx, self, len(names))
-	}
-	if err == nil {
-		gang, err = g.client.Gang(ctx, state.Name)
+	for lapses := 0; ; lapses++ {
+		var state gangState
+		if state, err = g.attempt(ctx, self, len(names)); err == nil {
+			gang, err = g.client.Gang(ctx, state.Name)
+		}
+		if !g.mayTryAgain(err, lapses) || !g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
+			break
+		}
 	}
 	if err == nil && (gang.Token != g.lease.Token || len(gang.Members) == 0) {
 		err = causeLost

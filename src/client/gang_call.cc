@@ -119,14 +119,16 @@ void GangCall::on_state(const Reply& reply, bool confirms) {
   if (state == nullptr && !failure_) failure_ = reply;
   if (stage == GangStage::kFilling && !confirms) add_parts(now);
   if (out_ > 0) return;
-  if (!failure_) return go_on(*state, confirms, now);
+  failure_ ? retry_or_give_up(&GangCall::begin, now) : go_on(*state, confirms, now);
+}
 
+// A call that may wait is told Busy only if it took over the gang of one that might not.
+void GangCall::retry_or_give_up(void (GangCall::*step)(Instant), Instant now) {
   Reply failure = *std::exchange(failure_, std::nullopt);
   failure.ended = now;
-  // A call that may wait is told Busy only if it took over the gang of one that might not.
   const bool is_final = failure.outcome == Outcome::kDone && failure.as<leases::Busy>() == nullptr;
   if (is_final || failure.abandoned || !may_wait(now)) return give_up(std::move(failure));
-  pause_before(&GangCall::begin, now + kGangRetryPause);
+  pause_before(step, now + kGangRetryPause);
 }
 
 void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now) {
@@ -232,7 +234,7 @@ std::uint32_t GangCall::take_in(const leases::GangPage& page, std::uint32_t firs
 }
 
 void GangCall::end_listing(Instant now) {
-  if (failure_) return give_up(*failure_);
+  if (failure_) return retry_or_give_up(&GangCall::read_first_page, now);
   if (has_changed_) return pause_before(&GangCall::read_first_page, now + kGangRetryPause);
   const bool is_ours = list_.lease == request_.lease.token && !list_.tokens.empty();
   if (request_.plan.size > 0 && !is_ours) return give_up(done_with(leases::gone(), now));

@@ -66,6 +66,7 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   void add_parts(Instant now);
   void on_state(const Reply& reply, bool confirms);
   void go_on(const leases::GangState& state, bool confirms, Instant now);
+  void retry_or_give_up(void (GangCall::*step)(Instant), Instant now);
   void give_up(Reply verdict);
   void report(Instant now);
   [[nodiscard]] bool may_wait(Instant now) const { return now < until_ && !port_.is_unwanted(); }

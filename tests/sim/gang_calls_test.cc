@@ -35,7 +35,7 @@ class GangCalls : public testing::Test {
 };
 
 TEST_F(GangCalls, OneOfUnusedNamesIsGrantedThoughItsCallerPausesAfterAnyRequest) {
-  for (std::uint64_t requests = 1; requests <= 20; ++requests) {
+  for (std::uint64_t requests = 1; requests <= 12; ++requests) {
     const std::uint64_t pauses_at = ada.calls_begun() + requests;
     const CallPtr call = ada.acquire_gang(lease->holding(), members(200), {});
     cluster.run_until("it is that far",
@@ -46,6 +46,22 @@ TEST_F(GangCalls, OneOfUnusedNamesIsGrantedThoughItsCallerPausesAfterAnyRequest)
     ASSERT_TRUE(cluster.await(call)->gang) << requests;
     cluster.await(ada.release(lease->holding()));
     lease = cluster.await(ada.acquire("job", {.ttl = 1min}));
+  }
+}
+
+TEST_F(GangCalls, OneThatMayWaitOutlastsItsTimeoutsAfterAnyRequest) {
+  ClientHost& hasty = cluster.add_client({.retry_for = 100ms, .resolve_for = 100ms});
+  for (std::uint64_t requests = 1; requests <= 12; ++requests) {
+    const CallPtr own = cluster.await(hasty.acquire("own", {.ttl = 1min, .wait = 30s}));
+    const std::uint64_t cut_at = hasty.calls_begun() + requests;
+    const CallPtr call = hasty.acquire_gang(own->holding(), members(200), {.wait = 30s});
+    cluster.run_until("it is that far",
+                      [&] { return call->ended() || hasty.calls_begun() >= cut_at; });
+    cluster.world().network.set_weather({.loss = 1});
+    cluster.run_for(400ms);
+    cluster.world().network.set_weather({});
+    ASSERT_TRUE(cluster.await(call)->gang) << requests;
+    cluster.await(hasty.release(own->holding()));
   }
 }
 

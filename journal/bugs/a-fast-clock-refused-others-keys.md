@@ -10,6 +10,6 @@
 
 **Rejected.** To refuse a key that is ahead of the log's date: one sequencer with a slow clock would then refuse everybody's.
 
-**Cost.** A slow sequencer's clock would likewise fill the table. The machine cannot tell which of two clocks is wrong, so it keeps such receipts only within half of the principal's `--max-results` and of `max_results`. Beyond that, by default 250,000 keys on record, the old rule applies.
+**Cost.** A slow sequencer's clock would likewise fill the table. The machine cannot tell which of two clocks is wrong, so it keeps such receipts only within half of the principal's `--max-results` and of `max_results`. Beyond that, by default 250,000 keys on record, the old rule applies, and `Relayed.KeysFromAFastClockBlockNoOthersThough…` is expected to fail.
 
 **Tests.** `Relayed.AKeyFromAClockThatIsMinutesAhead…`, which now gives the log a date, and `Relayed.ALogWhoseDateIsBehind…`.

@@ -73,13 +73,17 @@ TEST(Client, AfterEvictionAWriteIsUnknownAndOnlyLaterOnesTakeTheNewIdentity) {
   world.run_for(10ms);
   ada.mute = true;
   world.run_for(2s);
+  ASSERT_EQ(world.service.census().leases, 1);
+  const std::uint64_t revision = world.service.census().revision;
   ada.deaf = ada.mute = false;
 
   EXPECT_EQ(world.await(reply).outcome, Outcome::kUnknown);
   const Reply next = world.await(ada.write(take("scanner")));
   EXPECT_NE(next.as<Granted>(), nullptr);
   EXPECT_GT(next.client, before);
-  EXPECT_EQ(world.service.census().leases, 2);
+  world.run_for(100ms);
+  EXPECT_EQ(world.service.census().revision, revision + 1);
+  EXPECT_EQ(world.service.census().leases, 1);  // The first was given back.
 }
 
 TEST(Client, AfterALongSilenceItRegistersAgainBeforeItWrites) {

@@ -49,8 +49,10 @@ TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
   const auto wait = ada.acquire("printer", 10min, 30s);
   world.run_for(1s);
   first->release(world.now, {});
-  world.run_until([&] { return world.service.census().waiters == 0; });
-  ada.deaf = ada.mute = true;
+  world.run_until([&] { return world.service.census().leases == 0; });
+  ada.deaf = true;  // The notice of its turn is on its way.
+  world.run_until([&] { return world.service.census().leases == 1; });
+  ada.mute = true;
   world.run_for(2min);
   ASSERT_EQ(world.await(wait).reply.outcome, Outcome::kUnknown);
   ada.deaf = ada.mute = false;

@@ -2,6 +2,7 @@
 #include "leases/logged_limits.h"
 #include "leases/tables/receipt_table.h"
 #include "leases/versions.h"
+#include "support/known_issue.h"
 #include "unit/leases/finalizing.h"
 
 namespace tidelock::leases {
@@ -212,6 +213,15 @@ TEST_F(Relayed, ALogWhoseDateIsBehindLeavesRoomForNewKeys) {
   pass_with_dates(kReceiptLasts + 1s);
   User dan(service);
   for (int i = 100; i < 150; ++i) EXPECT_TRUE(is<Recorded>(share(dan, key_numbered(i, 25h))));
+}
+
+TEST_F(Relayed, KeysFromAFastClockBlockNoOthersThoughTheyFillMostOfTheRoom) {
+  const Duration ahead = kReceiptLasts + 1min;
+  for (int i = 0; i < 60; ++i) ASSERT_TRUE(is<Recorded>(share(ada, key_numbered(i, ahead))));
+  pass_with_dates(ahead);
+  User dan(service);
+  const bool new_key_runs = is<Recorded>(share(dan, key_numbered(60, ahead)));
+  KNOWN_ISSUE(new_key_runs);
 }
 
 // A gateway of release 0.3.0 has told its caller that nothing was executed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -17,11 +18,13 @@ class Flapping {
   explicit Flapping(Duration noticed_after) : noticed_after_(noticed_after) {}
 
   void observe(bool linked, Instant now) {
+    // The silence during a pause of this process says nothing about the link.
+    if (std::exchange(observed_at_, now) < now - noticed_after_) awake_since_ = now;
     if (linked == linked_) return;
     linked_ = linked;
     if (!linked) {
       outages_ = now - returned_at_ < kSettlesIn ? outages_ + 1 : 1;
-      lost_at_ = now - noticed_after_;
+      lost_at_ = std::max(now - noticed_after_, awake_since_);
       longest_hold_ = kSettlesIn;
     } else {
       returned_at_ = now;
@@ -47,6 +50,8 @@ class Flapping {
   Duration noticed_after_;
   Duration longest_hold_ = kSettlesIn;
   bool linked_ = false;
+  Instant observed_at_ = Instant::min();
+  Instant awake_since_;
   Instant lost_at_;
   Instant returned_at_;
   std::uint64_t outages_ = 0;

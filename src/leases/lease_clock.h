@@ -6,10 +6,7 @@
 #include <chrono>
 #include <optional>
 
-#include <map>
-
 #include "base/time.h"
-#include "base/trial.h"
 
 namespace tidelock::leases {
 
@@ -17,13 +14,6 @@ using LeaseTime = std::chrono::time_point<struct LeaseClock, Duration>;
 
 // Lease time advances by at most this much for each batch, so an outage expires nothing.
 inline constexpr Duration kMaxTimeStep = 100ms;
-
-// For each lease time, up to when deadlines may be enforced. An odd reading puts expiries off.
-inline thread_local std::map<LeaseTime, LeaseTime> horizons;
-inline LeaseTime horizon(LeaseTime now) {
-  const auto found = horizons.find(now);
-  return found == horizons.end() ? now : found->second;
-}
 
 struct LeaseClock {
   LeaseTime now;
@@ -37,12 +27,7 @@ struct LeaseClock {
   void advance(Duration reading) {
     const Duration from = highest_reading.value_or(reading);
     highest_reading = std::max(from, reading);
-    const LeaseTime before = now;
     now += std::min(*highest_reading - from, kMaxTimeStep);
-    if (on_trial("evidence") && now > before) {
-      const LeaseTime next = reading.count() % 2 == 1 ? horizon(before) : now;
-      horizons[now] = next;
-    }
   }
 };
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "base/trial.h"
 #include "nopaxos/lapse.h"
 
 namespace tidelock::nopaxos {
@@ -171,7 +170,7 @@ void Sequencer::reply_to_heartbeat(FrontendId to, std::optional<Via> via, Instan
     links_->add_frontend(to);
     // A frontend inside this process costs no datagrams, so it need not linger.
     if (to.node() != self_) reply.linger = stamper_->linger();
-    reply.saves_slowly = stamper_->relay().saves_slowly(on_trial("slow") ? now + 1s : now);
+    reply.saves_slowly = stamper_->relay().saves_slowly(now);
     reply.busy_hosts = directory_.busy_hosts();
     reply.awaits_proxies_for = directory_.pace().awaits_proxies_for();
     reply.allowances = directory_.allowances(to);
@@ -201,9 +200,7 @@ Instant Sequencer::advance() {
     stamper_->reads().deliver(now, events_);
     links_->flush(stamper_->reads().finished());
     fetches_->deliver();
-    const std::uint32_t slowdown = directory_.pace().slowdown(now);
-    if (slowdown > 1 && now > learnt_at_ + 5ms) stamper_->doubt_until = now + 1s;
-    stamper_->set_clock_slowdown(on_trial("evidence") ? 1 : slowdown, now);
+    stamper_->set_clock_slowdown(directory_.pace().slowdown(now), now);
     stamper_->set_lost_calls(directory_.pace().lost_calls());
     stamper_->set_frontends_round_trip(directory_.longest_round_trip());
     if (date_ != Date{}) stamper_->set_date(wall_time_of(date_));

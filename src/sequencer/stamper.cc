@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -204,8 +203,7 @@ Duration Stamper::heartbeat_interval() const {
 void Stamper::stamp(Instant now, Events& events, const ReplicaSet& reaches) {
   // Withheld time is lost with its batch, so it waits for one that is small enough to get through.
   const bool is_doomed = !queue_.empty() && lost_.would_lose(kMaxBatchHeader + queue_.bytes());
-  BatchHeader header{clock_.read(now), is_doomed ? 0ms : clock_.take_withheld(now)};
-  if (on_trial("evidence")) header.clock = Duration((header.clock.count() & ~1) | (now < doubt_until));
+  const BatchHeader header{clock_.read(now), is_doomed ? 0ms : clock_.take_withheld(now)};
   // A tick takes no buffer, so that an idle sequencer stays small.
   Bytes& batch = recent_.emplace_back(queue_.empty() ? Bytes() : std::move(spare_batch_));
   batch.clear();

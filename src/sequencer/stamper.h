@@ -36,7 +36,6 @@ class Stamper {
   // For a session that follows no stall. Its clock starts without the usual margin.
   void expect_backlog_after(std::optional<Duration> round_trip) { calm_round_trip_ = round_trip; }
 
-  Instant doubt_until = Instant::min();
   // It stamps nothing more, but still answers what it has stamped.
   void lapse() { lapsed_ = true; }
   [[nodiscard]] bool lapsed() const { return lapsed_; }

@@ -73,7 +73,7 @@ struct ClaimState {
     return granted() ? deadline : std::min(deadline, active_until + kSkippedPlaceLasts);
   }
   [[nodiscard]] bool in_gang() const { return deadline == kMembersDeadline; }
-  [[nodiscard]] bool expired(LeaseTime now) const { return end() <= horizon(now); }
+  [[nodiscard]] bool expired(LeaseTime now) const { return end() <= now; }
   // How long its holder may yet believe in it. A renewal may have asked for more than its TTL.
   [[nodiscard]] Millis longest_belief(LeaseTime now) const {
     if (!granted() || expired(now) || stage == Stage::kCordon || in_gang()) return {};

@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "base/trial.h"
 #include "sequencer/lease_time/service_clock.h"
 
 namespace tidelock::nopaxos {
@@ -82,7 +81,7 @@ void Pace::note_new_cluster() {
 void Pace::observe_replicas(bool linked, Instant now) {
   flapping_.observe(linked, now);
   if (linked && std::exchange(linked_at_, now) < now - settings_.timing().outage) {
-    recovery_.begin(on_trial("lap"));
+    recovery_.begin(/*clients_search=*/false);
   }
 }
 
@@ -128,7 +127,7 @@ void Pace::update(bool sequencers_frontends_fail, Instant now) {
   renewals_unserved_ = failing_since_ != kNever || sequencers_frontends_fail;
   if (recovery_.goes_on() && hears_majority_ && (any_serves || any_late)) {
     recovery_.advance(elapsed, any_late || renewals_unserved_,
-                      Recovery::search_past(on_trial("lap") ? 99 : dead_addresses()));
+                      Recovery::search_past(dead_addresses()));
   }
 }
 
@@ -155,7 +154,6 @@ void Pace::judge_goodbyes() {
 }
 
 std::uint32_t Pace::slowdown(Instant now) const {
-  if (on_trial("silence") && client_at_ < now - 1200ms) return ServiceClock::kStopped;
   if (deserted() || recovery_.goes_on()) return ServiceClock::kStopped;
   return is_slow(now) ? settings_.flow.lease_time_slowdown : 1;
 }

@@ -2,7 +2,6 @@
 #include <deque>
 
 #include "leases/streams.h"
-#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -25,16 +24,31 @@ class DeferredChanges : public Gangs {
       ASSERT_TRUE(is<Adopted>(neighbour.write(Adopt{job.lease, neighbour.new_secret()})));
     }
   }
-  // It throws if the name's last change is not a release.
-  Actor releaser_of(const Bytes& name) {
-    const auto piece = as<Piece>(service.send(ReadRange{Subject::kChanges, name, position_of({})}));
-    std::optional<Actor> by;
-    for_each_record(piece.records, [&](ByteView record) {
-      const auto decoded = decode_change(record).value();
-      by.reset();
-      if (event_of(decoded.change) == Event::kReleased) by = decode_actor(decoded.who);
-    });
-    return by.value();
+  struct Told {
+    Event event;
+    Bytes principal;
+    WallTime time;
+  };
+  std::vector<Told> told_of(const Bytes& name) {
+    std::vector<Told> all;
+    for (Piece piece{.through = position_of({}), .more = true}; piece.more;) {
+      piece = as<Piece>(service.send(ReadRange{Subject::kChanges, name, piece.through}));
+      for_each_record(piece.records, [&](ByteView record) {
+        const auto decoded = decode_change(record).value();
+        const Actor by = decode_actor(decoded.who);
+        all.push_back({event_of(decoded.change), by.principal, by.time});
+      });
+    }
+    return all;
+  }
+  Told releaser_of(const Bytes& name) {
+    const std::vector all = told_of(name);
+    EXPECT_EQ(all.at(all.size() - 1).event, Event::kReleased);
+    return all.back();
+  }
+  bool owes(const Bytes& prefix, Revision through) {
+    return as<Piece>(service.send(ReadRange{Subject::kChanges, prefix, {}, position_of(through)}))
+        .more;
   }
   Revision newest() { return as<Changes>(service.send(Watch{})).through; }
   // What a watcher learns of one token, up to the newest revision.
@@ -63,7 +77,7 @@ TEST_F(DeferredChanges, AGangKeepsItsTurnThoughOthersAreAtWork) {
   ASSERT_EQ(stage(early), kWaiting);
   ASSERT_TRUE(is<Queued>(bob.write(Confirm{later})));
   cat.release(held);
-  KNOWN_ISSUE(is<Queued>(bob.write(Confirm{later})) && stage(early) == kHeld);
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{later})) && stage(early) == kHeld);
 }
 
 TEST_F(DeferredChanges, ADeadHoldersGangPassesOnInTimeBesideAdoptions) {
@@ -81,7 +95,7 @@ TEST_F(DeferredChanges, ADeadHoldersGangPassesOnInTimeBesideAdoptions) {
     ASSERT_LT(service.clock, deadline + 30s);
     service.pass(5ms);
   }
-  KNOWN_ISSUE(service.clock <= deadline + 100ms);
+  EXPECT_TRUE(service.clock <= deadline + 100ms);
 }
 
 TEST_F(DeferredChanges, AGangOfFreeNamesDoesNotWaitForAnotherPrincipalsAdoptions) {
@@ -90,7 +104,7 @@ TEST_F(DeferredChanges, AGangOfFreeNamesDoesNotWaitForAnotherPrincipalsAdoptions
   const Duration asked = service.clock;
   Job small(ada, "small", {"a", "b"});
   ASSERT_EQ(win(small, "small").size(), 2);
-  KNOWN_ISSUE(service.clock <= asked + 100ms);
+  EXPECT_TRUE(service.clock <= asked + 100ms);
 }
 
 TEST_F(DeferredChanges, ANameIsFreeOnceTheGangsThatHeldAndAwaitedItHaveEnded) {
@@ -103,21 +117,96 @@ TEST_F(DeferredChanges, ANameIsFreeOnceTheGangsThatHeldAndAwaitedItHaveEnded) {
   ASSERT_TRUE(is<Released>(bob.write(Release{waiter.lease})));
   const Result result = cat.try_acquire("m/999");
   ASSERT_FALSE(is<Failed>(result));
-  KNOWN_ISSUE(is<Granted>(result));
+  EXPECT_TRUE(is<Granted>(result));
 }
 
-// A mirror's sync waits for the newest revision, and for nothing else.
-TEST_F(DeferredChanges, TheNewestRevisionCoversAReleaseThatAReadHasShown) {
+TEST_F(DeferredChanges, AReleaseThatAReadHasShownIsOwedUntilARevisionCoversIt) {
   Job job(ada, "job", machines(5000));
   const Token member = win(job, "job").at("m/999");
   const Revision before = newest();
   ada.release(job.lease);
   ASSERT_EQ(service.get("m/999").holder_count, 0);
+  const Revision began = newest();
+  EXPECT_FALSE(owes("a", began));
+  EXPECT_FALSE(owes("n", began));
+  for (int ticks = 0; owes("m/999", began); service.pass(1ms)) ASSERT_LT(++ticks, 100);
   const std::vector synced = events_of("m/999", member, before);
   service.pass(1s);
   const std::vector in_the_end = events_of("m/999", member, before);
   ASSERT_THAT(in_the_end, ElementsAre(Event::kReleased));
-  KNOWN_ISSUE(synced == in_the_end);
+  EXPECT_TRUE(synced == in_the_end);
+}
+
+TEST_F(DeferredChanges, WhatIsOwedIsPaidThoughTheGangKeepsChangingHands) {
+  Job job(ada, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const auto pass_on = [&] {
+    const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+    job.lease = {as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token, {10}};
+  };
+  pass_on();
+  const Revision began = newest();
+  for (int ticks = 0; owes("m/", began); service.pass(1ms)) {
+    ASSERT_LT(++ticks, 100);
+    pass_on();
+  }
+  EXPECT_THAT(told_of("m/999"),
+              testing::Contains(testing::Field(&Told::event, Event::kTransferred)));
+}
+
+TEST_F(DeferredChanges, EachChangeOfAMemberHasTheActorAndDateOfItsCause) {
+  using testing::FieldsAre;
+  const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  service.machine.note_date(date);
+  Job job(neighbour, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const Bytes holder = told_of("job").at(0).principal;
+  service.machine.note_date(date + 1ms);
+  const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+  service.machine.note_date(date + 2ms);
+  as<Granted>(neighbour.write(Redeem{{ticket, {9}}, {10}, 1min}));
+  service.machine.note_date(date + 3ms);
+  as<Revoked>(ada.write(Revoke{"job"}));
+  EXPECT_TRUE(service.get("m/999").holders.at(0).revoked);
+  service.machine.note_date(date + 4ms);
+  reload();
+  service.pass(1s);
+  EXPECT_THAT(told_of("m/999"), ElementsAre(FieldsAre(Event::kGranted, holder, date),
+                                            FieldsAre(Event::kTransferred, "operator", date + 1ms),
+                                            FieldsAre(Event::kGranted, holder, date + 2ms),
+                                            FieldsAre(Event::kRevoked, "operator", date + 3ms)));
+}
+
+TEST_F(DeferredChanges, ARevokedGangThatIsReleasedAtOnceShowsEveryMemberAsRevoked) {
+  Job job(ada, "job", machines(5000));
+  const Token member = win(job, "job").at("m/999");
+  const Revision before = newest();
+  as<Revoked>(cat.write(Revoke{"m/0"}));
+  ada.release(job.lease);
+  service.pass(1s);
+  EXPECT_THAT(events_of("m/999", member, before), ElementsAre(Event::kRevoked, Event::kReleased));
+}
+
+TEST_F(DeferredChanges, ALoneWaiterGetsTheLastNameOfADeadGangAtItsDeadline) {
+  const Duration deadline = service.clock + 1s;
+  Job dead(ada, "dead", machines(kMaxGang), 1s);
+  ASSERT_EQ(win(dead, "dead").size(), kMaxGang);
+  const Handle place = bob.queue("m/9999");
+  service.pass(deadline - 1ms - service.clock);
+  ASSERT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  service.pass(1ms);
+  EXPECT_EQ(told_of("m/9999").back().event, Event::kExpired);
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+}
+
+TEST_F(DeferredChanges, APrincipalWithManyGangsGetsNoMoreTimeThanAnother) {
+  ASSERT_NO_FATAL_FAILURE(grant_large_gangs());
+  Job job(ada, "job", machines(5000, 4 * kMaxGang));
+  job.ask(0ms);
+  ASSERT_NO_FATAL_FAILURE(adopt_large_gangs());
+  ASSERT_EQ(job.confirm(), kGranting);
+  service.pass(45ms);  // Alone, it would take 20 ms.
+  EXPECT_EQ(job.confirm(), kHeld);
 }
 
 TEST_F(DeferredChanges, AMembersReleaseHasTheDateOfItsGangs) {
@@ -130,7 +219,7 @@ TEST_F(DeferredChanges, AMembersReleaseHasTheDateOfItsGangs) {
   service.machine.note_date(date + 20ms);
   service.pass(1s);
   ASSERT_EQ(releaser_of("job").time, date);
-  KNOWN_ISSUE(releaser_of("m/999").time == date);
+  EXPECT_TRUE(releaser_of("m/999").time == date);
 }
 
 TEST_F(DeferredChanges, AMembersReleaseNamesWhoeverReleasedItsGang) {
@@ -139,7 +228,7 @@ TEST_F(DeferredChanges, AMembersReleaseNamesWhoeverReleasedItsGang) {
   ada.release(job.lease);
   service.pass(1s);
   ASSERT_EQ(releaser_of("job").principal, "operator");
-  KNOWN_ISSUE(releaser_of("a").principal == "operator");
+  EXPECT_TRUE(releaser_of("a").principal == "operator");
 }
 
 TEST_F(DeferredChanges, EveryMemberOfARevokedGangShowsAsRevoked) {
@@ -148,7 +237,7 @@ TEST_F(DeferredChanges, EveryMemberOfARevokedGangShowsAsRevoked) {
   ASSERT_TRUE(is<Revoked>(cat.write(Revoke{"a"})));
   service.pass(2s);
   ASSERT_TRUE(service.get("job").holders.at(0).revoked);
-  KNOWN_ISSUE(service.get("b").holders.at(0).revoked);
+  EXPECT_TRUE(service.get("b").holders.at(0).revoked);
 }
 
 TEST_F(DeferredChanges, ARevokedSharerThatReleasesAtOnceIsShownAsRevoked) {
@@ -160,7 +249,7 @@ TEST_F(DeferredChanges, ARevokedSharerThatReleasesAtOnceIsShownAsRevoked) {
   service.pass(1s);
   const std::vector told = events_of("pool", last.token, before);
   ASSERT_THAT(told, testing::Contains(Event::kReleased));
-  KNOWN_ISSUE(told.front() == Event::kRevoked);
+  EXPECT_TRUE(told.front() == Event::kRevoked);
 }
 
 TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
@@ -172,7 +261,7 @@ TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
   ASSERT_EQ(reason(job.step(GangStep::Confirm{})), Reason::kGone);
   job.step(GangStep::Cancel{});
   service.pass(100ms);
-  KNOWN_ISSUE(is<Granted>(cat.try_acquire("b")));
+  EXPECT_TRUE(is<Granted>(cat.try_acquire("b")));
 }
 
 }  // namespace

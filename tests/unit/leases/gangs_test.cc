@@ -94,10 +94,9 @@ TEST_F(Gangs, OverlappingOnesWhosePartsComeMixedAreAllGrantedInTurn) {
     for (const GangStep::Add& part : job.plan.parts) parts.emplace_back(&job, part);
   }
   std::ranges::shuffle(parts, random);
+  for (const auto& [job, part] : parts) as<GangState>(job->step(part));
   std::vector<Job*> arrivals;
-  for (const auto& [job, part] : parts) {
-    if (as<GangState>(job->step(part)).stage != kFilling) arrivals.push_back(job);
-  }
+  for (Job& job : jobs) arrivals.push_back(&job);
   for (; !arrivals.empty(); arrivals.erase(arrivals.begin())) {
     service.pass(2 * kTick);
     for (std::size_t i = arrivals.size() - 1; i > 0; --i) ASSERT_EQ(stage(*arrivals[i]), kWaiting);
@@ -123,6 +122,31 @@ TEST_F(Gangs, OneThatWaitsEndsBySilenceByItsWaitByACancelOrWithAClearedLine) {
   cat.write(ClearLine{"b"});
   EXPECT_EQ(reason(settle(job)), Reason::kGone);
   EXPECT_EQ(claims(), 2);
+}
+
+TEST_F(Gangs, ARetryTakesOverWithItsOwnWaitAndOnlyItsCallerCanCancel) {
+  Job job(ada, "job", {"a", "b"});
+  const auto retry = [&](decltype(GangStep::step) step) {
+    return as<GangState>(bob.write(GangStep{job.lease, job.plan.digest, std::move(step)})).stage;
+  };
+  cat.hold("a", {1min});
+  job.begin(0ms);
+  ASSERT_EQ(retry(GangStep::Begin{2, 1min}), kFilling);
+  retry(job.plan.parts.at(0));
+  EXPECT_EQ(as<GangState>(job.step(GangStep::Cancel{})).stage, kEnded);
+  EXPECT_EQ(retry(GangStep::Confirm{}), kWaiting);
+  EXPECT_EQ(retry(GangStep::Cancel{}), kEnded);
+  EXPECT_EQ(claims(), 2);
+}
+
+TEST_F(Gangs, OneThatMayNotWaitNamesWhatAnEarlierOneHasTakenFromIt) {
+  Job early(ada, "early", {"b"});
+  Job late(bob, "late", {"a", "b"});
+  early.begin(0ms);
+  late.ask(0ms);
+  early.ask(0ms);
+  EXPECT_EQ(as<Busy>(settle(late)).lease.name, "b");
+  EXPECT_EQ(stage(early), kHeld);
 }
 
 TEST_F(Gangs, NothingButTheEndOfItsLeaseTakesAGrantedMemberAway) {

@@ -114,7 +114,7 @@ struct HeartbeatReply {
   Duration linger{};                      // The least time between two rounds of Forwards.
   std::uint32_t busy_hosts = 0;           // The most that any frontend has reported.
   std::uint32_t urgent_share_factor = 1;  // For each host's share, while saves are slow.
-  bool saves_slowly = false;              // Every save of the last second was slow.
+  bool saves_slowly = false;              // The last save was slow.
   // How much longer the proxies that fail will count. A restarted sequencer does not begin anew.
   std::optional<Duration> awaits_proxies_for;
   std::vector<Allowance> allowances;

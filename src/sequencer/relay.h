@@ -48,6 +48,7 @@ class Relay {
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
   [[nodiscard]] Duration last_time_to_save() const { return last_saves_[0]; }
+  [[nodiscard]] bool last_save_was_slow() const { return slow_since_ != kNever; }
   [[nodiscard]] bool saves_slowly(Instant now) const { return slow_since_ < now - 1s; }
   // How long slow disks make us wait for the next save. A stall makes at most two saves slow, and
   // distance leaves no gaps between them.

@@ -378,6 +378,19 @@ TEST(SlowDisks, DelayAHandoverOnlyByAFewCallsWhileEveryHolderIsServed) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
+TEST(SlowDisks, ThatComeAndGoDelayNoHandover) {
+  Cluster cluster;
+  const Holders holders(cluster, 20);
+  const Handover handover(cluster, 20s);
+  for (int i = 0; i < 17; ++i, cluster.run_for(300ms)) {
+    slow_all_disks(cluster, 90ms);
+    cluster.run_for(700ms);
+    slow_all_disks(cluster, 0ms);
+  }
+  EXPECT_TRUE(handover.is_done_within(400ms));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
 TEST(SlowDisks, ExpireNoLeaseOfAClientThatHasMoreThanItCanRenew) {
   for (const Duration sync : {120ms, 220ms, 400ms}) {
     Cluster cluster;
@@ -399,6 +412,40 @@ TEST(SlowDisks, ExpireNoLeaseOfAClientThatFillsOnlyItsOwnWindow) {
   cluster.calm();
   cluster.run_for(2s);
   EXPECT_LT(keeper.worst_standing(), Standing::kLost);
+}
+
+// Each pause also loses the wait for the turn that it delays, which is up to a heartbeat.
+TEST(StarvedSequencers, DelayAHandoverOnlyByTheirPauses) {
+  Cluster cluster;
+  const Holders holders(cluster, 20);
+  const Handover handover(cluster, 20s);
+  for (int i = 0; i < 55; ++i, cluster.run_for(250ms)) {
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.pause();
+    cluster.run_for(60ms);
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.resume();
+  }
+  const bool on_time = handover.is_done_within(55 * 60ms + 100ms);
+  ASSERT_TRUE(handover.is_done_within(55 * 75ms));
+  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
+  KNOWN_ISSUE(on_time);
+}
+
+// Running holders' renewals are lost with the rest, so they need the clock to be slow.
+TEST(FullSequencerNetworks, DelayNoHandover) {
+  Cluster cluster({.proxies = 2});
+  const Holders holders(cluster, 200);
+  const Handover handover(cluster);
+  for (const SequencerHost& sequencer : cluster.sequencers()) {
+    cluster.world().network.set_budget(sequencer.address(), 3000);
+  }
+  for (int round = 0; round < 40; ++round) {
+    for (ClientHost& client : cluster.clients()) {
+      client.read(leases::Get{"printer"});
+      cluster.run_for(500us);
+    }
+  }
+  ASSERT_LT(holders.worst_standing(), Standing::kLost);
+  KNOWN_ISSUE(handover.is_done_within(1s));
 }
 
 // P8 adds the outages' length, and slow lease time after each may add as much again.

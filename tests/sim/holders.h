@@ -81,13 +81,13 @@ class Keeper {
   std::vector<CallPtr> calls_;
 };
 
-// A holder takes a lease of 3 s and dies, and a live waiter is behind it.
+// A holder takes a lease and dies, and a live waiter is behind it.
 class Handover {
  public:
-  explicit Handover(Cluster& cluster) : cluster_(cluster) {
-    const CallPtr held = cluster.add_client({.retry_for = 1h}).acquire("orphan", {.ttl = 3s});
+  explicit Handover(Cluster& cluster, leases::Millis ttl = 3s) : cluster_(cluster) {
+    const CallPtr held = cluster.add_client({.retry_for = 1h}).acquire("orphan", {.ttl = ttl});
     EXPECT_TRUE(cluster.await(held)->granted());
-    deadline_ = cluster.world().now() + 3s;
+    deadline_ = cluster.world().now() + ttl;
     waiting_ = cluster.add_client({.retry_for = 1h}).acquire("orphan", {.wait = 1h});
   }
 

@@ -514,6 +514,23 @@ TEST(LossyProxy, KeepsItsClientsIfItLosesLittle) {
   }
 }
 
+TEST(FullProxyNetworks, ThreeOfFourLetNoBeliefLapse) {
+  Standing worst = Standing::kHeld;
+  for (std::uint64_t seed = 1; seed <= 8 && worst < Standing::kLapsed; ++seed) {
+    Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}, .proxies = 4});
+    const Holders holders(cluster, 400);
+    for (const int proxy : {1, 2, 3}) {
+      cluster.world().network.set_budget(cluster.proxies()[proxy].address(), 1500);
+    }
+    for (int round = 0; round < 60; ++round, cluster.run_for(100ms)) {
+      for (ClientHost& client : cluster.clients()) client.read(leases::Get{"p"});
+    }
+    worst = holders.worst_standing();
+  }
+  ASSERT_LT(worst, Standing::kLost);
+  KNOWN_ISSUE(worst < Standing::kLapsed);
+}
+
 // The servers see the same if these holders are dead.
 TEST(AllFrontendsCutOffFromClients, NoLeaseExpires) {
   Cluster cluster;

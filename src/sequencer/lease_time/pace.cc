@@ -126,8 +126,8 @@ void Pace::update(bool sequencers_frontends_fail, Instant now) {
   });
   renewals_unserved_ = failing_since_ != kNever || sequencers_frontends_fail;
   if (recovery_.goes_on() && hears_majority_ && (any_serves || any_late)) {
-    recovery_.advance(elapsed, any_late || renewals_unserved_,
-                      Recovery::search_past(dead_addresses()));
+    if (!renewals_unserved_) recovery_.search_for(elapsed, dead_addresses());
+    recovery_.serve_for(elapsed, any_late);
   }
 }
 

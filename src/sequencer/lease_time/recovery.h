@@ -15,26 +15,22 @@ class Recovery {
   // One frontend that stays late must not hold every lease for ever.
   static constexpr Duration kLongest = 10s;
 
-  // How long a client needs to get past that many dead addresses (rule 6 of docs/protocol.md). It
-  // takes one more step to arrive, and its frontend needs another to notice that it is late.
-  static constexpr Duration search_past(std::size_t dead) {
-    return std::min<Duration>((dead + 2) * nopaxos::kMaxDeferral, kLongestLap);
-  }
-
   void begin(bool clients_search) {
-    clients_search_ = clients_search || (goes_on() && clients_search_);
+    if (!goes_on()) search_left_ = {};
+    if (clients_search) search_left_ = kLongestLap;
     left_ = kLongest;
-    search_left_ = clients_search_ ? kLongestLap : 0ns;
   }
   void end() { left_ = {}; }
 
-  // The cluster has served for `elapsed`. A search that began now would take `search`.
-  void advance(Duration elapsed, bool has_backlog, Duration search) {
+  // Most frontends could be found for `elapsed`. A search that began now would pass `dead`
+  // addresses (rule 6 of docs/protocol.md). It takes one more step to arrive, and its frontend
+  // needs another to notice that it is late.
+  void search_for(Duration elapsed, std::size_t dead) {
+    search_left_ = std::clamp<Duration>(search_left_ - elapsed, 0ns, (dead + 2) * kMaxDeferral);
+  }
+  // Some frontend has been in service for `elapsed`.
+  void serve_for(Duration elapsed, bool has_backlog) {
     left_ = std::max(left_ - elapsed, 0ns);
-    // A frontend that is behind drops calls, and their clients search anew.
-    if (clients_search_) {
-      search_left_ = has_backlog ? search : std::clamp(search_left_ - elapsed, 0ns, search);
-    }
     if (!has_backlog && search_left_ == 0ns) end();
   }
 
@@ -45,7 +41,6 @@ class Recovery {
 
   Duration left_{};
   Duration search_left_{};
-  bool clients_search_ = false;
 };
 
 }  // namespace tidelock::nopaxos

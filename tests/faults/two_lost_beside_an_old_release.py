@@ -1,7 +1,7 @@
 """D26: after a power cut, two empty disks wait for `trust-disks`, though some replicas still run release 0.2.0.
 
 The arguments name the replicas that run this code. With DEAF=1, those cannot hear the empty replica 3.
-With INIT=1, a second `init` makes the disk of replica 3.
+With INIT=1, a second `init` makes the disk of replica 3. With MARKER=1, replica 2 keeps its marker.
 """
 import lab
 from lab import *
@@ -15,7 +15,10 @@ cluster = Cluster()
 lease = json.loads(cluster.must("acquire", "printer", "--ttl", "10m", "--timeout", "15s", "--json"))
 ports = [cluster.ports(*replica) for replica in cluster.replicas]
 kill_all()
-forget_memory()
+if os.environ.get("MARKER"):
+    shell("find /dev/shm -type f ! -name '*-replica-2-*' -delete")
+else:
+    forget_memory()
 for disk in cluster.disks[3:]:
     shell(f"find {disk} -mindepth 1 -delete")
 if os.environ.get("INIT"):
